@@ -8,8 +8,9 @@
 **Cause.** [The fix for retries](spent-columns-and-retried-transactions.md) takes such an iterator for one whose rows went into a try that was never saved. It was not told of commits.
 
 **Fix.** It is told of this process's commits. A `map` or `filter` over the caller's own iterator may give nothing once all its tries are saved, except to an overwrite.
+At first that excused too much, so that rows were left out in silence: a `map` over a reader or a file, and one whose commit was only replayed. Both are refused again.
 
-**Test.** `test_a_map_over_a_queue_may_be_staged_while_that_is_empty`, and the two after it.
+**Test.** `test_a_map_over_a_queue_may_be_staged_while_that_is_empty`, and the four after it.
 
 **Cost.** A number is held for each try that is not seen saved, for as long as the iterator is.
 

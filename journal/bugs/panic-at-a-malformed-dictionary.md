@@ -11,7 +11,8 @@ So such a struct is saved if the table allows the null, as it always was when it
 
 **Test.** `test_malformed_arrays.py`. It replaces a test that expected a refusal even from a table that allows the null.
 
-**Cost.** One pass over each batch's offsets, keys and views. A dictionary or run ends that many batches share are checked for each. Not timed.
+**Cost.** One pass over each batch's offsets, keys and views. A dictionary or run ends that batch after batch shares are checked once, and held until the next batch.
+At first they were checked for each: 200 batches over two million values took 4 to 10 s in a debug build, and now take under 1.
 Run ends that are out of order were saved as some of their values, and are now refused.
 
-**Left.** Arrow's C interface does not say how long most buffers are, so a library that lies about an array's length or last offset cannot be caught.
+**Left.** Arrow's C interface does not say how long most buffers are, so a library that lies about an array's length or last offset cannot be caught. Nor is a shared dictionary that its maker spoils in place between two parts.

@@ -15,8 +15,7 @@ By someone who wrote none of the fixes.
 - [Large imports and relays](../bugs/import-that-creates-by-relay.md), by reading only. Writes and transactions are the only requests that list files, and a long list's measure includes its seals.
   A short list is measured by its seals alone, which leaves 24 MiB for the rest.
 
-**Seen, and left.** A pandas index whose name is the number 0 counts as unnamed, so it is not saved. To save it would refuse frames that are taken today.
-pyarrow loses a struct's member whose key is bytes in the first row and text in a later one. Polars overflows a duration of over 292 million years.
+**Seen, and left.** Three oddities of conversions, which [a later review](fixes-for-arrays-and-queues.md) fixed.
 
 **The fuzzer is as strict as it was.** Each of its nine grammars since `b74be41` was run with its own harness, counts and seeds, on a late optimised build. The ways through the catalog were left out.
 The last three pass as they are. The six before differ in the same three cases, each by the excuse that a stored decimal is cut off, which `ff3035f` took away as it made SQL round. Without that excuse the oldest passes those too.

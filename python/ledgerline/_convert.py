@@ -114,7 +114,8 @@ def _to_arrow(rows: Any) -> Any:
 
     if is_a(rows, "pandas", "DataFrame"):
         # A named index is data. An unnamed one is only what filtering left behind.
-        table = pa.Table.from_pandas(rows, preserve_index=any(rows.index.names))
+        is_named = any(name not in (None, "") for name in rows.index.names)
+        table = pa.Table.from_pandas(rows, preserve_index=is_named)
         levels = map(rows.index.get_level_values, range(rows.index.nlevels))
         return _checked(table, [*(values for _, values in rows.items()), *levels])
     if isinstance(rows, Mapping):
@@ -170,8 +171,13 @@ def _check_values(name: str, array: Any, values: list[Any]) -> None:
     if array.null_count:
         values, array = list(compress(values, array.is_valid().to_pylist())), array.drop_null()
     if pa.types.is_struct(array.type):
+        keys = set[Any]().union(*(it for it in values if isinstance(it, Mapping)))
+        are_bytes = {isinstance(key, bytes) for key in keys}
+        if len(are_bytes) > 1:  # pyarrow would look for all of them as it found the first.
+            raise InvalidInputError(f"the column {name!r} mixes bytes and text as members' names")
         for at, (field, part) in enumerate(zip(array.type, array.flatten(), strict=True)):
-            members = [it.get(field.name) if isinstance(it, Mapping) else it[at] for it in values]
+            key = field.name.encode() if any(are_bytes) else field.name
+            members = [it.get(key) if isinstance(it, Mapping) else it[at] for it in values]
             _check_values(name, part, members)
     elif pa.types.is_list(array.type):
         _check_values(name, array.flatten(), [item for items in values for item in items])

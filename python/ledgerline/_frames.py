@@ -27,6 +27,8 @@ def lazy_frame(scan: Scan) -> polars.LazyFrame:
     import polars
     from polars.io.plugins import register_io_source
 
+    from . import _polars
+
     schema = scan.schema
 
     def read(
@@ -38,7 +40,7 @@ def lazy_frame(scan: Scan) -> polars.LazyFrame:
         if predicate is not None and limit is None:  # A limit comes before the filter.
             where = _pushdown.of_polars(predicate, schema)
         for batch in _narrow(scan, [*wanted, *tested], where).to_batches():
-            frame = polars.DataFrame(batch[:limit])
+            frame = _polars.frame(batch[:limit])
             frame = frame if predicate is None else frame.filter(predicate)
             # A frame keeps its height if its last column is dropped, but not if none is selected.
             yield frame.select(wanted) if wanted else frame.drop(frame.columns)

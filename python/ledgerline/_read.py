@@ -97,6 +97,10 @@ class Result:
         """All the rows, as a Polars frame."""
         import polars
 
+        from . import _polars
+
+        if any(map(_polars.has_seconds, self.schema.types)):
+            return _polars.frame(self.to_arrow())
         return polars.DataFrame(_Stream(self._source.collect()))
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:

@@ -127,7 +127,9 @@ def _may_refill(rows: Any) -> bool:
     """Whether it draws only on iterators of the caller's own, such as a queue's."""
     if isinstance(rows, map | filter):
         return all(map(_may_refill, rows.__reduce__()[1][1:]))
-    return not (_is_pythons(rows) or _is_pandas(rows) or hasattr(rows, "gi_frame"))
+    library = type(rows).__module__.partition(".")[0]
+    is_librarys = library in sys.stdlib_module_names or library in ("pandas", "polars")
+    return inspect.isfunction(getattr(type(rows), "__next__", None)) and not is_librarys
 
 
 def _is_read_once(rows: Any) -> bool:

@@ -74,7 +74,8 @@ class Transaction:
     def _commit(self) -> None:
         self._has_ended = True
         self.commits = {name: Commit._of(saved) for name, saved in self._handle.commit().items()}
-        _spent.note_saved(self._tries)
+        if not any(commit.replayed for commit in self.commits.values()):
+            _spent.note_saved(self._tries)
 
 
 class TransactionTable(RowWrites[None]):

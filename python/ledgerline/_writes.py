@@ -38,7 +38,8 @@ class RowWrites(ABC, Generic[Outcome]):
         to = self._writer(writer, sequence, epoch)
         encoded = encode_staged(_spent.listed(staged))
         outcome = self._outcome(to.commit(encoded))
-        self._took([hash(it) for it in encoded])
+        if not getattr(outcome, "replayed", False):
+            self._took([hash(it) for it in encoded])
         return outcome
 
     def upsert(

@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 
 use crate::errors::invalid;
-use crate::receive::receive;
+use crate::receive::Receiver;
 
 const SCHEMA: &CStr = c"arrow_schema";
 const STREAM: &CStr = c"arrow_array_stream";
@@ -32,9 +32,10 @@ where
 }
 
 /// Moves a stream out of its capsule.
-pub fn import_stream(
+pub fn import_stream<'a>(
     capsule: &Capsule<'_>,
-) -> PyResult<impl Iterator<Item = Result<RecordBatch, ArrowError>> + use<>> {
+    receiver: &'a mut Receiver,
+) -> PyResult<impl Iterator<Item = Result<RecordBatch, ArrowError>> + use<'a>> {
     let pointer = capsule.pointer_checked(Some(STREAM))?.cast::<FFI_ArrowArrayStream>();
     // SAFETY: a capsule of this name holds an ArrowArrayStream, which is left marked as released.
     let mut stream = unsafe { FFI_ArrowArrayStream::from_raw(pointer.as_ptr()) };
@@ -46,7 +47,7 @@ pub fn import_stream(
         }
     }
     let batches = RecordBatchStreamReader::try_new(stream).map_err(invalid)?;
-    Ok(batches.map(|batch| receive(&batch?)))
+    Ok(batches.map(|batch| receiver.receive(&batch?)))
 }
 
 /// Arrow reads a schema by recursion.

@@ -19,6 +19,7 @@ use crate::capsule::import_stream;
 use crate::copy::copy;
 use crate::errors::invalid;
 use crate::read::Source;
+use crate::receive::Receiver;
 use crate::runtime::{Local, Threads, run};
 
 /// What a call returned, ready to be made an object.
@@ -37,6 +38,7 @@ enum Slot {
 struct Call {
     slot: Arc<Mutex<Slot>>,
     work: BoxFuture<'static, Result<Outcome, Error>>,
+    receiver: Receiver,
 }
 
 /// A call that is under way. One that fails is dropped, so it never takes half its rows for all.
@@ -52,7 +54,7 @@ impl Feed {
         let slot = Arc::new(Mutex::default());
         let outcome = |value: T| Box::new(|py: Python<'_>| value.into_py_any(py)) as Outcome;
         let work = call(Rows::stream(rows_from(slot.clone()))).map_ok(outcome).boxed();
-        Self(Local::new(Mutex::new(Some(Call { slot, work }))))
+        Self(Local::new(Mutex::new(Some(Call { slot, work, receiver: Receiver::default() }))))
     }
 
     fn take(&self) -> PyResult<Call> {
@@ -75,10 +77,13 @@ impl Feed {
             }
         } else {
             let kept = |batch: Result<_, _>| if may_change { copy(&batch?) } else { batch };
-            let mut reader = import_stream(rows.cast()?)?.map(kept);
+            let mut receiver = std::mem::take(&mut call.receiver);
+            let mut reader = import_stream(rows.cast()?, &mut receiver)?.map(kept);
             while let Some(batch) = py.detach(|| reader.next()).transpose().map_err(invalid)? {
                 run(py, call.give(batch))?;
             }
+            drop(reader);
+            call.receiver = receiver;
         }
         *lock(self.0.get()?) = Some(call);
         Ok(())
@@ -86,7 +91,7 @@ impl Feed {
 
     /// Says that there are no more rows, and gives the call's result.
     fn finish(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
-        let Call { slot, work } = self.take()?;
+        let Call { slot, work, .. } = self.take()?;
         *lock(&slot) = Slot::Ended;
         run(py, work)?(py)
     }

@@ -15,40 +15,78 @@ use arrow::error::ArrowError;
 
 type Result<T> = std::result::Result<T, ArrowError>;
 
-/// The same rows, if they lie within their buffers. Only a table says which parts are required.
-pub fn receive(batch: &RecordBatch) -> Result<RecordBatch> {
-    let (mut fields, mut columns) = (Vec::new(), Vec::new());
-    for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
-        let name = field.name();
-        let named = |why| ArrowError::CDataInterface(format!("{name:?} is malformed: {why}"));
-        check_bounds(column).map_err(named)?;
-        let column = make_array(optional(column.to_data(), false));
-        fields.push(Field::clone(field).with_data_type(column.data_type().clone()));
-        columns.push(column);
-    }
-    let schema = Schema::new_with_metadata(fields, batch.schema_ref().metadata().clone());
-    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(Arc::new(schema), columns, &options)
+/// Takes the batches of one call.
+#[derive(Default)]
+pub struct Receiver {
+    /// The dictionaries and runs of the last batch, which the next may share. They are held, so
+    /// that nothing else can come to lie at their addresses.
+    earlier: Vec<ArrayData>,
+    checked: Vec<ArrayData>,
 }
 
-/// Of a list's items only its own are checked, since many batches may be slices of one array.
-fn check_bounds(array: &dyn Array) -> Result<()> {
-    use DataType::*;
-    let data = array.to_data();
-    let items = match data.data_type() {
-        _ if data.is_empty() => return Ok(()),
-        Utf8 | Binary | List(_) | Map(..) => Some(between_offsets::<i32>(&data)?),
-        LargeUtf8 | LargeBinary | LargeList(_) => Some(between_offsets::<i64>(&data)?),
-        ListView(_) => Some(viewed_items::<i32>(&data)?),
-        LargeListView(_) => Some(viewed_items::<i64>(&data)?),
-        Utf8View | BinaryView => return check_views(&data),
-        Dictionary(..) | RunEndEncoded(..) => data.validate_values().map(|()| None)?,
-        _ => None,
-    };
-    data.child_data().iter().try_for_each(|child| {
-        let items = items.clone().unwrap_or(0..child.len());
-        check_bounds(&make_array(child.clone()).slice(items.start, items.len()))
-    })
+impl Receiver {
+    /// The same rows, if they lie within their buffers. Only a table says which parts are required.
+    pub fn receive(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let (mut fields, mut columns) = (Vec::new(), Vec::new());
+        for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+            let name = field.name();
+            let named = |why| ArrowError::CDataInterface(format!("{name:?} is malformed: {why}"));
+            self.check_bounds(column).map_err(named)?;
+            let column = make_array(optional(column.to_data(), false));
+            fields.push(Field::clone(field).with_data_type(column.data_type().clone()));
+            columns.push(column);
+        }
+        self.earlier = std::mem::take(&mut self.checked);
+        let schema = Schema::new_with_metadata(fields, batch.schema_ref().metadata().clone());
+        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        RecordBatch::try_new_with_options(Arc::new(schema), columns, &options)
+    }
+
+    /// Of a list's items only its own are checked, since many batches may be slices of one array.
+    fn check_bounds(&mut self, array: &dyn Array) -> Result<()> {
+        use DataType::*;
+        let data = array.to_data();
+        let items = match data.data_type() {
+            _ if data.is_empty() => return Ok(()),
+            Utf8 | Binary | List(_) | Map(..) => Some(between_offsets::<i32>(&data)?),
+            LargeUtf8 | LargeBinary | LargeList(_) => Some(between_offsets::<i64>(&data)?),
+            ListView(_) => Some(viewed_items::<i32>(&data)?),
+            LargeListView(_) => Some(viewed_items::<i64>(&data)?),
+            Utf8View | BinaryView => return check_views(&data),
+            Dictionary(..) | RunEndEncoded(..) if self.was_checked(&data) => {
+                return check_reach(data);
+            }
+            Dictionary(..) | RunEndEncoded(..) => data.validate_values().map(|()| None)?,
+            _ => None,
+        };
+        data.child_data().iter().try_for_each(|child| {
+            let items = items.clone().unwrap_or(0..child.len());
+            self.check_bounds(&make_array(child.clone()).slice(items.start, items.len()))
+        })
+    }
+
+    /// Whether the last batch had the same dictionary or runs. Only long ones are remembered.
+    fn was_checked(&mut self, data: &ArrayData) -> bool {
+        let shared = data.child_data();
+        if shared[0].len() <= data.len() {
+            return false;
+        }
+        self.checked.push(data.clone());
+        self.earlier.iter().any(|it| {
+            it.data_type() == data.data_type()
+                && it.child_data().iter().zip(shared).all(|(old, new)| old.ptr_eq(new))
+        })
+    }
+}
+
+/// Checks only the keys of a dictionary, or that the last run ends after the last row.
+fn check_reach(data: ArrayData) -> Result<()> {
+    let mut children = data.child_data().to_vec();
+    if let DataType::RunEndEncoded(..) = data.data_type() {
+        children[0] = children[0].slice(children[0].len() - 1, 1);
+    }
+    // SAFETY: this is only checked, and the check reads none of the values of runs.
+    unsafe { data.into_builder().child_data(children).build_unchecked() }.validate_values()
 }
 
 fn between_offsets<O: OffsetSizeTrait>(data: &ArrayData) -> Result<Range<usize>> {

@@ -7,6 +7,7 @@ use pyo3::prelude::*;
 use crate::capsule::import_stream;
 use crate::errors::{invalid, raise};
 use crate::feed::Feed;
+use crate::receive::Receiver;
 use crate::runtime::{Local, run};
 use crate::values::{Commit, commit};
 
@@ -107,8 +108,9 @@ fn new_value(value: &Bound<'_, PyAny>) -> PyResult<Expression> {
     if let Ok(sql) = value.extract::<String>() {
         return Ok(sql.into());
     }
-    let batch = import_stream(value.cast()?)?.next().transpose().map_err(invalid)?;
-    let batch = batch.filter(|batch| batch.num_rows() == 1 && batch.num_columns() == 1);
+    let batch = import_stream(value.cast()?, &mut Receiver::default())?.next().transpose();
+    let batch =
+        batch.map_err(invalid)?.filter(|batch| batch.num_rows() == 1 && batch.num_columns() == 1);
     let batch = batch.ok_or_else(|| invalid("expected one value"))?;
     ScalarValue::try_from_array(batch.column(0), 0).map(Expression::Value).map_err(invalid)
 }

@@ -1,9 +1,12 @@
 """Arrays from other libraries arrive unchecked. What is wrong here can end the process."""
 
 import struct
+import time
 
 import ledgerline as ll
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 
 GIVEN = pytest.mark.parametrize("given", [lambda rows: rows, lambda rows: iter([rows])])
@@ -97,3 +100,44 @@ def test_only_the_table_says_which_members_are_required(within, given):
     assert table.scan().to_arrow().to_pylist() == rows.to_pylist()
     with pytest.raises(ll.InvalidInputError, match="null"):
         table_for(within, values.type).append(given(rows))
+
+
+def slices(form, values):
+    """A hundred short batches, which all draw on the same values."""
+    numbers = pa.array(np.arange(len(values)))
+    if form == "dictionary":
+        array = pa.DictionaryArray.from_arrays(numbers, values)
+    else:
+        array = pa.RunEndEncodedArray.from_arrays(pc.add(numbers, 1), values)
+    return pa.table({"v": array[:100]}).to_batches(1)
+
+
+@pytest.mark.parametrize("given", [pa.Table.from_batches, iter])
+@pytest.mark.parametrize("form", ["dictionary", "run ends"])
+def test_values_that_many_batches_share_are_checked_once(form, given):
+    table = table_for(form, pa.binary())
+    texts = pa.repeat(pa.scalar(b"a", pa.binary_view()), 2_000_000)
+
+    def work(batches):
+        start = time.thread_time()
+        table.append(given(batches))
+        return time.thread_time() - start
+
+    batches = slices(form, texts)
+    assert work(batches) < 25 * work(batches[:1]) + 2 * work(slices(form, texts[:100]))
+
+
+@pytest.mark.parametrize("given", [pa.Table.from_batches, iter])
+@pytest.mark.parametrize("spoilt", ["key", "values"])
+def test_a_later_batch_is_checked_though_it_is_like_the_last(spoilt, given):
+    memory = bytearray(struct.pack("4i", 0, 1, 2, 3))
+    sound, other = (
+        pa.Array.from_buffers(pa.binary(), 3, [None, pa.py_buffer(it), TEXT])
+        for it in (bytes(memory), memory)
+    )
+    arrays = [(0, sound), (3, sound) if spoilt == "key" else (0, other)]
+    arrays = [pa.DictionaryArray.from_arrays([key], it, safe=False) for key, it in arrays]
+    rows = given([pa.record_batch({"v": it}) for it in arrays])
+    struct.pack_into("i", memory, 4, 2**30)
+    with pytest.raises(ll.InvalidInputError, match="malformed"):
+        table_for("dictionary", pa.binary()).append(rows)

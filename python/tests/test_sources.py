@@ -1,5 +1,6 @@
 """The code that makes a write's rows may do anything, and a write may be stopped at any time."""
 
+import collections
 import contextlib
 import gc
 import io
@@ -12,6 +13,7 @@ import sys
 import threading
 import time
 import weakref
+from csv import DictReader
 
 import ledgerline as ll
 import numpy
@@ -794,6 +796,33 @@ def test_an_iterator_that_cannot_refill_stays_refused_once_it_is_saved(lake, tab
     save(lake, table, source := ITERATORS[kind]([rows(1)]), way)
     with pytest.raises(ll.InvalidInputError, match="read already"):
         save(lake, table, source, way)
+
+
+@WAYS
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: rows(1).to_reader(),
+        lambda: io.StringIO("1"),
+        lambda: DictReader(["id", "1"]),
+        lambda: iter(collections.deque([1])),
+    ],
+)
+def test_a_map_over_a_reader_or_a_file_is_no_queue(lake, table, make, way):
+    save(lake, table, source := map(lambda _: rows(1), make()), way)
+    with pytest.raises(ll.InvalidInputError, match="read already"):
+        save(lake, table, source, way)
+
+
+@pytest.mark.parametrize("is_within", [False, True])
+def test_a_replayed_commit_has_saved_none_of_a_queues_rows(lake, table, is_within):
+    table.append(rows(1), writer="w", sequence=1)
+    source = map(rows, Queue(2))
+    with lake.transaction() if is_within else contextlib.nullcontext() as tx:
+        (tx.table(table) if tx else table).commit(table.stage(source), writer="w", sequence=1)
+    assert ids(table.scan()) == [1]
+    with pytest.raises(ll.InvalidInputError, match="read already"):
+        table.stage(source)
 
 
 @pytest.mark.xfail(raises=ll.InvalidInputError, reason="it looks like a retry", strict=True)

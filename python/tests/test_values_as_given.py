@@ -20,6 +20,7 @@ DAY, TEN = date(2027, 1, 5), datetime(2027, 1, 5, 10)
 LATIN = pa.array([b"Oslo", "Malmö".encode("latin-1")]).view(pa.string())
 REFUSED = object()
 LONG = 2**53 + 1
+SECONDS = pa.duration("s")
 
 
 def table_of(lake, kind):
@@ -457,3 +458,59 @@ def test_a_float_gains_no_digits_in_a_decimal_column(lake, given, kind, digits):
 def test_a_float_that_a_decimal_column_cannot_hold_is_refused(lake, given):
     with pytest.raises(ll.InvalidInputError):
         table_of(lake, pa.decimal128(5, 2)).append({"v": [given]})
+
+
+@pytest.mark.filterwarnings("ignore:The DataFrame has non-str index name")
+def test_an_index_is_data_though_its_name_is_zero(lake):
+    table = lake.create_table("t", pa.schema({"0": pa.string(), "1": pa.int64()}))
+    frame = pd.DataFrame([["a", 1]]).set_index(0)
+    for name in 0, None, "":
+        table.append(frame.rename_axis(name))
+    assert table.scan(where='"0" IS NOT NULL').to_arrow().to_pylist() == [{"0": "a", "1": 1}]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [{b"a": 1}, {"a": 2}],
+        [{"a": 1}, {b"a": 2}],
+        [{"a": 1, b"b": 2}],
+        [{b"a": 2.0}, {b"a": True}],
+    ],
+)
+def test_no_member_is_lost_or_changed_because_its_name_is_bytes(lake, values):
+    table = table_of(lake, pa.struct({"a": pa.int64(), "b": pa.int64()}))
+    for rows in {"v": values}, [{"v": it} for it in values], pd.DataFrame({"v": values}):
+        with pytest.raises(ll.InvalidInputError, match="mixes"):
+            table.append(rows)
+    table.append({"v": [{b"a": 1}, {b"b": 2}]})
+    assert stored(lake) == [{"a": 1, "b": None}, {"a": None, "b": 2}]
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        (SECONDS, lambda it: it),
+        (pa.list_(SECONDS), lambda it: [it]),
+        (pa.struct({"a": SECONDS}), lambda it: {"a": it}),
+        (pa.map_(pa.string(), SECONDS), lambda it: [("a", it)]),
+    ],
+)
+def test_polars_is_given_no_duration_that_it_would_overflow(lake, kind, value, sign):
+    table, longest = table_of(lake, kind), 2**63 // 1000
+    table.append(rows := pa.table({"v": pa.array([value(sign * longest), None], kind)}))
+    assert table.scan().to_polars().equals(pl.DataFrame(rows))
+    assert table.scan().to_lazy_polars().collect().equals(pl.DataFrame(rows))
+    table.append(pa.table({"v": pa.array([value(sign * (longest + 1))], kind)}))
+    for read in table.scan().to_polars, table.scan().to_lazy_polars().collect:
+        with pytest.raises((ll.InvalidInputError, pl.exceptions.ComputeError), match="too long"):
+            read()
+
+
+@pytest.mark.xfail(raises=ll.InvalidInputError, reason="its places are kept", strict=True)
+def test_a_null_list_of_fixed_size_has_no_null_items(lake):
+    item = pa.field("item", pa.int64(), nullable=False)
+    table = table_of(lake, pa.list_(item))
+    table.append(pa.table({"v": pa.array([None, [1, 2]], pa.list_(item, 2))}))
+    assert stored(lake) == [None, [1, 2]]
