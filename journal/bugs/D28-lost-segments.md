@@ -1,6 +1,6 @@
 # Two lost segments passed for the end of the log, and vacuum deleted the later commits' files
 
-**Open.** If the first lost segment's witness was lost with it or never written, and the bookmark is lost or behind as well. `test_and_one_that_has_taken_the_bookmark_too` is expected to fail.
+**Open.** If the first lost segment's witness was lost with it or never written, and the bookmark is lost or behind as well. `test_and_one_that_has_taken_the_bookmark_too` is expected to fail. So are [three more](#a-log-that-goes-on-without-them).
 
 **Showed.** With two adjacent segments gone, a reader got an old version as the latest. Vacuum wrote its fence into the gap and took all later files for orphans, so putting the segments back no longer helped.
 
@@ -22,3 +22,14 @@ The bookmark takes one get for each read and each claim, and at most one put for
 
 A witness is written after its segment, so a committer that dies in between leaves none. The bookmark covers for that, and the witness for a bookmark that was put back. Only both faults at once, and then the loss of just that segment, go unnoticed.
 A writer that is refused for a lost segment leaves its own in that place, but [nobody takes it](segment-in-a-lost-place.md).
+
+## A log that goes on without them
+
+Its positions and versions are given again, and other logs still speak of the old ones by number. Two fixes refuse most of what follows, for [transactions](lost-verdicts-hid-commits.md) and for [pins](pin-of-a-lost-version.md). This is left:
+
+- A transaction begins while the lake log is short, and first reads a table once that log is as long again. It misses the commits from the lost verdict on: `test_a_lost_verdict_hides_no_commit_once_the_lake_log_has_grown_again`.
+  In a bucket so does one that begins within 2 s of the date of the first such commit, which has no test. A commit names its verdict only by position, so to tell the two apart is to search the lake log for every transaction that is overtaken.
+- One table had noted a lost verdict and another had not, so only the first has its part: `test_a_lost_verdict_that_one_table_has_noted_leaves_no_half_of_a_transaction`. To the second it is undecided, and to mend that it would have to take verdicts from other tables' logs.
+- A new version has a lost one's number, and is dated before the pin of that: `test_a_pin_by_a_fast_clock_is_not_read_from_a_lost_version_s_successor`. A pin's name would have to hold its versions' times, which is a change of the format.
+
+None of those three remedies was tried. A pin that its table has lost is still listed, and passes `verify`, as one does whose `unpin` stopped half-way.

@@ -52,3 +52,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Histories under faults, millions of rows, and a torn lake log](histories-under-faults.md)
 - [Long histories of every type](histories-of-every-type.md)
 - [The fixes for arrays, queues and readers](fixes-for-arrays-and-queues.md)
+- [The fixes for lost verdicts, lost pins and DuckDB's millisecond](lost-verdicts-and-pins.md)

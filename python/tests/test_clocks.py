@@ -15,6 +15,7 @@ import ledgerline as ll
 import pytest
 from conftest import SCHEMA, command, compiled, ids, rows
 from gateway import gateway, s3_error
+from test_lost_segments import lose_all_but
 
 MINUTE, DAY = 60, 86400
 
@@ -174,6 +175,20 @@ def test_a_reader_whose_clock_is_fast_finds_a_pin_in_force(uri, run_ahead):
     lake.create_table("t", SCHEMA)
     lake.snapshot().pin("audit", ttl=5 * MINUTE)
     assert run_ahead(10 * MINUTE, uri, "pins")
+
+
+@pytest.mark.xfail(reason="only their dates tell them apart", raises=AssertionError, strict=True)
+def test_a_pin_by_a_fast_clock_is_not_read_from_a_lost_version_s_successor(folder, run_ahead):
+    with ll.open(folder, via="direct") as lake:
+        table = lake.create_table("t", SCHEMA)
+        before = set(folder.glob("tables/*/log/*/*"))
+        table.append(rows(1))
+    run_ahead(10 * MINUTE, folder, "pin", "audit")
+    lose_all_but(next(folder.glob("tables/*")), before)
+    lake = ll.open(folder)
+    lake.table("t").append(rows(2))
+    with contextlib.suppress(ll.ExpiredError, ll.CorruptError):
+        assert ids(lake.snapshot(pin="audit").table("t").scan()) == [1]
 
 
 @pytest.mark.parametrize("what", ["upload", "pin"])

@@ -1,5 +1,6 @@
 """What may still take lost segments for the end of a log. Cleanup's tests have the rest."""
 
+import contextlib
 import os
 import time
 
@@ -188,3 +189,51 @@ def test_a_pin_of_a_lost_version_is_not_read_from_its_successor(folder):
     with pytest.raises(ll.ExpiredError):
         lake.snapshot(pin="lost")
     assert ids(lake.snapshot(pin="kept").table("t").scan()) == [1]
+
+
+def lose_all_but(log, kept):
+    """A log's other segments are lost, and it goes on without them as the error advises."""
+    for file in [*set(log.glob("log/*/*")) - kept, *log.glob("end"), *log.glob("ends/*/*")]:
+        file.unlink()
+
+
+def append_to_both(folder):
+    """Saves id 1 in `a` and `b`. Gives the segments that the logs had before, and `b`'s folder."""
+    with ll.open(folder, via="direct") as lake:
+        lake.create_table("b", SCHEMA).append(rows(0))
+        (b,) = folder.glob("tables/*")
+        for name in "ac":
+            lake.create_table(name, SCHEMA).append(rows(0))
+        before = set(folder.glob("**/log/*/*"))
+        with lake.transaction() as transaction:
+            for name in "ab":
+                transaction.table(name).append(rows(1))
+        lake.table("a").append(rows(2))
+    return before, b
+
+
+@pytest.mark.xfail(reason="its position is taken again", raises=AssertionError, strict=True)
+def test_a_lost_verdict_hides_no_commit_once_the_lake_log_has_grown_again(folder):
+    before, _ = append_to_both(folder)
+    lose_all_but(folder / "lake", before)
+    lake = ll.open(folder, via="direct")
+    transaction = lake.transaction()
+    transaction.table("c").scan().count()
+    lake.create_table("d", SCHEMA)
+    with contextlib.suppress(ll.CorruptError):
+        assert ids(transaction.table("a").scan()) == [0, 1, 2]
+
+
+@pytest.mark.xfail(reason="to the other table it is undecided", raises=AssertionError, strict=True)
+def test_a_lost_verdict_that_one_table_has_noted_leaves_no_half_of_a_transaction(folder):
+    before, b = append_to_both(folder)
+    # As if its writer had died before `b` noted the verdict.
+    *segments, _note = sorted(b.glob("log/*/*"), key=lambda file: file.name)
+    lose_all_but(b, set(segments))
+    if ids(ll.open(folder).table("b").scan()) != [0, 1]:
+        pytest.fail("the verdict alone should do")
+
+    lose_all_but(folder / "lake", before)
+    with contextlib.suppress(ll.CorruptError):
+        snapshot = ll.open(folder).snapshot()
+        assert [1 in ids(snapshot.table(name).scan()) for name in "ab"] == [True, True]
