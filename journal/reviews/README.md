@@ -53,3 +53,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Long histories of every type](histories-of-every-type.md)
 - [The fixes for arrays, queues and readers](fixes-for-arrays-and-queues.md)
 - [The fixes for lost verdicts, lost pins and DuckDB's millisecond](lost-verdicts-and-pins.md)
+- [The fixes for floats in decimals, tuples, a restore's counts and the maintainer's health](floats-tuples-and-counts.md)

@@ -514,3 +514,27 @@ def test_a_null_list_of_fixed_size_has_no_null_items(lake):
     table = table_of(lake, pa.list_(item))
     table.append(pa.table({"v": pa.array([None, [1, 2]], pa.list_(item, 2))}))
     assert stored(lake) == [None, [1, 2]]
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "INSERT INTO t SELECT v, items FROM s",
+        "INSERT INTO t VALUES (1365940.13e0, [1365940.13e0])",
+        "INSERT INTO t SELECT v::DECIMAL(38, 10), items::DECIMAL(38, 10)[] FROM s",
+        "INSERT INTO t SELECT TRY_CAST(v AS DECIMAL), TRY_CAST(items AS DECIMAL[]) FROM s",
+        "INSERT INTO t VALUES (0, NULL); UPDATE t SET v = s.v, items = s.items FROM s",
+        "MERGE INTO t USING s ON t.v = s.v WHEN NOT MATCHED THEN INSERT *",
+    ],
+)
+def test_a_float_names_the_same_decimal_key_in_sql_and_in_rows(lake, write):
+    kind, wanted = pa.decimal128(38, 10), Decimal("1365940.13")
+    floats = pa.table({"v": [1365940.13], "items": [[1365940.13]]})
+    lake.create_table("s", floats.schema).append(floats)
+    table = lake.create_table("t", pa.schema({"v": kind, "items": pa.list_(kind)}), key=["v"])
+    lake.sql(write)
+    rows = [{"v": wanted, "items": [wanted]}]
+    assert table.get(floats.select(["v"])).to_arrow().to_pylist() == rows
+    table.upsert(floats)
+    assert table.scan().to_arrow().to_pylist() == rows
+    assert table.scan(where="v = 1365940.13e0::DECIMAL(38, 10)").count() == 1

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, FixedSizeListArray, ListArray, MapArray, RecordBatch,
-    RecordBatchOptions, StringArray, StructArray, new_null_array,
+    Array, ArrayRef, AsArray, Decimal128Array, FixedSizeListArray, ListArray, MapArray,
+    RecordBatch, RecordBatchOptions, StringArray, StructArray, new_null_array,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{CastOptions, cast_with_options, nullif};
@@ -17,7 +17,7 @@ use ledgerline_format::{
     ColumnId, DataFile, Definition, Field, FormerName, Location, Result, Type,
 };
 
-use crate::text::from_text;
+use crate::text::Number;
 use crate::types::{Form, leaf_type, stored_id};
 use crate::{define, invalid, widens};
 
@@ -241,13 +241,7 @@ impl Conform<'_> {
             }
             _ => return Err(self.mismatch(array, field)),
         };
-        let converted = match wanted {
-            DataType::Decimal128(_, scale) if array.data_type().is_floating() => {
-                digits(array, scale.unsigned_abs().into()).and_then(|it| from_text(&it, &wanted))
-            }
-            _ => cast(array, &wanted),
-        };
-        let converted = converted.map_err(misfit)?;
+        let converted = cast(array, &wanted).map_err(misfit)?;
         let is_exact =
             (widens(&given, &field.kind) && given != Type::Date) || comes_back(array, &converted);
         if is_exact { Ok(converted) } else { Err(inexact()) }
@@ -283,6 +277,9 @@ pub fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
     if array.data_type().is_decimal() && to.is_floating() {
         return cast(&cast(array, &DataType::Utf8)?, to);
     }
+    if makes_decimal(array.data_type(), to) {
+        return to_decimals(array, to, false);
+    }
     // Polars' bytes are views, which Arrow cannot cast to a fixed length in one step.
     if matches!((array.data_type(), to), (DataType::BinaryView, DataType::FixedSizeBinary(_))) {
         return cast(&cast(array, &DataType::LargeBinary)?, to);
@@ -295,19 +292,43 @@ pub fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
     Ok(converted)
 }
 
-/// Floats as text with at most `scale` places: a fraction as it is printed, and a whole number in full.
+/// Whether a cast is one for [`to_decimals`].
+pub fn makes_decimal(from: &DataType, to: &DataType) -> bool {
+    from.is_floating() && matches!(to, DataType::Decimal128(_, 0..))
+}
+
+/// Floats, rounded to the decimal type `to`. One that does not fit fails, or is null if `is_lenient`.
 ///
-/// Arrow's cast to a decimal multiplies in floats, and so makes up the digits after the sixteenth.
-fn digits(floats: &ArrayRef, scale: usize) -> Result<ArrayRef, ArrowError> {
-    let spell = |float: f64| {
+/// Arrow's cast multiplies in floats, and so makes up the last digits of a long decimal. Here a long
+/// one has the digits that a fraction is printed with, and a whole number's in full.
+pub fn to_decimals(
+    floats: &ArrayRef,
+    to: &DataType,
+    is_lenient: bool,
+) -> Result<ArrayRef, ArrowError> {
+    /// Below this, a product's error is too small to reach its last whole digit.
+    const LONG: f64 = 1e14;
+    let &DataType::Decimal128(precision, scale @ 0..) = to else { return cast(floats, to) };
+    let (most, places) = (10_i128.pow(precision.into()), usize::from(scale.unsigned_abs()));
+    let unit = 10_f64.powi(scale.into());
+    let unscaled = |float: f64| {
+        if (float * unit).abs() < LONG {
+            return Some((float * unit).round() as i128).filter(|it| it.abs() < most);
+        }
         // Only its length is used, since it rounds a tie upwards and Python to the even digit.
         let fewest = float.to_string().split_once('.').map_or(0, |(_, places)| places.len());
-        let short = format!("{float:.*}", fewest.min(scale));
-        if short.parse() == Ok(float) { short } else { format!("{float:.scale$}") }
+        let short = format!("{float:.*}", fewest.min(places));
+        let text = if short.parse() == Ok(float) { short } else { format!("{float:.places$}") };
+        Number::of(&text)?.unscaled(precision, scale)
     };
+    let misfit = |float| ArrowError::CastError(format!("{float:?} is out of the range of {to}"));
     let wide = cast(floats, &DataType::Float64)?;
-    let texts = wide.as_primitive::<Float64Type>().iter().map(|float| float.map(spell));
-    Ok(Arc::new(texts.collect::<StringArray>()))
+    let wide = wide.as_primitive::<Float64Type>();
+    let made: Decimal128Array = match is_lenient {
+        true => wide.unary_opt(unscaled),
+        false => wide.try_unary(|float| unscaled(float).ok_or_else(|| misfit(float)))?,
+    };
+    Ok(Arc::new(made.with_precision_and_scale(precision, scale)?))
 }
 
 /// Fails if a number has become infinity.

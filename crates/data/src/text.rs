@@ -123,7 +123,7 @@ impl Number {
         ((self.digits.len() as i64 + self.exponent).max(0), (-self.exponent).max(0))
     }
 
-    fn unscaled(&self, precision: u8, scale: i8) -> Option<i128> {
+    pub(crate) fn unscaled(&self, precision: u8, scale: i8) -> Option<i128> {
         if self.digits.is_empty() {
             return Some(0);
         }

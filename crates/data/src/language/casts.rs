@@ -12,7 +12,8 @@ use super::kernel::Kernel;
 use super::lists::Spelt;
 use super::spans::{Months, WithUnits, to_duration};
 use super::{bytes, days, zones};
-use crate::conform::{self, item_of};
+use crate::conform::{self, item_of, makes_decimal, to_decimals};
+use crate::text::loosened;
 
 /// A timestamp in UTC, or in no zone.
 pub fn timestamp(unit: TimeUnit, is_zoned: bool) -> DataType {
@@ -107,6 +108,12 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     read_times(value, &from, to);
     bytes::read(value, &from, to);
     bytes::spell(value, &from, to);
+    if within(&from, to, &makes_decimal) {
+        if is_lenient && from.is_nested() {
+            **value = cast(std::mem::take(value), loosened(&from));
+        }
+        **value = Decimals { to: to.clone(), is_lenient }.of([std::mem::take(&mut **value)]);
+    }
     if within(&from, to, &may_overflow) {
         return Ok(ToFloat { to: to.clone(), is_lenient }.of([std::mem::take(&mut **value)]));
     }
@@ -126,6 +133,28 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
     }
     Ok(expr)
+}
+
+/// Makes decimals of the floats in a value as `append` does, so that a float names one key in both.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Decimals {
+    /// The type that the whole value is cast to.
+    to: DataType,
+    is_lenient: bool,
+}
+
+impl Kernel for Decimals {
+    const NAME: &str = "decimals";
+
+    fn gives(&self, given: &[DataType]) -> DataType {
+        self.tried_on(&given[0])
+    }
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        change_toward(&arguments[0], &self.to, makes_decimal, &|floats, to| {
+            Ok(to_decimals(floats, to, self.is_lenient)?)
+        })
+    }
 }
 
 /// Readies the texts in a value for the dates and the timestamps that a cast makes of them.
@@ -225,9 +254,19 @@ pub fn change_within(
     does: fn(&DataType, &DataType) -> bool,
     change: &dyn Fn(&ArrayRef) -> Result<ArrayRef>,
 ) -> Result<ArrayRef> {
+    change_toward(values, to, does, &|part, _| change(part))
+}
+
+/// The same, for a change that needs the type which the part is cast to.
+fn change_toward(
+    values: &ArrayRef,
+    to: &DataType,
+    does: fn(&DataType, &DataType) -> bool,
+    change: &dyn Fn(&ArrayRef, &DataType) -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
     let from = values.data_type();
     if does(from, to) {
-        return change(values);
+        return change(values, to);
     } else if !within(from, to, &does) {
         return Ok(values.clone());
     }
@@ -241,7 +280,7 @@ pub fn change_within(
             _ => item_of(to),
         };
         let Some(to) = to else { return Ok(part.clone()) };
-        Ok(change_within(&make_array(part.clone()), to.data_type(), does, change)?.to_data())
+        Ok(change_toward(&make_array(part.clone()), to.data_type(), does, change)?.to_data())
     });
     let parts = parts.collect::<Result<Vec<_>>>()?;
     let field = |(field, at): (&FieldRef, usize)| {
@@ -252,6 +291,8 @@ pub fn change_within(
         DataType::Map(entry, is_sorted) => DataType::Map(field((entry, 0)), *is_sorted),
         DataType::List(item) => DataType::List(field((item, 0))),
         DataType::LargeList(item) => DataType::LargeList(field((item, 0))),
+        DataType::ListView(item) => DataType::ListView(field((item, 0))),
+        DataType::LargeListView(item) => DataType::LargeListView(field((item, 0))),
         DataType::FixedSizeList(item, size) => DataType::FixedSizeList(field((item, 0)), *size),
         other => other.clone(),
     };
