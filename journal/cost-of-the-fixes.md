@@ -47,7 +47,7 @@ The fixes after `a8c2f0b` were not timed together. None adds a request to an app
 - [Reads of a long imported file](bugs/parts-of-large-imports.md) fetch whole parts to check them, so one narrow column takes several times the bytes.
 - [Rows from a generator or a reader](bugs/buffer-filled-again.md) are copied once. [The offsets of all rows from Python](bugs/panic-at-a-malformed-dictionary.md) are checked once.
 - [A merge that only inserts, or has conditions](bugs/merge-left-a-key-unclaimed.md), runs its source twice.
-- [Groups of a join](bugs/false-key-of-groups.md) may be planned twice, and sorts that were wrongly left out are run.
+- [Groups of a join](bugs/false-key-of-groups.md) may be planned twice, and sorts that were wrongly left out are run. [Groups of sorted rows](bugs/rank-taken-for-a-key.md) may be sorted again.
 - [Java clients](bugs/stream-in-another-table.md) are shown about twice the snapshots, and their current one's id is not the version.
 
 The format gained four optional things: [checksums of an import's parts](bugs/damaged-long-import.md), [a data file's name and a set's checksum](bugs/object-in-the-place-of-another.md), and [the epoch of a writer's last batch](bugs/shut-out-and-expired.md).

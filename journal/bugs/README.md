@@ -296,6 +296,8 @@ One that is marked open may be so only in part, and its file says which.
 - [Groups of a join were taken to have the key of one side](false-key-of-groups.md)
 - [A running maximum, minimum or count was taken for sorted](running-extremes-taken-for-sorted.md)
 - [A join of two sorted sides was taken to be sorted by both](join-taken-for-sorted.md)
+- [A rank of groups was taken for their key](rank-taken-for-a-key.md)
+- [A recursive `UNION` lost rows](recursive-union-lost-rows.md)
 - [Some queries that DuckDB answers are refused](valid-queries-that-are-refused.md) **Open**
 - [Groups could not be sorted by a value that has no name](sorted-by-a-value-with-no-name.md)
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)

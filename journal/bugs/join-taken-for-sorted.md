@@ -4,7 +4,7 @@
 
 **Cause.** DataFusion takes the rows of a hash join to be in the order of the side that streams, and then of the side that is held. That is true only if the first has no ties.
 
-**Fix.** The join is not told of the held side's order (`language/joined.rs`).
+**Fix.** The join is not told of the held side's order (`language/unsorted.rs`).
 
 **Test.** `test_a_join_of_sorted_sides_is_not_sorted_by_both`.
 

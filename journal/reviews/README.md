@@ -47,6 +47,7 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [The fixes for engines' writes beside changes of columns](fixes-for-changes-of-columns.md)
 - [What is sought in lists and maps](sought-values.md)
 - [Stacked queries, and what the optimiser believes of their rows](stacked-queries.md)
+- [The fixes for false keys and orders](fixes-for-keys-and-orders.md)
 - [False alarms of the new checks, and torn key indexes](false-alarms-and-torn-indexes.md)
 - [Arrays from Python, and the fuzzer's older grammars](arrays-and-grammars.md)
 - [Histories under faults, millions of rows, and a torn lake log](histories-under-faults.md)

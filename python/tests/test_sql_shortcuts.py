@@ -107,3 +107,38 @@ def test_a_join_of_sorted_sides_is_not_sorted_by_both(query, sides, join):
     depots = "(SELECT depot, rank() OVER (ORDER BY depot) AS d FROM loads) y"
     joined = sides.format(bays=bays, depots=depots, join=join)
     check(query.format(f"{joined} ON x.depot = y.depot"))
+
+
+@pytest.mark.parametrize("rank", ["rank", "dense_rank"])
+@pytest.mark.parametrize("ties", ["id", "id DESC", "id DESC LIMIT 2"])
+@pytest.mark.parametrize(
+    "groups",
+    [
+        "SELECT id, max(depot) AS most FROM loads GROUP BY id",
+        "SELECT id, max(depot) AS most FROM loads GROUP BY id HAVING count(*) > 0",
+        "SELECT DISTINCT ON (id) id, depot AS most FROM loads",
+    ],
+)
+def test_a_rank_in_the_place_of_the_key_of_groups_has_ties(groups, ties, rank):
+    check(f"SELECT {rank}() OVER (ORDER BY most) AS r, id FROM ({groups}) z ORDER BY r, {ties}")
+
+
+STEPS = """WITH RECURSIVE steps AS (
+    SELECT * FROM (VALUES (1, NULL, 2), (1, 2, NULL), (2, 2, 2), (3, 3, 3), (2, 2, 2)) v(a, b, c)
+    UNION SELECT a + 1, c, b FROM steps WHERE a < 4)"""
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"{STEPS} SELECT * FROM steps ORDER BY 1, 2, 3",
+        f"SELECT ({STEPS} SELECT count(*) FROM steps)",
+        f"""INSERT INTO loads {STEPS} SELECT 7, a, b, c FROM steps;
+            SELECT * FROM loads ORDER BY 1, 2, 3, 4""",
+        f"""WITH RECURSIVE rounds AS (SELECT 0 AS n UNION
+                SELECT n + 1 FROM rounds, ({STEPS} SELECT * FROM steps) s WHERE b = 3 AND n < 3)
+            SELECT * FROM rounds ORDER BY 1""",
+    ],
+)
+def test_a_recursive_union_loses_no_row_after_two_that_hash_alike(script):
+    check(script)

@@ -25,6 +25,7 @@ mod moments;
 mod moving;
 mod named;
 mod percentile;
+mod recursive;
 mod replaced;
 mod running;
 mod script;

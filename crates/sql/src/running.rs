@@ -33,6 +33,7 @@ use ledgerline_data::language::unwound;
 use ledgerline_data::memory::Allowance;
 
 use crate::named;
+use crate::recursive::sifted;
 use crate::spill::spilling;
 use crate::stack::with_room;
 
@@ -100,7 +101,7 @@ impl Stop {
         }
         let makes_values =
             node.children().len() != 1 || matches!(node.name(), "UnnestExec" | "ProjectionExec");
-        let node = spilling(&node).unwrap_or(node);
+        let node = spilling(&node).or_else(|| sifted(&node)).unwrap_or(node);
         Ok(Transformed::yes(if makes_values { watched(node, false) } else { node }))
     }
 

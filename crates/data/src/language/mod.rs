@@ -16,7 +16,6 @@ mod dialect;
 mod doubling;
 mod floats;
 mod in_place;
-mod joined;
 mod kernel;
 mod keys;
 mod last;
@@ -38,6 +37,7 @@ mod spans;
 mod stored;
 mod times;
 mod unique;
+mod unsorted;
 mod zeros;
 mod zones;
 

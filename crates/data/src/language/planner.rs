@@ -16,13 +16,13 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
 use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
 use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 
 use super::casts::timestamp;
-use super::joined::HideHeldOrder;
 use super::kernel::Kernel;
 use super::last::LastTouches;
 use super::once::NullIf;
@@ -30,6 +30,7 @@ use super::pulled::NamePulled;
 use super::pushdown::careful;
 use super::quantified::Unsettled;
 use super::unique::TrueKeys;
+use super::unsorted::{HideHeldOrder, HideKeysOfGroups};
 use super::{arithmetic, depth, lists};
 use crate::conform::item_of;
 
@@ -85,6 +86,8 @@ fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
     let chosen = rules.iter().position(|rule| rule.name() == JoinSelection::new().name());
     rules.insert(chosen.map_or(0, |at| at + 1), Arc::new(HideHeldOrder));
+    let sorted = rules.iter().position(|rule| rule.name() == EnsureRequirements::new().name());
+    rules.insert(sorted.unwrap_or(0), Arc::new(HideKeysOfGroups));
     rules
 }
 

@@ -1,15 +1,11 @@
-//! A hash join gives its rows in the order of the side that streams through it, and in no other.
-//!
-//! DataFusion takes rows that tie there to be in the order of the side that is held, and drops a
-//! sort on both. But each of the tied rows meets all its matches before the next meets any. So the
-//! join is not told of that side's order.
+//! Keeps from DataFusion what would make it drop a sort that is needed.
 
 use std::fmt;
 use std::sync::Arc;
 
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{JoinType, Result, Statistics};
+use datafusion::common::{Constraints, JoinType, Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::joins::HashJoinExec;
@@ -21,6 +17,12 @@ use datafusion::physical_plan::{
 
 type Plan = Arc<dyn ExecutionPlan>;
 
+/// A hash join gives its rows in the order of the side that streams through it, and in no other.
+///
+/// DataFusion takes rows that tie there to be in the order of the side that is held, and drops a
+/// sort on both. But each of the tied rows meets all its matches before the next meets any. So the
+/// join is not told of that side's order.
+///
 /// Comes after the sides of joins are chosen, and before sorts are added and dropped.
 #[derive(Debug)]
 pub struct HideHeldOrder;
@@ -55,6 +57,34 @@ impl PhysicalOptimizerRule for HideHeldOrder {
     }
 }
 
+/// Rows that are sorted by a key are sorted by whatever follows it. But DataFusion knows the key of
+/// groups by its position, and takes any column that a projection puts there for a key.
+///
+/// Comes just before sorts are added and dropped.
+#[derive(Debug)]
+pub struct HideKeysOfGroups;
+
+impl PhysicalOptimizerRule for HideKeysOfGroups {
+    fn name(&self) -> &str {
+        "HideKeysOfGroups"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+
+    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+        if !may_be_sorted(&plan)? {
+            return Ok(plan);
+        }
+        let hidden = plan.transform_up(|node| {
+            let has_key = !node.equivalence_properties().constraints().is_empty();
+            Ok(if has_key { Transformed::yes(Unsorted::of(node)) } else { Transformed::no(node) })
+        });
+        Ok(hidden?.data)
+    }
+}
+
 /// Whether any step has an order, or will be given one.
 fn may_be_sorted(plan: &Plan) -> Result<bool> {
     plan.exists(|step| {
@@ -63,7 +93,7 @@ fn may_be_sorted(plan: &Plan) -> Result<bool> {
     })
 }
 
-/// Passes its input's rows on, and says all of them that it does, but for their order.
+/// Passes its input's rows on, and says all of them that it does, but for their order and keys.
 #[derive(Debug)]
 struct Unsorted {
     input: Plan,
@@ -74,6 +104,7 @@ impl Unsorted {
     fn of(input: Plan) -> Plan {
         let mut known = input.equivalence_properties().clone();
         known.clear_orderings();
+        known.set_constraints(Constraints::default());
         let properties = (**input.properties()).clone().with_eq_properties(known).into();
         Arc::new(Self { input, properties })
     }
