@@ -153,6 +153,7 @@ One that is marked open may be so only in part, and its file says which.
 ## Found along the way
 
 - [An engine's append was refused for a key that was there all along](append-refused-for-an-old-key.md)
+- [An engine's append is refused if another write brought one of its keys meanwhile](append-refused-for-a-new-key.md) **Open**
 - [`regexp_like(path, '\\')` deleted the wrong rows, and `regexp_replace` dropped `$5`](backslash-and-dollar-in-regular-expressions.md)
 - [A store node with a bad sector restarted for ever, and was not repaired](bad-sector-never-repaired.md)
 - [A writer that had been held up hid the loss of a log's last segment](bookmark-of-a-slow-writer.md)

@@ -607,6 +607,15 @@ def test_an_append_is_refused_only_for_a_key_that_came_meanwhile(
     assert (send(catalog, change), ids(native.scan())) == (status, left)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upsert sends the same")
+def test_an_engines_append_is_not_refused_for_a_racing_write_of_its_key(catalog):
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"])
+    native.append(rows(1))
+    change = prepare(catalog, "t", lambda t: t.append(rows(7)))
+    native.upsert(rows(7))
+    assert (send(catalog, change), ids(native.scan())) == (200, [1, 7, 7])
+
+
 def test_of_two_engines_that_upsert_a_new_key_one_is_refused_however_it_retries(catalog):
     native = catalog.lake.create_table("t", SCHEMA, key=["id"])
     first, second = catalog.load("t"), catalog.load("t")
