@@ -17,4 +17,12 @@ By someone who wrote none of `4765b91`, `68a3f49` and `d3617de`.
 **The changed tests are as strict.** One expected a refusal of a null that its table allows, which was always saved when it was not encoded. Its replacement asks for the exact rows, and for a refusal where the table requires the member. A panic fails both.
 The other lost its mark and gained cases.
 
-**Not tried.** Times of an optimised build, and older releases of the libraries. The reader that keeps failing was only read, beside its test.
+**Not tried.** Times of an optimised build, and older releases of the libraries.
+
+**These fixes in turn** (`25a5401`), by someone else.
+- Found, and fixed: `set_index(0, drop=False)` was newly refused.
+- The test of shared dictionaries left the cost of copying a part out of its bound, so it failed at times in an optimised build. It now measures that, allows 10 checks where it allowed 25, and takes the least of three rounds.
+  On a loaded machine it passed 20 times of 20 in a debug build, which is what the tests use, and 19 in an older optimised one. With the check made for each batch, all four cases fail.
+- Held, beside the older build: a dictionary or runs refilled in place between parts, eleven names of an index, and six types through `to_polars`. pyarrow was always a declared dependency.
+- A reader that failed in mid-read, at a missing file or a bad cast, fails again for pyarrow, Polars and DuckDB. The older build gave each of them no rows.
+- The excuse for a queue was only read.

@@ -113,9 +113,7 @@ def _to_arrow(rows: Any) -> Any:
     import pyarrow as pa
 
     if is_a(rows, "pandas", "DataFrame"):
-        # A named index is data. An unnamed one is only what filtering left behind.
-        is_named = any(name not in (None, "") for name in rows.index.names)
-        table = pa.Table.from_pandas(rows, preserve_index=is_named)
+        table = pa.Table.from_pandas(rows, preserve_index=_is_index_data(rows))
         levels = map(rows.index.get_level_values, range(rows.index.nlevels))
         return _checked(table, [*(values for _, values in rows.items()), *levels])
     if isinstance(rows, Mapping):
@@ -133,6 +131,23 @@ def _to_arrow(rows: Any) -> Any:
             return pa.table({"": pa.nulls(len(rows))}).select([]) if rows else pa.table({})
         return _to_arrow({name: [row.get(name) for row in rows] for name in columns})
     raise _not_rows(rows)
+
+
+def _is_index_data(frame: Any) -> bool:
+    """A named index is data. An unnamed one is only what filtering left behind."""
+    import pandas
+
+    for level, name in enumerate(frame.index.names):
+        if name:
+            return True
+        if name not in (None, "", b""):
+            # `set_index(0, drop=False)` only repeats a column.
+            values = frame.index.get_level_values(level)
+            if not any(
+                it == name and values.equals(pandas.Index(own)) for it, own in frame.items()
+            ):
+                return True
+    return False
 
 
 def _column(name: str, values: Any) -> Any:

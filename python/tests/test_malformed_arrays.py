@@ -123,8 +123,13 @@ def test_values_that_many_batches_share_are_checked_once(form, given):
         table.append(given(batches))
         return time.thread_time() - start
 
+    # To copy a part costs by its dictionary's length, even if the values need no check.
+    plain = pa.repeat(pa.scalar(b"a", pa.binary(1)), len(texts) if form == "dictionary" else 100)
     batches = slices(form, texts)
-    assert work(batches) < 25 * work(batches[:1]) + 2 * work(slices(form, texts[:100]))
+    cases = batches, batches[:1], slices(form, plain)
+    rounds = [[work(it) for it in cases] for _ in range(3)]
+    many, one, unchecked = map(min, zip(*rounds, strict=True))
+    assert many < 10 * one + 2 * unchecked
 
 
 @pytest.mark.parametrize("given", [pa.Table.from_batches, iter])

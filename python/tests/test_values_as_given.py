@@ -469,6 +469,18 @@ def test_an_index_is_data_though_its_name_is_zero(lake):
     assert table.scan(where='"0" IS NOT NULL').to_arrow().to_pylist() == [{"0": "a", "1": 1}]
 
 
+@pytest.mark.filterwarnings("ignore:The DataFrame has non-str index name")
+@pytest.mark.parametrize("append", [False, True])
+def test_an_index_named_zero_may_repeat_its_column(lake, append):
+    table = lake.create_table("t", pa.schema({"0": pa.string(), "1": pa.int64()}))
+    frame = pd.DataFrame([["a", 1], [None, 2]]).set_index(0, drop=False, append=append)
+    table.append(frame)
+    assert table.scan().to_arrow().to_pydict() == {"0": ["a", None], "1": [1, 2]}
+    frame[0] = "b"
+    with pytest.raises(ll.InvalidInputError):
+        table.append(frame)
+
+
 @pytest.mark.parametrize(
     "values",
     [
