@@ -17,4 +17,16 @@ That one is DataFusion's `last_value` of an empty batch, where only a debug buil
 
 **Errors that [were left](../bugs/valid-queries-that-are-refused.md).** Under one query in a hundred fails inside DataFusion, and gives no rows. A few of those, with nested unions or `EXCEPT ALL`, were not traced.
 
-**Not tried.** Columns other than integers and text, joins that spill, and changes of schema.
+## Other types, and spills
+
+| Attacked, on an optimised build | Result |
+|---|---|
+| 5,300 stacked queries of floats, decimals, dates, timestamps, booleans and long text, on tables with added, renamed and widened columns. About half gave no rows | One was wrong, by the running count above, and is right since its fix |
+| 12,000 expressions, each with its constants and with columns that hold them | Held |
+| 74 joins, groups, sorts and limits of 900,000 rows in 300 to 500 MB | 46 were right, of which seven spilled. 28 were refused for memory |
+| 50 by hand, from reading the rules for limits, empty relations, outer joins and `DISTINCT` | No wrong answer |
+| 900 with two expressions that are printed alike, and 1,300 random sorts of such | [Some sorts were wrong](../bugs/sort-key-printed-alike.md). Most are fixed |
+
+TPC-H's answers are right at scale 0.02.
+
+**Not tried.** Nested types in stacked queries, and spills in any number.

@@ -214,6 +214,8 @@ def test_groups_are_sorted_by_a_value_that_has_no_name(lake, query):
         "SELECT k AS p, k AS q FROM a UNION ALL SELECT 1, 2 FROM b ORDER BY p, q",
         "SELECT -n FROM (SELECT rank() OVER (ORDER BY x) AS n FROM a) s",
         "SELECT a.k AS p, a.x AS k, unnest([a.k, 1]) AS u FROM a",
+        "SELECT sum((k + x) * 2) AS p, sum(k + x * 2) AS q FROM a",
+        "SELECT bool_or(k > 2) OVER (ORDER BY x ROWS 1 PRECEDING) FROM a",
     ],
 )
 def test_what_duckdb_answers_is_not_refused(lake, query):
@@ -252,3 +254,36 @@ def test_a_change_reads_only_the_rows_that_its_clause_has(lake, change, why):
         duckdb.connect().execute(TABLES + change)
     with pytest.raises(ll.InvalidInputError, match=why):
         lake.sql(change)
+
+
+STILL_ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="keys printed alike")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT z FROM (SELECT z + 0 AS z FROM c) ORDER BY z::BOOLEAN::INT, z DESC",
+        "SELECT sum(z) FROM c GROUP BY k ORDER BY sum(z)::BOOLEAN::INT, k",
+        "SELECT (y * 3)::TEXT FROM (SELECT y FROM b) ORDER BY (y * 3)::TEXT::INT",
+        "SELECT j::TEXT AS q FROM (SELECT j * 3 AS j FROM d) s GROUP BY q, j ORDER BY j",
+        "SELECT j::TEXT AS q FROM (SELECT j * 3 AS j FROM d) s GROUP BY 1, j ORDER BY j",
+        "SELECT k * (3 - z) AS q FROM c GROUP BY k * (3 - z), k, z ORDER BY k * 3 - z",
+        "SELECT z AS k, k AS z FROM (SELECT k + 0 AS k, z + 0 AS z FROM c) ORDER BY k",
+        "SELECT -k AS k, k AS was FROM (SELECT k + 0 AS k FROM c) ORDER BY 1 LIMIT 2",
+        "SELECT k::BOOLEAN::INT, z FROM (SELECT k + 0 AS k, z FROM c) ORDER BY k * 2 - z",
+        "SELECT sum(z * 2)::TEXT FROM c GROUP BY k ORDER BY sum(z * 2)",
+        "SELECT k FROM c GROUP BY k, k + 1, k + z ORDER BY (k + z) * 2",
+        "SELECT count(*) FROM c GROUP BY z::BOOLEAN::INT ORDER BY z::BOOLEAN::INT",
+        pytest.param(
+            "SELECT k * (3 - z) AS q FROM c GROUP BY k * (3 - z), ROLLUP (k, z) "
+            "HAVING z > 0 ORDER BY k * 3 - z",
+            marks=STILL_ALIKE,
+        ),
+        pytest.param(
+            "SELECT j::TEXT AS q FROM (SELECT j * 3 AS j FROM d) s GROUP BY 1, s.j ORDER BY j",
+            marks=STILL_ALIKE,
+        ),
+    ],
+)
+def test_a_sort_key_is_not_taken_for_a_column_that_is_printed_alike(lake, query):
+    assert rows(lake.sql(query).to_arrow()) == duckdb.connect().execute(TABLES + query).fetchall()

@@ -4,6 +4,9 @@
 //! tables, as in `SELECT -kg AS kg FROM t ORDER BY kg + 1`. The planner takes the result's there
 //! too, and does not see that an expression is one that `DISTINCT` has kept. So such names are
 //! hidden from it, and are looked up once the query is planned.
+//!
+//! It also takes any part of a key for a selected column that is printed alike, and prints neither
+//! casts nor brackets. So such parts are made to look different.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -21,7 +24,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, VisitMut, VisitorMut};
 use ledgerline_data::language::{call, session};
 
-use crate::grouping::is_aggregate;
+use crate::grouping::{self, is_aggregate};
 use crate::tables::quoted;
 use crate::using;
 
@@ -106,7 +109,9 @@ impl VisitorMut for Prepare {
         {
             for key in keys {
                 prepare_key(&mut key.expr, select);
+                rename_totals(&mut key.expr, select);
                 hide_place(&mut key.expr, select);
+                hide_taken_name(&mut key.expr, select);
             }
         }
         ControlFlow::Continue(())
@@ -124,6 +129,7 @@ pub fn select_of(body: &SetExpr) -> Option<&ast::Select> {
 }
 
 fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
+    let has_groups = select.group_by != ast::GroupByExpr::Expressions(Vec::new(), Vec::new());
     let (mut aliases, mut casts) = (Vec::new(), BTreeSet::new());
     for item in &select.projection {
         match item {
@@ -133,10 +139,14 @@ fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
                 aliases.extend(replaced.map(|it| (&it.column_name, bare(&it.expr))));
             }
             // The planner gives a cast the name of its column.
-            SelectItem::UnnamedExpr(ast::Expr::Cast { expr, .. }) => casts.extend(name_of(expr)),
+            SelectItem::UnnamedExpr(ast::Expr::Cast { expr, .. }) => {
+                casts.extend(name_of(if has_groups { expr } else { uncast(expr) }));
+            }
             _ => {}
         }
     }
+    let computed_from = keys_of_other_keys(select);
+    casts.extend(computed_from.iter().map(String::as_str));
     match bare(key) {
         ast::Expr::Value(_) => return,
         ast::Expr::Identifier(name)
@@ -155,9 +165,86 @@ fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
         *key = ast::Expr::value(ast::Value::Number((at + 1).to_string(), false));
         return;
     }
-    let has_groups = select.group_by != ast::GroupByExpr::Expressions(Vec::new(), Vec::new());
     let hides_all = select.distinct == Some(ast::Distinct::Distinct) && !has_groups;
-    let _ = key.visit(&mut Hide { aliases, casts, hides_all, skipped: 0, in_total: 0 });
+    // What is grouped or distinct must still be recognised.
+    let is_kept = (has_groups || select.distinct.is_some())
+        && (casts_twice(&select.group_by) || casts_twice(&select.projection));
+    let parts_casts = !is_kept;
+    let _ =
+        key.visit(&mut Hide { aliases, casts, hides_all, parts_casts, skipped: 0, in_total: 0 });
+}
+
+/// The grouped columns from which the other keys are computed, as in `GROUP BY at::DATE, at`.
+/// None if a key needs any other column, since it could not be computed again.
+fn keys_of_other_keys(select: &ast::Select) -> Vec<String> {
+    let (ast::GroupByExpr::Expressions(keys, _), None) = (&select.group_by, &select.distinct)
+    else {
+        return Vec::new();
+    };
+    let mut keys = keys.clone();
+    for key in &mut keys {
+        grouping::resolve(key, &select.projection);
+        let named = select.projection.iter().find_map(|item| match (item, &*key) {
+            (SelectItem::ExprWithAlias { expr, alias }, ast::Expr::Identifier(name)) => {
+                (alias.value == name.value && name_of(expr).is_none()).then_some(expr)
+            }
+            _ => None,
+        });
+        if let Some(value) = named {
+            *key = value.clone();
+        }
+    }
+    let (plain, computed): (Vec<_>, Vec<_>) =
+        keys.iter().map(bare).cloned().partition(|key| name_of(key).is_some());
+    let mut names = Vec::new();
+    let search = ast::visit_expressions(&computed, |part| {
+        match (part, name_of(part)) {
+            (ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_), _) => {
+                return ControlFlow::Break(());
+            }
+            (_, Some(_)) if !plain.contains(bare(part)) => return ControlFlow::Break(()),
+            (_, name) => names.extend(name.map(str::to_owned)),
+        }
+        ControlFlow::Continue(())
+    });
+    if search.is_break() { Vec::new() } else { names }
+}
+
+fn is_cast_of_cast(expr: &ast::Expr) -> bool {
+    matches!(expr, ast::Expr::Cast { expr, .. } if matches!(bare(expr), ast::Expr::Cast { .. }))
+}
+
+fn casts_twice(sql: &impl ast::Visit) -> bool {
+    let test = |it: &_| match is_cast_of_cast(it) {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    };
+    ast::visit_expressions(sql, test).is_break()
+}
+
+/// The cast of an aggregate has that aggregate's name too, so the key's own is given another.
+fn rename_totals(key: &mut ast::Expr, select: &ast::Select) {
+    let total = |expr: &ast::Expr| match expr {
+        ast::Expr::Function(call) if is_aggregate(expr) && call.filter.is_none() => {
+            Some(call.name.to_string().to_lowercase()).filter(|name| name != "grouping")
+        }
+        _ => None,
+    };
+    let cast = Vec::from_iter(select.projection.iter().filter_map(|item| match item {
+        SelectItem::UnnamedExpr(expr) if matches!(bare(expr), ast::Expr::Cast { .. }) => {
+            total(uncast(expr))
+        }
+        _ => None,
+    }));
+    let _ = ast::visit_expressions_mut(key, |part| {
+        if select.distinct.is_none()
+            && total(part).is_some_and(|name| cast.contains(&name))
+            && let ast::Expr::Function(call) = part
+        {
+            call.filter = Some(ast::Expr::value(ast::Value::Boolean(true)).into());
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 /// After groups, the planner would refuse a column that is computed from them and has no name.
@@ -174,6 +261,36 @@ fn hide_place(key: &mut ast::Expr, select: &ast::Select) {
         && name_of(value).is_none()
     {
         *key = hidden_by(PLACE, "", &at.to_string());
+    }
+}
+
+/// In `SELECT b AS a, a AS c`, the planner would take the result's `a` for `c` if the table has no name.
+fn hide_taken_name(key: &mut ast::Expr, select: &ast::Select) {
+    let items = Vec::from_iter(select.projection.iter().map_while(|item| match item {
+        SelectItem::UnnamedExpr(expr) => Some((expr, None)),
+        SelectItem::ExprWithAlias { expr, alias } => Some((expr, Some(&*alias.value))),
+        _ => None,
+    }));
+    let is_meant = |at: usize, alias: &str| match bare(key) {
+        ast::Expr::Identifier(name) => name.value == alias,
+        ast::Expr::Value(it) => it.value == ast::Value::Number((at + 1).to_string(), false),
+        _ => false,
+    };
+    let is_taken = |at: usize, alias: &str| {
+        let mut others = items.iter().enumerate().filter(|(other, _)| *other != at);
+        others.any(|(_, (value, _))| name_of(uncast(value)) == Some(alias))
+    };
+    let found = (0..items.len())
+        .find(|&at| items[at].1.is_some_and(|alias| is_meant(at, alias) && is_taken(at, alias)));
+    if let Some(at) = found {
+        *key = hidden_by(PLACE, "", &at.to_string());
+    }
+}
+
+fn uncast(expr: &ast::Expr) -> &ast::Expr {
+    match bare(expr) {
+        ast::Expr::Cast { expr, .. } => uncast(expr),
+        other => other,
     }
 }
 
@@ -212,6 +329,8 @@ struct Hide<'a> {
     aliases: Vec<(&'a ast::Ident, &'a ast::Expr)>,
     casts: BTreeSet<&'a str>,
     hides_all: bool,
+    /// Whether a call may be put between two casts, of which the planner would drop the inner one.
+    parts_casts: bool,
     /// How deep the visit is within a subquery, or within what it has written itself.
     skipped: usize,
     /// How many aggregates and windows it is within.
@@ -272,6 +391,11 @@ impl VisitorMut for Hide<'_> {
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
         match self.skipped {
+            0 if self.parts_casts && self.in_total == 0 && is_cast_of_cast(expr) => {
+                if let ast::Expr::Cast { expr: inner, .. } = expr {
+                    **inner = call("coalesce", [(**inner).clone()]);
+                }
+            }
             0 => self.in_total -= usize::from(is_total(expr)),
             _ => self.skipped -= 1,
         }
