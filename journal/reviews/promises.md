@@ -383,3 +383,29 @@ Fresh seeds, in about equal parts of all six kinds. The 100,000 that were wanted
 | `f7ddd16` | 17,000 | 4398108511444 passed the limit of 30 s of real time, with a load average of about 100. Alone the same history passes in 4 s |
 
 The simulation caught all 98 mutants: 97 at `9043439`, and the one that came later at `2b42a40`. None took 5,000 seeds. The whole model passed at `f7ddd16`.
+
+## At `04af678`
+
+Run by a tenth person who wrote none of the code, on the optimised build, with fresh seeds but for the two of `check-meddling`, and a load average of 80 to 240. These are all the runs. They say nothing of later fixes.
+
+| The outside check: seed | Relays | Seconds | Faults | Commits | Its own judge | In the record |
+|--:|--:|--:|--:|--:|---|---|
+| 285689 | 2 | 220 | 78 | 14,747 | Failed 5 times | All (a) |
+| 508241 | 0 | 220 | 85 | 13,560 | Passed | |
+| 471321 | 2 | 800 | 312 | 30,882 | Failed 7 times | (a) 5 times, (m) twice |
+
+No run showed a commit lost, doubled or torn, a wrong read or a hang. Every version was seen, the long run trimmed the lake log, and each judge caught all 27 lies. Each failure was also traced in the raw record.
+
+- **(a) still breaks promise 79 as it is written.** In the two runs that failed, 16 appends were refused, six of them so late that the judge excused them. For each, a write that was sent after the load and acknowledged before the refusal had brought one of its keys. None of their rows is in any version.
+- **(m) breaks none.** Versions 616 and 915 each dropped a column that a restore then brought back. Just the ranges that ended with that column gave updates, of exactly the 20 and 22 rows with a value in it.
+
+| Our own | Seed | Faults | Versions | |
+|---|--:|--:|--:|---|
+| `check-zombies`, on `f7ddd16`, which lacks one refusal in SQL | 544676 | 450 | 33,722 | Passed |
+| `check-meddling` | 898179 | 115 | 12,419 | Passed |
+| `check-meddling` | 537310 | 124 | 15,001 | Passed |
+| `check-trim` | 454040 | 44 | 26,875 | Passed |
+| `check-edges` | 274661 | 18 | 9,123 | Passed |
+| `check-gateway` | 531202 | 9 | 4,380 | Passed |
+
+There was no time for `check-meddling` with a fresh seed.
