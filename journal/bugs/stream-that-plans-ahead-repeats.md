@@ -1,5 +1,7 @@
 # A Spark stream that plans ahead started again if its place was forgotten
 
+**Open.** Only with `async-micro-batch-planning-enabled`, which is off by default, and only if the note of the stream's place is lost too, or was never made. `a_place_in_an_old_table_outlasts_a_sum_that_lands_late` is expected to fail.
+
 **Showed.** A stream with `async-micro-batch-planning-enabled` read a table and was stopped. The table got 260 appends, and the catalog lost its history, as it does after two days with no load. The stream then gave every row from the first, with no error.
 
 **Cause.** That planner takes a place that it cannot find for no place, where the ordinary one fails. On Iceberg's own tables what lay before the place has expired with it.
@@ -21,7 +23,8 @@ Eight clients loaded a busy table from two catalogs for 40 s. Of some 400 places
 - With that planner, `availableNow` went on in a new history that had lost the stream's first snapshot but not its place. It now [fails as the ordinary one does](stream-of-what-is-available.md), and goes on under another trigger. The first snapshot is a place like any other.
 - A raised `ledgerline.incremental-commits` no longer brings back, for Java clients, appends that they were shown and that were forgotten after the first 10,000 commits.
 
-It does not help a checkpoint whose place was lost under an earlier release, or once the notes have been deleted. Past the first 10,000 commits they last two days but for their sum, which a late put can set back.
+**Left.** It does not help a checkpoint whose place was lost under an earlier release, or once the notes have been deleted. Past the first 10,000 commits they last two days but for their sum, which a late put can set back.
+If no Java client loads the table in those days, the place is lost. With Spark, every row then came again from a history that went back to the table's creation, as one does under a raised `ledgerline.incremental-commits`.
 Nor does Spark take in new notes for a table in its cache that has not changed, which matters only if the checkpoint has just come from another process.
 
 **Tried.** Three other fixes were built, and run with Spark 4.1 and Iceberg 1.12. A stream whose place is lost makes the same requests as one that began on an empty table, so the catalog must refuse both or keep the place.
@@ -31,3 +34,5 @@ Nor does Spark take in new notes for a table in its cache that has not changed, 
   But the planner first refreshes its table, and a table that has changed asks no more. So all rows came again if a commit fell between the opening and that refresh, and from a table in Spark's cache. And a stream that had begun on an empty table failed when it was started again.
 - **A snapshot for each of a table's first 10,000 appends,** so that a new history has the same places. This mended the case above. But rows still came again if the ordinary planner had left the place, if a load had come between two appends of one millisecond,
   or if another server's history had won on an older table. And every engine paid: at 9,900 appends, in one run of unoptimised builds on a busy machine, a first load took 17.6 s where it took 3.8, and each later one 1.3 s where it took 0.08.
+
+**Left to try.** Nothing has been built for the late sum. Cleanup could fold a day's notes into an object that is never overwritten before it deletes them. Taking every sum of a past day for a late one would be simpler, but would stop streams that go on today after an idle weekend.

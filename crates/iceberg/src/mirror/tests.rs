@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use ledgerline::{Isolation, Lake, Options, Table, TableId, TableOptions, Target, VacuumOptions};
 use ledgerline_bucket::testing::{Faults, Faulty};
-use ledgerline_bucket::{Env, Memory};
+use ledgerline_bucket::{Env, Hedging, Memory};
 use ledgerline_format::{Change, DataFile, Location, layout};
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
@@ -230,6 +230,51 @@ async fn no_place_is_lost_to_a_race_or_to_a_sum_that_lands_late() {
     let Followed { places, found, .. } = follow(&Mirrors::new(), &table).await;
     // The earlier stops, then the signpost, the version and its tip.
     assert_eq!(found.len() - places.len(), 69 + 3);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a place is lost")]
+async fn a_place_in_an_old_table_outlasts_a_sum_that_lands_late() {
+    let (mirrors, (table, _)) = (Mirrors::new(), table_with_two_rows().await);
+    let (objects, sum) = (table.lake().logs().objects(), layout::places(table.id(), None) + "sum");
+    let limit = async |most: &str| {
+        let property = ("ledgerline.incremental-commits".into(), Some(most.into()));
+        table.configure(None, None, None, [property].into()).await.unwrap();
+    };
+    limit("1").await;
+    follow(&mirrors, &table).await;
+    let late = objects.get(&sum, None, Hedging::Normal).await.unwrap().unwrap().bytes;
+    sleep(Duration::from_secs(60)).await;
+    table.append(record_batch!(("id", Int64, [3])).unwrap()).await.unwrap();
+    let Followed { places, .. } = follow(&mirrors, &table).await;
+    objects.put(&sum, late, Hedging::Normal).await.unwrap();
+
+    sleep(3 * DAY).await;
+    table.vacuum(VacuumOptions::default()).await.unwrap();
+    limit("10000").await;
+    let Followed { found, earliest_readable, .. } = follow(&Mirrors::new(), &table).await;
+    for (id, time) in &places {
+        let repeats = earliest_readable.is_some_and(|it| it < *time);
+        assert!(found.contains(id) || !repeats, "a place is lost");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_notes_of_places_stay_as_long_as_their_table() {
+    let (table, _) = table_with_two_rows().await;
+    let (lake, folder) = (table.lake(), layout::places(table.id(), None));
+    follow(&Mirrors::new(), &table).await;
+    let notes_in_a_year = async || {
+        for _ in 0..3 {
+            sleep(122 * DAY).await;
+            let full = VacuumOptions { full: true, ..VacuumOptions::default() };
+            lake.vacuum(full, |_, _| {}).await.unwrap();
+        }
+        lake.logs().objects().list(&folder, None).await.unwrap().len()
+    };
+    assert_eq!(notes_in_a_year().await, 2);
+    lake.drop_table("t").await.unwrap();
+    assert_eq!(notes_in_a_year().await, 0);
 }
 
 #[test]
