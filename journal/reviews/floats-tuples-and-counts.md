@@ -1,6 +1,7 @@
 # The fixes for floats in decimals, tuples, a restore's counts and the maintainer's health
 
 **Found, and fixed.** [The fix for floats](../bugs/float-in-a-decimal-column.md) left SQL out, so one float named two keys: that of `INSERT` or `MERGE`, and that of an upsert, a delete or `get`. They had agreed before.
+That second fix changed casts as well, and the rounding of long ties. Both are DuckDB's again: only storing has the new digits.
 
 **Held.**
 - 4,500 floats of 16, 32 and 64 bits, old against new; zeros, NaNs, dictionaries, runs, slices and nested values. Nothing that fits was newly refused.
@@ -11,5 +12,9 @@
 - Each of the four fixes has a test that fails without it. No older test was weakened.
 
 **Left as it was.** A float of 32 bits is widened first, so 499.8 is 499.7999877930 with ten places. `append` refuses `-0.0` for a decimal. `arrow_cast` is still Arrow's cast.
+
+**After casts were restored.** 24,000 floats of 32 and 64 bits in eight decimal types, ties among them, and some 130 statements with nested values, NaNs, infinities and nulls, against the code before these fixes.
+Every cast is as it was, and every cast of a double is DuckDB's. What is stored changed only where the new digits give the float back, and is what `append` stores. Nothing was newly refused.
+Two things are as they were. DuckDB rounds a `REAL`'s product to 32 bits, so its cast of 6636886.5 to two places is 6636886.40, and ours 6636886.50. A dictionary of floats that `arrow_cast` has made is stored with Arrow's digits.
 
 **Not tried.** A restore's counts beside racing writes.

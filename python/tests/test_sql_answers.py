@@ -223,6 +223,7 @@ def test_a_value_that_would_be_changed_is_not_stored(lake, statement, problem):
     [
         ("INT", "(7.5), (-6.5), (0.49), (7.5e0), (6.5e0), (NULL)"),
         ("INT[]", "([1.5, NULL, 2.7]), (NULL)"),
+        ("DECIMAL(18, 2)", "(0.125e0), (1234567890123.125e0), (-1234567890123.625e0)"),
         ("STRUCT(a INT, b TEXT)", "({'b': 'x', 'a': 9.5})"),
         ("TIMESTAMP(0)", "('2027-01-01 23:59:59.5'), (TIMESTAMP '1969-01-01 10:00:00.2')"),
         ("TIMESTAMP(3)", "('2027-01-01 10:00:00.1239'), (TIMESTAMP '1969-01-01 10:00:00.0005')"),
@@ -236,6 +237,26 @@ def test_a_value_is_rounded_to_its_column(lake, kind, values):
         lake.sql(f"INSERT INTO t VALUES {row}")
         oracle.execute(f"INSERT INTO t VALUES {row}")
     assert rows(lake.table("t").scan().to_arrow()) == rows(oracle.table("t").to_arrow_table())
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "v::DECIMAL(38, 10)",
+        "TRY_CAST(v AS DECIMAL(20, 8))",
+        "v::DECIMAL(18, 2)",
+        "[v, NULL]::DECIMAL(38, 10)[]",
+        "1365940.13e0::DECIMAL(38, 10)",
+    ],
+)
+def test_a_float_is_cast_to_a_long_decimal_as_in_duckdb(lake, value):
+    floats = "(1365940.13e0), (-4346122687.64e0), (1234567890123.125e0), (NULL)"
+    query, oracle = f"SELECT {value} AS v FROM (VALUES {floats}) s(v)", duckdb.connect()
+    wanted = oracle.sql(query).to_arrow_table()
+    assert rows(lake.sql(query).to_arrow()) == rows(wanted)
+    table = lake.create_table("t", wanted.schema)
+    lake.sql(f"INSERT INTO t {query}")
+    assert rows(table.scan().to_arrow()) == rows(wanted)
 
 
 def test_every_way_of_storing_rounds(lake):

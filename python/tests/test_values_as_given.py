@@ -533,8 +533,8 @@ def test_a_null_list_of_fixed_size_has_no_null_items(lake):
     [
         "INSERT INTO t SELECT v, items FROM s",
         "INSERT INTO t VALUES (1365940.13e0, [1365940.13e0])",
-        "INSERT INTO t SELECT v::DECIMAL(38, 10), items::DECIMAL(38, 10)[] FROM s",
-        "INSERT INTO t SELECT TRY_CAST(v AS DECIMAL), TRY_CAST(items AS DECIMAL[]) FROM s",
+        "INSERT INTO t VALUES (1365940.13 / 1, [1365940.13 / 1])",
+        "INSERT INTO t SELECT v + 0.0, [v + 0.0] FROM s",
         "INSERT INTO t VALUES (0, NULL); UPDATE t SET v = s.v, items = s.items FROM s",
         "MERGE INTO t USING s ON t.v = s.v WHEN NOT MATCHED THEN INSERT *",
     ],
@@ -549,4 +549,18 @@ def test_a_float_names_the_same_decimal_key_in_sql_and_in_rows(lake, write):
     assert table.get(floats.select(["v"])).to_arrow().to_pylist() == rows
     table.upsert(floats)
     assert table.scan().to_arrow().to_pylist() == rows
-    assert table.scan(where="v = 1365940.13e0::DECIMAL(38, 10)").count() == 1
+    assert table.scan(where="v = 1365940.13e0").count() == 1
+
+
+@pytest.mark.parametrize(
+    "query",
+    ["SELECT v FROM s ORDER BY i LIMIT 1 OFFSET 1", "SELECT CASE WHEN i = 2 THEN v END FROM s"],
+)
+def test_a_nan_that_is_not_stored_in_a_decimal_column_is_no_obstacle(lake, query):
+    floats = pa.table({"i": [1, 2], "v": [[{"a": math.nan}], [{"a": 1365940.13}]]})
+    lake.create_table("s", floats.schema).append(floats)
+    table_of(lake, pa.list_(pa.struct({"a": pa.decimal128(38, 10)})))
+    with pytest.raises(ll.InvalidInputError, match="NaN"):
+        lake.sql("INSERT INTO t SELECT v FROM s")
+    lake.sql(f"INSERT INTO t {query}")
+    assert [row for row in stored(lake) if row] == [[{"a": Decimal("1365940.13")}]]

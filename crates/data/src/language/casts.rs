@@ -12,8 +12,7 @@ use super::kernel::Kernel;
 use super::lists::Spelt;
 use super::spans::{Months, WithUnits, to_duration};
 use super::{bytes, days, zones};
-use crate::conform::{self, item_of, makes_decimal, to_decimals};
-use crate::text::loosened;
+use crate::conform::{self, item_of};
 
 /// A timestamp in UTC, or in no zone.
 pub fn timestamp(unit: TimeUnit, is_zoned: bool) -> DataType {
@@ -108,12 +107,6 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     read_times(value, &from, to);
     bytes::read(value, &from, to);
     bytes::spell(value, &from, to);
-    if within(&from, to, &makes_decimal) {
-        if is_lenient && from.is_nested() {
-            **value = cast(std::mem::take(value), loosened(&from));
-        }
-        **value = Decimals { to: to.clone(), is_lenient }.of([std::mem::take(&mut **value)]);
-    }
     if within(&from, to, &may_overflow) {
         return Ok(ToFloat { to: to.clone(), is_lenient }.of([std::mem::take(&mut **value)]));
     }
@@ -133,28 +126,6 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
     }
     Ok(expr)
-}
-
-/// Makes decimals of the floats in a value as `append` does, so that a float names one key in both.
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct Decimals {
-    /// The type that the whole value is cast to.
-    to: DataType,
-    is_lenient: bool,
-}
-
-impl Kernel for Decimals {
-    const NAME: &str = "decimals";
-
-    fn gives(&self, given: &[DataType]) -> DataType {
-        self.tried_on(&given[0])
-    }
-
-    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
-        change_toward(&arguments[0], &self.to, makes_decimal, &|floats, to| {
-            Ok(to_decimals(floats, to, self.is_lenient)?)
-        })
-    }
 }
 
 /// Readies the texts in a value for the dates and the timestamps that a cast makes of them.
@@ -258,7 +229,7 @@ pub fn change_within(
 }
 
 /// The same, for a change that needs the type which the part is cast to.
-fn change_toward(
+pub fn change_toward(
     values: &ArrayRef,
     to: &DataType,
     does: fn(&DataType, &DataType) -> bool,
