@@ -9,4 +9,5 @@ So any sorted column that came to be there, and could not be null, was a key.
 
 **Test.** `test_a_rank_in_the_place_of_the_key_of_groups_has_ties`.
 
-**Cost.** Groups of rows that were already sorted may be sorted again. `EXPLAIN` shows a step `Unsorted`, which does no work. Time was not measured.
+**Cost.** Groups of rows that were already sorted may be sorted again. So sorted groups of a `generate_series` are all made, though a `LIMIT` wants only the first.
+`EXPLAIN` shows a step `Unsorted`, which does no work. Time was not measured.

@@ -35,6 +35,7 @@ So are [some uses of nested values](../reviews/nested-values.md), which DataFusi
 a struct that meets a tuple, text sought in a list of numbers, `array_remove` of a struct (which DuckDB lacks), a boolean sought among numeric keys, and a map of structs whose keys or fields need a cast. SQL cannot store a null list in a fixed list of structs that hold another: `append` can.
 [A tuple that begins with an expression](tuple-that-begins-with-an-expression.md) cannot be selected, nested, or sought in a subquery: put a column first.
 A recursive query that builds new values for a column with required parts must cast its first term, as the error says.
+One whose first term selects a correlated `count` fails with "field nullability differs" if the other term cannot give a null there: count in a `LATERAL` subquery instead.
 
 **Cause.** DataFusion runs a correlated subquery only as a join, and can make one only of some shapes.
 

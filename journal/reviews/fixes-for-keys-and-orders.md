@@ -16,3 +16,16 @@ windows, and recursive, lateral and named subqueries, and moves their columns ab
 A recursive union whose first term has a correlated `count` may fail inside DataFusion, as may a sorted `UNION ALL` with constants. So may `unnest` in a list of results that gives one column another's name. None gives rows.
 
 **Not tried.** Joins that spill, and merge joins, which are never chosen. The fixes were run on a debug build only.
+
+## The two fixes, attacked in turn
+
+A third generator, with DuckDB as the oracle, and the build from before them beside it. They held.
+
+| Attacked | Result |
+|---|---|
+| 3,250 sorted stacks of groups, ranks, `DISTINCT`, set operations and recursion. 400 were on 12,000 rows, and 900 on two cores | 48 were wrong before, and none after. None was newly refused |
+| 96 unions, nearly all recursive: of NaN, -0.0, lists, structs, maps and nulls; empty, nested, read twice, or endless under a `LIMIT` | None was wrong or newly refused. One of 3,000 rounds ran out of its 20 seconds, on a debug build under load |
+| Groups and a recursive union of 1,200,000 rows, many of which hash alike, in 500 MB | The same answers as before |
+
+**Left as they were.** The first sorted groups of a very long `generate_series` [now wait for all the rest](../bugs/rank-taken-for-a-key.md). A recursive union that outgrows memory may raise the allocator's words, as it did before.
+The correlated `count` above is now among [the refused queries](../bugs/valid-queries-that-are-refused.md), with a test.

@@ -213,6 +213,8 @@ def test_groups_are_sorted_by_a_value_that_has_no_name(lake, query):
         "SELECT DISTINCT ON (k) k, x + 1 FROM a ORDER BY k, 2",
         "SELECT k AS p, k AS q FROM a UNION ALL SELECT 1, 2 FROM b ORDER BY p, q",
         "SELECT -n FROM (SELECT rank() OVER (ORDER BY x) AS n FROM a) s",
+        "WITH RECURSIVE r AS (SELECT (SELECT count(*) FROM a WHERE a.k = c.k) AS n FROM c "
+        "UNION SELECT 1 FROM r WHERE n = 0) SELECT n FROM r",
         "SELECT a.k AS p, a.x AS k, unnest([a.k, 1]) AS u FROM a",
         "SELECT sum((k + x) * 2) AS p, sum(k + x * 2) AS q FROM a",
         "SELECT bool_or(k > 2) OVER (ORDER BY x ROWS 1 PRECEDING) FROM a",
