@@ -27,9 +27,20 @@ A writer that is refused for a lost segment leaves its own in that place, but [n
 
 Its positions and versions are given again, and other logs still speak of the old ones by number. Two fixes refuse most of what follows, for [transactions](lost-verdicts-hid-commits.md) and for [pins](pin-of-a-lost-version.md). This is left:
 
-- A transaction begins while the lake log is short, and first reads a table once that log is as long again. It misses the commits from the lost verdict on: `test_a_lost_verdict_hides_no_commit_once_the_lake_log_has_grown_again`.
-  In a bucket so does one that begins within 2 s of the date of the first such commit, which has no test. A commit names its verdict only by position, so to tell the two apart is to search the lake log for every transaction that is overtaken.
-- One table had noted a lost verdict and another had not, so only the first has its part: `test_a_lost_verdict_that_one_table_has_noted_leaves_no_half_of_a_transaction`. To the second it is undecided, and to mend that it would have to take verdicts from other tables' logs.
-- A new version has a lost one's number, and is dated before the pin of that: `test_a_pin_by_a_fast_clock_is_not_read_from_a_lost_version_s_successor`. A pin's name would have to hold its versions' times, which is a change of the format.
+- A transaction begins while the lake log is short, and first reads a table once that log is as long again. It misses the commits from the lost verdict on, if the first of them is dated after it began or up to 2 s before, and either the lake is in a bucket or the catalog has forgotten the verdicts of that position: `test_nor_if_a_fast_clock_dated_the_lost_one`.
+  Those are the dates of every commit that overtakes a transaction in a sound lake, so to look would cost each of those a request. The check is also weaker where the first commit left out is not at hand, as for an older version: any commit verdict in that position that is no newer than the table's last commit then passes.
+- One table had noted a lost verdict and another had not, so only the first has its part: `test_a_lost_verdict_that_one_table_has_noted_leaves_no_half_of_a_transaction`. See below.
+- A lost version and the new one with its number both follow a version from the future, so each is dated a microsecond after that, and the pin was made by a fast clock too: `test_nor_if_both_follow_a_version_by_that_clock`. Only its request tells them apart, and a checkpoint does not keep that for its version.
 
-None of those three remedies was tried. A pin that its table has lost is still listed, and passes `verify`, as one does whose `unpin` stopped half-way.
+A pin that its table has lost is still listed, and passes `verify`, as one does whose `unpin` stopped half-way.
+
+### The attempt on half a transaction
+
+The second table's log and the lake log are just what they would be if the writer had died before its verdict. So no rule that reads only those two can help, and any other costs requests in a sound lake.
+
+**Tried.** A reader that found an undecided part read the heads of the part's other tables. If one had a commit of that request, and the lake log, read again, had no verdict, it refused. That passed the test, and stopped a vacuum too. It failed two variants, each of which still showed one half:
+
+- An append to the second table came first. Its committer had the part aborted, and after that nothing is undecided.
+- The first table had taken 300 more commits, so its head no longer held that one.
+
+To close both, every abort and every read that meets an undecided part would have to replay the other tables' logs from when the part was placed. A dead writer's part could then not be cleared while any of those tables was damaged, and the evidence still goes when they are trimmed. The attempt was not kept, as it adds a read of each other table to every read that meets a transaction under way, and the next append undoes it.

@@ -15,7 +15,7 @@ import ledgerline as ll
 import pytest
 from conftest import SCHEMA, command, compiled, ids, rows
 from gateway import gateway, s3_error
-from test_lost_segments import lose_all_but
+from test_lost_segments import append_to_both, lose_all_but
 
 MINUTE, DAY = 60, 86400
 
@@ -51,7 +51,7 @@ def run_ahead(tmp_path_factory):
         line = [command(), "--json", "--lake", str(lake), *arguments]
         done = subprocess.run(line, env=env, capture_output=True, timeout=120)
         assert done.returncode == 0, done.stderr.decode()
-        return json.loads(done.stdout)
+        return done.stdout if "sql" in arguments else json.loads(done.stdout)
 
     return run
 
@@ -177,7 +177,6 @@ def test_a_reader_whose_clock_is_fast_finds_a_pin_in_force(uri, run_ahead):
     assert run_ahead(10 * MINUTE, uri, "pins")
 
 
-@pytest.mark.xfail(reason="only their dates tell them apart", raises=AssertionError, strict=True)
 def test_a_pin_by_a_fast_clock_is_not_read_from_a_lost_version_s_successor(folder, run_ahead):
     with ll.open(folder, via="direct") as lake:
         table = lake.create_table("t", SCHEMA)
@@ -187,8 +186,65 @@ def test_a_pin_by_a_fast_clock_is_not_read_from_a_lost_version_s_successor(folde
     lose_all_but(next(folder.glob("tables/*")), before)
     lake = ll.open(folder)
     lake.table("t").append(rows(2))
+    with pytest.raises(ll.ExpiredError):
+        lake.snapshot(pin="audit")
+
+
+@pytest.mark.xfail(reason="both are dated just after the last", raises=AssertionError, strict=True)
+def test_nor_if_both_follow_a_version_by_that_clock(folder, run_ahead):
+    with ll.open(folder, via="direct") as lake:
+        lake.sql("CREATE TABLE t (id BIGINT)")
+    run_ahead(10 * MINUTE, folder, "sql", "INSERT INTO t VALUES (0)")
+    before = set(folder.glob("tables/*/log/*/*"))
+    run_ahead(0, folder, "sql", "INSERT INTO t VALUES (1)")
+    run_ahead(11 * MINUTE, folder, "pin", "audit")
+    lose_all_but(next(folder.glob("tables/*")), before)
+    run_ahead(0, folder, "sql", "INSERT INTO t VALUES (2)")
     with contextlib.suppress(ll.ExpiredError, ll.CorruptError):
-        assert ids(lake.snapshot(pin="audit").table("t").scan()) == [1]
+        assert ids(ll.open(folder).snapshot(pin="audit").table("t").scan()) == [0, 1]
+
+
+def forget_verdicts(folder, run_ahead):
+    for minutes in 1, 2, 3:
+        run_ahead(minutes * MINUTE, folder, "sql", f"CREATE TABLE t{minutes} (id BIGINT)")
+
+
+def test_a_lost_verdict_hides_no_commit_once_its_successor_is_forgotten(folder, run_ahead):
+    before, _ = append_to_both(folder)
+    lose_all_but(folder / "lake", before)
+    time.sleep(2.1)
+    transaction = ll.open(folder, via="direct").transaction()
+    transaction.table("c").scan().count()
+    forget_verdicts(folder, run_ahead)
+    with pytest.raises(ll.CorruptError, match="begin another"):
+        transaction.table("a").scan().count()
+
+
+@pytest.mark.xfail(reason="it looks newer than the transaction", raises=AssertionError, strict=True)
+def test_nor_if_a_fast_clock_dated_the_lost_one(folder, run_ahead):
+    with ll.open(folder, via="direct") as lake:
+        for name in "abc":
+            lake.sql(f"CREATE TABLE {name} (id BIGINT)")
+    before = set(folder.glob("lake/log/*/*"))
+    both = "BEGIN; INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); COMMIT"
+    run_ahead(10 * MINUTE, folder, "sql", both)
+    lose_all_but(folder / "lake", before)
+    transaction = ll.open(folder, via="direct").transaction()
+    transaction.table("c").scan().count()
+    forget_verdicts(folder, run_ahead)
+    with contextlib.suppress(ll.CorruptError):
+        assert ids(transaction.table("a").scan()) == [1]
+
+
+def test_a_forgotten_verdict_by_a_slow_clock_is_not_taken_for_lost(folder, run_ahead):
+    for name in "ab":
+        run_ahead(-2 * MINUTE, folder, "sql", f"CREATE TABLE {name} (id BIGINT)")
+    transaction = ll.open(folder, via="direct").transaction()
+    transaction.table("b").scan().count()
+    both = "BEGIN; INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); COMMIT"
+    run_ahead(-MINUTE, folder, "sql", both)
+    forget_verdicts(folder, run_ahead)
+    assert ids(transaction.table("a").scan()) == []
 
 
 @pytest.mark.parametrize("what", ["upload", "pin"])

@@ -212,7 +212,6 @@ def append_to_both(folder):
     return before, b
 
 
-@pytest.mark.xfail(reason="its position is taken again", raises=AssertionError, strict=True)
 def test_a_lost_verdict_hides_no_commit_once_the_lake_log_has_grown_again(folder):
     before, _ = append_to_both(folder)
     lose_all_but(folder / "lake", before)
@@ -220,8 +219,9 @@ def test_a_lost_verdict_hides_no_commit_once_the_lake_log_has_grown_again(folder
     transaction = lake.transaction()
     transaction.table("c").scan().count()
     lake.create_table("d", SCHEMA)
-    with contextlib.suppress(ll.CorruptError):
-        assert ids(transaction.table("a").scan()) == [0, 1, 2]
+    with pytest.raises(ll.CorruptError, match="begin another"):
+        transaction.table("a").scan().count()
+    assert ids(lake.transaction().table("a").scan()) == [0, 1, 2]
 
 
 @pytest.mark.xfail(reason="to the other table it is undecided", raises=AssertionError, strict=True)

@@ -84,8 +84,9 @@ async fn pin_until(
 ) -> Result<NamedPin> {
     let id = writer.objects().env().random();
     let tables = views.iter().map(|(name, view)| (name.clone(), (view.table, view.mark.version)));
+    let times = views.values().map(|view| (view.table, view.mark.time)).collect();
     let named_by = Some(writer.objects().now_or_later() + NAMING_GRACE);
-    let named = NamedPin { id, expires, tables: tables.collect(), renews, named_by };
+    let named = NamedPin { id, expires, tables: tables.collect(), times, renews, named_by };
 
     let pins = Vec::from_iter(views.iter().map(|(name, view)| pin_one(writer, name, view, &named)));
     let pinned: Vec<_> = stream::iter(pins).buffered(TABLES_AT_ONCE).collect().await;
@@ -154,18 +155,24 @@ pub async fn view_of_pin(
     version: Version,
 ) -> Result<View> {
     let view = logs.view_pinned(table, version, named.id).await?;
+    // A log that has gone on without its last segments gives their versions' numbers again.
+    let gone = || {
+        let why = "it was released, or lost with its table's log";
+        Error::Expired(format!("the pin no longer holds version {version}: {why}"))
+    };
+    if named.times.get(&table).is_some_and(|time| *time != view.mark.time) {
+        return Err(gone());
+    }
     let is_held = view.base.pin.as_ref().is_some_and(|pin| pin.id == named.id);
     if is_held || named.named_by.is_none_or(|by| view.mark.time <= by - NAMING_GRACE) {
         return Ok(view);
     }
-    // A log that has gone on without its last segments gives their versions' numbers again.
+    // An older name has no times, and a version that follows one from the future gets the same.
     let state = &logs.log(table).refresh_in_turn().await?.state.table;
     if state.pins.contains_key(&named.id) || state.released.contains_key(&named.id) {
         return Ok(view);
     }
-    Err(Error::Expired(format!(
-        "the pin no longer holds version {version}: it was released, or lost with its table's log"
-    )))
+    Err(gone())
 }
 
 async fn pin_one(writer: &Writer, name: &str, view: &View, named: &NamedPin) -> Result<()> {

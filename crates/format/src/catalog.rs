@@ -124,6 +124,9 @@ pub struct NamedPin {
     pub expires: Time,
     /// Its tables, by the names that they had.
     pub tables: BTreeMap<String, (TableId, Version)>,
+    /// The times of those versions, which tell them from others that are given their numbers.
+    #[serde(default, with = "pairs", skip_serializing_if = "OrdMap::is_empty")]
+    pub times: OrdMap<TableId, Time>,
     /// The id of the pin whose name it takes over, which took too long to make.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub renews: Option<u64>,
@@ -189,6 +192,11 @@ impl Catalog {
             Some(verdict) => Some(Answer::Decided(verdict.clone())),
             None => (part.since < self.horizon).then_some(Answer::Forgotten),
         }
+    }
+
+    /// Every verdict past the [`Self::horizon`].
+    pub fn verdicts(&self) -> impl Iterator<Item = &Verdict> {
+        self.verdicts.values()
     }
 
     /// The position of the newest forgotten verdict.

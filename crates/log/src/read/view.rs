@@ -4,9 +4,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Result, RowId, TableId,
-    Time, Unresolved, Version, layout,
+    Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Record, Result, RowId,
+    Ruling, TableId, Time, Unresolved, Verdict, Version, layout,
 };
 use ledgerline_manifest::{Manifests, Totals};
 
@@ -209,7 +210,8 @@ impl Cut {
         let view = self.logs.view_in(log, head.clone(), target, self.lake.state.position).await?;
         let decided = head.state.table.mark.lake;
         if decided > self.lake.state.position && !self.is_just_overtaken(&head, view.mark.version) {
-            Box::pin(self.check_lake_reaches(decided)).await?;
+            let lake = Box::pin(self.lake_reaching(decided)).await?;
+            Box::pin(self.check_verdict(&lake, &head, view.mark)).await?;
         }
         Ok(view)
     }
@@ -223,20 +225,55 @@ impl Cut {
     }
 
     /// A verdict that the lake log has lost would pass for one that came after every cut.
-    async fn check_lake_reaches(&self, decided: Position) -> Result<()> {
+    async fn lake_reaching(&self, decided: Position) -> Result<Arc<Head>> {
         let lake = self.logs.lake();
-        if lake.last_seen().is_some_and(|head| head.state.position >= decided) {
-            return Ok(());
+        if let Some(head) = lake.last_seen().filter(|head| head.state.position >= decided) {
+            return Ok(head);
         }
-        let end = lake.refresh_in_turn().await?.state.position;
+        let head = lake.refresh_in_turn().await?;
+        let end = head.state.position;
         if end >= decided {
-            return Ok(());
+            return Ok(head);
         }
         let problem = format!(
             "it is missing, though a table has a verdict from position {decided}: put it back. \
              No transaction can read that table until this log is as long again"
         );
         Err(Error::corrupt(&layout::segment(lake.id, end + 1), problem))
+    }
+
+    /// The lake log may have given a lost verdict's position again since this cut began.
+    async fn check_verdict(&self, lake: &Head, head: &Head, shown: Mark) -> Result<()> {
+        let next = head.tail.after(shown.version).and_then(|later| Some(later.front()?.mark));
+        let known = shown.lake.max(self.lake.state.position);
+        // A part takes its verdict's time, unless that is too early. Later commits only bound it.
+        let (mark, earliest) = match next.filter(|next| next.lake > known) {
+            Some(part) => (part, shown.time.next()),
+            None => (head.state.table.mark, head.state.table.mark.time),
+        };
+        let fits = |verdict: &Verdict| match verdict.ruling {
+            Ruling::Commit { time, .. } => {
+                verdict.position == mark.lake && time.max(earliest) == mark.time
+            }
+            _ => false,
+        };
+        let (log, catalog) = (self.logs.lake(), &lake.state.catalog);
+        let is_lost = if mark.lake > catalog.horizon() {
+            !catalog.verdicts().any(fits)
+        } else if mark.time < self.began - STILL_BUSY {
+            let holds = |record: &Record| matches!(record, Record::Verdict(it, _) if fits(it));
+            let segment = log.segment(mark.lake, Hedging::Normal).await?;
+            segment.is_some_and(|segment| !segment.records.iter().any(holds))
+        } else {
+            false
+        };
+        // What lies in a trimmed position proves nothing.
+        if !is_lost || log.refresh_in_turn().await?.floors.cover(mark.lake) {
+            return Ok(());
+        }
+        let problem = "a table has a verdict from a lost segment in this place, \
+                       which this transaction would miss: begin another";
+        Err(Error::corrupt(&layout::segment(log.id, mark.lake), problem))
     }
 
     /// Several tables, in the order given.
