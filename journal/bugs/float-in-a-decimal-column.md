@@ -1,5 +1,8 @@
 # A float gained digits in a decimal column
 
+**Open.** Only where a float is stored uncast and sought with a cast, which agreed before this fix.
+`test_a_float_that_was_stored_is_found_by_its_cast` is expected to fail.
+
 **Showed.** 1365940.13, appended to a `DECIMAL(38, 10)`, came back as 1365940.1299999998, and 4346122687.64 in a `DECIMAL(20, 8)` as 4346122687.64000064.
 A condition on the number that was given then missed its row, and an upsert by such a float doubled a key that had been given as a decimal.
 
@@ -18,3 +21,5 @@ Of 20,000 random floats and types, about 3,400 were stored with other digits bef
 
 **Cost.** Each such float is printed and parsed, and the last digits that a statement stores are no longer DuckDB's. So a float that is cast first may name another key than the float itself. A float one beyond its column's range, such as 100.0 in a `DECIMAL(38, 36)`, was stored as 99.9999999999999977… and is now refused.
 A decimal key that was stored with made-up digits keeps them, so the same float no longer finds it.
+
+**Tried.** A cast cannot give both DuckDB's digits and `append`'s. With `append`'s, the open case passed, and every long cast differed from DuckDB's. Undoing the whole fix would store made-up digits again at every append of such a float.

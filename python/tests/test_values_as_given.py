@@ -552,6 +552,18 @@ def test_a_float_names_the_same_decimal_key_in_sql_and_in_rows(lake, write):
     assert table.scan(where="v = 1365940.13e0").count() == 1
 
 
+@pytest.mark.xfail(reason="a cast has DuckDB's digits", raises=AssertionError, strict=True)
+def test_a_float_that_was_stored_is_found_by_its_cast(lake):
+    lake.sql("CREATE TABLE t (v DECIMAL(38, 10) PRIMARY KEY)")
+    for _ in range(2):
+        lake.sql("""
+            MERGE INTO t USING (SELECT 1365940.13e0 AS v) s ON t.v = s.v::DECIMAL(38, 10)
+            WHEN NOT MATCHED THEN INSERT *
+        """)
+    assert len(stored(lake)) == 1
+    assert lake.table("t").scan(where="v = 1365940.13e0::DECIMAL(38, 10)").count() == 1
+
+
 @pytest.mark.parametrize(
     "query",
     ["SELECT v FROM s ORDER BY i LIMIT 1 OFFSET 1", "SELECT CASE WHEN i = 2 THEN v END FROM s"],
