@@ -233,7 +233,7 @@ One that is marked open may be so only in part, and its file says which.
 - [Small wrong answers of functions that the fuzzer did not call](more-small-faults-of-sql.md)
 - [A null above a fixed list, or above a required struct, made the table unreadable](nested-under-a-null.md)
 - [A null among a map's entries was stored as a pair of zeros](null-entry-of-a-map.md)
-- [A float gained digits in a decimal column](float-in-a-decimal-column.md) **Open**
+- [A float gained digits in a decimal column](float-in-a-decimal-column.md)
 - [`flatten` made items of a null fixed list, and required parts and map keys were refused](required-and-fixed-parts.md)
 - [A null list, a struct or a float that was sought found the wrong item or key](items-and-keys-that-are-sought.md)
 - [Rules of SQL that did not reach into lists, structs and maps](rules-that-stopped-at-a-list.md)

@@ -19,7 +19,7 @@ Two things are as they were. DuckDB rounds a `REAL`'s product to 32 bits, so its
 
 **A second look at storing.** 2,313 inserts, updates, merges and calls of `update`, into decimals that are plain, required, keys, partitions or nested, gave the same rows or the same error as before these fixes.
 Where DuckDB answers too, it differs only as documented. 578 races of two writes on a decimal key ended as before.
-One thing got worse, and [is open](../bugs/float-in-a-decimal-column.md): a long float that is stored uncast is not found by its cast.
-All of 21,000 casts of a `REAL` are DuckDB's cast of the same value as a `DOUBLE`. That is the true value, but for the last digits of a very long decimal.
+One thing had got worse: a long float that was stored uncast was not found by its cast. So [casts have the new digits again](../bugs/float-in-a-decimal-column.md).
+Until then, all of 21,000 casts of a `REAL` were DuckDB's cast of the same value as a `DOUBLE`. That is the true value, but for the last digits of a very long decimal.
 
 **Not tried.** A restore's counts beside racing writes.

@@ -242,20 +242,19 @@ def test_a_value_is_rounded_to_its_column(lake, kind, values):
 @pytest.mark.parametrize(
     "value",
     [
-        "v::DECIMAL(38, 10)",
-        "TRY_CAST(v AS DECIMAL(20, 8))",
-        "v::DECIMAL(18, 2)",
-        "[v, NULL]::DECIMAL(38, 10)[]",
-        "1365940.13e0::DECIMAL(38, 10)",
+        "{}::DECIMAL(38, 10)",
+        "TRY_CAST({} AS DECIMAL(20, 8))",
+        "{}::DECIMAL(18, 2)",
+        "[{}, NULL]::DECIMAL(38, 10)[]",
     ],
 )
-def test_a_float_is_cast_to_a_long_decimal_as_in_duckdb(lake, value):
+def test_a_float_is_cast_to_a_long_decimal_as_duckdb_casts_its_text(lake, value):
     floats = "(1365940.13e0), (-4346122687.64e0), (1234567890123.125e0), (NULL)"
-    query, oracle = f"SELECT {value} AS v FROM (VALUES {floats}) s(v)", duckdb.connect()
-    wanted = oracle.sql(query).to_arrow_table()
-    assert rows(lake.sql(query).to_arrow()) == rows(wanted)
+    query = f"SELECT {value} AS v FROM (VALUES {floats}) s(v)"
+    wanted = duckdb.connect().sql(query.format("v::TEXT")).to_arrow_table()
+    assert rows(lake.sql(query.format("v")).to_arrow()) == rows(wanted)
     table = lake.create_table("t", wanted.schema)
-    lake.sql(f"INSERT INTO t {query}")
+    lake.sql(f"INSERT INTO t {query.format('v')}")
     assert rows(table.scan().to_arrow()) == rows(wanted)
 
 

@@ -533,6 +533,8 @@ def test_a_null_list_of_fixed_size_has_no_null_items(lake):
     [
         "INSERT INTO t SELECT v, items FROM s",
         "INSERT INTO t VALUES (1365940.13e0, [1365940.13e0])",
+        "INSERT INTO t SELECT v::DECIMAL(38, 10), items::DECIMAL(38, 10)[] FROM s",
+        "INSERT INTO t SELECT TRY_CAST(v AS DECIMAL), TRY_CAST(items AS DECIMAL[]) FROM s",
         "INSERT INTO t VALUES (1365940.13 / 1, [1365940.13 / 1])",
         "INSERT INTO t SELECT v + 0.0, [v + 0.0] FROM s",
         "INSERT INTO t VALUES (0, NULL); UPDATE t SET v = s.v, items = s.items FROM s",
@@ -552,7 +554,6 @@ def test_a_float_names_the_same_decimal_key_in_sql_and_in_rows(lake, write):
     assert table.scan(where="v = 1365940.13e0").count() == 1
 
 
-@pytest.mark.xfail(reason="a cast has DuckDB's digits", raises=AssertionError, strict=True)
 def test_a_float_that_was_stored_is_found_by_its_cast(lake):
     lake.sql("CREATE TABLE t (v DECIMAL(38, 10) PRIMARY KEY)")
     for _ in range(2):

@@ -277,10 +277,8 @@ pub fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
     if array.data_type().is_decimal() && to.is_floating() {
         return cast(&cast(array, &DataType::Utf8)?, to);
     }
-    if let &DataType::Decimal128(precision, scale) = to
-        && makes_decimal(array.data_type(), to)
-    {
-        return to_decimals(array, precision, scale);
+    if makes_decimal(array.data_type(), to) {
+        return to_decimals(array, to, false);
     }
     // Polars' bytes are views, which Arrow cannot cast to a fixed length in one step.
     if matches!((array.data_type(), to), (DataType::BinaryView, DataType::FixedSizeBinary(_))) {
@@ -294,17 +292,24 @@ pub fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
     Ok(converted)
 }
 
-/// Whether [`cast`] spells floats as decimals in a way of its own.
+/// Whether a cast is one for [`to_decimals`].
 pub fn makes_decimal(from: &DataType, to: &DataType) -> bool {
     from.is_floating() && matches!(to, DataType::Decimal128(_, 0..))
 }
 
+/// Floats as the decimal type `to`. One that does not fit fails, or is null if `is_lenient`.
+///
 /// Arrow's cast multiplies in floats, and so makes up the last digits of a long decimal. Here a long
 /// one has the digits that a fraction is printed with, and a whole number's in full. A float with
 /// more places than `scale` is rounded as Arrow and DuckDB round it.
-fn to_decimals(floats: &ArrayRef, precision: u8, scale: i8) -> Result<ArrayRef, ArrowError> {
+pub fn to_decimals(
+    floats: &ArrayRef,
+    to: &DataType,
+    is_lenient: bool,
+) -> Result<ArrayRef, ArrowError> {
     /// Below this, a product's error is too small to reach its last whole digit.
     const LONG: f64 = 1e14;
+    let &DataType::Decimal128(precision, scale @ 0..) = to else { return cast(floats, to) };
     let (most, places) = (10_i128.pow(precision.into()), usize::from(scale.unsigned_abs()));
     let unit = 10_f64.powi(scale.into());
     let unscaled = |float: f64| {
@@ -322,11 +327,13 @@ fn to_decimals(floats: &ArrayRef, precision: u8, scale: i8) -> Result<ArrayRef, 
         let text = if short.parse() == Ok(float) { short } else { format!("{float:.places$}") };
         Number::of(&text)?.unscaled(precision, scale)
     };
-    let to = DataType::Decimal128(precision, scale);
     let misfit = |float| ArrowError::CastError(format!("{float:?} is out of the range of {to}"));
     let wide = cast(floats, &DataType::Float64)?;
     let wide = wide.as_primitive::<Float64Type>();
-    let made: Decimal128Array = wide.try_unary(|it| unscaled(it).ok_or_else(|| misfit(it)))?;
+    let made: Decimal128Array = match is_lenient {
+        true => wide.unary_opt(unscaled),
+        false => wide.try_unary(|it| unscaled(it).ok_or_else(|| misfit(it)))?,
+    };
     Ok(Arc::new(made.with_precision_and_scale(precision, scale)?))
 }
 

@@ -1,6 +1,7 @@
 //! Casts: those that are written, those that are implied, and those that are refused.
 
-use arrow::array::{Array, ArrayRef, make_array};
+use arrow::array::{Array, ArrayRef, UInt64Array, make_array};
+use arrow::compute::take;
 use arrow::datatypes::DataType::{Duration, Interval, Struct, Time32, Time64, Timestamp};
 use arrow::datatypes::{DataType, FieldRef, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -12,7 +13,8 @@ use super::kernel::Kernel;
 use super::lists::Spelt;
 use super::spans::{Months, WithUnits, to_duration};
 use super::{bytes, days, zones};
-use crate::conform::{self, item_of};
+use crate::conform::{self, item_of, makes_decimal, masked, to_decimals};
+use crate::text::loosened;
 
 /// A timestamp in UTC, or in no zone.
 pub fn timestamp(unit: TimeUnit, is_zoned: bool) -> DataType {
@@ -107,6 +109,12 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     read_times(value, &from, to);
     bytes::read(value, &from, to);
     bytes::spell(value, &from, to);
+    if within(&from, to, &makes_decimal) {
+        if is_lenient && from.is_nested() {
+            **value = cast(std::mem::take(value), loosened(&from));
+        }
+        **value = Decimals { to: to.clone(), is_lenient }.of([std::mem::take(&mut **value)]);
+    }
     if within(&from, to, &may_overflow) {
         return Ok(ToFloat { to: to.clone(), is_lenient }.of([std::mem::take(&mut **value)]));
     }
@@ -126,6 +134,49 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
     }
     Ok(expr)
+}
+
+/// Makes decimals of the floats in a value as `append` does, so that a float names one key in both.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Decimals {
+    /// The type that the whole value is cast to.
+    to: DataType,
+    is_lenient: bool,
+}
+
+impl Kernel for Decimals {
+    const NAME: &str = "decimals";
+
+    fn gives(&self, given: &[DataType]) -> DataType {
+        self.tried_on(&given[0])
+    }
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        let convert = |values: &ArrayRef| {
+            change_toward(values, &self.to, makes_decimal, &|floats, to| {
+                Ok(to_decimals(floats, to, self.is_lenient)?)
+            })
+        };
+        // The float that does not fit may be in no row.
+        convert(&arguments[0]).or_else(|_| convert(&visible(&arguments[0])?))
+    }
+}
+
+/// A copy with nothing of what lies under a null, or beyond a slice.
+fn visible(values: &ArrayRef) -> Result<ArrayRef> {
+    let copy = take(values, &UInt64Array::from_iter_values(0..values.len() as u64), None)?;
+    let hidden = match copy.data_type() {
+        Struct(_) => copy.nulls().cloned(),
+        DataType::FixedSizeList(_, length) => copy.nulls().map(|it| it.expand(*length as usize)),
+        _ => None,
+    };
+    let data = copy.to_data();
+    let parts = data
+        .child_data()
+        .iter()
+        .map(|part| Ok(visible(&masked(&make_array(part.clone()), hidden.as_ref())?)?.to_data()));
+    let parts = parts.collect::<Result<_>>()?;
+    Ok(make_array(data.into_builder().child_data(parts).build()?))
 }
 
 /// Readies the texts in a value for the dates and the timestamps that a cast makes of them.
@@ -229,7 +280,7 @@ pub fn change_within(
 }
 
 /// The same, for a change that needs the type which the part is cast to.
-pub fn change_toward(
+fn change_toward(
     values: &ArrayRef,
     to: &DataType,
     does: fn(&DataType, &DataType) -> bool,

@@ -83,8 +83,7 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     parts::prepare(&mut expr, schema)?;
     match &mut expr {
         Expr::ScalarFunction(call) if call.name() == stored::Unsettled::NAME => {
-            let to = call.func.return_type(&[])?;
-            return stored::settle_assigned(call.args.remove(0), to, schema);
+            return stored::settle(call.args.remove(0), call.func.return_type(&[])?, schema);
         }
         Expr::ScalarFunction(call) if call.name() == quantified::Unsettled::NAME => {
             return quantified::settle(std::mem::take(&mut call.args), schema);

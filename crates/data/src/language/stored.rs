@@ -16,10 +16,10 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, exec_err, plan_err};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, cast, lit};
 
-use super::casts::{self, change_toward, within};
+use super::casts::{self, within};
 use super::kernel::Kernel;
 use super::spans::nanoseconds_in;
-use crate::conform::{self, item_of, makes_decimal, masked};
+use crate::conform::{self, item_of};
 use crate::text::loosened;
 
 /// The value that `SET` stores in a column, before it is settled.
@@ -31,15 +31,8 @@ pub fn assigned(value: Expr, column: &Field, schema: &DFSchema) -> Result<Expr> 
     if from.as_ref().is_some_and(|from| within(from, &to, &spells)) && is_constant(&value) {
         return plan_err!("{:?} holds text, and this is a number: quote it", column.name());
     }
-    // What seems a decimal may yet settle as a float, as a quotient does.
-    let has_decimal = within(&to, &to, &|_, to| to.is_decimal());
-    let is_plain = !has_decimal && from.is_some_and(|from| fits(&from, &to));
-    Ok(if is_plain { cast(value, to) } else { Unsettled(to).of([value]) })
-}
-
-/// Whether a cast leaves nothing to round or to check.
-fn fits(from: &DataType, to: &DataType) -> bool {
-    loosened(&roomy(from, to)) == *to
+    let fits = from.is_some_and(|from| loosened(&roomy(&from, &to)) == to);
+    Ok(if fits { cast(value, to) } else { Unsettled(to).of([value]) })
 }
 
 /// Whether a value, or each that it chooses among or is made of, is written out.
@@ -86,57 +79,6 @@ impl Kernel for Unsettled {
 }
 
 /// Takes the place of [`Unsettled`].
-pub fn settle_assigned(mut value: Expr, to: DataType, schema: &DFSchema) -> Result<Expr> {
-    let from = value.get_type(schema)?;
-    if within(&from, &to, &makes_decimal) {
-        value = Decimals(to.clone()).of([value]);
-    }
-    if fits(&from, &to) {
-        casts::settle(cast(value, to), schema)
-    } else {
-        settle(value, to, schema)
-    }
-}
-
-/// Makes decimals of the floats in a value as `append` does, so that a float names one key in both.
-/// It holds the column's type.
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct Decimals(DataType);
-
-impl Kernel for Decimals {
-    const NAME: &str = "decimals";
-
-    fn gives(&self, given: &[DataType]) -> DataType {
-        self.tried_on(&given[0])
-    }
-
-    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
-        let convert = |values: &ArrayRef| {
-            change_toward(values, &self.0, makes_decimal, &|it, to| Ok(conform::cast(it, to)?))
-        };
-        // The float that does not fit may be in no row.
-        convert(&arguments[0]).or_else(|_| convert(&visible(&arguments[0])?))
-    }
-}
-
-/// A copy with nothing of what lies under a null, or beyond a slice.
-fn visible(values: &ArrayRef) -> Result<ArrayRef> {
-    let copy = take(values, &UInt64Array::from_iter_values(0..values.len() as u64), None)?;
-    let hidden = match copy.data_type() {
-        Struct(_) => copy.nulls().cloned(),
-        DataType::FixedSizeList(_, length) => copy.nulls().map(|it| it.expand(*length as usize)),
-        _ => None,
-    };
-    let data = copy.to_data();
-    let parts = data
-        .child_data()
-        .iter()
-        .map(|part| Ok(visible(&masked(&make_array(part.clone()), hidden.as_ref())?)?.to_data()));
-    let parts = parts.collect::<Result<_>>()?;
-    Ok(make_array(data.into_builder().child_data(parts).build()?))
-}
-
-/// A value, rounded to the type `to`.
 pub fn settle(value: Expr, to: DataType, schema: &DFSchema) -> Result<Expr> {
     let roomy = loosened(&roomy(&value.get_type(schema)?, &to));
     Ok(Rounded(to).of([casts::settle(cast(value, roomy), schema)?]))
