@@ -22,4 +22,8 @@ Where DuckDB answers too, it differs only as documented. 578 races of two writes
 One thing had got worse: a long float that was stored uncast was not found by its cast. So [casts have the new digits again](../bugs/float-in-a-decimal-column.md).
 Until then, all of 21,000 casts of a `REAL` were DuckDB's cast of the same value as a `DOUBLE`. That is the true value, but for the last digits of a very long decimal.
 
+**A look at those casts.** About 1,500 floats in six decimal types named one key through `append`, casts, inserts, updates, merges, `get` and conditions. 6,099 ties and short decimals were as before, and DuckDB's.
+Of about 330 statements with NaN, infinity, floats out of range and nested values, none is newly refused or has another answer.
+As before, `arrow_cast` and a decimal of over 38 digits have made-up digits. And a cast of `{'a': v, 'b': l}` can run before the query's `WHERE`, and so fail at a NaN in a row that it leaves out.
+
 **Not tried.** A restore's counts beside racing writes.

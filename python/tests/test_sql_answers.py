@@ -242,19 +242,20 @@ def test_a_value_is_rounded_to_its_column(lake, kind, values):
 @pytest.mark.parametrize(
     "value",
     [
-        "{}::DECIMAL(38, 10)",
-        "TRY_CAST({} AS DECIMAL(20, 8))",
-        "{}::DECIMAL(18, 2)",
-        "[{}, NULL]::DECIMAL(38, 10)[]",
+        "v{}::DECIMAL(38, 10)",
+        "TRY_CAST(v{} AS DECIMAL(20, 8))",
+        "v{}::DECIMAL(18, 2)",
+        "[v{}, NULL]::DECIMAL(38, 10)[]",
+        "1365940.13e0{}::DECIMAL(38, 10)",
     ],
 )
 def test_a_float_is_cast_to_a_long_decimal_as_duckdb_casts_its_text(lake, value):
     floats = "(1365940.13e0), (-4346122687.64e0), (1234567890123.125e0), (NULL)"
     query = f"SELECT {value} AS v FROM (VALUES {floats}) s(v)"
-    wanted = duckdb.connect().sql(query.format("v::TEXT")).to_arrow_table()
-    assert rows(lake.sql(query.format("v")).to_arrow()) == rows(wanted)
+    wanted = duckdb.connect().sql(query.format("::TEXT")).to_arrow_table()
+    assert rows(lake.sql(query.format("")).to_arrow()) == rows(wanted)
     table = lake.create_table("t", wanted.schema)
-    lake.sql(f"INSERT INTO t {query.format('v')}")
+    lake.sql(f"INSERT INTO t {query.format('')}")
     assert rows(table.scan().to_arrow()) == rows(wanted)
 
 
