@@ -30,6 +30,7 @@ So are a few [stacked queries](../reviews/stacked-queries.md): a sorted `UNION A
 the minus of a `rank` or an `ntile`, which are unsigned (cast them); and `unnest` in a result that selects a column and gives its name to another.
 
 So are two aggregates or windows that differ only in brackets, as `sum((a + b) * 2)` beside `sum(a + b * 2)`, and `bool_and` or `bool_or` over a frame whose start moves.
+A struct that is made and cast in a result can be cast before the query's `WHERE`, and so fail at a value in a row that is left out. Use `TRY_CAST`.
 
 So are [some uses of nested values](../reviews/nested-values.md), which DataFusion has no rule for (`test_nested_nulls.py`): `m[k]` with a column as the key (use `map_extract`),
 a struct that meets a tuple, text sought in a list of numbers, `array_remove` of a struct (which DuckDB lacks), a boolean sought among numeric keys, and a map of structs whose keys or fields need a cast. SQL cannot store a null list in a fixed list of structs that hold another: `append` can.

@@ -225,6 +225,15 @@ def test_what_duckdb_answers_is_not_refused(lake, query):
     assert Counter(rows(lake.sql(query).to_arrow())) == Counter(expected)
 
 
+@pytest.mark.xfail(strict=True, raises=ll.InvalidInputError, reason="it is cast before the filter")
+def test_a_struct_is_not_cast_in_a_row_that_is_left_out(lake):
+    lake.sql("CREATE TABLE s (i INT, v DOUBLE, l INT[])")
+    lake.sql("INSERT INTO s VALUES (1, 1, [1]), (2, 'NaN'::DOUBLE, [2])")
+    value = "CAST({'a': v, 'b': l} AS STRUCT<a INT, b TEXT[]>)"
+    found = lake.sql(f"SELECT {value} AS r FROM s WHERE i <> 2 ORDER BY i").to_arrow()
+    assert rows(found) == [({"a": 1, "b": ["1"]},)]
+
+
 @pytest.mark.xfail(strict=True, raises=ll.InvalidInputError, reason="DuckDB refuses it too")
 def test_a_subquery_may_read_the_outer_row_in_the_on_of_an_outer_join(lake):
     joined = "SELECT 1 FROM a LEFT JOIN b ON a.k = b.k AND b.k = c.k WHERE y > 1"
