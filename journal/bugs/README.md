@@ -254,7 +254,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A pandas index named 0 was not saved](index-named-zero.md)
 - [Members were lost if some were named by bytes and some by text](members-named-by-bytes.md)
 - [`to_polars` gave another value for a very long duration](polars-overflowed-a-duration.md)
-- [A null list of fixed size is refused by a column of lists whose items are required](null-list-of-fixed-size.md) **Open**
+- [A null list of fixed size was refused by a column of lists whose items are required](null-list-of-fixed-size.md)
 - [A reader that had failed then said that it had ended](failed-reader-said-it-had-ended.md)
 - [The command lost the rows of a pipe, and succeeded](rows-lost-from-a-pipe.md)
 - [A merge that inserts did not claim the keys whose rows it left alone](merge-left-a-key-unclaimed.md)

@@ -7,7 +7,7 @@ By someone who wrote none of `4765b91`, `68a3f49` and `d3617de`.
 - [The excuse for an empty queue](../bugs/empty-queue-taken-for-spent.md) also covered readers and files, and took a replayed commit for one that had saved the rows.
 - Older: [an index named 0](../bugs/index-named-zero.md), [members named by bytes](../bugs/members-named-by-bytes.md) and [very long durations in Polars](../bugs/polars-overflowed-a-duration.md).
 
-**Found, and open.** [A needless refusal](../bugs/null-list-of-fixed-size.md), which is older too.
+**Found, and since fixed.** [A needless refusal](../bugs/null-list-of-fixed-size.md), which is older too.
 
 **Held.**
 - About 3,300 writes of 500 random nested types, with required parts, gave the same rows, schemas and refusals before the check of arrays and after these fixes.

@@ -520,7 +520,6 @@ def test_polars_is_given_no_duration_that_it_would_overflow(lake, kind, value, s
             read()
 
 
-@pytest.mark.xfail(raises=ll.InvalidInputError, reason="its places are kept", strict=True)
 def test_a_null_list_of_fixed_size_has_no_null_items(lake):
     item = pa.field("item", pa.int64(), nullable=False)
     table = table_of(lake, pa.list_(item))

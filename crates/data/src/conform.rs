@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, Decimal128Array, FixedSizeListArray, ListArray, MapArray,
-    RecordBatch, RecordBatchOptions, StringArray, StructArray, new_null_array,
+    RecordBatch, RecordBatchOptions, StringArray, StructArray, UInt64Array, new_null_array,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
-use arrow::compute::{CastOptions, cast_with_options, nullif};
+use arrow::compute::{CastOptions, cast_with_options, nullif, take};
 use arrow::datatypes::{
     DataType, Decimal128Type, Field as ArrowField, Fields, Float64Type, SchemaRef,
 };
@@ -184,6 +184,12 @@ impl Conform<'_> {
                 let map = array.as_map();
                 let (offsets, pairs) = (map.offsets().clone(), Arc::new(map.entries().clone()));
                 ListArray::try_new(entries.clone(), offsets, pairs, map.nulls().cloned())
+            }
+            // A null still has its places, which may hold anything. `take` leaves them out.
+            (DataType::FixedSizeList(..), Some(item)) if array.null_count() > 0 => {
+                let all = UInt64Array::from_iter_values(0..array.len() as u64);
+                let list = cast(array, &DataType::List(item)).and_then(|it| take(&it, &all, None));
+                list.map(|list| list.as_list().clone())
             }
             (_, Some(item)) => {
                 cast(array, &DataType::List(item)).map(|list| list.as_list().clone())
