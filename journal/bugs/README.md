@@ -309,7 +309,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A statement of very many unions or rows ended a process whose memory is limited](text-too-long-to-parse.md)
 - [SQL stored text with an offset in a `DATE` as its day in UTC](text-with-an-offset-in-a-date.md)
 - [A Spark stream went on from its place in another table](stream-in-another-table.md)
-- [A Spark stream that plans ahead started again if its place was forgotten](stream-that-plans-ahead-repeats.md) **Open**
+- [A Spark stream that plans ahead started again if its place was forgotten](stream-that-plans-ahead-repeats.md)
 - [A Spark stream with the trigger `availableNow` fails once its first snapshot is forgotten](stream-of-what-is-available.md) **Open**
 - [A Spark stream that plans ahead hangs unless it has a limit](stream-that-plans-ahead-hangs.md) **Open**
 - [DuckDB read and wrote the wrong one of two tables whose names differ only in case](tables-that-differ-in-case.md)

@@ -50,7 +50,7 @@ The first two rows compared the builds before and after them, on tables whose hi
 | Spark: reads, time travel, 14 metadata tables, incremental reads, changelogs, five new streams, eleven calls of procedures, inserts, an overwrite, and a write that validates from a lost place | The same rows, but for the lost places in `snapshots`. Naming one is still an error, except in `ancestors_of` |
 | Trino: reads, time travel by time, eleven metadata tables, `table_changes`, procedures, inserts and `TRUNCATE` | The same, but for the lost places in `$snapshots` and `$history` |
 | Both planners across a table's 10,000th commit, a restart and then a lost history | Each row once, and then an error |
-| A late sum, a day's notes gone, and a raised limit | **[Spark gave every row again](../bugs/stream-that-plans-ahead-repeats.md),** so that is open in part |
+| A late sum, a day's notes gone, and a raised limit | **[Spark gave every row again](../bugs/stream-that-plans-ahead-repeats.md).** Since mended, in a way that this review did not see |
 | 20,000 lost places, about the most that a young table can have | Two reads of 121 kB in all, and 3.7 MB of metadata in each answer, which took 1.1 s in an unoptimised build |
 | Full sweeps over a year, then a drop, and `verify` | The notes stay, and go with the table. `verify` passes |
 | The two tests with Spark | Both fail on the older build, and passed 20 runs of 20 under load. The changed one is stricter: it took any error, and now names one |

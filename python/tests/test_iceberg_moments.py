@@ -16,6 +16,7 @@ from engines import TOKEN, Catalog, EngineError
 from gateway import gateway
 from test_clocks import run_ahead  # noqa: F401
 from test_spark import start_spark
+from test_spark_races import cache_tables
 
 AHEAD = {"async-micro-batch-planning-enabled": True, "streaming-max-files-per-micro-batch": 1000}
 
@@ -387,6 +388,36 @@ def test_nor_does_it_once_another_servers_history_has_won(catalog, tmp_path, mon
         catalog.restart()
         with pytest.raises(EngineError, match="this-place-is-forgotten"):
             spark.call(*follow)
+
+
+@pytest.mark.timeout(600)
+def test_nor_if_its_place_was_noted_after_spark_had_loaded_the_table(
+    catalog, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("MASTER", "local[1]")
+    table, store = catalog.lake.create_table("t", SCHEMA), catalog.store()
+    table.append(rows(-1))
+    cache = catalog.load("t").metadata_location.rsplit("/", 2)[0].removeprefix("s3://")
+
+    def follow(prefix, stream):
+        return spark.call("follow", f"{prefix}.default.t", tmp_path / stream, AHEAD)
+
+    with start_spark(catalog, tmp_path) as spark:
+        assert follow("lake", "stream") == [-1]
+        notes = {}
+        for key in f"{cache}/places/0", f"{cache}/places/sum":
+            notes[key] = store.open_input_stream(key).read()
+            store.delete_file(key)
+        list(append_too_many(table))
+        catalog.forget("t")
+        spark.call("add_catalog", "cached", catalog.url)
+        cache_tables(spark, "cached")
+        assert follow("cached", "new") == ids(table.scan())
+        for key, note in notes.items():
+            with store.open_output_stream(key) as file:
+                file.write(note)
+        with pytest.raises(EngineError, match="this-place-is-forgotten"):
+            follow("cached", "stream")
 
 
 @pytest.mark.timeout(600)

@@ -144,11 +144,10 @@ pub fn cache(table: TableId, day: u64) -> String {
     format!("{}/{CACHE}{day:06}/", home(table.into()))
 }
 
-/// A folder of the notes of where engines' streams may rest, with a trailing slash. That of no day
-/// sorts after every day's, and stays as long as the table.
-pub fn places(table: TableId, day: Option<u64>) -> String {
-    let lasting = || format!("{}/{CACHE}", home(table.into()));
-    day.map_or_else(lasting, |day| cache(table, day)) + "places/"
+/// The folder of the notes of where engines' streams may rest, with a trailing slash. It sorts after
+/// every day's, and stays as long as the table.
+pub fn places(table: TableId) -> String {
+    format!("{}/{CACHE}places/", home(table.into()))
 }
 
 /// The folder in [`CACHE`] of the copies that engines are shown in place of some data files. It sorts

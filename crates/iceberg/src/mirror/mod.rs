@@ -103,7 +103,28 @@ impl Served {
         if library != Library::Java || self.mirror.history.is_empty() {
             return Ok(self.response(library));
         }
-        Ok(self.render(library, &Places::note(&self.view, &self.mirror.history).await?))
+        let Mirror { lake_uri, history, .. } = &*self.mirror;
+        let places = Places::note(&self.view, history).await?;
+        let mut response = self.render(library, &places);
+        if let Some(effect) = places.effect(&self.view, history) {
+            let key = self.copy_of_metadata(effect).await?;
+            response["metadata-location"] = format!("{lake_uri}{key}").into();
+        }
+        Ok(response)
+    }
+
+    /// Java keeps the metadata that it has if a load names the same file, and would miss new places.
+    async fn copy_of_metadata(&self, effect: u64) -> Result<String> {
+        let (objects, original) =
+            (self.view.table().lake().logs().objects(), &self.mirror.metadata_key);
+        let stem = original.trim_end_matches("metadata.json");
+        let key = format!("{stem}{effect:016x}.metadata.json");
+        if objects.get(&key, Some(0..1), Hedging::Normal).await?.is_none()
+            && let Some(found) = objects.get(original, None, Hedging::Normal).await?
+        {
+            objects.put(&key, found.bytes, Hedging::Normal).await?;
+        }
+        Ok(key)
     }
 
     /// The answer to any other request.

@@ -15,7 +15,8 @@ use ledgerline_format::{Change, DataFile, Location, layout};
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
-use super::history::{Operation, id_of_tip, version_under};
+use super::history::{Operation, Snapshot, id_of_tip, version_under};
+use super::places::{EDITS_PER_RUN, Places};
 use super::{Dead, Mirrors, Served, twins};
 use crate::client::Library;
 
@@ -226,17 +227,16 @@ async fn no_place_is_lost_to_a_race_or_to_a_sum_that_lands_late() {
         served.push(load(&Mirrors::new(), &table).await);
     }
     try_join_all(served.iter().map(|it| it.response_to_follow(Library::Java))).await.unwrap();
-    objects.delete(&[layout::places(table.id(), None) + "sum"]).await.unwrap();
+    objects.delete(&[layout::places(table.id()) + "sum"]).await.unwrap();
     let Followed { places, found, .. } = follow(&Mirrors::new(), &table).await;
     // The earlier stops, then the signpost, the version and its tip.
     assert_eq!(found.len() - places.len(), 69 + 3);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a place is lost")]
 async fn a_place_in_an_old_table_outlasts_a_sum_that_lands_late() {
     let (mirrors, (table, _)) = (Mirrors::new(), table_with_two_rows().await);
-    let (objects, sum) = (table.lake().logs().objects(), layout::places(table.id(), None) + "sum");
+    let (objects, sum) = (table.lake().logs().objects(), layout::places(table.id()) + "sum");
     let limit = async |most: &str| {
         let property = ("ledgerline.incremental-commits".into(), Some(most.into()));
         table.configure(None, None, None, [property].into()).await.unwrap();
@@ -259,10 +259,66 @@ async fn a_place_in_an_old_table_outlasts_a_sum_that_lands_late() {
     }
 }
 
+/// Old sums land again as three servers take notes, and then old edits do.
+#[tokio::test(start_paused = true)]
+async fn the_notes_of_places_stay_few_and_lose_none_to_late_puts() {
+    let (table, _) = table_with_two_rows().await;
+    let (objects, folder) = (table.lake().logs().objects(), layout::places(table.id()));
+    let (served, sum) = (load(&Mirrors::new(), &table).await, format!("{folder}sum"));
+    let note = async |id| {
+        let place = Snapshot { id, ..served.mirror.history[0].clone() };
+        Places::note(&served.view, &[place]).await.unwrap()
+    };
+    let (dice, mut sums) = (Env::simulated(1, Instant::now()), Vec::new());
+    let (ids, mut edits) = (1000..1000 + 3 * EDITS_PER_RUN + 30, Vec::new());
+    for first in ids.clone().step_by(3) {
+        futures::join!(note(first), note(first + 1), note(first + 2));
+        if dice.random().is_multiple_of(20) {
+            sums.push(objects.get(&sum, None, Hedging::Normal).await.unwrap().unwrap().bytes);
+            let late = sums[usize::try_from(dice.random()).unwrap() % sums.len()].clone();
+            objects.put(&sum, late, Hedging::Normal).await.unwrap();
+            let key = format!("{folder}{}", first - ids.start);
+            let edit = objects.get(&key, None, Hedging::Normal).await.unwrap();
+            edits.extend(edit.map(|it| (key, it.bytes)));
+        }
+    }
+    let left = objects.list(&folder, None).await.unwrap();
+    assert!(left.len() < 150, "{}", left.len());
+    assert_eq!(left.iter().filter(|it| it.bytes > 500).count(), 2, "the sum and one edit");
+
+    for (key, bytes) in edits {
+        objects.claim(&key, bytes, Hedging::Normal).await.unwrap();
+    }
+    for late in sums {
+        objects.put(&sum, late, Hedging::Normal).await.unwrap();
+        let (_, lost) = note(ids.start).await.show(&served.view, &[]);
+        assert!(lost.into_iter().eq(ids.clone()));
+    }
+}
+
+/// Java keeps the metadata that it has if a load names the same file.
+#[tokio::test(start_paused = true)]
+async fn an_answer_with_more_places_names_another_file() {
+    let (table, _) = table_with_two_rows().await;
+    let served = load(&Mirrors::new(), &table).await;
+    let before = served.response_to_follow(Library::Java).await.unwrap();
+    let of_another_server = Snapshot { id: 1000, ..served.mirror.history[0].clone() };
+    Places::note(&served.view, &[of_another_server]).await.unwrap();
+    let after = served.response_to_follow(Library::Java).await.unwrap();
+    assert_ne!(before["metadata"]["snapshots"], after["metadata"]["snapshots"]);
+    let names = [before, after].map(|it| it["metadata-location"].clone());
+    assert_ne!(names[0], names[1]);
+    let again = served.response_to_follow(Library::Java).await.unwrap();
+    assert_eq!(again["metadata-location"], names[1]);
+    let key = names[1].as_str().unwrap().strip_prefix(&served.mirror.lake_uri).unwrap();
+    let objects = table.lake().logs().objects();
+    assert!(objects.get(key, None, Hedging::Normal).await.unwrap().is_some());
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_notes_of_places_stay_as_long_as_their_table() {
     let (table, _) = table_with_two_rows().await;
-    let (lake, folder) = (table.lake(), layout::places(table.id(), None));
+    let (lake, folder) = (table.lake(), layout::places(table.id()));
     follow(&Mirrors::new(), &table).await;
     let notes_in_a_year = async || {
         for _ in 0..3 {
