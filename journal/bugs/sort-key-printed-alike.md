@@ -1,7 +1,7 @@
 # A sort key is taken for a column that is printed alike
 
-**Open.** What is left needs a key of groups that is computed from other keys, beside grouping sets, `DISTINCT` or a key that reads an ungrouped column, or names a grouped one in another way.
-Or it needs two casts in a row in `ORDER BY`, and two more in the keys or the result of a grouped query. Or it needs the unnamed cast of a window or of a filtered aggregate, or, in a grouped query over a subquery with no alias, a result that takes another key's name. Rows are then in the wrong order. Select the key, and sort by its number.
+**Open.** What is left needs a key that cannot be selected beside the result: with `DISTINCT`, with `GROUP BY ALL` and no aggregate, beside a wildcard and other columns,
+or in a statement that DataFusion refuses once its keys are selected, as some with `unnest`. Rows can then be in the wrong order, as in `SELECT DISTINCT sum(x)::TEXT ... ORDER BY sum(x)`. Select the key in a subquery, and sort by it outside.
 
 **Showed.** `SELECT id::TEXT AS q FROM t GROUP BY q, id ORDER BY id` was sorted as text. `GROUP BY k * (3 - z), k, z ORDER BY k * 3 - z` went by the first key.
 `ORDER BY sum(z)::BOOLEAN::INT` lost its inner cast if `sum(z)` was selected with no name, and so did a column of a subquery with no alias.
@@ -9,10 +9,13 @@ Over such a subquery, `SELECT -k AS k, k AS was ... ORDER BY k` went by `was`. `
 
 **Cause.** DataFusion's planner replaces each part of a sort key with a selected column that has that part's printed name. It prints neither casts nor brackets.
 
-**Fix.** Grouped columns from which other keys are computed are hidden from the planner in `ORDER BY`, as is a result's name that another selected column had. A call is put between two casts, and an aggregate whose cast is selected gets a `FILTER` that passes all (`sql/src/sorting.rs`).
+**Fix.** A key is selected under a private name, sorted by that name, and dropped before any query around it is planned (`sql/src/sort_keys.rs`). If that statement cannot be planned and optimised, the written one is.
+For the keys that stay, a call is put between two casts, and a result's name that another selected column had is hidden (`sql/src/sorting.rs`).
 
-**Test.** `test_a_sort_key_is_not_taken_for_a_column_that_is_printed_alike`, whose last two cases are expected to fail.
+**Test.** `test_a_sort_key_is_not_taken_for_a_column_that_is_printed_alike`, two of whose cases are expected to fail. Generated sorts were compared with DuckDB, before and after.
 
-**Cost.** Such an aggregate may be computed twice.
+**Cost.** A statement with such a key is optimised twice, and planned twice if the first plan fails.
 
 **Tried.** The step is not a rule that can be turned off. To hide every name would keep the planner from seeing that a part is a key of the groups, and so refuse valid queries.
+Hiding the columns of computed groups, and renaming aggregates, each closed only some cases. A key that is selected under `DISTINCT` would change the rows.
+Selecting with no way back refused valid queries: DataFusion fails to share a repeated value beside some groups of casts, and to select an outer column in `EXISTS`.

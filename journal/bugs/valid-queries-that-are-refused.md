@@ -11,7 +11,7 @@
 | stands for one value and is no aggregate, or has [groups that may be several](subquery-repeated-the-outer-row.md), even where the rows make them one | Use `max` or `any_value` |
 | has a `LIMIT` after it has met the outer row, as for the latest row of a key | Compare with `max`, or use `first_value(x ORDER BY ...)` |
 | reads a query two levels around it | Write a join |
-| stands for one value in `ON`, in `ORDER BY`, in `GROUP BY` or within an aggregate | Select it in a subquery first |
+| stands for one value in `ON`, in the `ORDER BY` of `DISTINCT` or `GROUP BY ALL`, in `GROUP BY` or within an aggregate | Select it in a subquery first |
 | [draws or numbers its rows](subquery-ran-twice.md) after it has met the outer row, under `ANY` or `ALL`, other than `= ANY` and `<> ALL` | Write a join |
 | has [a total among its groups](subquery-lost-its-total.md), as `ROLLUP` does | Join to a grouped subquery |
 | joins groups or `DISTINCT` rows that meet the outer row other than by `column = ...`, or filters them by another subquery | Write a join |
@@ -22,7 +22,7 @@ A debug build also refuses some scalar subqueries with both a join and `GROUP BY
 So is a named subquery that reads the outer row, if it is used twice and draws or chooses its rows. And one with a `LATERAL` that is so used, if [another `WITH` gives its name](two-named-subqueries-of-one-name.md). One with a `LATERAL` is too, if a derived table that draws, limits or aggregates has its name as an alias: rename either.
 
 Some names are refused too. In `SELECT max(y) AS k ... HAVING k > 2`, `k` is the tables' column if they have one, as in PostgreSQL, and so must be grouped.
-After `USING (k)`, grouping sets of `k` do not let `a.k` be selected, nor the reverse, and groups of an unselected `a.k` cannot be sorted by just `k`.
+After `USING (k)`, grouping sets of `k` do not let `a.k` be selected, nor the reverse.
 `DISTINCT ON` cannot be sorted by the number of a computed column that has no name.
 In a merge's `WHEN NOT MATCHED`, a bare name that both sides have is ambiguous, though one side has no row.
 

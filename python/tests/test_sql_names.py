@@ -202,14 +202,12 @@ def test_groups_are_sorted_by_a_value_that_has_no_name(lake, query):
         "SELECT z FROM c WHERE EXISTS (SELECT x FROM a WHERE a.k = c.k UNION SELECT y FROM b)",
         "SELECT z FROM c WHERE z IN (SELECT count(*) OVER () FROM a WHERE a.k < c.k)",
         "SELECT z FROM c JOIN b ON y = (SELECT count(*) FROM a WHERE a.k = c.k)",
-        "SELECT z FROM c ORDER BY (SELECT min(x) FROM a WHERE a.k = c.k), z",
         "SELECT count(*) FROM c GROUP BY (SELECT min(x) FROM a WHERE a.k = c.k)",
         "SELECT sum((SELECT min(x) FROM a WHERE a.k = c.k)) FROM c",
         "SELECT z FROM c WHERE z < ANY (SELECT x FROM a WHERE a.k = c.k AND random() < 2)",
         "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM (SELECT DISTINCT x FROM a WHERE a.k < c.k) s "
         "WHERE x IN (SELECT y * 10 FROM b))",
         "SELECT k FROM a JOIN b USING (k) GROUP BY ROLLUP (a.k)",
-        "SELECT count(*) FROM a JOIN b USING (k) GROUP BY a.k ORDER BY k",
         "SELECT DISTINCT ON (k) k, x + 1 FROM a ORDER BY k, 2",
         "SELECT k AS p, k AS q FROM a UNION ALL SELECT 1, 2 FROM b ORDER BY p, q",
         "SELECT -n FROM (SELECT rank() OVER (ORDER BY x) AS n FROM a) s",
@@ -285,16 +283,43 @@ STILL_ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="keys
         "SELECT sum(z * 2)::TEXT FROM c GROUP BY k ORDER BY sum(z * 2)",
         "SELECT k FROM c GROUP BY k, k + 1, k + z ORDER BY (k + z) * 2",
         "SELECT count(*) FROM c GROUP BY z::BOOLEAN::INT ORDER BY z::BOOLEAN::INT",
+        "SELECT k * (3 - z) AS q FROM c GROUP BY k * (3 - z), ROLLUP (k, z) "
+        "HAVING z > 0 ORDER BY k * 3 - z",
+        "SELECT j::TEXT AS q FROM (SELECT j * 3 AS j FROM d) s GROUP BY 1, s.j ORDER BY j",
+        "SELECT (sum(z) OVER (ORDER BY k))::TEXT FROM c ORDER BY sum(z) OVER (ORDER BY k)",
+        "SELECT -k AS z, max(z * 2)::TEXT FROM c GROUP BY ALL ORDER BY max(z * 2)",
+        "SELECT * FROM (SELECT sum(z * 2)::TEXT AS q FROM c GROUP BY k ORDER BY -sum(z) LIMIT 1)",
+        "SELECT * FROM (SELECT z + 0 AS z FROM c) ORDER BY z::BOOLEAN::INT, z DESC",
+        "SELECT k * (3 - z) AS q FROM c GROUP BY 1, k, z ORDER BY k * 3 - z + 0 * q",
+        "SELECT k * (3 - z) AS q FROM c GROUP BY 1, k, z ORDER BY k * 3 - z + (SELECT 1)",
         pytest.param(
-            "SELECT k * (3 - z) AS q FROM c GROUP BY k * (3 - z), ROLLUP (k, z) "
-            "HAVING z > 0 ORDER BY k * 3 - z",
+            "SELECT sum(z * 2)::TEXT, unnest([1]) FROM c GROUP BY k ORDER BY sum(z * 2)",
             marks=STILL_ALIKE,
         ),
+        "SELECT k AS q, -k AS k FROM (SELECT k + 0 AS k FROM c) GROUP BY q ORDER BY -k + 0 * q",
+        "SELECT z FROM c ORDER BY (SELECT min(x) FROM a WHERE a.k = c.k), z",
+        "SELECT k, sum(z)::BOOLEAN::INT AS q FROM c GROUP BY k::BOOLEAN::INT, k ORDER BY -q, k",
+        "SELECT -z AS q FROM c ORDER BY q + 1, k + 1",
+        "SELECT z FROM c WHERE EXISTS (SELECT x FROM a WHERE a.k = c.k ORDER BY x - z) ORDER BY z",
+        "SELECT count(*) FROM a JOIN b USING (k) GROUP BY a.k ORDER BY k",
         pytest.param(
-            "SELECT j::TEXT AS q FROM (SELECT j * 3 AS j FROM d) s GROUP BY 1, s.j ORDER BY j",
+            "SELECT DISTINCT sum(z * 2)::TEXT FROM c GROUP BY k ORDER BY sum(z * 2)",
             marks=STILL_ALIKE,
         ),
     ],
 )
 def test_a_sort_key_is_not_taken_for_a_column_that_is_printed_alike(lake, query):
     assert rows(lake.sql(query).to_arrow()) == duckdb.connect().execute(TABLES + query).fetchall()
+
+
+@pytest.mark.parametrize("items", ["a.k, c.k", "a.*, c.*", "*", "unnest({'p': x, 'q': z}), k"])
+def test_a_sort_key_leaves_the_columns_as_they_are(lake, items):
+    query = f"SELECT {items} FROM a JOIN c USING (k)"
+    assert (
+        lake.sql(f"{query} ORDER BY x + z").to_arrow().schema == lake.sql(query).to_arrow().schema
+    )
+
+
+def test_a_random_result_within_a_sort_key_is_not_drawn_again(lake):
+    drawn = rows(lake.sql("SELECT random() AS r FROM a, b ORDER BY r * 2").to_arrow())
+    assert drawn == sorted(drawn)

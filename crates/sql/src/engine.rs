@@ -28,7 +28,8 @@ use crate::tables::quoted;
 use crate::using::{self, UsingPlanner};
 use crate::values::uncast_values;
 use crate::{
-    Answer, failed, grouping, invalid, named, replaced, shared, sorting, spill, twins, unique,
+    Answer, failed, grouping, invalid, named, replaced, shared, sort_keys, sorting, spill, twins,
+    unique,
 };
 
 pub struct Engine {
@@ -75,7 +76,19 @@ impl Engine {
     }
 
     /// A plan that may be built upon. Its types are not final until [`Self::answer`] settles it.
-    pub async fn plan(&self, mut statement: ast::Statement) -> Result<LogicalPlan> {
+    pub async fn plan(&self, statement: ast::Statement) -> Result<LogicalPlan> {
+        // DataFusion can sort by some keys that it cannot select.
+        if let Some(selected) = sort_keys::selected(&statement)
+            && let Ok(plan) = self.plan_as_it_is(selected).await
+            && !sort_keys::reads_outside(&plan)
+            && self.optimize(&plan).await.is_ok()
+        {
+            return Ok(plan);
+        }
+        self.plan_as_it_is(statement).await
+    }
+
+    async fn plan_as_it_is(&self, mut statement: ast::Statement) -> Result<LogicalPlan> {
         replaced::prepare(&mut statement)?;
         let uses = named::prepare(&mut statement)?;
         sorting::prepare(&mut statement);

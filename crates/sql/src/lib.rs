@@ -33,6 +33,7 @@ mod session;
 mod set_operations;
 mod settle;
 mod shared;
+mod sort_keys;
 mod sorting;
 mod spill;
 mod stack;

@@ -6,7 +6,8 @@
 //! hidden from it, and are looked up once the query is planned.
 //!
 //! It also takes any part of a key for a selected column that is printed alike, and prints neither
-//! casts nor brackets. So such parts are made to look different.
+//! casts nor brackets. So a key is [selected](crate::sort_keys) if it can be. In the others, such
+//! parts are made to look different.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -24,7 +25,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, VisitMut, VisitorMut};
 use ledgerline_data::language::{call, session};
 
-use crate::grouping::{self, is_aggregate};
+use crate::grouping::is_aggregate;
 use crate::tables::quoted;
 use crate::using;
 
@@ -34,9 +35,13 @@ const HIDDEN: &str = "@name";
 const OF_TABLE: &str = "@column";
 /// Stands for the result's column at a place. It is given nothing and that place, each after an `@`.
 const PLACE: &str = "@place";
+/// The same outside of a sort, where the planner may see that column at once.
+const NTH: &str = "@nth";
+/// Given a name and a value, it is the tables' column of that name, or else the value.
+const COLUMN_OR: &str = "@column_or";
 
 pub fn register(state: &mut SessionState) -> Result<()> {
-    for name in [HIDDEN, OF_TABLE, PLACE] {
+    for name in [HIDDEN, OF_TABLE, PLACE, NTH, COLUMN_OR] {
         state.register_udf(stand_in(name, DataType::Null).into())?;
     }
     state.register_expr_planner(Arc::new(Typed))
@@ -57,6 +62,27 @@ impl ExprPlanner for Typed {
         call: RawScalarExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawScalarExpr>> {
+        let place = texts(&call.args).filter(|_| call.func.name() == NTH);
+        let place = place.and_then(|(_, at)| at.parse().ok());
+        if let Some(column) = place.and_then(|at| schema.iter().nth(at)) {
+            return Ok(PlannerResult::Planned(Column::from(column).into()));
+        }
+        if let (COLUMN_OR, [name, value]) = (call.func.name(), &call.args[..]) {
+            let name = name.as_literal().and_then(|it| it.try_as_str()?).unwrap_or_default();
+            let may_differ = |it: &Expr| {
+                use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison, Unnest};
+                let has_rows = matches!(
+                    it,
+                    ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_) | Unnest(_)
+                );
+                Ok(has_rows || it.is_volatile_node())
+            };
+            return match the_one(&schema.qualified_fields_with_unqualified_name(name)) {
+                Some(column) => Ok(PlannerResult::Planned(Column::from(column).into())),
+                None if value.exists(may_differ)? => plan_err!("{name} cannot be computed twice"),
+                None => Ok(PlannerResult::Planned(value.clone())),
+            };
+        }
         let is_ours = [HIDDEN, OF_TABLE].contains(&call.func.name());
         let Some((table, name)) = texts(&call.args).filter(|_| is_ours) else {
             return Ok(PlannerResult::Original(call));
@@ -109,7 +135,6 @@ impl VisitorMut for Prepare {
         {
             for key in keys {
                 prepare_key(&mut key.expr, select);
-                rename_totals(&mut key.expr, select);
                 hide_place(&mut key.expr, select);
                 hide_taken_name(&mut key.expr, select);
             }
@@ -128,9 +153,9 @@ pub fn select_of(body: &SetExpr) -> Option<&ast::Select> {
     }
 }
 
-fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
-    let has_groups = select.group_by != ast::GroupByExpr::Expressions(Vec::new(), Vec::new());
-    let (mut aliases, mut casts) = (Vec::new(), BTreeSet::new());
+/// The names that a query gives, and their values.
+pub fn aliases(select: &ast::Select) -> Vec<(&ast::Ident, &ast::Expr)> {
+    let mut aliases = Vec::new();
     for item in &select.projection {
         match item {
             SelectItem::ExprWithAlias { expr, alias } => aliases.push((alias, bare(expr))),
@@ -138,15 +163,21 @@ fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
                 let replaced = options.opt_replace.iter().flat_map(|it| &it.items);
                 aliases.extend(replaced.map(|it| (&it.column_name, bare(&it.expr))));
             }
-            // The planner gives a cast the name of its column.
-            SelectItem::UnnamedExpr(ast::Expr::Cast { expr, .. }) => {
-                casts.extend(name_of(if has_groups { expr } else { uncast(expr) }));
-            }
             _ => {}
         }
     }
-    let computed_from = keys_of_other_keys(select);
-    casts.extend(computed_from.iter().map(String::as_str));
+    aliases
+}
+
+fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
+    let has_groups = select.group_by != ast::GroupByExpr::Expressions(Vec::new(), Vec::new());
+    let (aliases, mut casts) = (aliases(select), BTreeSet::new());
+    for item in &select.projection {
+        // The planner gives a cast the name of its column.
+        if let SelectItem::UnnamedExpr(ast::Expr::Cast { expr, .. }) = item {
+            casts.extend(name_of(if has_groups { expr } else { uncast(expr) }));
+        }
+    }
     match bare(key) {
         ast::Expr::Value(_) => return,
         ast::Expr::Identifier(name)
@@ -174,42 +205,6 @@ fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
         key.visit(&mut Hide { aliases, casts, hides_all, parts_casts, skipped: 0, in_total: 0 });
 }
 
-/// The grouped columns from which the other keys are computed, as in `GROUP BY at::DATE, at`.
-/// None if a key needs any other column, since it could not be computed again.
-fn keys_of_other_keys(select: &ast::Select) -> Vec<String> {
-    let (ast::GroupByExpr::Expressions(keys, _), None) = (&select.group_by, &select.distinct)
-    else {
-        return Vec::new();
-    };
-    let mut keys = keys.clone();
-    for key in &mut keys {
-        grouping::resolve(key, &select.projection);
-        let named = select.projection.iter().find_map(|item| match (item, &*key) {
-            (SelectItem::ExprWithAlias { expr, alias }, ast::Expr::Identifier(name)) => {
-                (alias.value == name.value && name_of(expr).is_none()).then_some(expr)
-            }
-            _ => None,
-        });
-        if let Some(value) = named {
-            *key = value.clone();
-        }
-    }
-    let (plain, computed): (Vec<_>, Vec<_>) =
-        keys.iter().map(bare).cloned().partition(|key| name_of(key).is_some());
-    let mut names = Vec::new();
-    let search = ast::visit_expressions(&computed, |part| {
-        match (part, name_of(part)) {
-            (ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_), _) => {
-                return ControlFlow::Break(());
-            }
-            (_, Some(_)) if !plain.contains(bare(part)) => return ControlFlow::Break(()),
-            (_, name) => names.extend(name.map(str::to_owned)),
-        }
-        ControlFlow::Continue(())
-    });
-    if search.is_break() { Vec::new() } else { names }
-}
-
 fn is_cast_of_cast(expr: &ast::Expr) -> bool {
     matches!(expr, ast::Expr::Cast { expr, .. } if matches!(bare(expr), ast::Expr::Cast { .. }))
 }
@@ -220,31 +215,6 @@ fn casts_twice(sql: &impl ast::Visit) -> bool {
         false => ControlFlow::Continue(()),
     };
     ast::visit_expressions(sql, test).is_break()
-}
-
-/// The cast of an aggregate has that aggregate's name too, so the key's own is given another.
-fn rename_totals(key: &mut ast::Expr, select: &ast::Select) {
-    let total = |expr: &ast::Expr| match expr {
-        ast::Expr::Function(call) if is_aggregate(expr) && call.filter.is_none() => {
-            Some(call.name.to_string().to_lowercase()).filter(|name| name != "grouping")
-        }
-        _ => None,
-    };
-    let cast = Vec::from_iter(select.projection.iter().filter_map(|item| match item {
-        SelectItem::UnnamedExpr(expr) if matches!(bare(expr), ast::Expr::Cast { .. }) => {
-            total(uncast(expr))
-        }
-        _ => None,
-    }));
-    let _ = ast::visit_expressions_mut(key, |part| {
-        if select.distinct.is_none()
-            && total(part).is_some_and(|name| cast.contains(&name))
-            && let ast::Expr::Function(call) = part
-        {
-            call.filter = Some(ast::Expr::value(ast::Value::Boolean(true)).into());
-        }
-        ControlFlow::<()>::Continue(())
-    });
 }
 
 /// After groups, the planner would refuse a column that is computed from them and has no name.
@@ -299,6 +269,15 @@ pub fn hidden(table: &str, name: &str) -> ast::Expr {
     hidden_by(HIDDEN, table, name)
 }
 
+/// The column at a place of what is read, with its name and its table.
+pub fn nth(at: usize) -> ast::Expr {
+    hidden_by(NTH, "", &at.to_string())
+}
+
+pub fn column_or(name: &str, value: ast::Expr) -> ast::Expr {
+    call(COLUMN_OR, [ast::Expr::value(ast::Value::SingleQuotedString(name.to_owned())), value])
+}
+
 fn hidden_by(function: &str, table: &str, name: &str) -> ast::Expr {
     let text = |it| ast::Expr::value(ast::Value::SingleQuotedString(format!("@{it}")));
     call(function, [text(table), text(name)])
@@ -317,7 +296,7 @@ pub fn bare(expr: &ast::Expr) -> &ast::Expr {
 }
 
 /// That of a column, without its table.
-fn name_of(expr: &ast::Expr) -> Option<&str> {
+pub fn name_of(expr: &ast::Expr) -> Option<&str> {
     match bare(expr) {
         ast::Expr::Identifier(name) => Some(&name.value),
         ast::Expr::CompoundIdentifier(path) if path.len() == 2 => Some(&path[1].value),
@@ -403,7 +382,7 @@ impl VisitorMut for Hide<'_> {
     }
 }
 
-fn is_total(expr: &ast::Expr) -> bool {
+pub fn is_total(expr: &ast::Expr) -> bool {
     is_aggregate(expr) || matches!(expr, ast::Expr::Function(call) if call.over.is_some())
 }
 
