@@ -323,3 +323,12 @@ def test_a_sort_key_leaves_the_columns_as_they_are(lake, items):
 def test_a_random_result_within_a_sort_key_is_not_drawn_again(lake):
     drawn = rows(lake.sql("SELECT random() AS r FROM a, b ORDER BY r * 2").to_arrow())
     assert drawn == sorted(drawn)
+
+
+@pytest.mark.parametrize(
+    "alias",
+    ["s", pytest.param("", marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_a_wildcard_gives_every_column_of_a_subquery(lake, alias):
+    query = f"SELECT * FROM (SELECT a.k, c.k FROM a JOIN c USING (k)) {alias}"
+    assert lake.sql(query).to_arrow().num_columns == 2
