@@ -100,6 +100,9 @@ def test_statistics_of_infinities_and_of_huge_numbers(lake, over):
         "SELECT DISTINCT -id AS id FROM loads ORDER BY id + 1",
         "SELECT {'a': -s.a} AS s FROM (SELECT {'a': id} AS s FROM loads) ORDER BY s.a",
         "SELECT -id AS loads FROM loads ORDER BY loads.id",
+        "SELECT unnest([2, 1]) AS id FROM loads ORDER BY id + 1, 1",
+        "SELECT unnest([id, -id]) AS id FROM loads ORDER BY -id, 1",
+        "SELECT unnest([id, -id]) AS n FROM loads ORDER BY -n",
         "SELECT -depot AS depot FROM loads JOIN bids USING (depot) ORDER BY depot + 1",
         "DELETE FROM loads WHERE id IN (SELECT 6 - id AS id FROM loads ORDER BY id * 1 LIMIT 1);"
         "SELECT id FROM loads ORDER BY id",
@@ -123,7 +126,7 @@ def test_distinct_rows_are_not_sorted_by_what_they_lack(lake):
     with pytest.raises(ll.InvalidInputError, match="DISTINCT"):
         lake.sql("SELECT DISTINCT depot FROM loads ORDER BY kg + 1")
     with pytest.raises(ll.InvalidInputError, match="unnest"):
-        lake.sql("SELECT unnest([2, 1]) AS id FROM loads ORDER BY id + 1")
+        lake.sql("SELECT DISTINCT unnest([2, 1]) AS id FROM loads ORDER BY id + 1")
 
 
 @pytest.mark.parametrize(
