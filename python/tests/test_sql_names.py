@@ -325,10 +325,34 @@ def test_a_random_result_within_a_sort_key_is_not_drawn_again(lake):
     assert drawn == sorted(drawn)
 
 
+def assert_as_in_duckdb(lake, query):
+    columns = [column.to_pylist() for column in lake.sql(query).to_arrow().columns]
+    expected = duckdb.connect().execute(TABLES + query).fetchall()
+    assert Counter(zip(*columns, strict=True)) == Counter(expected)
+
+
+@pytest.mark.parametrize("alias", ["s", ""])
 @pytest.mark.parametrize(
-    "alias",
-    ["s", pytest.param("", marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+    "subquery", ["a.k, c.k FROM a JOIN c USING (k)", "k, x, a.k FROM a NATURAL FULL JOIN c"]
 )
-def test_a_wildcard_gives_every_column_of_a_subquery(lake, alias):
-    query = f"SELECT * FROM (SELECT a.k, c.k FROM a JOIN c USING (k)) {alias}"
-    assert lake.sql(query).to_arrow().num_columns == 2
+def test_a_wildcard_gives_every_column_of_a_subquery(lake, subquery, alias):
+    assert_as_in_duckdb(lake, f"SELECT * FROM (SELECT {subquery}) {alias}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    "tables",
+    [
+        "(SELECT a.*, c.* FROM a JOIN c USING (k))",
+        "(SELECT a.k FROM a JOIN c USING (k)), c",
+        "a, c, (SELECT 1 FROM a JOIN c USING (k)) s",
+        "a JOIN c ON a.k < c.k WHERE a.k IN (SELECT k FROM a JOIN c USING (k))",
+    ],
+)
+def test_a_wildcard_takes_no_notice_of_the_joins_of_a_subquery(lake, tables):
+    assert_as_in_duckdb(lake, f"SELECT * FROM {tables}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_shared_column_and_its_source_are_one_key_of_a_rollup(lake):
+    assert_as_in_duckdb(lake, "SELECT k, a.k FROM a JOIN c USING (k) GROUP BY ROLLUP (k), a.k")

@@ -18,10 +18,10 @@ use datafusion::logical_expr::planner::{
 use datafusion::logical_expr::utils::expand_wildcard;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
-    self, JoinOperator, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    self, JoinOperator, SelectItem, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
 };
 
-use crate::shared::{Offer, Offered};
+use crate::shared::{Offer, Offered, name_in};
 use crate::sorting::select_of;
 use crate::tables::alias_of;
 use crate::twins;
@@ -43,6 +43,14 @@ impl VisitorMut for Prepare {
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
         select.from.iter_mut().for_each(|from| nest(from, &mut self.unnamed));
+        if select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_))) {
+            // `*` would give only one of the two, unless they are of another table than the join's.
+            for from in &mut select.from {
+                if factors(from).any(repeats_a_shared_name) {
+                    name_subqueries(from, &mut self.unnamed);
+                }
+            }
+        }
         Offer::of(sharings(select)).within(select);
         twins::group(select, &None);
         ControlFlow::Continue(())
@@ -100,6 +108,24 @@ fn name_subqueries(from: &mut TableWithJoins, unnamed: &mut usize) {
             _ => {}
         }
     }
+}
+
+/// Whether this is a subquery with no alias that selects, say, `a.id` and `b.id` after `USING (id)`.
+fn repeats_a_shared_name(factor: &TableFactor) -> bool {
+    let TableFactor::Derived { subquery, alias: None, .. } = factor else { return false };
+    let Some(select) = select_of(&subquery.body) else { return false };
+    let names = Vec::from_iter(select.projection.iter().filter_map(|item| {
+        let SelectItem::UnnamedExpr(value) = item else { return None };
+        match name_in(value).unwrap_or(value) {
+            ast::Expr::Identifier(name) => Some(&name.value),
+            ast::Expr::CompoundIdentifier(path) => path.last().map(|name| &name.value),
+            _ => None,
+        }
+    }));
+    let joins = sharings(select);
+    let is_shared =
+        |name| joins.iter().any(|it| it.names.as_ref().is_none_or(|it| it.contains(name)));
+    names.iter().enumerate().any(|(at, name)| names[..at].contains(name) && is_shared(name))
 }
 
 fn nested(joins: TableWithJoins) -> TableFactor {

@@ -1,0 +1,17 @@
+# `ROLLUP` takes a shared column and its source for two keys
+
+**Open.** Spell the column one way throughout the query.
+
+**Showed.** `SELECT k, a.k FROM a JOIN c USING (k) GROUP BY ROLLUP (k), a.k` gives a null `k` in its subtotals. In DuckDB, `k` is `a.k`, which is in every set, so it keeps its value.
+A sort by an expression of `k`, where the key is that expression of `a.k`, differs too.
+
+**Cause.** The shared column is a third column of the join (`sql/src/using.rs`), so a set can leave it out and keep its source. `sql/src/twins.rs` pairs the two only for plain keys.
+
+**Fix.** None yet.
+
+**Test.** `test_a_shared_column_and_its_source_are_one_key_of_a_rollup`, which is expected to fail.
+
+**Cost.** None.
+
+**Tried.** No change of code. Ten groupings over four kinds of join were compared with DuckDB: answers differ only where both spellings are keys.
+DuckDB is no sure guide there: for `GROUP BY k, ROLLUP (a.k)` it gives a null `k`, though `k` is in every set.
