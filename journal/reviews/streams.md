@@ -50,9 +50,25 @@ The first two rows compared the builds before and after them, on tables whose hi
 | Spark: reads, time travel, 14 metadata tables, incremental reads, changelogs, five new streams, eleven calls of procedures, inserts, an overwrite, and a write that validates from a lost place | The same rows, but for the lost places in `snapshots`. Naming one is still an error, except in `ancestors_of` |
 | Trino: reads, time travel by time, eleven metadata tables, `table_changes`, procedures, inserts and `TRUNCATE` | The same, but for the lost places in `$snapshots` and `$history` |
 | Both planners across a table's 10,000th commit, a restart and then a lost history | Each row once, and then an error |
-| A late sum, a day's notes gone, and a raised limit | **[Spark gave every row again](../bugs/stream-that-plans-ahead-repeats.md).** Since mended, in a way that this review did not see |
+| A late sum, a day's notes gone, and a raised limit | **[Spark gave every row again](../bugs/stream-that-plans-ahead-repeats.md).** Since mended: see below |
 | 20,000 lost places, about the most that a young table can have | Two reads of 121 kB in all, and 3.7 MB of metadata in each answer, which took 1.1 s in an unoptimised build |
 | Full sweeps over a year, then a drop, and `verify` | The notes stay, and go with the table. `verify` passes |
 | The two tests with Spark | Both fail on the older build, and passed 20 runs of 20 under load. The changed one is stricter: it took any error, and now names one |
 
 Not tried: Spark's updates and deletes that match rows, but for the changed test's, and a catalog that cannot write, which is not supported.
+
+## Runs of notes and copies of the metadata file, by someone who did not write them
+
+Of `7773ac7`, and `eb75714` beside it. Nothing was found. The older build is from before all notes.
+
+| Attacked | Result |
+|---|---|
+| Twelve simulations of four servers through the ends of three runs. Requests failed, stalled, lost their replies or landed up to four minutes late, and servers died between any two | Each of 37,000 noted places was in every later answer, and was found with no `sum`. Every walk ended. Seven left 1,000 objects or more: nothing clears a run later if its writer fails to |
+| A shorter one is now `an_answer_has_every_place_noted_before_it_whatever_befalls_the_end_of_a_run` | It fails if a free number is taken for the end without asking whether its run has ended |
+| 30 statements of Spark's, with and without its cache, and 17 of Trino's, on tables whose loads name a copy: reads, inserts, updates, deletes, merges, metadata tables and `ALTER`. Then inserts beside a native writer | The same rows and refusals as in the older build. DuckDB reads the copy |
+| The catalog's own use of `metadata-location`, and cleanup | By reading, it has none. A copy goes with its day's folder, which a test now checks |
+| `make test-engines`, and the new test with Spark | The five pass. It passed 20 runs of 20 under load |
+| The changed tests | Two lost only their marks as expected failures, and three follow a changed signature |
+| 600 drawn slices of nested lists of fixed size and structs, with nulls | 516 read back as given in both builds, and 74 only in the newer. Both refuse ten, which have a dictionary's index out of range under a null struct |
+
+Not tried: a run's end with a real engine or on the store cluster, and a copy that is made as the day changes.

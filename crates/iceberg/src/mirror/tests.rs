@@ -1,6 +1,7 @@
 //! What a load costs, and how long its files last. The engines' own tests are in `python/tests`.
 #![allow(clippy::unwrap_used)]
 
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +10,11 @@ use arrow::array::record_batch;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use ledgerline::{Isolation, Lake, Options, Table, TableId, TableOptions, Target, VacuumOptions};
-use ledgerline_bucket::testing::{Faults, Faulty};
+use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Env, Hedging, Memory};
 use ledgerline_format::{Change, DataFile, Location, layout};
 use serde_json::Value;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::history::{Operation, Snapshot, id_of_tip, version_under};
 use super::places::{EDITS_PER_RUN, Places};
@@ -296,6 +297,54 @@ async fn the_notes_of_places_stay_few_and_lose_none_to_late_puts() {
     }
 }
 
+/// Four servers take notes through the ends of two runs. Requests fail, stall and land late,
+/// and servers die between any two.
+#[tokio::test(start_paused = true)]
+async fn an_answer_has_every_place_noted_before_it_whatever_befalls_the_end_of_a_run() {
+    let (table, bucket) = table_with_two_rows().await;
+    let served = load(&Mirrors::new(), &table).await;
+    let dice = Env::simulated(1, Instant::now());
+    let faults = dice.clone();
+    bucket.script(move |verb, key| {
+        let number = key.rsplit('/').next().unwrap().parse::<u64>();
+        let is_near = number.is_ok_and(|number| (number + 8) % EDITS_PER_RUN < 16);
+        let wait = Duration::from_millis(1 << (faults.random() % 19));
+        match faults.random() % if is_near || verb == Verb::Delete { 6 } else { 60 } {
+            0 => Some(Fault::Error),
+            1 if verb != Verb::Get => Some(Fault::LostReply),
+            2 if verb != Verb::Get => Some(Fault::Late(wait)),
+            3 => Some(Fault::Stall(wait)),
+            _ => None,
+        }
+    });
+    let (noted, ids) = (RefCell::new(Vec::new()), Cell::new(1000));
+    let serve = async || {
+        while (noted.borrow().len() as u64) < 2 * EDITS_PER_RUN + 30 {
+            let (id, earlier) = (ids.replace(ids.get() + 1), noted.borrow().len());
+            let place = [Snapshot { id, ..served.mirror.history[0].clone() }];
+            let place = if dice.random().is_multiple_of(4) { &[][..] } else { &place };
+            let life = Duration::from_millis(1 << (dice.random() % 24));
+            if let Ok(Ok(places)) = timeout(life, Places::note(&served.view, place)).await {
+                let (_, lost) = places.show(&served.view, &[]);
+                let has = |id| lost.binary_search(id).is_ok();
+                assert!(noted.borrow()[..earlier].iter().all(has));
+                assert!(place.iter().all(|it| lost.contains(&it.id)));
+                noted.borrow_mut().extend(place.iter().map(|it| it.id));
+            }
+            sleep(Duration::from_millis(dice.random() % 20)).await;
+        }
+    };
+    futures::join!(serve(), serve(), serve(), serve());
+    bucket.script(|_, _| None);
+    sleep(DAY).await;
+    let objects = table.lake().logs().objects();
+    for _ in 0..2 {
+        let (_, lost) = Places::note(&served.view, &[]).await.unwrap().show(&served.view, &[]);
+        assert!(noted.borrow().iter().all(|id| lost.binary_search(id).is_ok()));
+        objects.delete(&[layout::places(table.id()) + "sum"]).await.unwrap();
+    }
+}
+
 /// Java keeps the metadata that it has if a load names the same file.
 #[tokio::test(start_paused = true)]
 async fn an_answer_with_more_places_names_another_file() {
@@ -313,6 +362,10 @@ async fn an_answer_with_more_places_names_another_file() {
     let key = names[1].as_str().unwrap().strip_prefix(&served.mirror.lake_uri).unwrap();
     let objects = table.lake().logs().objects();
     assert!(objects.get(key, None, Hedging::Normal).await.unwrap().is_some());
+
+    sleep(100 * DAY).await;
+    table.vacuum(VacuumOptions::default()).await.unwrap();
+    assert!(objects.get(key, None, Hedging::Normal).await.unwrap().is_none());
 }
 
 #[tokio::test(start_paused = true)]
