@@ -339,12 +339,17 @@ def test_a_wildcard_gives_every_column_of_a_subquery(lake, subquery, alias):
     assert_as_in_duckdb(lake, f"SELECT * FROM (SELECT {subquery}) {alias}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
+DROPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="`*` is left to DataFusion")
+
+
 @pytest.mark.parametrize(
     "tables",
     [
         "(SELECT a.*, c.* FROM a JOIN c USING (k))",
-        "(SELECT a.k FROM a JOIN c USING (k)), c",
+        pytest.param("(SELECT a.k FROM a JOIN c USING (k)), c", marks=DROPPED),
+        pytest.param("(a CROSS JOIN c), (SELECT 1 FROM a JOIN c USING (k)) s", marks=DROPPED),
+        "a, c WHERE EXISTS (SELECT 1 FROM a NATURAL JOIN c)",
+        "a FULL JOIN b AS c ON a.k = c.k WHERE x IN (SELECT x FROM a JOIN c USING (k))",
         "a, c, (SELECT 1 FROM a JOIN c USING (k)) s",
         "a JOIN c ON a.k < c.k WHERE a.k IN (SELECT k FROM a JOIN c USING (k))",
     ],

@@ -36,6 +36,8 @@ pub fn prepare(statement: &mut ast::Statement) {
 struct Prepare {
     /// How many subqueries have been given a name.
     unnamed: usize,
+    /// Whether any query so far has such a join. Those that a query reads are visited before it.
+    has_sharing: bool,
 }
 
 impl VisitorMut for Prepare {
@@ -51,7 +53,12 @@ impl VisitorMut for Prepare {
                 }
             }
         }
-        Offer::of(sharings(select)).within(select);
+        let offered = sharings(select);
+        if offered.is_empty() && self.has_sharing {
+            spell_wildcards(select);
+        }
+        self.has_sharing |= !offered.is_empty();
+        Offer::of(offered).within(select);
         twins::group(select, &None);
         ControlFlow::Continue(())
     }
@@ -110,6 +117,40 @@ fn name_subqueries(from: &mut TableWithJoins, unnamed: &mut usize) {
     }
 }
 
+/// Writes `*` as `a.*, b.*`, which takes no notice of what a subquery's `a` and `b` share.
+fn spell_wildcards(select: &mut ast::Select) {
+    let tables = select.from.iter().map(shown_tables).collect::<Option<Vec<_>>>();
+    let Some(tables) = tables.map(|it| it.concat()).filter(|it| it.len() > 1) else { return };
+    for item in std::mem::take(&mut select.projection) {
+        match item {
+            SelectItem::Wildcard(options) if options == Default::default() => {
+                select.projection.extend(tables.iter().map(|table| {
+                    let table = ast::SelectItemQualifiedWildcardKind::ObjectName(table.clone());
+                    SelectItem::QualifiedWildcard(table, options.clone())
+                }));
+            }
+            other => select.projection.push(other),
+        }
+    }
+}
+
+/// The names of these tables, if each has one, and `*` gives the columns of them all.
+fn shown_tables(from: &TableWithJoins) -> Option<Vec<ast::ObjectName>> {
+    use JoinOperator::*;
+    let shows_both = |join: &ast::Join| {
+        let is_outer = matches!(join.join_operator, LeftOuter(_) | RightOuter(_) | FullOuter(_));
+        is_outer
+            || matches!(join.join_operator, Join(_) | Inner(_) | Left(_) | Right(_) | CrossJoin(_))
+    };
+    let names = factors(from).map(|factor| match factor {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. } => Some(alias.name.clone().into()),
+        TableFactor::Table { name, args: None, .. } if name.0.len() == 1 => Some(name.clone()),
+        _ => None,
+    });
+    from.joins.iter().all(shows_both).then(|| names.collect())?
+}
+
 /// Whether this is a subquery with no alias that selects, say, `a.id` and `b.id` after `USING (id)`.
 fn repeats_a_shared_name(factor: &TableFactor) -> bool {
     let TableFactor::Derived { subquery, alias: None, .. } = factor else { return false };
@@ -125,7 +166,10 @@ fn repeats_a_shared_name(factor: &TableFactor) -> bool {
     let joins = sharings(select);
     let is_shared =
         |name| joins.iter().any(|it| it.names.as_ref().is_none_or(|it| it.contains(name)));
-    names.iter().enumerate().any(|(at, name)| names[..at].contains(name) && is_shared(name))
+    let wildcards =
+        select.projection.iter().filter(|it| matches!(it, SelectItem::QualifiedWildcard(..)));
+    (wildcards.count() > 1 && !joins.is_empty())
+        || names.iter().enumerate().any(|(at, name)| names[..at].contains(name) && is_shared(name))
 }
 
 fn nested(joins: TableWithJoins) -> TableFactor {
