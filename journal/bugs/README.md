@@ -300,6 +300,8 @@ One that is marked open may be so only in part, and its file says which.
 - [A rank of groups was taken for their key](rank-taken-for-a-key.md)
 - [A recursive `UNION` lost rows](recursive-union-lost-rows.md)
 - [A sort key is taken for a column that is printed alike](sort-key-printed-alike.md) **Open**
+- [`ORDER BY (2)` did not sort](sorted-by-a-place-in-brackets.md)
+- [A value beside `unnest` was taken for the column that it reads](value-lost-beside-unnest.md)
 - [`*` drops a column that a subquery's join shares](wildcard-drops-a-shared-column.md) **Open**
 - [`ROLLUP` takes a shared column and its source for two keys](rollup-of-a-shared-column.md) **Open**
 - [Some queries that DuckDB answers are refused](valid-queries-that-are-refused.md) **Open**

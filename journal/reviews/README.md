@@ -56,3 +56,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [The fixes for lost verdicts, lost pins and DuckDB's millisecond](lost-verdicts-and-pins.md)
 - [The fixes for floats in decimals, tuples, a restore's counts and the maintainer's health](floats-tuples-and-counts.md)
 - [The benchmarks' queries, and a freight firm's](benchmark-queries.md)
+- [The fix that selects sort keys](selected-sort-keys.md)

@@ -292,10 +292,12 @@ STILL_ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="keys
         "SELECT * FROM (SELECT z + 0 AS z FROM c) ORDER BY z::BOOLEAN::INT, z DESC",
         "SELECT k * (3 - z) AS q FROM c GROUP BY 1, k, z ORDER BY k * 3 - z + 0 * q",
         "SELECT k * (3 - z) AS q FROM c GROUP BY 1, k, z ORDER BY k * 3 - z + (SELECT 1)",
-        pytest.param(
-            "SELECT sum(z * 2)::TEXT, unnest([1]) FROM c GROUP BY k ORDER BY sum(z * 2)",
-            marks=STILL_ALIKE,
-        ),
+        "SELECT sum(z * 2)::TEXT, unnest([1]) FROM c GROUP BY k ORDER BY sum(z * 2)",
+        "SELECT c.*, j::TEXT AS q, l FROM c, (SELECT j * 3 AS j, l FROM d) s "
+        "GROUP BY q, j, k, z, l ORDER BY j, k",
+        "SELECT c.*, sum(j * 2)::TEXT, l FROM c, d GROUP BY k, z, l ORDER BY sum(j * 2), k",
+        "SELECT sum(z * 2)::TEXT FROM c WHERE EXISTS (SELECT x FROM a WHERE a.k <= c.k "
+        "ORDER BY x - z) GROUP BY k ORDER BY sum(z * 2)",
         "SELECT k AS q, -k AS k FROM (SELECT k + 0 AS k FROM c) GROUP BY q ORDER BY -k + 0 * q",
         "SELECT z FROM c ORDER BY (SELECT min(x) FROM a WHERE a.k = c.k), z",
         "SELECT k, sum(z)::BOOLEAN::INT AS q FROM c GROUP BY k::BOOLEAN::INT, k ORDER BY -q, k",
@@ -318,6 +320,39 @@ def test_a_sort_key_leaves_the_columns_as_they_are(lake, items):
     assert (
         lake.sql(f"{query} ORDER BY x + z").to_arrow().schema == lake.sql(query).to_arrow().schema
     )
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT sum(z)::TEXT, unnest([1]) FROM c",
+        "SELECT (sum(z) OVER ())::BOOLEAN::INT, unnest([1]) FROM c",
+        "SELECT (z + 1)::TEXT, unnest([1]) FROM c GROUP BY z + 1 ORDER BY 1",
+        "SELECT z::TEXT, unnest([1]) FROM (SELECT z * 2 AS z FROM c) ORDER BY 1",
+        "SELECT z::TEXT, unnest([1]) FROM c ORDER BY 1",
+        "SELECT -k AS z, z + 1, unnest([1]) FROM (SELECT k, z * 2 AS z FROM c) ORDER BY 1",
+    ],
+)
+def test_a_value_beside_unnest_is_not_taken_for_what_it_reads(lake, query):
+    assert rows(lake.sql(query).to_arrow()) == duckdb.connect().execute(TABLES + query).fetchall()
+
+
+def test_a_result_beside_unnest_is_not_dropped_for_the_column_of_its_name(lake):
+    with pytest.raises(ll.InvalidInputError, match="ambiguous"):
+        lake.sql("SELECT -z AS z, unnest([1]) FROM (SELECT z * 2 AS z FROM c)").to_arrow()
+
+
+@pytest.mark.parametrize("query", ["SELECT * FROM c", "SELECT * FROM c UNION ALL SELECT * FROM b"])
+def test_a_number_in_brackets_is_a_place_to_sort_by(lake, query):
+    query += " ORDER BY (2) DESC, 1"
+    assert rows(lake.sql(query).to_arrow()) == duckdb.connect().execute(TABLES + query).fetchall()
+
+
+def test_a_sort_key_does_not_copy_the_subquery_that_it_names(lake):
+    query = "SELECT 1"
+    for _ in range(6):
+        query = f"SELECT ({query}) AS q FROM c ORDER BY {', '.join(['q + z'] * 20)} LIMIT 1"
+    assert rows(lake.sql(query).to_arrow()) == [(1,)]
 
 
 def test_a_random_result_within_a_sort_key_is_not_drawn_again(lake):

@@ -29,7 +29,7 @@ use crate::using::{self, UsingPlanner};
 use crate::values::uncast_values;
 use crate::{
     Answer, failed, grouping, invalid, named, replaced, shared, sort_keys, sorting, spill, twins,
-    unique,
+    unique, unnested,
 };
 
 pub struct Engine {
@@ -93,6 +93,7 @@ impl Engine {
         let uses = named::prepare(&mut statement)?;
         sorting::prepare(&mut statement);
         grouping::prepare(&mut statement);
+        unnested::prepare(&mut statement);
         using::prepare(&mut statement);
         let (state, bare) = (self.state(), BareNames::of(&statement));
         let planning = async move {

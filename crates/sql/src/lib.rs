@@ -42,6 +42,7 @@ mod sum;
 mod tables;
 mod twins;
 mod unique;
+mod unnested;
 mod using;
 mod values;
 

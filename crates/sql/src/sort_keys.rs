@@ -10,6 +10,7 @@ use datafusion::logical_expr::{self, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, GroupByExpr, SelectItem, SetExpr, VisitMut, VisitorMut,
 };
+use ledgerline_data::language::call;
 
 use crate::grouping::is_aggregate;
 use crate::sorting::{aliases, bare, column_or, is_total, name_of, nth};
@@ -140,7 +141,10 @@ impl VisitorMut for Names<'_> {
         if let (Expr::Identifier(name), 0) = (&*expr, self.depth)
             && let Some((_, value)) = self.aliases.iter().find(|it| it.0.value == name.value)
         {
-            *expr = column_or(&name.value, (*value).clone());
+            // Both are refused as a result, but copies of a subquery would multiply with its depth.
+            let value =
+                if has(*value, is_subquery) { call("random", []) } else { (*value).clone() };
+            *expr = column_or(&name.value, value);
         }
         ControlFlow::Continue(())
     }
@@ -181,11 +185,11 @@ fn all_but(keys: Vec<ast::Ident>, items: &[SelectItem]) -> Option<Vec<SelectItem
     }
 }
 
-fn is_unnest(expr: &Expr) -> bool {
+pub fn is_unnest(expr: &Expr) -> bool {
     matches!(expr, Expr::Function(call) if call.name.to_string().to_lowercase().contains("unnest"))
 }
 
-fn has(sql: &impl ast::Visit, test: impl Fn(&Expr) -> bool) -> bool {
+pub fn has(sql: &impl ast::Visit, test: impl Fn(&Expr) -> bool) -> bool {
     let test = |it: &_| if test(it) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
     ast::visit_expressions(sql, test).is_break()
 }

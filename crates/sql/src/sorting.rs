@@ -25,7 +25,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, VisitMut, VisitorMut};
 use ledgerline_data::language::{call, session};
 
-use crate::grouping::is_aggregate;
+use crate::grouping::{self, is_aggregate};
 use crate::tables::quoted;
 use crate::using;
 
@@ -128,6 +128,11 @@ impl VisitorMut for Prepare {
     type Break = ();
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        if let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) =
+            &mut query.order_by
+        {
+            keys.iter_mut().for_each(|key| unbracket_place(&mut key.expr));
+        }
         if let Some(select) = select_of(&query.body)
             && !matches!(select.distinct, Some(ast::Distinct::On(_)))
             && let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) =
@@ -135,11 +140,21 @@ impl VisitorMut for Prepare {
         {
             for key in keys {
                 prepare_key(&mut key.expr, select);
+                rename_totals(&mut key.expr, select);
                 hide_place(&mut key.expr, select);
                 hide_taken_name(&mut key.expr, select);
             }
         }
         ControlFlow::Continue(())
+    }
+}
+
+/// The planner would take a column's number in brackets for a constant.
+fn unbracket_place(key: &mut ast::Expr) {
+    if let place @ ast::Expr::Value(it) = bare(key)
+        && matches!(&it.value, ast::Value::Number(number, _) if number.parse::<usize>().is_ok())
+    {
+        *key = place.clone();
     }
 }
 
@@ -178,6 +193,8 @@ fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
             casts.extend(name_of(if has_groups { expr } else { uncast(expr) }));
         }
     }
+    let computed_from = keys_of_other_keys(select);
+    casts.extend(computed_from.iter().map(String::as_str));
     match bare(key) {
         ast::Expr::Value(_) => return,
         ast::Expr::Identifier(name)
@@ -205,6 +222,42 @@ fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
         key.visit(&mut Hide { aliases, casts, hides_all, parts_casts, skipped: 0, in_total: 0 });
 }
 
+/// The grouped columns from which the other keys are computed, as in `GROUP BY at::DATE, at`.
+/// None if a key needs any other column, since it could not be computed again.
+fn keys_of_other_keys(select: &ast::Select) -> Vec<String> {
+    let (ast::GroupByExpr::Expressions(keys, _), None) = (&select.group_by, &select.distinct)
+    else {
+        return Vec::new();
+    };
+    let mut keys = keys.clone();
+    for key in &mut keys {
+        grouping::resolve(key, &select.projection);
+        let named = select.projection.iter().find_map(|item| match (item, &*key) {
+            (SelectItem::ExprWithAlias { expr, alias }, ast::Expr::Identifier(name)) => {
+                (alias.value == name.value && name_of(expr).is_none()).then_some(expr)
+            }
+            _ => None,
+        });
+        if let Some(value) = named {
+            *key = value.clone();
+        }
+    }
+    let (plain, computed): (Vec<_>, Vec<_>) =
+        keys.iter().map(bare).cloned().partition(|key| name_of(key).is_some());
+    let mut names = Vec::new();
+    let search = ast::visit_expressions(&computed, |part| {
+        match (part, name_of(part)) {
+            (ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_), _) => {
+                return ControlFlow::Break(());
+            }
+            (_, Some(_)) if !plain.contains(bare(part)) => return ControlFlow::Break(()),
+            (_, name) => names.extend(name.map(str::to_owned)),
+        }
+        ControlFlow::Continue(())
+    });
+    if search.is_break() { Vec::new() } else { names }
+}
+
 fn is_cast_of_cast(expr: &ast::Expr) -> bool {
     matches!(expr, ast::Expr::Cast { expr, .. } if matches!(bare(expr), ast::Expr::Cast { .. }))
 }
@@ -215,6 +268,31 @@ fn casts_twice(sql: &impl ast::Visit) -> bool {
         false => ControlFlow::Continue(()),
     };
     ast::visit_expressions(sql, test).is_break()
+}
+
+/// The cast of an aggregate has that aggregate's name too, so the key's own is given another.
+fn rename_totals(key: &mut ast::Expr, select: &ast::Select) {
+    let total = |expr: &ast::Expr| match expr {
+        ast::Expr::Function(call) if is_aggregate(expr) && call.filter.is_none() => {
+            Some(call.name.to_string().to_lowercase()).filter(|name| name != "grouping")
+        }
+        _ => None,
+    };
+    let cast = Vec::from_iter(select.projection.iter().filter_map(|item| match item {
+        SelectItem::UnnamedExpr(expr) if matches!(bare(expr), ast::Expr::Cast { .. }) => {
+            total(uncast(expr))
+        }
+        _ => None,
+    }));
+    let _ = ast::visit_expressions_mut(key, |part| {
+        if select.distinct.is_none()
+            && total(part).is_some_and(|name| cast.contains(&name))
+            && let ast::Expr::Function(call) = part
+        {
+            call.filter = Some(ast::Expr::value(ast::Value::Boolean(true)).into());
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 /// After groups, the planner would refuse a column that is computed from them and has no name.
@@ -257,7 +335,7 @@ fn hide_taken_name(key: &mut ast::Expr, select: &ast::Select) {
     }
 }
 
-fn uncast(expr: &ast::Expr) -> &ast::Expr {
+pub fn uncast(expr: &ast::Expr) -> &ast::Expr {
     match bare(expr) {
         ast::Expr::Cast { expr, .. } => uncast(expr),
         other => other,
