@@ -13,5 +13,11 @@ A sort by an expression of `k`, where the key is that expression of `a.k`, diffe
 
 **Cost.** None.
 
-**Tried.** No change of code. Ten groupings over four kinds of join were compared with DuckDB: answers differ only where both spellings are keys.
+**Tried.** Ten groupings over four kinds of join were compared with DuckDB: answers differ only where both spellings are keys.
 DuckDB is no sure guide there: for `GROUP BY k, ROLLUP (a.k)` it gives a null `k`, though `k` is in every set.
+
+A fix of some 30 lines was built in `twins.rs`. It writes a `ROLLUP` or `CUBE` out as its sets, gives each set both columns or neither, and counts `grouping(k)` as reading a key.
+Of 991 generated queries, 79 wrong answers and 49 refusals became PostgreSQL's answers, no answer that was PostgreSQL's changed, and one still differed, for a reason not found.
+Of 764 more, 138 wrong answers and 99 refusals became what DuckDB gives when the column is spelt one way, and none stayed wrong.
+But against DuckDB on the queries as written, 8 answers came to agree and 32 ceased to, and `test_grouping_sets_tell_a_shared_column_from_its_source`, which wants two keys, failed.
+So it was not kept. To take it, first make PostgreSQL the guide for such queries, in that test and in `docs/sql.md`.

@@ -57,3 +57,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [The fixes for floats in decimals, tuples, a restore's counts and the maintainer's health](floats-tuples-and-counts.md)
 - [The benchmarks' queries, and a freight firm's](benchmark-queries.md)
 - [The fix that selects sort keys](selected-sort-keys.md)
+- [The fixes for `*` beside a subquery's `USING`](wildcards-beside-using.md)

@@ -383,6 +383,9 @@ DROPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="`*` is l
         "(SELECT a.*, c.* FROM a JOIN c USING (k))",
         pytest.param("(SELECT a.k FROM a JOIN c USING (k)), c", marks=DROPPED),
         pytest.param("(a CROSS JOIN c), (SELECT 1 FROM a JOIN c USING (k)) s", marks=DROPPED),
+        pytest.param(
+            "a, c WHERE EXISTS (SELECT 1 FROM a NATURAL JOIN c) ORDER BY -x", marks=DROPPED
+        ),
         "a, c WHERE EXISTS (SELECT 1 FROM a NATURAL JOIN c)",
         "a FULL JOIN b AS c ON a.k = c.k WHERE x IN (SELECT x FROM a JOIN c USING (k))",
         "a, c, (SELECT 1 FROM a JOIN c USING (k)) s",
@@ -391,6 +394,12 @@ DROPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="`*` is l
 )
 def test_a_wildcard_takes_no_notice_of_the_joins_of_a_subquery(lake, tables):
     assert_as_in_duckdb(lake, f"SELECT * FROM {tables}")
+
+
+def test_a_subquery_that_shows_one_side_of_a_join_keeps_its_tables_names(lake):
+    subquery = "(SELECT a.*, d.* FROM a JOIN c USING (k), d)"
+    found = lake.sql(f"SELECT * FROM {subquery} WHERE a.k = 4 AND j = 3").to_arrow()
+    assert rows(found) == [(4, 30, 3, [1])]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

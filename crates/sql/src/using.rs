@@ -166,9 +166,13 @@ fn repeats_a_shared_name(factor: &TableFactor) -> bool {
     let joins = sharings(select);
     let is_shared =
         |name| joins.iter().any(|it| it.names.as_ref().is_none_or(|it| it.contains(name)));
-    let wildcards =
-        select.projection.iter().filter(|it| matches!(it, SelectItem::QualifiedWildcard(..)));
-    (wildcards.count() > 1 && !joins.is_empty())
+    let shows = |table: &&String| {
+        use ast::SelectItemQualifiedWildcardKind::ObjectName;
+        let mut items = select.projection.iter();
+        items.any(|it| matches!(it, SelectItem::QualifiedWildcard(ObjectName(it), _) if plain(it) == **table))
+    };
+    let mut sharings = self::joins(select).into_iter().filter_map(Sharing::at_end);
+    sharings.any(|it| it.tables.iter().filter(shows).count() > 1)
         || names.iter().enumerate().any(|(at, name)| names[..at].contains(name) && is_shared(name))
 }
 
