@@ -11,6 +11,10 @@ The fix's changes to tests are as strict: each case that was to fail or be refus
 - A key that named a selected subquery held a copy of it, so copies multiplied with depth. `test_a_sort_key_does_not_copy_the_subquery_that_it_names` shows it.
 - Older: [a value beside `unnest`](../bugs/value-lost-beside-unnest.md), and [a place in brackets](../bugs/sorted-by-a-place-in-brackets.md).
 
+**Checked in turn.** Those fixes were held to DuckDB and an earlier build on about 1,100 sorts and queries with `unnest`, and to DuckDB on TPC-H at scale 0.01 and TPC-DS at 0.03 (17 give no rows). No answer became wrong.
+`HAVING` could no longer name a cast beside `unnest` that `GROUP BY 1` named. That is fixed, but for [`GROUP BY ALL`](../bugs/value-lost-beside-unnest.md).
+An `array_agg` with no `ORDER BY` of its own need not follow a subquery's order.
+
 **Left.** The time to plan scalar subqueries still about doubles with each level, as it did before the fix.
 
 **Not tried.** Rival writers while a statement is planned twice, and large tables.

@@ -330,6 +330,7 @@ def test_a_sort_key_leaves_the_columns_as_they_are(lake, items):
         "SELECT (z + 1)::TEXT, unnest([1]) FROM c GROUP BY z + 1 ORDER BY 1",
         "SELECT z::TEXT, unnest([1]) FROM (SELECT z * 2 AS z FROM c) ORDER BY 1",
         "SELECT z::TEXT, unnest([1]) FROM c ORDER BY 1",
+        "SELECT z::TEXT, unnest([1]) FROM c GROUP BY 1 HAVING z::TEXT > '7' ORDER BY 1",
         "SELECT -k AS z, z + 1, unnest([1]) FROM (SELECT k, z * 2 AS z FROM c) ORDER BY 1",
     ],
 )

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use ledgerline_data::language::call;
 
-use crate::grouping::is_aggregate;
+use crate::grouping::{is_aggregate, resolve};
 use crate::sort_keys::{has, is_unnest};
 use crate::sorting::{bare, is_total, name_of, uncast};
 use crate::tables::alias_of;
@@ -31,11 +31,19 @@ impl VisitorMut for Prepare {
         let may_be_column = |it: &Expr| {
             name_of(it).is_some() || is_total(it) || (has_groups && !has(it, is_aggregate))
         };
+        let mut keys = match &select.group_by {
+            GroupByExpr::All(_) => Vec::new(),
+            GroupByExpr::Expressions(keys, _) => keys.clone(),
+        };
+        keys.iter_mut().for_each(|key| resolve(key, &select.projection));
+        // A cast that is itself a key of the groups is computed by then, and `HAVING` may name it.
+        let is_key = |it: &Expr| keys.iter().any(|key| bare(key) == bare(it));
         for item in &mut select.projection {
             if let SelectItem::UnnamedExpr(value) = item
                 && matches!(bare(value), Expr::Cast { .. })
                 && may_be_column(uncast(value))
                 && !has(value, is_unnest)
+                && !is_key(value)
             {
                 *value = call("coalesce", [value.clone()]);
             }
