@@ -409,3 +409,22 @@ No run showed a commit lost, doubled or torn, a wrong read or a hang. Every vers
 | `check-gateway` | 531202 | 9 | 4,380 | Passed |
 
 There was no time for `check-meddling` with a fresh seed.
+
+## At `c6092fc`
+
+Run by an eleventh person who wrote none of the code, on the optimised build, with fresh seeds and a load average of about 40 to 90. These are all the runs.
+
+| The outside check: seed | Relays | Seconds | Faults | Commits | Its own judge | In the record |
+|--:|--:|--:|--:|--:|---|---|
+| 126253 | 2 | 220 | 87 | 16,008 | Failed 37 times | (a) 4 times, and a port in use 33 times |
+| 634263 | 0 | 220 | 85 | 11,339 | Failed twice | (a) once, (m) once |
+| 494891 | 2 | 800 | 305 | 32,524 | Failed 6 times | (a) 3 times, (m) twice, and its echo |
+
+No run showed a commit lost, doubled or torn, a wrong read or a hang. Every version was seen, the long run trimmed the lake log, and each judge caught all 27 lies.
+The new checks of verdicts and pins refused nothing: no client got `CorruptError`, and no read of a pin or restore from one got `ExpiredError`. 626 reads were by pin.
+
+- **(a) breaks promise 79**, and is [a known issue](../bugs/append-refused-for-a-new-key.md). Eleven appends were refused for a key that came meanwhile, three of them so late that the judge excused them.
+- **(m) breaks none.** Three versions each dropped a column that a restore brought back. Each was in one read of changes, whose range ended with that column. It gave updates of exactly the 16, 24 and 15 rows with a value there.
+  The judge then kept the dropped column in its model, and so failed a read of version 1260, which rightly lacked it.
+- **The port breaks none.** For 53 s the spare maintainer's port was taken, and each start exited with "Address already in use". Whatever held it answered `/health`, so the judge took the maintainer to have been healthy.
+  The holder was not identified. No server of these runs had that port, and it is one at which our own checks begin to look for theirs.
