@@ -428,3 +428,32 @@ The new checks of verdicts and pins refused nothing: no client got `CorruptError
   The judge then kept the dropped column in its model, and so failed a read of version 1260, which rightly lacked it.
 - **The port breaks none.** For 53 s the spare maintainer's port was taken, and each start exited with "Address already in use". Whatever held it answered `/health`, so the judge took the maintainer to have been healthy.
   The holder was not identified. No server of these runs had that port, and it is one at which our own checks begin to look for theirs.
+
+## At `4714f3e`
+
+Run by a twelfth person who wrote none of the code, on the optimised build, with fresh seeds and a load average of about 20 to 65. These are all the runs.
+
+| The outside check: seed | Relays | Seconds | Faults | Commits | Its own judge | In the record |
+|--:|--:|--:|--:|--:|---|---|
+| 156649 | 2 | 220 | 86 | 15,012 | Failed 3 times | (a) once, (m) once, and its echo |
+| 661469 | 0 | 220 | 78 | 13,718 | Failed 3 times | (a) once, (m) once, and its echo |
+| 138729 | 2 | 800 | 303 | 37,772 | Failed 6 times | All (a) |
+
+No run showed a commit lost, doubled or torn, a wrong read or a hang. Every version was seen, the long run trimmed the lake log, and each judge caught all 27 lies.
+
+- **(a) breaks promise 79**, and is [a known issue](../bugs/append-refused-for-a-new-key.md). Fifteen appends were refused, seven of them so late that the judge excused them. One of the keys of each had been written meanwhile, and none is in any version.
+  In one, the version that the refusal named had deleted the key, which other writes brought before and after it.
+- **(m) breaks none.** Versions 626 and 505 each dropped a column that a restore brought back within the range that was read. They gave updates of exactly the 10 and 21 rows with a value there.
+  The judge then kept the column in its model, and failed one read in each run that rightly lacked it.
+
+**A maintainer that logs a missing part of the key index breaks none.** The run at `c6092fc` logged that twice. Its logs are gone, and these runs did not log it, so the cause of those two is inferred.
+A builder deletes a run 20 s after it leaves the root, so a process that was paused or cut off may still ask for it. A lookup then takes nothing from that run, reads the root again, and scans the files that no run answered for. A merge publishes no new run.
+
+| Four trials in a folder, with upserts to 200,000 keys | Times logged |
+|---|--:|
+| Two maintainers, frozen in turn for 35 s | 0 |
+| Nine, of which eight were frozen for 40 s at random moments | 0 |
+| Eleven, of which ten were frozen for 50 s or more, if possible while they had a part open | 3, just after the thaw |
+| Two, while 59 parts were deleted by hand | 16 |
+
+All 4,563 reads by key and the last scan of each trial matched a plain model, and `verify` passed. It counted one lost run in the last trial.
