@@ -3,8 +3,10 @@
 
 mod common;
 
+use std::time::Duration;
+
 use common::{FULL, HOUR, MINUTE, Process, World, adding, edit};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
 use ledgerline_bucket::{Bucket, Hedging};
 use ledgerline_cleanup::{vacuum_lake, vacuum_table};
@@ -54,6 +56,43 @@ async fn a_new_process_neither_reads_up_to_a_gap_nor_writes_into_it() {
             assert_eq!(world.keys(table, "log/").await, segments);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_quiet_tables_are_read_with_few_gets_at_once_and_each_gap_is_found() {
+    let (world, mut tables) = (World::new(1), Vec::new());
+    let maker = world.process();
+    for number in 0..64 {
+        let table = maker.create(&format!("t{number}"), HOUR * 9, MINUTE).await;
+        for _ in 0..28 {
+            maker.append(table).await.unwrap();
+        }
+        tables.push(table);
+    }
+    maker.writer.close().await;
+    sleep(MINUTE).await;
+    let has_gap = |number: u64| number % 2 == 1;
+    for (number, table) in (0..).zip(&tables).filter(|(number, _)| has_gap(*number)) {
+        lose(&world, (*table).into(), 3..4 + number / 3).await;
+    }
+
+    let (reader, round) = (world.process(), Duration::from_millis(5));
+    let (began, sent) = std::sync::mpsc::channel();
+    reader.faulty.script(move |_, key| {
+        if key.contains("/log/") {
+            began.send(Instant::now()).unwrap();
+        }
+        Some(Fault::Stall(round))
+    });
+    let reads = tables.iter().map(async |table| reader.files(*table, Target::Latest).await);
+    for (number, outcome) in (0..).zip(join_all(reads).await) {
+        assert!(if has_gap(number) { is_corrupt(outcome) } else { outcome.is_ok() }, "{number}");
+    }
+    let sent = Vec::from_iter(sent.try_iter());
+    let under_way =
+        |(at, time): (usize, &Instant)| sent[at..].partition_point(|it| *it < *time + round);
+    let most = sent.iter().enumerate().map(under_way).max().unwrap();
+    assert!(most < 600, "{most} gets at once");
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,6 +11,7 @@ use ledgerline_format::{
     Segment, Stretch, Tail, codec,
 };
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::bases::Bases;
@@ -48,6 +49,8 @@ pub struct Log {
     pub(crate) objects: Objects,
     /// Shared by all the lake's logs.
     pub(crate) observed: Observed,
+    /// Shared too. A log that has a permit looks past its end in one round. Nobody waits for one.
+    pub(crate) wide_looks: Arc<Semaphore>,
     /// The newest confirmed head, and when it was last known to be the newest.
     known: Mutex<Option<(Arc<Head>, Instant)>>,
     /// The last abridged head, less its commits.
@@ -67,12 +70,18 @@ pub struct Log {
 }
 
 impl Log {
-    pub(crate) fn new(id: LogId, objects: Objects, observed: Observed) -> Arc<Self> {
+    pub(crate) fn new(
+        id: LogId,
+        objects: Objects,
+        observed: Observed,
+        wide_looks: Arc<Semaphore>,
+    ) -> Arc<Self> {
         Arc::new_cyclic(|me| Self {
             me: me.clone(),
             id,
             objects,
             observed,
+            wide_looks,
             known: Mutex::default(),
             skimmed: Mutex::default(),
             first_reader: tokio::sync::Mutex::default(),

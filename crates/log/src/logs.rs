@@ -8,6 +8,7 @@ use ledgerline_bucket::Objects;
 use ledgerline_format::{LogId, TableId};
 use ledgerline_manifest::{Manifests, Shape};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::Log;
@@ -15,6 +16,8 @@ use crate::read::{Head, Observed};
 
 /// A log that nothing has used for this long is forgotten.
 const IDLE: Duration = Duration::from_secs(600);
+/// How many logs may look past their ends with all their gets at once.
+const WIDE_LOOKS: usize = 6;
 
 /// A lake's logs. Clones share everything.
 #[derive(Clone, Debug)]
@@ -27,6 +30,7 @@ pub(crate) struct Shared {
     pub observed: Observed,
     /// The labels read by a process that has not read the lake log.
     pub labels: Mutex<BTreeMap<String, TableId>>,
+    wide_looks: Arc<Semaphore>,
     open: Mutex<Open>,
 }
 
@@ -49,6 +53,7 @@ impl Logs {
             objects,
             observed,
             labels: Mutex::default(),
+            wide_looks: Arc::new(Semaphore::new(WIDE_LOOKS)),
             open: Mutex::new(Open { logs: BTreeMap::new(), pruned: Instant::now() }),
         }))
     }
@@ -76,7 +81,8 @@ impl Logs {
             open.pruned = now;
             open.logs.retain(|_, (log, used)| Arc::strong_count(log) > 1 || now - *used < IDLE);
         }
-        let new = || (Log::new(id, self.objects().clone(), self.0.observed.clone()), now);
+        let Shared { objects, observed, wide_looks, .. } = &*self.0;
+        let new = || (Log::new(id, objects.clone(), observed.clone(), wide_looks.clone()), now);
         let (log, used) = open.logs.entry(id).or_insert_with(new);
         *used = now;
         log.clone()

@@ -18,6 +18,8 @@ use crate::Log;
 const JUST_NOW: Duration = Duration::from_millis(250);
 /// The same for a log with a summary, which is rewritten every few positions while it is busy.
 pub(super) const STILL_BUSY: Duration = Duration::from_secs(2);
+/// The gets at a time of a log that looks past its end while many others do.
+const NARROW_LOOK: usize = 4;
 
 /// A process that has not read a log for this long looks past its end, as a newcomer does. One that
 /// has can be misled only by segments that were both written and lost since.
@@ -98,9 +100,15 @@ impl Log {
         let newest = head.state.checkpoints.newest().map_or(0, |newest| newest.position);
         let is_overdue = next.saturating_sub(newest) >= NEAR;
         let last = (if is_overdue { next } else { newest }).saturating_add(NEAR);
-        let places = next.saturating_add(1)..=last;
-        let found =
-            try_join_all(places.clone().map(|at| self.segment(at, Hedging::Normal))).await?;
-        Ok(places.zip(found).filter_map(|(at, segment)| segment.map(|_| at)).max())
+        let places = Vec::from_iter(next.saturating_add(1)..=last);
+        // A snapshot of many quiet tables would otherwise open thousands of connections.
+        let permit = self.wide_looks.try_acquire();
+        let mut latest = None;
+        for round in places.chunks(if permit.is_ok() { usize::MAX } else { NARROW_LOOK }) {
+            let gets = round.iter().map(|at| self.segment(*at, Hedging::Normal));
+            let found = round.iter().zip(try_join_all(gets).await?);
+            latest = found.filter_map(|(at, segment)| segment.map(|_| *at)).max().or(latest);
+        }
+        Ok(latest)
     }
 }
