@@ -50,7 +50,7 @@ The fixes after `a8c2f0b` were not timed together. None adds a request to an app
 - [Groups of a join](bugs/false-key-of-groups.md) may be planned twice, and sorts that were wrongly left out are run. [Groups of sorted rows](bugs/rank-taken-for-a-key.md) may be sorted again.
 - [Java clients](bugs/stream-in-another-table.md) are shown about twice the snapshots, and their current one's id is not the version. Each of their loads also [reads and writes notes of places](bugs/stream-that-plans-ahead-repeats.md).
 - [A statement with a sort key that it does not select](bugs/sort-key-printed-alike.md) is optimised twice. [A long float](bugs/float-in-a-decimal-column.md) becomes a decimal by way of text.
-- [A transaction that another has overtaken](bugs/lost-verdicts-hid-commits.md) may read the lake log again.
+- [A transaction that another has overtaken](bugs/lost-verdicts-hid-commits.md) may read the lake log again. [A first read of many quiet tables](bugs/many-quiet-tables-swamp-a-gateway.md) takes a quarter to a half longer.
 
 The format gained five optional things: [the times of a pin's versions](bugs/pin-of-a-lost-version.md), [checksums of an import's parts](bugs/damaged-long-import.md), [a data file's name and a set's checksum](bugs/object-in-the-place-of-another.md), and [the epoch of a writer's last batch](bugs/shut-out-and-expired.md).
 

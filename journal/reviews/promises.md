@@ -457,3 +457,10 @@ A builder deletes a run 20 s after it leaves the root, so a process that was pau
 | Two, while 59 parts were deleted by hand | 16 |
 
 All 4,563 reads by key and the last scan of each trial matched a plain model, and `verify` passed. It counted one lost run in the last trial.
+
+### Seeds and earlier findings
+
+`b7e390a` passed 25,000 fresh seeds. `c9956d1` ran 7,000 with a load average of up to 300, and 11 passed the limit of 30 s of real time. Each of those passes alone, in 14 s or less.
+The 100,000 that were wanted were not reached. The model and the mutants were not run again, but for `r7-cut-ignores-lake`, which was caught.
+
+Of the 249 tests of the first reviews, `4714f3e` passed 248. One timed out: [a snapshot of many quiet tables](../bugs/many-quiet-tables-swamp-a-gateway.md). Its fix in part came after all these runs.

@@ -59,43 +59,6 @@ async fn a_new_process_neither_reads_up_to_a_gap_nor_writes_into_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn many_quiet_tables_are_read_with_few_gets_at_once_and_each_gap_is_found() {
-    let (world, mut tables) = (World::new(1), Vec::new());
-    let maker = world.process();
-    for number in 0..64 {
-        let table = maker.create(&format!("t{number}"), HOUR * 9, MINUTE).await;
-        for _ in 0..28 {
-            maker.append(table).await.unwrap();
-        }
-        tables.push(table);
-    }
-    maker.writer.close().await;
-    sleep(MINUTE).await;
-    let has_gap = |number: u64| number % 2 == 1;
-    for (number, table) in (0..).zip(&tables).filter(|(number, _)| has_gap(*number)) {
-        lose(&world, (*table).into(), 3..4 + number / 3).await;
-    }
-
-    let (reader, round) = (world.process(), Duration::from_millis(5));
-    let (began, sent) = std::sync::mpsc::channel();
-    reader.faulty.script(move |_, key| {
-        if key.contains("/log/") {
-            began.send(Instant::now()).unwrap();
-        }
-        Some(Fault::Stall(round))
-    });
-    let reads = tables.iter().map(async |table| reader.files(*table, Target::Latest).await);
-    for (number, outcome) in (0..).zip(join_all(reads).await) {
-        assert!(if has_gap(number) { is_corrupt(outcome) } else { outcome.is_ok() }, "{number}");
-    }
-    let sent = Vec::from_iter(sent.try_iter());
-    let under_way =
-        |(at, time): (usize, &Instant)| sent[at..].partition_point(|it| *it < *time + round);
-    let most = sent.iter().enumerate().map(under_way).max().unwrap();
-    assert!(most < 600, "{most} gets at once");
-}
-
-#[tokio::test(start_paused = true)]
 async fn nor_does_one_that_has_been_away() {
     for (lost, away) in [(1, MINUTE / 6), (9, MINUTE * 2)] {
         let world = World::new(1);
@@ -640,4 +603,54 @@ async fn witnesses_are_trimmed_with_their_segments() {
     let segments = world.keys(table, "log/").await.len();
     assert!(segments < 80, "{segments}");
     assert_eq!(world.keys(table, layout::WITNESSES).await.len(), segments);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_quiet_tables_are_read_with_few_gets_at_once_and_each_gap_is_found() {
+    let (world, mut tables) = (World::new(1), Vec::new());
+    let maker = world.process();
+    for number in 0..64 {
+        let table = maker.create(&format!("t{number}"), HOUR * 9, MINUTE).await;
+        for _ in 0..28 {
+            maker.append(table).await.unwrap();
+        }
+        tables.push(table);
+    }
+    maker.writer.close().await;
+    sleep(MINUTE).await;
+    let has_gap = |number: u64| number % 2 == 1;
+    for (number, table) in (0..).zip(&tables).filter(|(number, _)| has_gap(*number)) {
+        lose(&world, (*table).into(), 3..4 + number / 3).await;
+    }
+
+    let (reader, round) = (world.process(), Duration::from_millis(5));
+    let (began, sent) = std::sync::mpsc::channel();
+    reader.faulty.script(move |_, key| {
+        if key.contains("/log/") {
+            began.send(Instant::now()).unwrap();
+        }
+        Some(Fault::Stall(round))
+    });
+    let reads = tables.iter().map(async |table| reader.files(*table, Target::Latest).await);
+    for (number, outcome) in (0..).zip(join_all(reads).await) {
+        assert!(if has_gap(number) { is_corrupt(outcome) } else { outcome.is_ok() }, "{number}");
+    }
+    let sent = Vec::from_iter(sent.try_iter());
+    let under_way =
+        |(at, time): (usize, &Instant)| sent[at..].partition_point(|it| *it < *time + round);
+    let most = sent.iter().enumerate().map(under_way).max().unwrap();
+    assert!(most < 600, "{most} gets at once");
+}
+
+/// Expected to fail: see journal/bugs/many-quiet-tables-swamp-a-gateway.md.
+#[tokio::test(start_paused = true)]
+#[should_panic = "gets for one quiet table"]
+async fn the_first_read_of_a_quiet_table_takes_few_gets() {
+    let world = World::new(1);
+    let (table, _) = table_of(&world, 1).await;
+    sleep(MINUTE).await;
+    let reader = world.process();
+    reader.files(table, Target::Latest).await.unwrap();
+    let gets = reader.faulty.take_counts().gets;
+    assert!(gets < 30, "{gets} gets for one quiet table");
 }
