@@ -85,7 +85,7 @@ browser:
 ## Spark, for examples/spark-submit.
 engines: .tools/ready .tools/jars/spark/ready
 
-.tools/jars/%/ready: python/tests/jvm/pom.xml | .tools/ready
+.tools/jars/%/ready: python/tests/engines/jvm/pom.xml | .tools/ready
 	rm -rf $(@D)
 	mvn --quiet --batch-mode --file $< -P$* dependency:copy-dependencies -DoutputDirectory=$(abspath $(@D))
 	touch $@

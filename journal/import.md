@@ -37,7 +37,7 @@ We ran all 96 Parquet files of apache/parquet-testing's `data` and `bad_data` th
 | 3 | Refused, though both others read them: two are malformed in ways that Arrow's Rust reader rejects, and one has a list of the type null |
 | 1 | `large_string_map.brotli`, which neither other reads: import takes it, and `create --from` refuses it |
 
-[test_odd_parquet.py](../python/tests/test_odd_parquet.py) makes small files with such defects.
+[test_odd_parquet.py](../python/tests/api/test_odd_parquet.py) makes small files with such defects.
 
 ## What a folder's name does not tell
 

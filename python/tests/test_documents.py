@@ -86,7 +86,7 @@ def test_every_bug_is_indexed_and_every_open_one_is_a_known_issue():
 
 def test_the_tests_that_the_threat_model_names_exist():
     named = set(re.findall(r"`([a-z]+(?:_[a-z]+){2,}|test_\w+)`", DOCUMENTS["SECURITY.md"]))
-    places = ["crates/**/*.rs", "testing/**/*.rs", "python/tests/*.py"]
+    places = ["crates/**/*.rs", "testing/**/*.rs", "python/tests/**/*.py"]
     sources = [path for place in places for path in ROOT.glob(place)]
     defined = re.findall(r"(?:fn|def) (\w+)", "".join(path.read_text() for path in sources))
     assert named and named - set(defined) == set()

@@ -12,11 +12,12 @@ import duckdb
 import ledgerline as ll
 import pytest
 from conftest import SCHEMA, ids, rows
-from engines import TOKEN, Catalog, EngineError
 from gateway import gateway
-from test_clocks import run_ahead  # noqa: F401
-from test_spark import start_spark
-from test_spark_races import cache_tables
+from storage.test_clocks import run_ahead  # noqa: F401
+
+from engines import TOKEN, Catalog, EngineError
+from engines.test_spark import start_spark
+from engines.test_spark_races import cache_tables
 
 AHEAD = {"async-micro-batch-planning-enabled": True, "streaming-max-files-per-micro-batch": 1000}
 

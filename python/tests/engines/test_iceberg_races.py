@@ -13,12 +13,13 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 from conftest import SCHEMA, ids, rows
-from engines import READ_TOKEN, TOKEN, Catalog
 from gateway import gateway
 from pyiceberg.exceptions import CommitFailedException, ValidationException
 from pyiceberg.schema import Schema
 from pyiceberg.types import LongType, NestedField
-from test_iceberg_write import prepare, send
+
+from engines import READ_TOKEN, TOKEN, Catalog
+from engines.test_iceberg_write import prepare, send
 
 
 def moved(read, write):

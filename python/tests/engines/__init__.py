@@ -20,7 +20,7 @@ from pyarrow.fs import FileSelector, S3FileSystem
 from pyiceberg.catalog.rest import RestCatalog
 
 TOKEN, READ_TOKEN = "this-token-may-write", "this-token-may-read"
-ROOT = Path(__file__).parents[2]
+ROOT = Path(__file__).parents[3]
 JVM = Path(__file__).with_name("jvm")
 
 

@@ -5,6 +5,7 @@ import subprocess
 from xml.etree import ElementTree
 
 import pytest
+
 from engines import JVM, ROOT, TOKEN
 
 pytestmark = [pytest.mark.engines, pytest.mark.timeout(900)]

@@ -12,9 +12,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, ids, rows
-from engines import TOKEN, Catalog, by_id
 from pyiceberg.exceptions import RESTError
-from test_spark import start_spark
+
+from engines import TOKEN, Catalog, by_id
+from engines.test_spark import start_spark
 
 OLD, NEW, NEVER = datetime(2020, 1, 1), datetime(2027, 1, 1), datetime(9999, 12, 31)
 

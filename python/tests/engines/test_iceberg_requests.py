@@ -6,7 +6,8 @@ import pytest
 from conftest import SCHEMA, ids, rows
 from pyiceberg.exceptions import RESTError
 from pyiceberg.types import LongType
-from test_iceberg_write import prepare, send
+
+from engines.test_iceberg_write import prepare, send
 
 COLUMN = {"id": 1, "name": "id", "required": False, "type": "long"}
 

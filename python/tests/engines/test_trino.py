@@ -6,8 +6,9 @@ import os
 import pyarrow as pa
 import pytest
 from conftest import SCHEMA, ids, rows
-from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, racing
 from gateway import gateway
+
+from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, racing
 
 pytestmark = [pytest.mark.engines, pytest.mark.timeout(900)]
 

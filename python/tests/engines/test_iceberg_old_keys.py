@@ -6,9 +6,10 @@ import duckdb
 import ledgerline as ll
 import pytest
 from conftest import SCHEMA, ids, rows
+
 from engines import TOKEN, Catalog
-from test_iceberg_races import Cached, moved
-from test_iceberg_write import prepare, send
+from engines.test_iceberg_races import Cached, moved
+from engines.test_iceberg_write import prepare, send
 
 
 def with_old_keys(catalog, **settings):

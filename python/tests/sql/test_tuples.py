@@ -5,7 +5,7 @@ import random
 import duckdb
 import ledgerline as ll
 import pytest
-from test_named_keys import forms, is_refused
+from api.test_named_keys import forms, is_refused
 
 TABLE = """
     CREATE TABLE t (id INT, n INT, kg DOUBLE, due DATE, zip TEXT);

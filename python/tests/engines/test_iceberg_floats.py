@@ -3,8 +3,9 @@
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+
 from engines import Catalog
-from test_spark import start_spark
+from engines.test_spark import start_spark
 
 NAN = float("nan")
 FILES = [[1.0, NAN], [NAN, NAN], [1.0, None, NAN], [1.0, -NAN] * 30, [7.0, 8.0], [-0.0], [0.0]]

@@ -8,9 +8,10 @@ import threading
 import pyarrow as pa
 import pytest
 from conftest import SCHEMA, ids, rows, wait_until
-from engines import TOKEN, EngineError, racing
 from gateway import gateway
-from test_spark import start_spark
+
+from engines import TOKEN, EngineError, racing
+from engines.test_spark import start_spark
 
 
 def cache_tables(spark, prefix):

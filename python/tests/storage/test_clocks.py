@@ -15,7 +15,8 @@ import ledgerline as ll
 import pytest
 from conftest import SCHEMA, command, compiled, ids, rows
 from gateway import gateway, s3_error
-from test_lost_segments import append_to_both, lose_all_but
+
+from storage.test_lost_segments import append_to_both, lose_all_but
 
 MINUTE, DAY = 60, 86400
 

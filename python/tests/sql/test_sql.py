@@ -137,7 +137,7 @@ def test_the_prompt_outlives_errors_and_never_commits_past_one(folder, table):
 
 
 def test_tpch_gives_duckdbs_answers():
-    script = Path(__file__).parents[2] / "bench/tpch.py"
+    script = Path(__file__).parents[3] / "bench/tpch.py"
     options = ["--scale", "0.02", "--repeats", "1", "--no-baseline"]
     subprocess.run([sys.executable, script, *options], check=True)
 

@@ -12,8 +12,9 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 from conftest import SCHEMA, ids, rows
-from engines import READ_TOKEN, TOKEN, Catalog, by_id, racing
 from pyiceberg.exceptions import ForbiddenError, NoSuchTableError, RESTError, UnauthorizedError
+
+from engines import READ_TOKEN, TOKEN, Catalog, by_id, racing
 
 
 def test_every_kind_of_change_shows(catalog):

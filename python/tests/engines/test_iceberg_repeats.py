@@ -7,9 +7,10 @@ the first copy's answer, and no second copy of anything may change the lake.
 import pyarrow as pa
 import requests
 from conftest import SCHEMA, ids, rows
-from engines import TOKEN
 from pyiceberg.types import StringType
-from test_iceberg_write import prepare
+
+from engines import TOKEN
+from engines.test_iceberg_write import prepare
 
 
 def contents(catalog):

@@ -5,7 +5,8 @@ from collections import Counter
 import duckdb
 import ledgerline as ll
 import pytest
-from test_sql_names import TABLES, rows
+
+from sql.test_sql_names import TABLES, rows
 
 # Sixteen files, each with one value of `x`, which are read side by side.
 FILES = 16

@@ -11,8 +11,9 @@ import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, ids, rows
-from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, racing
 from gateway import gateway
+
+from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, racing
 
 
 def start_spark(catalog, folder):

@@ -13,13 +13,14 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 from conftest import SCHEMA, Server, ids, rows
-from engines import TOKEN, Catalog
 from gateway import gateway
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.manifest import DataFile
 from pyiceberg.table import CommitTableRequest
-from test_iceberg_write import prepare, send
+
+from engines import TOKEN, Catalog
+from engines.test_iceberg_write import prepare, send
 
 
 @pytest.mark.parametrize("reply", [None, (500, [], b"{}")], ids=["lost", "500"])

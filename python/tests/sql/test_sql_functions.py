@@ -8,7 +8,8 @@ import duckdb
 import ledgerline as ll
 import pyarrow as pa
 import pytest
-from test_sql_answers import TABLES, check, filled
+
+from sql.test_sql_answers import TABLES, check, filled
 
 LATE = "'2027-01-01 23:30:00-05:00'"
 DAYS = (

@@ -7,7 +7,6 @@ import pyarrow as pa
 import pytest
 import requests
 from conftest import SCHEMA, ids, rows
-from engines import TOKEN, by_id, racing
 from pyiceberg.exceptions import (
     BadRequestError,
     NamespaceAlreadyExistsError,
@@ -19,6 +18,8 @@ from pyiceberg.exceptions import (
 from pyiceberg.table import CommitTableRequest
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import LongType, StringType
+
+from engines import TOKEN, by_id, racing
 
 
 def prepare(catalog, name, write):
