@@ -1,7 +1,5 @@
 //! Writers with only the bucket, in simulated time.
 
-#![allow(clippy::unwrap_used, missing_docs)]
-
 use std::time::Duration;
 
 use bytes::Bytes;

@@ -1,5 +1,4 @@
 //! What a caller is told of a request that is repeated, cut off, or asked after long afterwards.
-#![allow(clippy::unwrap_used, clippy::panic)]
 
 use std::sync::Arc;
 use std::time::Duration;

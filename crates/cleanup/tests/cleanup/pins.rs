@@ -1,9 +1,6 @@
 //! Pins outlive the log, and give their files back when they end.
-#![allow(clippy::unwrap_used)]
 
-mod common;
-
-use common::{FULL, HOUR, MINUTE, Process, World};
+use crate::common::{FULL, HOUR, MINUTE, Process, World};
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_cleanup::{pin, pin_named, pins, unpin, vacuum_table};
 use ledgerline_format::{Action, Error, LogId, NamedPin, Pin, Refusal, TableId, Version};

@@ -1,12 +1,9 @@
 //! A process freezes before each of its requests in turn, while the others carry on.
-#![allow(clippy::unwrap_used)]
-
-mod common;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use common::{FULL, HOUR, MINUTE, Process, World, adding, edit};
+use crate::common::{FULL, HOUR, MINUTE, Process, World, adding, edit};
 use ledgerline_bucket::testing::{Listing, Profile};
 use ledgerline_cleanup::{Options, pins, unpin, vacuum_lake, vacuum_table};
 use ledgerline_format::{Error, Result, TableId};

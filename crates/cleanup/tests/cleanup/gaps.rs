@@ -1,11 +1,8 @@
 //! A run of lost segments, of any length, does not pass for the end of a log.
-#![allow(clippy::unwrap_used)]
-
-mod common;
 
 use std::time::Duration;
 
-use common::{FULL, HOUR, MINUTE, Process, World, adding, edit};
+use crate::common::{FULL, HOUR, MINUTE, Process, World, adding, edit};
 use futures::future::{join_all, try_join_all};
 use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
 use ledgerline_bucket::{Bucket, Hedging};
@@ -220,7 +217,7 @@ async fn a_read_that_was_held_up_does_not_excuse_a_claim_from_the_bookmark() {
     let world = World::new(1);
     let (table, _) = table_of(&world, 0).await;
     let (writer, other) = (world.process(), world.process());
-    let change = common::adding(writer.upload(table).await.unwrap());
+    let change = crate::common::adding(writer.upload(table).await.unwrap());
     // After so long its committer reads before it claims.
     sleep(MINUTE * 2).await;
     let woken = Instant::now() + MINUTE / 6;

@@ -1,5 +1,4 @@
 //! A commit's date, when a process's clocks stand still or its looks at the store's are slow.
-#![allow(clippy::unwrap_used, clippy::panic)]
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

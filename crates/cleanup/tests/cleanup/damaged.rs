@@ -1,9 +1,6 @@
 //! A table whose log is damaged holds up nothing else, and can be dropped.
-#![allow(clippy::unwrap_used)]
 
-mod common;
-
-use common::{FULL, HOUR, MINUTE, Process, World};
+use crate::common::{FULL, HOUR, MINUTE, Process, World};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
 use ledgerline_cleanup::{drop_table, pin, unpin, vacuum_lake, vacuum_lake_log, verify_agreement};

@@ -1,7 +1,5 @@
 //! A bucket that refuses requests for a while, as when a token has expired.
 
-#![allow(clippy::unwrap_used)]
-
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -1,12 +1,9 @@
 //! What cleanup deletes, what it keeps, and what it costs.
-#![allow(clippy::unwrap_used)]
-
-mod common;
 
 use std::time::Duration;
 
+use crate::common::{FULL, HOUR, MINUTE, World, adding, definition, described, edit, ids};
 use bytes::Bytes;
-use common::{FULL, HOUR, MINUTE, World, adding, definition, described, edit, ids};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
 use ledgerline_cleanup::{Options, Report, vacuum_lake, vacuum_lake_log, vacuum_table};

@@ -1,7 +1,5 @@
 //! Transactions on busy tables with no relay, in simulated time.
 
-#![allow(clippy::unwrap_used, missing_docs)]
-
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,7 +1,5 @@
 //! Commits of very many files.
 
-#![allow(clippy::unwrap_used)]
-
 use std::time::Duration;
 
 use futures::future::join_all;

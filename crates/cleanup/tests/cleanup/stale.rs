@@ -1,12 +1,9 @@
 //! Processes that meet what cleanup has left of the log that they knew. Each was found by simulation.
-#![allow(clippy::unwrap_used)]
-
-mod common;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use common::{FULL, HOUR, MINUTE, Process, World, adding, definition, edit};
+use crate::common::{FULL, HOUR, MINUTE, Process, World, adding, definition, edit};
 use futures::TryStreamExt;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_bucket::{Bucket, Hedging};

@@ -1,12 +1,9 @@
 //! Nothing goes before its time, whether the cleaner read an older definition or a clock is wrong.
-#![allow(clippy::unwrap_used)]
-
-mod common;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use common::{FULL, HOUR, MINUTE, Process, World, adding, definition};
+use crate::common::{FULL, HOUR, MINUTE, Process, World, adding, definition};
 use ledgerline_bucket::testing::Fault;
 use ledgerline_cleanup::{Report, pins, vacuum_lake, vacuum_table};
 use ledgerline_format::{Change, Definition, Operation};

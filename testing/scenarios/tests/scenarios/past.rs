@@ -1,5 +1,4 @@
 //! A time in the past gives the same versions once it has been read, and a snapshot is whole.
-#![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,7 +1,5 @@
 //! A write that began long ago meets exactly the conflicts that the log holds, without reading it.
 
-#![allow(clippy::unwrap_used)]
-
 use std::time::Duration;
 
 use ledgerline_bucket::testing::Profile;

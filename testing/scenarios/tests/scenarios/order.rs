@@ -1,5 +1,4 @@
 //! Snapshots hold commits in order, and end, though committers' clocks disagree.
-#![allow(clippy::unwrap_used)]
 
 use std::time::Duration;
 

@@ -1,5 +1,4 @@
 //! A relay with more calls than it has time for.
-#![allow(clippy::unwrap_used)]
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

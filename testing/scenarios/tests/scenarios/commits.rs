@@ -1,5 +1,4 @@
 //! Commits by every way, and what they cost in requests.
-#![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,7 +1,5 @@
 //! Readers that are slow or many get right answers, and cost no more for it.
 
-#![allow(clippy::unwrap_used)]
-
 use std::time::Duration;
 
 use futures::future::{join_all, pending};

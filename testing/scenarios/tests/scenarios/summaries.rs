@@ -1,7 +1,5 @@
 //! Readers of a busy log start from its summary, and see what they would have seen without it.
 
-#![allow(clippy::unwrap_used)]
-
 use std::time::Duration;
 
 use futures::future::try_join_all;

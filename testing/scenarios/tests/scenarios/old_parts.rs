@@ -1,7 +1,5 @@
 //! Parts whose coordinators died so long ago that the lake has forgotten that time.
 
-#![allow(clippy::unwrap_used)]
-
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 

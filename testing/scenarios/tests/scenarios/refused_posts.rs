@@ -1,7 +1,5 @@
 //! A bucket that refuses writes to the inbox, and takes no time to do so.
 
-#![allow(clippy::unwrap_used)]
-
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 

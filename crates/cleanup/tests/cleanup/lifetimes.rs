@@ -1,12 +1,9 @@
 //! A lifetime runs from when the thing landed, by the latest witness, and no wrong clock makes it endless.
-#![allow(clippy::unwrap_used)]
-
-mod common;
 
 use std::time::Duration;
 
+use crate::common::{FULL, HOUR, MINUTE, Process, World, adding, definition, described};
 use bytes::Bytes;
-use common::{FULL, HOUR, MINUTE, Process, World, adding, definition, described};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_cleanup::{Options, pin_named, vacuum_lake, vacuum_lake_log, vacuum_table};

@@ -1,9 +1,6 @@
 //! Verification names whichever object is damaged.
-#![allow(clippy::unwrap_used)]
 
-mod common;
-
-use common::{HOUR, World};
+use crate::common::{HOUR, World};
 use ledgerline_bucket::Bucket;
 use ledgerline_format::{Error, Root, codec};
 

@@ -1,5 +1,4 @@
 //! When a writer leaves its relay, when it comes back, and what the relay saves it.
-#![allow(clippy::unwrap_used)]
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;

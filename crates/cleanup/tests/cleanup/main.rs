@@ -1,0 +1,13 @@
+//! Vacuum, pins and verify, on a lake in memory and a simulated clock.
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
+mod common;
+mod damaged;
+mod early;
+mod frozen;
+mod gaps;
+mod lifetimes;
+mod pins;
+mod stale;
+mod vacuum;
+mod verify;
