@@ -179,8 +179,7 @@ impl Writer {
         check_limits(&action, None)?;
         self.objects().prepare_to_write().await?;
         let id = self.0.clients.begin(self.objects());
-        let request =
-            Request::Write(Write { id, action, basis: None, part: None, after: Time::default() });
+        let request = Request::Write(Write::new(id, action));
         let answer = timeout(self.options().timeout, self.ask(log, request));
         let outcome = match answer.await.map_err(|_| timed_out())?? {
             Answer::Saved(mark) => Ok(mark),
@@ -208,10 +207,7 @@ impl Writer {
         check_limits(&action, None)?;
         self.objects().prepare_to_stamp().await?;
         let id = CommitId::of_record(log, self.0.clients.begin(self.objects()));
-        let (write, delivery) = (
-            Write { id: id.request, action, basis: None, part: None, after: Time::default() },
-            Delivery::default(),
-        );
+        let (write, delivery) = (Write::new(id.request, action), Delivery::default());
         let deadline = Instant::now() + self.options().timeout;
         let deliver = self.deliver_one(log, write, &delivery);
         let unknown = |_| Error::CommitUnknown(id);

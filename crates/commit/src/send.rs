@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
-    ClientId, CommitId, CommitKind, Ending, Error, LogId, Naming, Operation, Refusal, Request,
-    RequestId, Result, Transaction, Write,
+    ClientId, CommitId, CommitKind, Ending, Error, Features, LogId, Naming, Operation, Refusal,
+    Request, RequestId, Result, Transaction, Write,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -39,7 +39,8 @@ impl Writer {
         let request = self.0.clients.begin(self.objects());
         let writes = edits.iter().map(|edit| (edit.table, edit.action(), edit.basis.clone()));
         let after = self.logs().observed().newest();
-        let txn = Transaction { id: request, writes: writes.collect(), naming, after };
+        let features = Features::ALL;
+        let txn = Transaction { id: request, writes: writes.collect(), naming, after, features };
         let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);
         let kind = match changed.change.as_ref().map(|change| change.operation) {
             Some(Operation::Create) => CommitKind::Create,
@@ -118,8 +119,7 @@ impl Writer {
         else {
             return self.transact(txn, inspection, delivery).await;
         };
-        let (action, basis) = (action.clone(), basis.clone());
-        let write = Write { id: txn.id, action, basis, part: None, after: txn.after };
+        let write = txn.write(action.clone(), basis.clone(), None);
         self.deliver_one((*table).into(), write, delivery).await
     }
 

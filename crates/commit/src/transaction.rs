@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
     Answer, Ending, Error, LogId, Naming, Part, Proposal, Request, Result, Ticket, Transaction,
-    TxnId, Undecided, Verdict, Write,
+    TxnId, Undecided, Verdict,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -125,8 +125,7 @@ impl Writer {
         let part = Part { attempt, since, tables: tables.clone() };
         let began = Instant::now();
         let answers = try_join_all(txn.writes.iter().cloned().map(|(table, action, basis)| {
-            let write =
-                Write { id: txn.id, action, basis, part: Some(part.clone()), after: txn.after };
+            let write = txn.write(action, basis, Some(part.clone()));
             self.submit(table.into(), Request::Write(write), delivery)
         }))
         .await?;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use ledgerline_commit::machine::{Action, Event, Machine, Plan, Start};
 use ledgerline_format::{
-    self as format, Answer, Checkpoint, ClientId, FileName, Floor, Mark, Position, Record, Request,
-    RequestId, Ruling, Segment, Time, TxnId, Verdict, Write,
+    self as format, Answer, Checkpoint, ClientId, Features, FileName, Floor, Mark, Position,
+    Record, Request, RequestId, Ruling, Segment, Time, TxnId, Verdict, Write,
 };
 use ledgerline_log::{Floors, Head};
 use rand::rngs::StdRng;
@@ -190,6 +190,7 @@ fn request(client: u64) -> Request {
         basis: None,
         part: None,
         after: Time::default(),
+        features: Features::ALL,
     })
 }
 

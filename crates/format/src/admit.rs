@@ -94,6 +94,7 @@ fn require(condition: bool, otherwise: Refusal) -> Result<(), Refusal> {
 
 fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
     require(write.id.stamp <= state.time + CLOCK_LEAD, Refusal::ClockAhead)?;
+    check_features(state, write)?;
     let change = match &write.action {
         Action::Change(change) => Some(change),
         Action::Nothing => None,
@@ -109,6 +110,23 @@ fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
         Some(basis) => check_commits(tail, change, basis),
         None => Ok(()),
     }
+}
+
+/// A request that does not name a feature comes from a writer that would misuse the table, or has
+/// lost that feature's fields on its way, in an older relay or in this process.
+fn check_features(state: &State, write: &Write) -> Result<(), Obstacle> {
+    let lacking = |definition: &Option<Arc<Definition>>| {
+        write.features.lacks_to_write(definition.as_ref()?).map(str::to_owned)
+    };
+    let in_its_own = match &write.action {
+        Action::Change(change) => lacking(&change.definition),
+        _ => None,
+    };
+    if let Some(feature) = in_its_own.or_else(|| lacking(&state.table.definition)) {
+        return Err(Refusal::Unsupported(feature).into());
+    }
+    let upgrade = queued_changes(state).find(|(_, change)| lacking(&change.definition).is_some());
+    upgrade.map_or(Ok(()), |(entry, _)| Err(Obstacle::Blocked(entry.undecided())))
 }
 
 /// Judges a write by a table's state, and gives the commits that it must then be compared with.
@@ -179,10 +197,6 @@ fn share_a_name(a: &Change, b: &Change) -> bool {
 fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     let table = &state.table;
     require(change.is_well_formed(), Refusal::Malformed)?;
-    // Encoding such a definition again would drop the fields that this release does not know.
-    if let Some(feature) = change.definition.as_ref().and_then(|it| it.unknown_writer_feature()) {
-        return Err(Refusal::Unsupported(feature.to_owned()));
-    }
     let is_barred = change.idempotency_key.is_some_and(|key| table.barred.contains(&key));
     require(!is_barred, Refusal::Withdrawn)?;
     let Some(definition) = &table.definition else {
@@ -214,7 +228,9 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     let fits = change.definition.as_ref().is_none_or(follows)
         && change.add.iter().all(|file| definition.accepts(file))
         && change.by_key.as_ref().is_none_or(|by_key| definition.accepts_keys(by_key.revision));
-    require(fits, Refusal::Conflict(table.defined_at, Reason::Definition))
+    require(fits, Refusal::Conflict(table.defined_at, Reason::Definition))?;
+    let keeps = change.definition.as_ref().is_none_or(|next| next.keeps_features_of(definition));
+    require(keeps, Refusal::Malformed)
 }
 
 /// A conflict says "not saved", so a batch that may have been saved is never refused for its epoch.

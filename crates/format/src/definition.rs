@@ -6,10 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, DataFile, Error, Result};
-
-/// The optional features that this release understands.
-const KNOWN_FEATURES: &[&str] = &[];
+use crate::{ColumnId, DataFile};
 
 /// Everything about a table but its name and its rows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,16 +80,6 @@ impl Definition {
         self.properties.get(property).is_some_and(|it| it.eq_ignore_ascii_case("false"))
     }
 
-    /// Fails if the table uses a feature without which this release must not read it.
-    pub fn check_readable(&self) -> Result<()> {
-        first_unknown(&self.reader_features).map_or(Ok(()), |feature| too_new("read", feature))
-    }
-
-    /// Fails if the table uses a feature without which this release must not write or clean it.
-    pub fn check_writable(&self) -> Result<()> {
-        self.unknown_writer_feature().map_or(Ok(()), |feature| too_new("write", feature))
-    }
-
     /// Whether a new file, perhaps from an earlier revision, would be read as its writer meant.
     ///
     /// It would not if it has values under a name that now means another field.
@@ -126,10 +113,6 @@ impl Definition {
         names.find(|name| name.id == former.id && name.until > revision) == Some(former)
             && !self.added_at.iter().any(|(id, added)| *id == former.id && *added > revision)
     }
-
-    pub(crate) fn unknown_writer_feature(&self) -> Option<&str> {
-        first_unknown(&self.reader_features).or_else(|| first_unknown(&self.writer_features))
-    }
 }
 
 /// The field that has a former name now, among the members of `parent` and all within them.
@@ -146,14 +129,6 @@ fn named<'a>(fields: &'a [Field], parent: ColumnId, former: &FormerName) -> Opti
             _ => None,
         }
     })
-}
-
-fn too_new(verb: &str, feature: &str) -> Result<()> {
-    Err(Error::Unsupported(format!("upgrade to {verb} tables that use {feature:?}")))
-}
-
-fn first_unknown(features: &[String]) -> Option<&str> {
-    features.iter().map(String::as_str).find(|feature| !KNOWN_FEATURES.contains(feature))
 }
 
 /// Which concurrent commits refuse a write.

@@ -20,6 +20,7 @@ pub mod conflict;
 mod definition;
 mod digest;
 mod error;
+pub mod feature;
 mod ids;
 mod inbox;
 pub mod layout;
@@ -55,6 +56,7 @@ pub use definition::{
 };
 pub use digest::Digest;
 pub use error::{CommitId, CommitKind, Error, Result};
+pub use feature::Features;
 pub use ids::{
     ClientId, ColumnId, FileId, FileName, LogId, Position, RequestId, RowId, TableId, Time, TxnId,
     Version,

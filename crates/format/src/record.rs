@@ -263,7 +263,7 @@ pub enum Refusal {
     /// Its stamp is too far ahead of the log's time.
     #[error("its writer's clock is ahead of the log's")]
     ClockAhead,
-    /// The table needs a feature that the committer lacks.
+    /// The table needs a feature that the writer or the committer lacks.
     #[error("the table needs the feature {0:?}")]
     Unsupported(String),
     /// No well-behaved writer sends this.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Ending, Filter, Mark, Part, Position, Proposal, Refusal, RequestId, Time, Transaction,
-    TxnId, Verdict, Version,
+    Action, Ending, Features, Filter, Mark, Part, Position, Proposal, Refusal, RequestId, Time,
+    Transaction, TxnId, Verdict, Version,
 };
 
 /// Any request may be sent any number of times, to any committers.
@@ -80,6 +80,23 @@ pub struct Write {
     /// The time of the newest commit that its writer had made or read. It is dated later (R9).
     #[serde(default)]
     pub after: Time,
+    /// What its writer knows. It is refused if its table needs more.
+    #[serde(default)]
+    pub features: Features,
+}
+
+impl Write {
+    /// A write by this release that depends on nothing and belongs to no transaction.
+    pub fn new(id: RequestId, action: Action) -> Self {
+        Self {
+            id,
+            action,
+            basis: None,
+            part: None,
+            after: Time::default(),
+            features: Features::ALL,
+        }
+    }
 }
 
 /// What a write saw.

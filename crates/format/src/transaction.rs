@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Answer, Basis, Mark, Naming, Refusal, RequestId, TableId, Time};
+use crate::{
+    Action, Answer, Basis, Features, Mark, Naming, Part, Refusal, RequestId, TableId, Time, Write,
+};
 
 /// One request over one or more tables.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,9 +15,19 @@ pub struct Transaction {
     pub writes: Vec<(TableId, Action, Option<Basis>)>,
     /// Its change of names.
     pub naming: Option<Naming>,
-    /// The [`Write::after`](crate::Write::after) of its parts.
+    /// The [`Write::after`] of its parts.
     #[serde(default)]
     pub after: Time,
+    /// What its writer knows, whoever coordinates it.
+    #[serde(default)]
+    pub features: Features,
+}
+
+impl Transaction {
+    /// The request for one of its `writes`.
+    pub fn write(&self, action: Action, basis: Option<Basis>, part: Option<Part>) -> Write {
+        Write { id: self.id, action, basis, part, after: self.after, features: self.features }
+    }
 }
 
 /// How a request ended.

@@ -1,7 +1,7 @@
 use ledgerline_bucket::{Env, Memory, Objects, Policy};
 use ledgerline_commit::{Local, Options};
 use ledgerline_format::{
-    Action, ClientId, Part, Position, Ruling, TableId, Time, TxnId, Verdict, Write,
+    Action, ClientId, Features, Part, Position, Ruling, TableId, Time, TxnId, Verdict, Write,
 };
 use ledgerline_log::Logs;
 use ledgerline_manifest::Shape;
@@ -58,6 +58,7 @@ impl Station {
             basis: None,
             part: None,
             after: Time::default(),
+            features: Features::ALL,
         })
     }
 
@@ -88,6 +89,7 @@ async fn a_writer_that_saw_a_board_late_can_close_with_verdicts_unnoted() {
         basis: None,
         part,
         after: Time::default(),
+        features: Features::ALL,
     };
     station.settle(Request::Write(write)).await;
 

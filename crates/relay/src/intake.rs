@@ -61,7 +61,7 @@ fn full() -> Error {
 #[cfg(test)]
 mod tests {
     use ledgerline_format::{
-        Action, ClientId, LogId, Request, RequestId, TableId, Time, Transaction,
+        Action, ClientId, Features, LogId, Request, RequestId, TableId, Time, Transaction,
     };
 
     use super::*;
@@ -70,7 +70,13 @@ mod tests {
         let action = Action::Claim { name: "a".repeat(mib << 20), epoch: 0 };
         let id = RequestId { stamp: Time(0), client: ClientId(0), sequence: 0 };
         let writes = vec![(TableId(1), action, None)];
-        let request = Request::Coordinate(Transaction { id, writes, naming: None, after: Time(0) });
+        let request = Request::Coordinate(Transaction {
+            id,
+            writes,
+            naming: None,
+            after: Time(0),
+            features: Features::ALL,
+        });
         codec::encode(&Call::Submit { log: LogId::Lake, request, forwarded: false })
     }
 

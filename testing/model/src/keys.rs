@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_format::{
-    Action, Answer, Attached, Basis, Bounds, ByKey, Change, Commit, DataFile, FileId, Filter,
-    Guard, IdSet, LiveFile, Location, Operation, Refusal, Request, RowId, Time, Version, Write,
+    Action, Answer, Attached, Basis, Bounds, ByKey, Change, Commit, DataFile, Features, FileId,
+    Filter, Guard, IdSet, LiveFile, Location, Operation, Refusal, Request, RowId, Time, Version,
+    Write,
 };
 
 use crate::ledger::Ledger;
@@ -257,7 +258,14 @@ impl Keys {
         let id = work::id(0, world.versions.len() as u64, 1);
         let basis = draft.basis.map(|version| Basis { version, read: None });
         let action = Action::Change(draft.change.clone().into());
-        let request = Request::Write(Write { id, action, basis, part: None, after: Time(0) });
+        let request = Request::Write(Write {
+            id,
+            action,
+            basis,
+            part: None,
+            after: Time(0),
+            features: Features::ALL,
+        });
         let next = world.table.submit(&[&request], self.rules);
         if let Some(Answer::Refused(refusal)) = next.state.answer(&request) {
             return Some(refusal);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_format::{
-    Action, Attached, Basis, Bounds, Change, ClientId, DataFile, Filter, IdSet, Location,
+    Action, Attached, Basis, Bounds, Change, ClientId, DataFile, Features, Filter, IdSet, Location,
     Operation, Part, Position, Request, RequestId, Reservation, Segment, Time, Token, Write,
 };
 
@@ -61,7 +61,7 @@ impl Work {
             }
             _ => None,
         };
-        Write { id, action, basis, part, after: Time::default() }
+        Write { id, action, basis, part, after: Time::default(), features: Features::ALL }
     }
 
     fn change(self) -> Option<Change> {
@@ -98,7 +98,7 @@ pub const fn id(client: u64, sequence: u64, stamp: i64) -> RequestId {
 }
 
 pub fn bookkeeping(id: RequestId, action: Action) -> Request {
-    Request::Write(Write { id, action, basis: None, part: None, after: Time::default() })
+    Request::Write(Write::new(id, action))
 }
 
 pub fn part(attempt: u32, since: Position) -> Part {

@@ -1,8 +1,8 @@
 //! Fences, pins and checkpoints (R2).
 
 use ledgerline_format::{
-    Action, Admission, Answer, Attached, Change, Checkpoint, Definition, Fence, FileName, Filter,
-    Location, Mark, Operation, Pin, Refusal, Request, Step, Swept, Time, Version, Write,
+    Action, Admission, Answer, Attached, Change, Checkpoint, Definition, Features, Fence, FileName,
+    Filter, Location, Mark, Operation, Pin, Refusal, Request, Step, Swept, Time, Version, Write,
     check_limits,
 };
 
@@ -58,6 +58,7 @@ fn a_fence_never_passes_the_newest_version() {
         basis: None,
         part: None,
         after: Time::default(),
+        features: Features::ALL,
     });
     assert!(matches!(log.admit(&request), Admission::Blocked(None)));
 }
@@ -82,6 +83,7 @@ fn a_fence_is_refused_unless_its_definition_is_in_force() {
         basis: None,
         part: None,
         after: Time::default(),
+        features: Features::ALL,
     };
     assert!(matches!(log.admit(&Request::Write(request)), Admission::Blocked(Some(_))));
 }

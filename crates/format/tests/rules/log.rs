@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use ledgerline_format::{
     Action, Admission, Answer, Attached, Basis, Bounds, Change, ClientId, ColumnBounds, DataFile,
-    Definition, Fence, FileName, Filter, IdSet, Location, Operation, Part, Record, Refusal,
-    Request, RequestId, Ruling, Segment, State, Tail, Time, TxnId, Value, Verdict, Version, Write,
-    admit,
+    Definition, Features, Fence, FileName, Filter, IdSet, Location, Operation, Part, Record,
+    Refusal, Request, RequestId, Ruling, Segment, State, Tail, Time, TxnId, Value, Verdict,
+    Version, Write, admit,
 };
 
 /// When requests and files begin, unless a test says otherwise.
@@ -77,6 +77,7 @@ impl Log {
             basis,
             part: None,
             after: Time::default(),
+            features: Features::ALL,
         })) {
             Some(Answer::Saved(mark)) => Ok(mark.version),
             Some(Answer::Refused(refusal)) => Err(refusal),
@@ -141,6 +142,7 @@ fn write_as(id: RequestId, change: Change, part: Option<Part>) -> Request {
         basis,
         part,
         after: Time::default(),
+        features: Features::ALL,
     })
 }
 

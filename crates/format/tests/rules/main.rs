@@ -5,6 +5,7 @@
 mod bookkeeping;
 mod catalog;
 mod conflicts;
+mod features;
 mod log;
 mod once;
 mod order;

@@ -7,7 +7,9 @@ use std::sync::{LazyLock, Once};
 use itertools::Itertools;
 use ledgerline::Error;
 use ledgerline_format::codec::decode;
-use ledgerline_format::{Basis, Record, Request, Root, Segment, State, Tail, Time, Write, admit};
+use ledgerline_format::{
+    Basis, Features, Record, Request, Root, Segment, State, Tail, Time, Write, admit,
+};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::{Config, RngSeed};
@@ -101,7 +103,14 @@ fn replay(state: &mut State, tail: &mut Tail, segment: &Segment) {
         let request = match record.clone() {
             Record::Accepted { id, action, part, .. } => {
                 let basis = Some(Basis { version: 0, read: None });
-                Request::Write(Write { id, action, basis, part, after: Time::default() })
+                Request::Write(Write {
+                    id,
+                    action,
+                    basis,
+                    part,
+                    after: Time::default(),
+                    features: Features::ALL,
+                })
             }
             Record::Proposal(proposal) => Request::Propose(proposal),
             Record::Refused { id, .. } => Request::Withdraw(id),

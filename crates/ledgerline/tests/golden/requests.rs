@@ -12,8 +12,8 @@ use ledgerline::{Lake, Result, Time};
 use ledgerline_bucket::{Bucket, Memory};
 use ledgerline_format::codec::{decode, encode};
 use ledgerline_format::{
-    Answer, Basis, Board, LogId, Post, Record, Request, Ruling, Segment, Transaction, Undecided,
-    Write, layout,
+    Answer, Basis, Board, Features, LogId, Post, Record, Request, Ruling, Segment, Transaction,
+    Undecided, Write, layout,
 };
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -55,11 +55,24 @@ fn requests(log: LogId, record: Record) -> Vec<Request> {
     match record {
         Record::Accepted { id, action, part, .. } => {
             let (basis, after) = (Some(Basis { version: 0, read: None }), WRITTEN);
-            let write = Write { id, action: action.clone(), basis: basis.clone(), part, after };
+            let write = Write {
+                id,
+                action: action.clone(),
+                basis: basis.clone(),
+                part,
+                after,
+                features: Features::ALL,
+            };
             let mut requests = vec![Request::Write(write)];
             if let LogId::Table(table) = log {
                 let writes = vec![(table, action, basis)];
-                requests.push(Request::Coordinate(Transaction { id, writes, naming: None, after }));
+                requests.push(Request::Coordinate(Transaction {
+                    id,
+                    writes,
+                    naming: None,
+                    after,
+                    features: Features::ALL,
+                }));
             }
             requests
         }

@@ -12,7 +12,7 @@ use ledgerline::{
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{
-    Action, ClientId, LogId, Post, Request, RequestId, Run, Write, codec, layout,
+    Action, ClientId, Features, LogId, Post, Request, RequestId, Run, Write, codec, layout,
 };
 use ledgerline_log::Base;
 use tokio::time::sleep;
@@ -255,8 +255,14 @@ async fn leave_posts(world: World, days_ahead: &AtomicU32, by: u32) {
     let add = table.stage(emails(&[SECRET])).await.unwrap().files.into();
     let action = Action::Change(Arc::new(Change { add, ..Change::default() }));
     let id = RequestId { stamp: world.env.now(), client: ClientId(1), sequence: 1 };
-    let requests =
-        vec![Request::Write(Write { id, action, basis: None, part: None, after: id.stamp })];
+    let requests = vec![Request::Write(Write {
+        id,
+        action,
+        basis: None,
+        part: None,
+        after: id.stamp,
+        features: Features::ALL,
+    })];
     let post = codec::encode(&Post { requests, ..Post::default() });
     let slots = [LogId::Lake, table.id().into()].map(|log| layout::inbox_slot(log, 3, 0));
     days_ahead.store(by, Relaxed);

@@ -1,8 +1,8 @@
 //! Those who read the table, and at any later time send a request.
 
 use ledgerline_format::{
-    Action, Answer, Basis, Change, Checkpoint, Definition, Fence, FileName, Filter, Location,
-    Operation, Pin, Request, Time, Version, Write,
+    Action, Answer, Basis, Change, Checkpoint, Definition, Features, Fence, FileName, Filter,
+    Location, Operation, Pin, Request, Time, Version, Write,
 };
 
 use super::{BEGAN, Cleanup, Progress, World, request_id, union};
@@ -54,7 +54,14 @@ impl Cleanup {
             matches!(self.jobs[job], Job::Overwrite | Job::Restore | Job::Prolong { .. });
         let basis = has_basis.then_some(Basis { version, read: None });
         let part = self.jobs[job].is_part().then(|| work::part(0, 0));
-        let write = Write { id: request_id(job, 0), action, basis, part, after: Time::default() };
+        let write = Write {
+            id: request_id(job, 0),
+            action,
+            basis,
+            part,
+            after: Time::default(),
+            features: Features::ALL,
+        };
         world.progress[job] =
             Progress { request: Some(Digested::new(Request::Write(write))), ..progress };
     }

@@ -1,0 +1,80 @@
+//! Optional parts of the format. A table lists those that it uses, and a request those that its
+//! writer knows, so that no older writer changes a table which it would misunderstand.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Definition, Error, Result};
+
+/// A reader feature: some field holds UUIDs.
+pub const UUID: &str = "uuid";
+
+/// The features that this release knows.
+const KNOWN: &[&str] = &[UUID];
+
+/// The features that a request's writer knows. A request that names none has the default.
+///
+/// Decoding drops the names that this release lacks, as it drops their fields. So a request that is
+/// passed on names only what every process on its way knew.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<String>", into = "Vec<&'static str>")]
+pub struct Features([bool; KNOWN.len()]);
+
+impl Features {
+    /// All that this release knows.
+    pub const ALL: Self = Self([true; KNOWN.len()]);
+
+    fn names(self) -> impl Iterator<Item = &'static str> {
+        KNOWN.iter().zip(self.0).filter_map(|(name, is_known)| is_known.then_some(*name))
+    }
+
+    fn first_lacking(self, needed: &[String]) -> Option<&str> {
+        needed.iter().map(String::as_str).find(|needed| !self.names().any(|name| name == *needed))
+    }
+
+    /// A feature that a writer of this table must know, and that is not among these.
+    pub(crate) fn lacks_to_write(self, definition: &Definition) -> Option<&str> {
+        self.first_lacking(&definition.reader_features)
+            .or_else(|| self.first_lacking(&definition.writer_features))
+    }
+}
+
+impl From<Vec<String>> for Features {
+    fn from(names: Vec<String>) -> Self {
+        Self(std::array::from_fn(|index| names.iter().any(|name| name == KNOWN[index])))
+    }
+}
+
+impl From<Features> for Vec<&'static str> {
+    fn from(features: Features) -> Self {
+        features.names().collect()
+    }
+}
+
+impl Definition {
+    /// Whether the table lists this feature, for readers or for writers.
+    pub fn has_feature(&self, feature: &str) -> bool {
+        self.reader_features.iter().chain(&self.writer_features).any(|name| name == feature)
+    }
+
+    /// Fails if the table uses a feature without which this release must not read it.
+    pub fn check_readable(&self) -> Result<()> {
+        refuse_if_lacking("read", Features::ALL.first_lacking(&self.reader_features))
+    }
+
+    /// Fails if the table uses a feature without which this release must not write or clean it.
+    pub fn check_writable(&self) -> Result<()> {
+        refuse_if_lacking("write", Features::ALL.lacks_to_write(self))
+    }
+
+    /// A feature is never taken away, because retained versions and their files still use it.
+    pub(crate) fn keeps_features_of(&self, earlier: &Self) -> bool {
+        earlier.reader_features.iter().all(|name| self.reader_features.contains(name))
+            && earlier.writer_features.iter().all(|name| self.has_feature(name))
+    }
+}
+
+fn refuse_if_lacking(verb: &str, feature: Option<&str>) -> Result<()> {
+    feature.map_or(Ok(()), |feature| {
+        Err(Error::Unsupported(format!("upgrade to {verb} tables that use {feature:?}")))
+    })
+}
