@@ -25,7 +25,7 @@ def load(folder, scale):
     if (folder / "lake").exists():
         return duck.execute("LOAD tpch"), ll.open(folder / "lake")
     duck.execute("LOAD tpch; CALL dbgen(sf = ?)", [scale])
-    lake = ll.open(folder / "lake")
+    lake = ll.open(folder / "lake", create=True)
     for (name,) in duck.sql("SHOW TABLES").fetchall():
         rows = duck.table(name).to_arrow_reader()
         lake.create_table(name, rows.schema).append(rows)

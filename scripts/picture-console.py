@@ -69,7 +69,7 @@ def bill(lake: ll.Lake, number: int) -> None:
 
 
 def take_picture() -> None:
-    lake = ll.open(LAKE)
+    lake = ll.open(LAKE, create=True)
     for name in TABLES.split():
         lake.create_table(name, rows(1).schema, key=["id"], partition_by=["day"])
     for count in [400_000, 150_000, 90_000, 30_000, 30_000, 9_000, 8_000, 7_000]:

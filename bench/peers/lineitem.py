@@ -29,7 +29,8 @@ import pyarrow.parquet as pq
 
 class Ledgerline:
     def __init__(self, uri: str, schema: pa.Schema):
-        self.uri, self.table = uri, ledgerline.open(uri).create_table("lineitem", schema)
+        lake = ledgerline.open(uri, create=True)
+        self.uri, self.table = uri, lake.create_table("lineitem", schema)
 
     def append(self, rows: pa.Table) -> None:
         self.table.append(rows)

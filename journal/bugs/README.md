@@ -10,7 +10,7 @@ One that is marked open may be so only in part, and its file says which.
 - D3: [DuckDB deleted files that were committed](D3-engine-deletes-its-files.md)
 - D4: [A commit is saved that nobody can read](D4-unreadable-commits.md)
 - D5: [A gateway's empty 404 passed for a missing key](D5-empty-404.md)
-- D6: [A lake in a folder went on in an empty mount point](D6-empty-mount-point.md) **Open**
+- D6: [A lake in a folder went on in an empty mount point](D6-empty-mount-point.md)
 - D7: [A SQL write reads its tables at different moments, and deletes valid rows](D7-write-from-two-moments.md)
 - D8: [`since=` misses an appended or imported key](D8-since-misses-appends.md)
 - D9: [A computed NaN was less than every number, so `x < 0` deleted it](D9-computed-nan.md)

@@ -5,8 +5,8 @@ And wherever `/tmp` is a mount, each temporary lake left a note in the user's st
 
 **Cause.** [The note of a lake's volume](D6-empty-mount-point.md) was made for every mount point but the root.
 
-**Fix.** None is made for `/tmp`, `/var/tmp` and `/dev/shm` themselves. A volume mounted below them still gets one.
+**Fix.** No notes are kept any more. The user says when to start a lake.
 
-**Test.** `test_a_private_folder_for_temporary_files_is_no_volume_to_wait_for`.
+**Test.** `test_a_lake_can_be_deleted_and_begun_again`.
 
-**Cost.** A disk that is mounted at one of those three is waited for only if `/etc/fstab` or a mount unit names it.
+**Cost.** [An old copy under a mount point](copy-under-a-volume.md) is opened like any other lake.

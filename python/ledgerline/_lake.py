@@ -17,7 +17,7 @@ from ._records import Commit, Isolation, Pin
 from ._reports import ImportReport, VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction
-from .errors import InvalidInputError, UnavailableError
+from .errors import InvalidInputError
 
 _PATIENCE_AT_CLOSE = timedelta(seconds=3)
 _lakes: weakref.WeakSet[Lake] = weakref.WeakSet()
@@ -27,17 +27,23 @@ def open(
     uri: str | os.PathLike[str],
     storage_options: Mapping[str, str | bool] | None = None,
     *,
+    create: bool | None = None,
     via: Literal["auto", "direct", "inbox", "relay"] = "auto",
     timeout: timedelta | float | None = None,
     hedge: bool = True,
     allow_imports: Iterable[str | os.PathLike[str]] | None = None,
 ) -> Lake:
-    """Opens a lake. This makes no request, and an empty place becomes a lake on the first write.
+    """Opens a lake, or with `create=True` starts one if there is none.
+
+    A place with no lake raises `NotFoundError`. In a bucket that comes from the handle's first
+    call, since `open` makes no request there without `create=True`.
 
     Args:
         uri: A folder, `memory://`, or `s3://`, `gs://` or `az://` with a bucket and a prefix.
         storage_options: Credentials and endpoints, as the `object_store` crate names them.
             Usually the `AWS_*` variables suffice.
+        create: Whether to start a lake if there is none. By default, only if the variable
+            `LEDGERLINE_CREATE` is 1.
         via: How commits travel. It changes their speed, never their safety.
         timeout: How long a commit may take, in seconds. A request to the bucket that makes no
             progress is given up within it too.
@@ -51,7 +57,12 @@ def open(
         allow_imports = [allow_imports]
     places = None if allow_imports is None else [os.fspath(place) for place in allow_imports]
     patience = _convert.optional_span("timeout", timeout)
-    return Lake(os.path.expanduser(uri), options, via, patience, hedge, places)
+    lake = Lake(os.path.expanduser(uri), create, options, via, patience, hedge, places)
+    if create or lake._handle.address().startswith("/"):
+        lake._handle.ready()
+        # A copy in another process must not start a second lake if this one's volume has gone.
+        lake._create = False
+    return lake
 
 
 @names_commits
@@ -62,12 +73,11 @@ class Lake:
     storage options.
     """
 
-    def __init__(self, uri: str, *options: Any) -> None:
-        self._options = options
-        self._opened = os.getpid(), _native.Lake(uri, *options)
+    def __init__(self, uri: str, create: bool | None, *options: Any) -> None:
+        self._create, self._options = create, options
+        self._opened = os.getpid(), _native.Lake(uri, create, *options)
         self.uri = self._opened[1].uri()
         """Where it lies, with a trailing slash."""
-        self._had_tables, self._is_reopened = False, False
         _lakes.add(self)
 
     def create_table(
@@ -207,8 +217,8 @@ class Lake:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def __reduce__(self) -> tuple[type[Lake], tuple[Any, ...], dict[str, bool]]:
-        return Lake, self._to_reopen(), {"_had_tables": self._had_tables, "_is_reopened": True}
+    def __reduce__(self) -> tuple[type[Lake], tuple[Any, ...]]:
+        return Lake, self._to_reopen()
 
     def __repr__(self) -> str:
         return f"<Lake {self.uri!r}>"
@@ -217,18 +227,12 @@ class Lake:
     def _handle(self) -> _native.Lake:
         if self._opened[0] != os.getpid():
             self._opened = os.getpid(), _native.Lake(*self._to_reopen())
-            self._is_reopened = True
-        if self._is_reopened and self._had_tables:
-            # Opened anew, it would take an empty mount point for a lake with nothing in it.
-            place = self._opened[1].address()
-            if place.startswith("/") and not os.path.isdir(f"{place}lake"):
-                raise UnavailableError(f"the lake's folder {place} was unmounted or emptied")
         return self._opened[1]
 
     def _to_reopen(self) -> tuple[Any, ...]:
         if self.uri.startswith("memory://"):
             raise InvalidInputError("a lake in memory cannot go to another process: use a folder")
-        return self.uri, *self._options
+        return self.uri, self._create, *self._options
 
 
 os.register_at_fork(before=_native.prepare_to_fork)

@@ -34,12 +34,14 @@ class Lake:
     def __new__(
         cls,
         uri: str,
+        create: bool | None,
         storage_options: dict[str, str],
         via: str,
         timeout: timedelta | None,
         hedge: bool,
         allow_imports: list[str] | None,
     ) -> Lake: ...
+    def ready(self) -> None: ...
     def uri(self) -> str: ...
     def address(self) -> str: ...
     def create_table(

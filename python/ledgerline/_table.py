@@ -35,7 +35,6 @@ class Table(RowWrites[Commit]):
 
     def __init__(self, lake: Lake, id: int, name: str) -> None:
         self._lake = lake
-        lake._had_tables = True
         self._id = id
         self.name = name
         """The name that it was opened by."""

@@ -27,7 +27,7 @@ pub fn raise(error: Error) -> PyErr {
         Error::Indeterminate(_) => IndeterminateError::new_err(message),
         Error::Unavailable(_) => UnavailableError::new_err(message),
         Error::Expired(_) => ExpiredError::new_err(message),
-        Error::NotFound(_) => NotFoundError::new_err(message),
+        Error::NotFound(_) | Error::NoLake(_) => NotFoundError::new_err(message),
         Error::AlreadyExists(_) => AlreadyExistsError::new_err(message),
         // Here the address and the credentials are the caller's own.
         Error::InvalidInput(_) | Error::Denied(_) => InvalidInputError::new_err(message),

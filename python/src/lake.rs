@@ -26,9 +26,11 @@ pub struct Lake {
 #[pymethods]
 impl Lake {
     #[new]
+    #[allow(clippy::too_many_arguments, reason = "they are Python's keywords")]
     fn new(
         py: Python<'_>,
         uri: &str,
+        create: Option<bool>,
         storage_options: BTreeMap<String, String>,
         via: &str,
         timeout: Option<Duration>,
@@ -38,14 +40,19 @@ impl Lake {
         ledgerline_cli::log_if_asked();
         let (via, defaults) = (via.parse().map_err(raise)?, Options::default());
         let timeout = timeout.unwrap_or(defaults.timeout);
+        let create = create.unwrap_or(defaults.create);
         let mut options =
-            Options { storage_options, allow_imports, via, timeout, hedge, ..defaults };
+            Options { create, storage_options, allow_imports, via, timeout, hedge, ..defaults };
         let threads = Threads::get(py)?;
         let _entered = threads.runtime.enter();
         // With the GIL held, as it is during a fork, so that a child finds nothing locked.
         options.share_with_handles_on(uri);
         let lake = run(py, async { ledgerline::Lake::open(uri, options) })?;
         Ok(Self { lake: Local::new(lake), threads })
+    }
+
+    fn ready(&self, py: Python<'_>) -> PyResult<()> {
+        run(py, self.lake.get()?.ready())
     }
 
     fn uri(&self) -> PyResult<&str> {

@@ -1,5 +1,6 @@
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -11,6 +12,9 @@ import ledgerline as ll
 import pyarrow as pa
 import pytest
 import requests
+
+# Nearly every test starts a lake. Those that are about starting one take this away.
+os.environ["LEDGERLINE_CREATE"] = "1"
 
 SCHEMA = pa.schema([("id", pa.int64()), ("depot", pa.string()), ("kg", pa.float64())])
 

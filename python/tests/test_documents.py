@@ -27,6 +27,7 @@ DOCUMENTS = {str(path.relative_to(ROOT)): path.read_text() for path in sorted(PA
 @pytest.mark.parametrize("name", [name for name, text in DOCUMENTS.items() if BLOCK.search(text)])
 def test_its_examples_run(name, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
+    monkeypatch.delenv("LEDGERLINE_CREATE")
     monkeypatch.setenv("PATH", str(Path(command()).parent), prepend=os.pathsep)
     for variable in [variable for variable in os.environ if variable.startswith("AWS_")]:
         monkeypatch.delenv(variable)  # No example may reach a real account.

@@ -13,8 +13,8 @@
 mod anchor;
 mod directory;
 mod gaps;
+pub(crate) mod mounts;
 mod syncs;
-pub(crate) mod volumes;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::{self, ErrorKind, Write};
@@ -173,10 +173,17 @@ impl Disk {
                 return Ok(made);
             }
             if if_present(self.anchor.open(&self.root))?.is_none() {
-                std::fs::create_dir_all(&self.root)?;
+                self.make_root()?;
             }
         }
         attempt()
+    }
+
+    fn make_root(&self) -> io::Result<()> {
+        match self.root.ancestors().find(|path| path.is_symlink() && !path.exists()) {
+            Some(link) => Err(Away::error(format!("the link {} leads nowhere", link.display()))),
+            None => std::fs::create_dir_all(&self.root),
+        }
     }
 
     fn read(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Object>> {

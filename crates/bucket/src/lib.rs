@@ -31,13 +31,13 @@ use ledgerline_format::Time;
 pub use address::address;
 pub use env::Env;
 pub use folder::Folder;
-pub use folder::volumes::first_mount_of;
+pub use folder::mounts::first_mount_of;
 pub use latency::Latency;
 pub use leaps::Uptime;
 pub use limiter::{CacheShare, ReadLimiter};
 pub use memory::Memory;
 pub use objects::{Claim, Hedging, Objects, Policy};
-pub use open::{open, refuse_credentials};
+pub use open::{open, refuse_credentials, switch};
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
 ///

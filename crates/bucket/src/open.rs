@@ -46,6 +46,15 @@ pub fn refuse_credentials(address: &str) -> Result<()> {
     if user.is_some_and(|user| user.contains(':')) { Err(misplaced_credentials()) } else { Ok(()) }
 }
 
+/// What an option or a variable that is on or off says, in any spelling that `object_store` takes.
+pub fn switch(text: &str) -> Option<bool> {
+    match text.to_ascii_lowercase().as_str() {
+        "1" | "true" | "on" | "yes" | "y" => Some(true),
+        "0" | "false" | "off" | "no" | "n" => Some(false),
+        _ => None,
+    }
+}
+
 fn misplaced_credentials() -> Error {
     let advice = "give credentials in the environment or as storage options";
     Error::InvalidInput(format!("an address may hold no password or query: {advice}"))

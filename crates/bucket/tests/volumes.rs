@@ -73,7 +73,9 @@ async fn a_handle_that_began_a_lake_in_a_mount_point_does_not_go_on_in_the_volum
 async fn a_link_that_leads_nowhere_is_no_new_lake() {
     let scratch = tempfile::tempdir().unwrap();
     shell(scratch.path(), "ln -s mnt/data data");
-    assert_away(&Folder::new(scratch.path().join("data/root")), "link").await;
+    let made = Folder::new(scratch.path().join("data/root")).create(KEY, "1".into()).await;
+    assert!(matches!(made, Err(Failure::Away(_))), "{made:?}");
+    assert!(!scratch.path().join("mnt").exists());
 }
 
 #[tokio::test]

@@ -47,9 +47,6 @@ pub async fn verify_agreement(logs: &Logs) -> Result<()> {
             verify_stray(logs, table).await?;
         }
     }
-    if lake.state.position == 0 && logs.objects().list("", None).await?.is_empty() {
-        return Err(Error::NotFound("there is no lake here: the place is empty".to_owned()));
-    }
     Ok(())
 }
 

@@ -22,6 +22,9 @@ pub struct Context {
         value_name = "URI"
     )]
     lake: Option<String>,
+    /// Start a lake if there is none. LEDGERLINE_CREATE=1 does the same.
+    #[arg(long, global = true)]
+    create: bool,
     /// Print JSON: one document on stdout, and a line for each log event or error on stderr.
     #[arg(long, global = true)]
     pub json: bool,
@@ -59,6 +62,7 @@ impl Context {
         let unnamed = || Error::InvalidInput("name a lake with --lake or LEDGERLINE_LAKE".into());
         let defaults = Options::default();
         let options = Options {
+            create: self.create || defaults.create,
             storage_options: self.storage_options()?,
             allow_imports: self.allow_imports.clone(),
             via: self.via,
@@ -68,6 +72,32 @@ impl Context {
         };
         let lake = Lake::open(self.lake.as_ref().ok_or_else(unnamed)?, options)?;
         Ok(self.opened.get_or_init(|| lake))
+    }
+
+    /// Runs a command on the lake. A server starts even in an outage, and ends if it then finds no lake.
+    pub async fn on_lake(
+        &self,
+        is_server: bool,
+        command: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let lake = self.lake()?;
+        let objects = lake.logs().objects();
+        if self.create || objects.bucket().is_folder() {
+            lake.ready().await?;
+        }
+        let missed = async {
+            loop {
+                match lake.ready().await {
+                    Ok(()) => return None,
+                    Err(error @ Error::NoLake(_)) => return Some(error),
+                    Err(_) => objects.pause(Duration::from_secs(1)).await,
+                }
+            }
+        };
+        tokio::select! {
+            Some(error) = missed, if is_server => Err(error.into()),
+            result = command => result,
+        }
     }
 
     /// Not parsed by clap, which would repeat a mistyped secret in its error.

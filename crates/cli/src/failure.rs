@@ -60,7 +60,7 @@ impl Failure {
             Self::Lake(Error::Conflict { .. }) => ("conflict", 3),
             Self::Lake(Error::CommitUnknown(_)) => ("commit_unknown", 4),
             Self::Lake(Error::Corrupt { .. }) => ("corrupt", 5),
-            Self::Lake(Error::NotFound(_)) => ("not_found", 6),
+            Self::Lake(Error::NotFound(_) | Error::NoLake(_)) => ("not_found", 6),
             Self::Lake(Error::AlreadyExists(_)) => ("already_exists", 7),
             Self::Lake(Error::Unavailable(_)) => ("unavailable", 8),
             Self::Lake(Error::Expired(_)) => ("expired", 9),

@@ -22,6 +22,7 @@ use ledgerline::Sent;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
+use commands::Command::{Cluster, Demo, Store};
 use failure::Failure;
 
 pub use logging::log_if_asked;
@@ -57,7 +58,10 @@ pub fn main() -> ExitCode {
             if command.may_commit() {
                 exit_on_ctrl_c(sent.clone(), context.json)?;
             }
-            let result = sent.watch(command.run(&context)).await;
+            let names_lake = !matches!(command, Store(_) | Cluster(_) | Demo(_));
+            let is_server = command.acts_for_others();
+            let run = Box::pin(sent.watch(command.run(&context)));
+            let result = if names_lake { context.on_lake(is_server, run).await } else { run.await };
             context.close().await;
             result
         });

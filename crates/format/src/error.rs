@@ -39,6 +39,12 @@ pub enum Error {
     /// There is no such table, version, column or pin.
     #[error("{0}")]
     NotFound(String),
+    /// The place at this address holds no lake. Correct the address, or ask for one to be started.
+    #[error(
+        "there is no lake at {0}: check the address, and that its volume is mounted. To start a \
+         new lake there, pass create=True or --create, or set LEDGERLINE_CREATE=1"
+    )]
+    NoLake(String),
     /// The name is in use, or the files are committed already.
     #[error("{0}")]
     AlreadyExists(String),

@@ -7,6 +7,9 @@ use crate::{FileId, FileName, Lane, LogId, Position, TableId, Time, Version};
 /// How many ways a busy folder is split.
 pub const SHARDS: u64 = 16;
 
+/// Shows that a lake was started here. Written once, and its content means nothing.
+pub const MARKER: &str = "lake/marker";
+
 /// The list of running relays. Overwritten at will, and never trusted.
 pub const ROSTER: &str = "lake/relays";
 

@@ -98,7 +98,7 @@ impl Failure {
             Self::Lake(Error::Unsupported(_)) => {
                 (Is::NOT_ACCEPTABLE, "UnsupportedOperationException")
             }
-            Self::Lake(Error::Unavailable(_) | Error::Denied(_)) => {
+            Self::Lake(Error::Unavailable(_) | Error::Denied(_) | Error::NoLake(_)) => {
                 (Is::SERVICE_UNAVAILABLE, "ServiceUnavailableException")
             }
             Self::Lake(Error::Corrupt { .. }) => (Is::INTERNAL_SERVER_ERROR, "InternalServerError"),

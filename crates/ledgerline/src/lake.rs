@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use ledgerline_bucket::{Bucket, Env, Objects, Policy, ReadLimiter, first_mount_of};
+use ledgerline_bucket::{Bucket, Env, Objects, Policy, ReadLimiter, first_mount_of, switch};
 use ledgerline_commit::Writer;
 use ledgerline_data::{Folder, Shape, Source, define};
 use ledgerline_format::{DataFile, Location};
@@ -24,6 +24,9 @@ const MEMORY: &str = "memory://";
 /// How to reach a lake. Nothing here bears on the safety of commits.
 #[derive(Clone)]
 pub struct Options {
+    /// Whether [`Lake::open`] may start a lake where there is none. By default it may only if
+    /// `LEDGERLINE_CREATE` is 1.
+    pub create: bool,
     /// Credentials and endpoints, as `object_store` names them. The environment fills in the rest.
     pub storage_options: BTreeMap<String, String>,
     /// The folders or prefixes in which imported files may be read. By default those are whatever
@@ -55,6 +58,7 @@ impl Default for Options {
     fn default() -> Self {
         let commit = ledgerline_commit::Options::default();
         Self {
+            create: std::env::var("LEDGERLINE_CREATE").is_ok_and(|it| switch(&it) == Some(true)),
             storage_options: BTreeMap::new(),
             allow_imports: None,
             via: Via::default(),
@@ -145,22 +149,31 @@ struct Shared {
 impl Lake {
     /// Opens `s3://`, `gs://`, `az://`, `memory://` or a folder. Makes no request.
     ///
-    /// An empty place becomes a lake on the first write.
+    /// Where there is no lake, its calls fail with [`Error::NoLake`] and write nothing. With
+    /// [`Options::create`] the first of them starts one. [`Self::ready`] is such a call.
     pub fn open(uri: &str, mut options: Options) -> Result<Self> {
         let bucket = ledgerline_bucket::open(uri, &options.storage_options)?;
-        let objects = Objects::new(bucket, Env::system(), options.policy());
+        let mut objects = Objects::new(bucket, Env::system(), options.policy());
         options.share_with_handles_on(uri);
         let mut address = address(uri)?;
         let uri = spelling(uri, &address);
         if address == MEMORY {
             address += &format!("{:016x}/", objects.env().random());
-        } else if options.network.is_none() {
-            options.network = Some(ledgerline_relay::http::Http::new(objects.clone()));
+        } else {
+            objects = objects.requiring_lake(uri.clone(), options.create);
+            if options.network.is_none() {
+                options.network = Some(ledgerline_relay::http::Http::new(objects.clone()));
+            }
         }
         Ok(Self::at(uri, address, objects, options))
     }
 
-    /// A lake in any bucket, with time and chance from `env`. Makes no request.
+    /// Finds the lake now, or with [`Options::create`] starts it. Free once it has been seen.
+    pub async fn ready(&self) -> Result<()> {
+        self.logs().objects().require_lake().await
+    }
+
+    /// Takes any bucket for a lake, with time and chance from `env`. Makes no request.
     pub fn new(bucket: Arc<dyn Bucket>, env: Env, options: Options) -> Self {
         Self::at(String::new(), String::new(), Objects::new(bucket, env, options.policy()), options)
     }

@@ -180,6 +180,9 @@ impl Log {
         let need = if is_polling && need == Need::Summary { Need::Whole } else { need };
         // Boxed because nearly every future holds this one, some several times over.
         let head = Box::pin(self.read_confirmed(from, need)).await?;
+        if head.state.position == 0 {
+            self.objects.require_lake().await?;
+        }
         if head.is_abridged {
             self.hear_of(&head);
             let tail = Tail::new(head.state.table.mark.version);

@@ -80,8 +80,9 @@ def test_an_error_in_the_callers_stream_reaches_the_caller(table):
     assert table.version() == 0
 
 
-def test_reading_an_empty_place_creates_nothing(lake, folder):
-    assert lake.tables() == []
+def test_reading_an_empty_place_creates_nothing(folder):
+    with pytest.raises(ll.NotFoundError):
+        ll.open(folder, create=False).tables()
     assert not folder.exists()
 
 

@@ -65,7 +65,8 @@ def test_the_last_segment_of_a_table_is_lost(lake, table, folder):
     assert ll.open(folder).table("shipments").append(rows(2)).version == 1
 
 
-def test_an_empty_place_is_no_backup(tmp_path):
+def test_an_empty_place_is_no_backup(tmp_path, monkeypatch):
+    monkeypatch.delenv("LEDGERLINE_CREATE")
     with pytest.raises(ll.NotFoundError):
         ll.open(tmp_path).verify()
 

@@ -107,7 +107,10 @@ def test_a_writer_waits_for_its_volume(tmp_path):
     point.rename(volume)
     point.mkdir()
     sent = pickle.loads(pickle.dumps(table))
-    for call in sent.version, table.version, table.vacuum, lambda: table.append(rows(2)):
+    for call in sent.version, lambda: sent.append(rows(2)):
+        with pytest.raises(ll.NotFoundError, match="no lake"):
+            call()
+    for call in table.version, table.vacuum, lambda: table.append(rows(2)):
         with pytest.raises(ll.UnavailableError, match="unmounted"):
             call()
     assert not list(point.iterdir())
@@ -115,15 +118,16 @@ def test_a_writer_waits_for_its_volume(tmp_path):
     assert table.version() == sent.version() == 1
 
 
-@pytest.mark.xfail(reason="with no note of a volume, it is the place for a new lake", strict=True)
-def test_a_new_handle_begins_no_lake_in_an_empty_mount_point(tmp_path):
+def test_a_new_handle_begins_no_lake_in_an_empty_mount_point(tmp_path, monkeypatch):
+    monkeypatch.delenv("LEDGERLINE_CREATE")
     point = tmp_path / "mnt"
-    with ll.open(point / "lake") as lake:
+    with ll.open(point / "lake", create=True) as lake:
         lake.create_table("t", SCHEMA)
     point.rename(tmp_path / "volume")
     point.mkdir()
-    with pytest.raises(ll.UnavailableError):
+    with pytest.raises(ll.NotFoundError):
         ll.open(point / "lake").create_table("t", SCHEMA)
+    assert not list(point.iterdir())
 
 
 def test_an_outage_does_not_make_damage_of_a_late_transaction_s_swept_file(uri):

@@ -85,11 +85,13 @@ def receipt(commit):
 class Client:
     face = "python"
 
-    def __init__(self, place, recorder, via="auto", timeout=None, read_only=False, role=None):
+    def __init__(
+        self, place, recorder, via="auto", timeout=None, read_only=False, role=None, create=False
+    ):
         prefix = "read_only_" if read_only else ""
         options = {key: place.keys[prefix + key] for key in ("access_key_id", "secret_access_key")}
         options |= {"endpoint": place.endpoints, "region": "us-east-1"}
-        self.lake = ll.open(place.uri, options, via=via, timeout=timeout)
+        self.lake = ll.open(place.uri, options, create=create, via=via, timeout=timeout)
         self.note = recorder.note
         self.via, self.role, self._tables = via, role, {}
 

@@ -30,7 +30,7 @@ def add_command(command):
 
 @cache
 def _lake(via, options):
-    return ll.open("s3://corvid/lake", dict(options), via=via)
+    return ll.open("s3://corvid/lake", dict(options), create=True, via=via)
 
 
 def _perform(via, options, name, calls):

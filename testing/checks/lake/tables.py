@@ -55,7 +55,7 @@ def _each(names, work):
 
 
 def set_up(place, recorder, options):
-    client = Client(place, recorder, via="direct")
+    client = Client(place, recorder, via="direct", create=True)
 
     def create(name):
         short = int(name[-1]) % 2 == 0

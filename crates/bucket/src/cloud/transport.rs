@@ -21,8 +21,8 @@ use tokio::time::{Instant, sleep_until};
 
 use super::draining;
 use super::triage::Triage;
-use crate::Env;
 use crate::progress::{LONG, Progress};
+use crate::{Env, switch};
 
 /// A request that moves no byte for this long is dropped, unless its sender is more patient still.
 const SILENCE: Duration = Duration::from_secs(120);
@@ -138,10 +138,9 @@ async fn upload(
 fn client(options: &ClientOptions) -> Fallible<Client> {
     let text = |key| options.get_config_value(&key);
     let span = |key| text(key).map(|text| humantime::parse_duration(&text)).transpose();
-    let is_set = |key: Key| match text(key).unwrap_or_default().to_ascii_lowercase().as_str() {
-        "1" | "true" | "on" | "yes" | "y" => Ok(true),
-        "0" | "false" | "off" | "no" | "n" => Ok(false),
-        _ => Err(format!("{} must be true or false", key.as_ref())),
+    let is_set = |key: Key| {
+        switch(&text(key).unwrap_or_default())
+            .ok_or_else(|| format!("{} must be true or false", key.as_ref()))
     };
     let agent = concat!("ledgerline/", env!("CARGO_PKG_VERSION"));
     let mut builder = Client::builder()

@@ -12,7 +12,7 @@ use std::time::SystemTime;
 use parking_lot::Mutex;
 
 use super::directory::Directory;
-use super::{if_present, volumes};
+use super::if_present;
 
 /// The folder that a lake has from its first write.
 pub const HOME: &str = "lake";
@@ -64,7 +64,7 @@ impl Signs {
 }
 
 impl Anchor {
-    /// Opens the root. It is `NotFound` only if there is no reason to think that a lake lies there.
+    /// Opens the root. It is `NotFound` only if this handle has seen no lake there.
     pub fn open(&self, path: &Path) -> io::Result<Directory> {
         if path.parent().is_none() {
             // Imported files are read from here, and no lake lies here.
@@ -80,11 +80,6 @@ impl Anchor {
                     "the lake's folder was unmounted, emptied or replaced: bring it back, or open \
                      the lake again if that was meant",
                 ));
-            }
-            if signs == Signs::default() {
-                volumes::refuse_absent(path)?;
-            } else if let (None, Some((_, inode))) = (seen.root, signs.root) {
-                volumes::remember(path, inode)?;
             }
             let mut latest = self.0.lock();
             if *latest == seen {

@@ -1,6 +1,7 @@
 //! A bucket as the rest of the code uses it: patient, hedged, and with the store's clock.
 
 mod prepare;
+mod presence;
 mod waiting;
 mod witnesses;
 
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep};
 
+use self::presence::Presence;
 use self::waiting::Failures;
 use self::witnesses::Witnesses;
 use crate::clock::Clock;
@@ -92,6 +94,8 @@ pub struct Objects {
     honours_conditions: Arc<OnceCell<()>>,
     last_stamp: Arc<Mutex<Time>>,
     witnesses: Arc<Mutex<Witnesses>>,
+    /// None if the bucket is taken for a lake as it is.
+    presence: Option<Arc<Presence>>,
 }
 
 impl Objects {
@@ -114,6 +118,7 @@ impl Objects {
             honours_conditions: Arc::default(),
             last_stamp: Arc::default(),
             witnesses: Arc::default(),
+            presence: None,
         }
     }
 
@@ -205,7 +210,10 @@ impl Objects {
             async move { bucket.get(&key, range).await }
         };
         let found = self.race(key, self.plan(&self.reads, hedging, bytes), attempt).await?;
-        Ok(found.inspect(|object| self.hear_of(object.modified)))
+        Ok(found.inspect(|object| {
+            self.note_found(key);
+            self.hear_of(object.modified);
+        }))
     }
 
     /// Reads and decodes an object.
@@ -229,6 +237,7 @@ impl Objects {
 
     /// Writes an object whose name nobody else uses, or whose content nobody trusts.
     pub async fn put(&self, key: &str, bytes: Bytes, hedging: Hedging) -> Result<()> {
+        self.require_lake().await?;
         let plan = self.plan(&self.writes, hedging, bytes.len() as u64);
         let attempt = || {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
@@ -241,6 +250,7 @@ impl Objects {
     ///
     /// After any error, a refusal too, the object may have landed or may yet.
     pub async fn claim(&self, key: &str, bytes: Bytes, hedging: Hedging) -> Result<Claim> {
+        self.require_lake().await?;
         let plan = self.plan(&self.writes, hedging, bytes.len() as u64);
         let won = Arc::new(AtomicBool::new(false));
         let attempt = || {
@@ -264,6 +274,7 @@ impl Objects {
 
     /// Deletes objects.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
+        self.require_lake().await?;
         for keys in keys.chunks(1000).map(Arc::<[String]>::from) {
             let attempt = || {
                 let (bucket, keys) = (self.bucket.clone(), keys.clone());
@@ -310,6 +321,11 @@ impl Objects {
     /// Puts if absent, for callers who need not know whose object a contested key holds.
     /// It tries until the store says whether the key was in use.
     pub async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation> {
+        self.require_lake().await?;
+        self.create_anywhere(key, bytes).await
+    }
+
+    async fn create_anywhere(&self, key: &str, bytes: Bytes) -> Result<Creation> {
         let plan = self.plan(&self.writes, Hedging::Normal, bytes.len() as u64);
         let attempt = || {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());

@@ -38,7 +38,8 @@ impl Demo {
     pub async fn run(self, context: &Context) -> Result<()> {
         let scratch = self.dir.is_none().then(tempfile::tempdir).transpose()?;
         let folder = self.dir.unwrap_or_else(|| scratch.iter().map(|dir| dir.path()).collect());
-        let lake = Lake::open(&folder.to_string_lossy(), Options::default())?;
+        let options = Options { create: true, ..Options::default() };
+        let lake = Lake::open(&folder.to_string_lossy(), options)?;
         let result = match self.writer {
             Some(writer) => write(&lake.table(TABLE).await?, writer).await,
             None => tour(context, &lake, &folder).await,

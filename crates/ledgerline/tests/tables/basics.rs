@@ -164,7 +164,7 @@ async fn a_deleted_row_shows_null_in_a_column_that_the_restore_brought_back() {
 async fn a_write_is_dated_after_what_any_handle_of_its_process_saw_of_that_lake() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [here, elsewhere] = folders.each_ref().map(|folder| folder.path().to_str().unwrap());
-    let open = |uri: &str| Lake::open(uri, Options::default()).unwrap();
+    let open = |uri: &str| Lake::open(uri, Options { create: true, ..Options::default() }).unwrap();
     let table =
         open(here).create_table("t", &crate::schema(), &TableOptions::default()).await.unwrap();
     // As if it had read a commit that a fast clock dated.

@@ -150,7 +150,9 @@ async fn compaction_sorts_imported_rows_into_their_partitions() {
 #[tokio::test]
 async fn folders_that_would_give_wrong_rows_are_refused_and_make_no_table() {
     let home = tempfile::tempdir().unwrap();
-    let lake = Lake::open(home.path().to_str().unwrap(), Options::default()).unwrap();
+    let lake =
+        Lake::open(home.path().to_str().unwrap(), Options { create: true, ..Options::default() })
+            .unwrap();
     let text = record_batch!(("id", Utf8, ["x"]), ("kg", Int64, [1])).unwrap();
     for (name, batch, word) in [
         ("day=1/z.parquet", rows(&[(1, 1)]), "Hive"),

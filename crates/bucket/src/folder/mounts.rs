@@ -1,0 +1,53 @@
+//! Tells when two mounts show the same folder.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// A folder of a file system, shown at a point.
+struct Mount {
+    device: String,
+    folder: PathBuf,
+    point: PathBuf,
+}
+
+/// None where the system does not tell.
+fn mounts() -> Option<Vec<Mount>> {
+    let table = fs::read("/proc/self/mountinfo").ok()?;
+    let mount = |line: &str| {
+        let mut fields = line.split(' ').skip(2);
+        let (device, folder, point) = (fields.next()?, fields.next()?, fields.next()?);
+        Some(Mount { device: device.to_owned(), folder: unescape(folder), point: unescape(point) })
+    };
+    Some(String::from_utf8_lossy(&table).lines().filter_map(mount).collect())
+}
+
+fn unescape(field: &str) -> PathBuf {
+    let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
+    escapes.iter().fold(field.to_owned(), |path, (code, letter)| path.replace(code, letter)).into()
+}
+
+fn holder<'a>(mounts: &'a [Mount], path: &Path) -> Option<&'a Mount> {
+    let above = mounts.iter().filter(|mount| path.starts_with(&mount.point));
+    above.max_by_key(|mount| mount.point.as_os_str().len())
+}
+
+/// Of the paths by which mounts show one place, the same one whichever is given.
+/// `path` has no links in it, and its end need not exist.
+pub fn first_mount_of(path: &Path) -> PathBuf {
+    let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let first = || {
+        let mounts = mounts()?;
+        let own = holder(&mounts, path)?;
+        let within = own.folder.join(path.strip_prefix(&own.point).ok()?);
+        let missing = path.ancestors().position(Path::exists)?;
+        let others = mounts.iter().filter(|mount| mount.device == own.device);
+        let mut paths = others.filter_map(|mount| {
+            Some(mount.point.join(within.strip_prefix(&mount.folder).ok()?).components().collect())
+        });
+        // A later mount may hide it there.
+        let found = |path: &Path| inode(path.ancestors().nth(missing)?);
+        paths.find(|other: &PathBuf| found(other) == found(path))
+    };
+    first().unwrap_or_else(|| path.to_owned())
+}

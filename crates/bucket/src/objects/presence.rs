@@ -1,0 +1,84 @@
+//! Tells a lake from a place that has none, such as a mistyped prefix or an empty mount point.
+//!
+//! Any object that a handle reads of a lake shows that it is there, so most handles never ask.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use ledgerline_format::{Error, LogId, Result, layout};
+
+use super::{Hedging, Objects};
+
+const MARKER_TEXT: Bytes = Bytes::from_static(b"This is a Ledgerline lake.\n");
+
+/// What a handle knows of whether its place holds a lake.
+#[derive(Debug)]
+pub struct Presence {
+    uri: String,
+    may_create: bool,
+    is_found: AtomicBool,
+    looking: tokio::sync::Mutex<()>,
+}
+
+impl Objects {
+    /// The same, but it writes nothing until it has found a lake here, or with `may_create` has
+    /// started one. Errors call the place `uri`.
+    pub fn requiring_lake(self, uri: String, may_create: bool) -> Self {
+        let (is_found, looking) = Default::default();
+        Self { presence: Some(Arc::new(Presence { uri, may_create, is_found, looking })), ..self }
+    }
+
+    /// Finds the lake or starts it, as [`Self::requiring_lake`] asked. Free once it has been seen.
+    pub async fn require_lake(&self) -> Result<()> {
+        let unseen = || self.presence.as_ref().filter(|it| !it.is_found.load(Ordering::Relaxed));
+        let Some(presence) = unseen() else { return Ok(()) };
+        let look = async {
+            let _alone = presence.looking.lock().await;
+            if unseen().is_some() && !self.reads_a_lake().await? {
+                if presence.may_create {
+                    self.create_anywhere(layout::MARKER, MARKER_TEXT).await?;
+                } else if !self.lists_a_lake().await? {
+                    return Err(Error::NoLake(presence.uri.clone()));
+                }
+            }
+            presence.is_found.store(true, Ordering::Relaxed);
+            Ok(())
+        };
+        // Boxed because every write holds this future.
+        Box::pin(self.in_time(look)).await
+    }
+
+    pub(super) fn note_found(&self, key: &str) {
+        if let Some(presence) = &self.presence
+            && !presence.is_found.load(Ordering::Relaxed)
+            && (key.starts_with("lake/") || layout::table_of(key).is_some())
+        {
+            presence.is_found.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// 0.1.0 wrote no marker. A floor is written before the first segment goes, so it is read later.
+    async fn reads_a_lake(&self) -> Result<bool> {
+        let log = LogId::Lake;
+        for keys in [
+            vec![layout::MARKER.to_owned()],
+            vec![layout::segment(log, 1), layout::bookmark(log)],
+            vec![layout::floor(log, 0)],
+        ] {
+            let found = try_join_all(keys.iter().map(|key| self.get(key, None, Hedging::Normal)));
+            if found.await?.iter().any(Option::is_some) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// For a lake with no marker that never had a table, or has lost its lake log.
+    async fn lists_a_lake(&self) -> Result<bool> {
+        let (probes, tables) =
+            futures::try_join!(self.list("lake/probes/", None), self.list("tables/", None))?;
+        Ok(!probes.is_empty() || tables.iter().any(|it| layout::table_of(&it.key).is_some()))
+    }
+}
