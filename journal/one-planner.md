@@ -18,7 +18,7 @@ There were also two planners. A table's `where` had one session, dialect and lis
 | **Settle each operation in turn: our rules, then DataFusion's coercion of that one operation** | Chosen |
 
 Each rule now sees the true types of its operands, and a cast that DataFusion adds is seen where it is added, and refused if it would change a value's meaning.
-`data::language` holds the session and the rules. A table's `where` and `update` call it for one expression, and `sql::settle` for each in a plan.
+`expr::language` holds the session and the rules. A table's `where` and `update` call it for one expression, and `sql::settle` for each in a plan.
 The price is that an expression may be settled only once, so narrowing a scan joins two settled conditions and does not resolve them again.
 
 These were weighed by reading DataFusion's source. Only the third, in `b37665f`, and the last were built.

@@ -6,8 +6,9 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::read_footer_length;
 use arrow::ipc::root_as_footer;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use ledgerline::{Batches, Changes, Scan, TableView, from_datafusion};
+use ledgerline::{Batches, Changes, Scan, TableView};
 use ledgerline_data::memory::Allowance;
+use ledgerline_expr::sql;
 use pyo3::prelude::*;
 
 use crate::capsule::{Capsule, export_schema, export_stream};
@@ -46,7 +47,7 @@ impl View {
     }
 
     fn scan(&self, columns: Option<Vec<String>>, filter: Option<String>) -> PyResult<Source> {
-        self.0.get()?.scan(columns, filter.map(Into::into)).map(Source::from).map_err(raise)
+        self.0.get()?.scan(columns, filter.map(sql)).map(Source::from).map_err(raise)
     }
 
     fn get(&self, columns: Option<Vec<String>>) -> PyResult<Feed> {
@@ -117,7 +118,7 @@ impl Source {
     /// The same scan, of fewer columns and with a further condition.
     fn narrow(&self, columns: Vec<String>, filter: Option<String>) -> PyResult<Self> {
         let Origin::Scan(scan) = self.origin.get()? else { return Err(invalid("this is no scan")) };
-        scan.narrow(columns, filter.map(Into::into)).map(Self::from).map_err(raise)
+        scan.narrow(columns, filter.map(sql)).map(Self::from).map_err(raise)
     }
 
     fn files(&self, py: Python<'_>) -> PyResult<Vec<String>> {
@@ -152,9 +153,8 @@ impl Source {
     /// A stream of rows that have all been read already, so that it cannot fail.
     fn collect<'py>(&self, py: Python<'py>) -> PyResult<Capsule<'py>> {
         let mut gauge = Allowance::now().gauge(0);
-        let batches = self.batches()?.and_then(|batch| {
-            future::ready(gauge.add(&batch).map(|()| batch).map_err(|it| from_datafusion(&it)))
-        });
+        let batches =
+            self.batches()?.and_then(|batch| future::ready(gauge.add(&batch).map(|()| batch)));
         in_memory(py, run(py, batches.try_collect())?, &self.schema)
     }
 

@@ -81,6 +81,7 @@ pub fn wait<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> Py
 #[pyfunction]
 pub fn prepare_to_fork() {
     ledgerline::make_statics();
+    ledgerline_expr::language::session();
 }
 
 /// Like [`wait`], and raises its error.

@@ -2,6 +2,7 @@
 
 use ledgerline::datafusion::common::ScalarValue;
 use ledgerline::{Expression, Staged, Table, TransactionTable, Version};
+use ledgerline_expr::sql;
 use pyo3::prelude::*;
 
 use crate::capsule::import_stream;
@@ -82,7 +83,7 @@ impl Writer {
 
     fn delete(&self, py: Python<'_>, filter: String) -> PyResult<Option<Commit>> {
         let to = self.0.get()?;
-        run(py, either!(to.delete(filter)))
+        run(py, either!(to.delete(sql(filter))))
     }
 
     fn update(
@@ -93,24 +94,24 @@ impl Writer {
     ) -> PyResult<Option<Commit>> {
         let values = values.into_iter().map(|(column, value)| Ok((column, new_value(&value)?)));
         let values = values.collect::<PyResult<_>>()?;
-        let (to, filter) = (self.0.get()?, filter.map(Expression::from));
+        let (to, filter) = (self.0.get()?, filter.map(sql));
         run(py, either!(to.update(values, filter)))
     }
 
     fn overwrite(&self, filter: Option<String>) -> PyResult<Feed> {
-        let (to, filter) = (self.0.get()?.clone(), filter.map(Expression::from));
+        let (to, filter) = (self.0.get()?.clone(), filter.map(sql));
         Ok(Feed::new(|rows| either!(to.overwrite(rows, filter))))
     }
 }
 
 /// SQL, or else an Arrow stream of one value.
 fn new_value(value: &Bound<'_, PyAny>) -> PyResult<Expression> {
-    if let Ok(sql) = value.extract::<String>() {
-        return Ok(sql.into());
+    if let Ok(text) = value.extract::<String>() {
+        return Ok(sql(text));
     }
     let batch = import_stream(value.cast()?, &mut Receiver::default())?.next().transpose();
     let batch =
         batch.map_err(invalid)?.filter(|batch| batch.num_rows() == 1 && batch.num_columns() == 1);
     let batch = batch.ok_or_else(|| invalid("expected one value"))?;
-    ScalarValue::try_from_array(batch.column(0), 0).map(Expression::Value).map_err(invalid)
+    ScalarValue::try_from_array(batch.column(0), 0).map(ledgerline_expr::value).map_err(invalid)
 }

@@ -91,7 +91,7 @@ fn tag_of(view: &TableView, change: &Change) -> Result<Option<Tag>> {
 
 async fn tally(view: &TableView) -> Result<Tally> {
     let (mut batches, mut tally) =
-        (view.scan(None, Some("id >= 0".into()))?.stream(), Tally::default());
+        (view.scan(None, Some(ledgerline_expr::sql("id >= 0")))?.stream(), Tally::default());
     while let Some(batch) = batches.try_next().await? {
         tally.add(&batch)?;
     }
@@ -104,7 +104,7 @@ async fn compare(view: &TableView, mut replay: Replay<'_>, end: u64) -> Result<R
         let low = (slice.start > 0).then(|| format!("number >= {}", slice.start));
         let high = (slice.end < end).then(|| format!("number < {}", slice.end));
         let filter = low.into_iter().chain(high).reduce(|low, high| format!("{low} AND {high}"));
-        let mut batches = view.scan(None, filter.map(Into::into))?.stream();
+        let mut batches = view.scan(None, filter.map(ledgerline_expr::sql))?.stream();
         while let Some(batch) = batches.try_next().await? {
             replay.compare(&batch)?;
         }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use ledgerline::{CompactOptions, ScanOptions, Table};
+use ledgerline_expr::sql;
 use serde_json::json;
 
 use super::streams::Relays;
@@ -45,7 +46,7 @@ pub async fn ingest(Args { at_once, seconds }: Args, settings: &[String]) -> Res
     let (took, cpu) = (began.elapsed().as_secs_f64(), my_cpu_seconds() - cpu);
     report("compaction", pace(done.files_removed, took, cpu));
 
-    let rows = compactor.scan(ScanOptions::matching("grams % 2 >= 0")).await?.count().await?;
+    let rows = compactor.scan(ScanOptions::matching(sql("grams % 2 >= 0"))).await?.count().await?;
     ensure!(rows == appends * ROWS, "{appends} appends left {rows} rows");
     Ok(())
 }

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Lake, ScanOptions, Target, Time, Version};
 use ledgerline_bucket::{Env, Objects, Policy};
+use ledgerline_expr::sql;
 use ledgerline_format::{Basis, Change, Operation};
 use ledgerline_manifest::{attach_ids, attach_keys};
 use ledgerline_serve::{Listen, terminated};
@@ -64,7 +65,7 @@ impl Job {
             }
             Self::Plan { filter, version, as_of } => {
                 let target = version.map(Target::Version).or(as_of.map(Target::AsOf));
-                let options = ScanOptions::matching(filter.as_str());
+                let options = ScanOptions::matching(sql(filter));
                 let options = ScanOptions { target: target.unwrap_or_default(), ..options };
                 let scan = open(bucket).table(&table_name(0)).await?.scan(options).await?;
                 json!(Planned {

@@ -23,7 +23,7 @@ use crate::{define, invalid, widens};
 
 /// Where arrays come from, which decides how fields are matched and how far values are trusted.
 #[derive(Clone, Copy, Debug)]
-pub enum Origin<'a> {
+pub(crate) enum Origin<'a> {
     /// By name. A cast must lose nothing, and a field that the table lacks is an error.
     User,
     /// By name, and in the table's shape already.
@@ -61,7 +61,7 @@ impl<'a> Origin<'a> {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Conform<'a> {
+pub(crate) struct Conform<'a> {
     pub origin: Origin<'a>,
     pub form: Form,
 }
@@ -401,6 +401,7 @@ fn trim(list: ListArray) -> Result<ListArray, ArrowError> {
     ListArray::try_new(item, offsets, values.slice(first, last - first), nulls)
 }
 
+/// The field of the values in any kind of list.
 pub fn item_of(list: &DataType) -> Option<Arc<ArrowField>> {
     match list {
         DataType::List(item)

@@ -37,6 +37,7 @@ pub fn key_hashes(shape: &Shape, batch: &RecordBatch) -> Result<Vec<u128>> {
 pub struct KeyHasher(SipHasher13);
 
 impl KeyHasher {
+    /// Takes the next column's value.
     pub fn add(&mut self, cell: Cell<'_>) {
         match cell {
             Cell::Whole(whole) => self.0.write(&whole.to_le_bytes()),
@@ -48,6 +49,7 @@ impl KeyHasher {
         }
     }
 
+    /// The hash.
     pub fn finish(self) -> u128 {
         self.0.finish128().as_u128()
     }

@@ -7,27 +7,26 @@
 //! [`DataFile`]: ledgerline_format::DataFile
 //! [`Filter`]: ledgerline_format::Filter
 
+mod assign;
 mod checksums;
-mod conform;
+mod condition;
+pub mod conform;
 mod define;
 mod encode;
 pub mod evolve;
-mod expr;
 mod footer;
 mod guess;
 mod ids;
 mod int96;
 mod keys;
-pub mod language;
+pub mod late_times;
 mod local;
 pub mod memory;
-mod named;
 mod nesting;
 mod odd_floats;
 mod pages;
 mod partition;
 mod portable;
-mod prune;
 mod read;
 mod seal;
 mod shape;
@@ -39,26 +38,25 @@ mod width;
 mod work;
 mod write;
 
+pub use assign::Assignments;
+pub use condition::{Condition, Expression, Formula, Named, Plannable, Predicate};
 pub use define::{TableOptions, define};
-pub use expr::{Assignments, Predicate, constant};
 pub use footer::{Source, check_file, describe, file_schema, has_field_ids};
 pub use guess::Guess;
 pub use ids::{gather_ids, row_ids};
-pub use keys::{KeyCollector, Keys, Superseded, key_hashes};
-pub use language::parse;
+pub use keys::{KeyCollector, KeyHasher, Keys, MOST_RANGES, Superseded, cover, key_hashes};
 pub use local::read_local;
-pub use named::{NamedKeys, Sought};
-pub use partition::partition_text;
+pub use partition::{apply as apply_transform, partition_text};
 pub use portable::{
     FileForm, copy_fits, file_form, holds_odd_floats, is_inside_int32, portable_copy,
 };
-pub use prune::{column_of, filter_for};
 pub use read::{Batches, FileBatches, Positions, Reader};
 pub use seal::{check_seal, seal};
 pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};
 pub use stats::batch_bounds;
 pub use text::{as_text, from_text, loosened};
-pub use types::{arrow_type, widens};
+pub use types::{arrow_type, leaf_type, widens};
+pub use value::{Cell, for_each, value_at};
 pub use work::{Task, compute, decode, is_decoding};
 pub use write::{Folder, WriteOptions, Writer, slices};
 
@@ -70,7 +68,6 @@ fn invalid(problem: impl std::fmt::Display) -> Error {
 
 /// Makes whatever this crate makes on first use, or waits for the thread that is making it.
 pub fn make_statics() {
-    language::session();
     work::parallelism();
     std::sync::LazyLock::force(&shape::ROW_ID_FIELD);
 }

@@ -6,7 +6,9 @@
 use std::path::Path;
 
 use arrow::array::RecordBatch;
-use datafusion::common::{Result, resources_err};
+use ledgerline_format::Result;
+
+use crate::invalid;
 
 /// What a user is told of work that does not fit.
 pub const TOO_LITTLE: &str = "this needs more memory than the process may have, and cannot spill \
@@ -69,7 +71,7 @@ impl Allowance {
     fn check_within(self, free: u64, bytes: u64) -> Result<()> {
         // The allocator keeps what earlier work freed, so a process that looks full may still work.
         let margin = (self.limit() / 8).min(LARGEST_MARGIN).min(self.at_start.free / 2);
-        if bytes <= free.saturating_sub(margin) { Ok(()) } else { resources_err!("{TOO_LITTLE}") }
+        if bytes <= free.saturating_sub(margin) { Ok(()) } else { Err(invalid(TOO_LITTLE)) }
     }
 
     /// Watches rows that pass, and wants room for so many copies of them all.
@@ -86,7 +88,7 @@ pub fn check(bytes: u64) -> Result<()> {
 /// Fails unless so many bytes can be set aside, as for a stack. Only the process's own limits count
 /// what is never touched.
 pub fn check_untouched(bytes: u64) -> Result<()> {
-    if process().all(|it| bytes <= it.free) { Ok(()) } else { resources_err!("{TOO_LITTLE}") }
+    if process().all(|it| bytes <= it.free) { Ok(()) } else { Err(invalid(TOO_LITTLE)) }
 }
 
 /// Has glibc hand each large block back to the system from now on, in the whole process. Batches of

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
-use datafusion::physical_expr::PhysicalExpr;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use ledgerline_format::{
     Bounds, Error, Field, FileId, Filter, IdSet, LiveFile, Result, RowId, RowIds,
@@ -27,7 +26,7 @@ use crate::shape::{ROW_ID_FIELD, plain_schema};
 use crate::types::Form;
 use crate::width::rows_at_once;
 use crate::work::{Task, compute, decode, parallelism};
-use crate::{Keys, Predicate, ROW_ID, Shape, Superseded, expr, invalid};
+use crate::{Formula, Keys, Predicate, ROW_ID, Shape, Superseded, invalid};
 
 const BATCH_ROWS: usize = 64 << 10;
 /// So many rows of a few columns stay in a core's cache.
@@ -59,7 +58,7 @@ pub struct Reader {
     working_schema: SchemaRef,
     /// Where in the working schema each column to give is.
     projection: Vec<usize>,
-    predicate: Option<Arc<dyn PhysicalExpr>>,
+    predicate: Option<Arc<dyn Formula>>,
     filter: Filter,
     dead: Arc<IdSet>,
     superseded: Option<Arc<Superseded>>,
@@ -79,7 +78,7 @@ impl Reader {
     pub fn new(shape: &Shape, columns: &[String], predicate: Option<&Predicate>) -> Result<Self> {
         let given = columns.iter().map(|name| shape.column(name).cloned());
         let given = given.collect::<Result<Vec<_>>>()?;
-        let tested = predicate.map(Predicate::columns).unwrap_or_default();
+        let tested = predicate.map(|it| it.columns()).unwrap_or_default();
         let is_needed =
             |field: &&Field| columns.contains(&field.name) || tested.contains(&field.name);
         let fields: Vec<_> = shape.definition().fields.iter().filter(is_needed).cloned().collect();
@@ -92,7 +91,7 @@ impl Reader {
             fields_schema: plain_schema(&fields),
             fields,
             projection: columns.iter().map(place).collect::<Result<_>>()?,
-            predicate: predicate.map(|p| expr::compile(p.expr(), &working_schema)).transpose()?,
+            predicate: predicate.map(|p| p.formula(&working_schema)).transpose()?,
             working_schema,
             filter: predicate.map_or(Filter::ALL, |predicate| predicate.filter().clone()),
             dead: Arc::default(),
@@ -424,7 +423,7 @@ impl Group {
         let given = batch.project(&reader.projection).map_err(invalid)?;
         match &reader.predicate {
             Some(predicate) if batch.num_rows() > 0 => {
-                filter_record_batch(&given, &expr::test(predicate, &batch)?).map_err(invalid)
+                filter_record_batch(&given, &predicate.test(&batch)?).map_err(invalid)
             }
             _ => Ok(given),
         }

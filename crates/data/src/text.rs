@@ -17,7 +17,7 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 
 use crate::conform::cast;
-use crate::language::late_times_in_utc;
+use crate::late_times::late_times_in_utc;
 
 type Result<T> = std::result::Result<T, ArrowError>;
 

@@ -10,7 +10,9 @@ use ledgerline_format::Value;
 pub enum Cell<'a> {
     /// Booleans, integers, times, and unscaled decimals.
     Whole(i128),
+    /// A float of either width.
     Float(f64),
+    /// Text or bytes.
     Bytes(&'a [u8]),
 }
 

@@ -12,6 +12,7 @@ use ledgerline::arrow::array::{
     TimestampMicrosecondArray,
 };
 use ledgerline::{Lake, Options, ScanOptions, Table, TableOptions};
+use ledgerline_expr::sql;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::basic::Compression;
@@ -154,7 +155,8 @@ async fn small() -> Outcome {
     time("append 1,000 rows", 200, async || Ok(table.append(batch.clone()).await.map(drop)?))
         .await?;
     time("plan with a condition, 1,000 files", 200, async || {
-        let scan = table.scan(ScanOptions::matching("id > 5000 and status = 'status-1'")).await?;
+        let scan =
+            table.scan(ScanOptions::matching(sql("id > 5000 and status = 'status-1'"))).await?;
         Ok(scan.files().await.map(drop)?)
     })
     .await

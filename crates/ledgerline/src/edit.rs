@@ -2,9 +2,7 @@
 
 use arrow::array::RecordBatch;
 
-use ledgerline_format::Filter;
-
-use crate::Operation;
+use crate::{Named, Operation};
 
 /// Some rows to take away, and some to write.
 #[derive(Clone, Debug)]
@@ -30,13 +28,4 @@ pub struct Editing {
     pub named_keys: Named,
     /// Whether it conflicts with any change of the table's rows, whatever the isolation.
     pub reads_all: bool,
-}
-
-/// The keys that a condition names.
-#[derive(Clone, Debug)]
-pub enum Named {
-    /// Their hashes.
-    Keys(Vec<u128>),
-    /// They are too many to list, so the write claims this whole range, as an overwrite does.
-    Within(Filter),
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use datafusion::logical_expr::Expr;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::{
-    FileBatches, NamedKeys, Positions, Predicate, ROW_ID_COLUMN, Reader, key_hashes, row_ids,
+    FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, key_hashes, row_ids,
 };
+use ledgerline_expr::NamedKeys;
 use ledgerline_format::{FileId, Filter, IdSet, Totals, Unresolved};
 use ledgerline_keys::{Entry, Found, Index, KeySource, Live, Reuse};
 
@@ -137,8 +138,11 @@ impl TableView {
 
     /// The same for one condition, which may be absent.
     pub(crate) async fn narrowed_to(&self, predicate: Option<&Predicate>) -> Result<Self> {
-        let Some(predicate) = predicate else { return Ok(self.clone()) };
-        self.narrowed_by(std::slice::from_ref(predicate.expr()), predicate.filter()).await
+        let predicate = predicate.filter(|_| self.may_have_index());
+        match predicate.and_then(|it| Some((it.only_keys(self.shape())?, it.filter()))) {
+            Some((hashes, filter)) => self.narrowed(&hashes, filter).await,
+            None => Ok(self.clone()),
+        }
     }
 }
 

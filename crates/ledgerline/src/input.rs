@@ -1,4 +1,4 @@
-//! What callers hand in: rows, and expressions.
+//! The rows that callers hand in.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -6,10 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 use arrow::array::RecordBatch;
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, lit};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use ledgerline_data::{Batches, Shape};
+use ledgerline_data::Batches;
 use parking_lot::Mutex;
 
 use crate::Result;
@@ -74,58 +72,5 @@ impl From<RecordBatch> for Rows {
 impl From<Vec<RecordBatch>> for Rows {
     fn from(batches: Vec<RecordBatch>) -> Self {
         Self::stream(stream::iter(batches).map(Ok))
-    }
-}
-
-/// A condition or a value, in terms of a table's columns.
-#[derive(Clone, Debug)]
-pub enum Expression {
-    /// SQL, such as `kg > 50`. Column names are case-sensitive.
-    Sql(String),
-    /// The same, already parsed.
-    Parsed(Box<Expr>),
-    /// A value that is no SQL. As a column's new value, it must fit as it would in an append.
-    Value(ScalarValue),
-}
-
-impl Expression {
-    pub(crate) fn parse(self, shape: &Shape) -> Result<Expr> {
-        match self {
-            Self::Sql(sql) => ledgerline_data::parse(shape, &sql),
-            Self::Parsed(expr) => Ok(*expr),
-            Self::Value(value) => Ok(lit(value)),
-        }
-    }
-
-    /// The same, as the new value of a column.
-    pub(crate) fn parse_for(self, shape: &Shape, column: &str) -> Result<Expr> {
-        match self {
-            Self::Value(value) => ledgerline_data::constant(shape, column, &value),
-            sql => sql.parse(shape),
-        }
-    }
-}
-
-impl From<&str> for Expression {
-    fn from(sql: &str) -> Self {
-        Self::Sql(sql.to_owned())
-    }
-}
-
-impl From<String> for Expression {
-    fn from(sql: String) -> Self {
-        Self::Sql(sql)
-    }
-}
-
-impl From<Expr> for Expression {
-    fn from(expr: Expr) -> Self {
-        Self::Parsed(Box::new(expr))
-    }
-}
-
-impl From<ScalarValue> for Expression {
-    fn from(value: ScalarValue) -> Self {
-        Self::Value(value)
     }
 }

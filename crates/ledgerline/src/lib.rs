@@ -3,6 +3,7 @@
 //! ```
 //! use ledgerline::arrow::array::record_batch;
 //! use ledgerline::{Lake, Options, ScanOptions, TableOptions};
+//! use ledgerline_expr::sql;
 //!
 //! # #[tokio::main(flavor = "current_thread")]
 //! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -10,7 +11,7 @@
 //! let lake = Lake::open("memory://", Options::default())?;
 //! let table = lake.create_table("shipments", &rows.schema(), &TableOptions::default()).await?;
 //! let commit = table.append(rows).await?;
-//! table.delete("kg > 50").await?;
+//! table.delete(sql("kg > 50")).await?;
 //!
 //! assert_eq!(table.scan(ScanOptions::default()).await?.count().await?, 1);
 //! assert_eq!(table.scan(ScanOptions::version(commit.version)).await?.count().await?, 2);
@@ -53,14 +54,17 @@ mod writers;
 pub use changes::Changes;
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
 pub use draft::together::Apart;
-pub use edit::{Edit, Editing, Named};
+pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;
 pub use import::{ImportOptions, ImportReport};
-pub use input::{Expression, Rows};
+pub use input::Rows;
 pub use lake::{Lake, Options};
 pub use ledgerline_cleanup::{Options as VacuumOptions, Report as VacuumReport, Verified};
 pub use ledgerline_commit::Sent;
-pub use ledgerline_data::{Batches, TableOptions, make_statics, partition_text};
+pub use ledgerline_data::{
+    Batches, Condition, Expression, Formula, Named, Plannable, TableOptions, make_statics,
+    partition_text,
+};
 pub use ledgerline_format::conflict::Reason;
 pub use ledgerline_format::{
     CommitId, Definition, Error, Isolation, LiveFile, Operation, Result, TableId, Time, Token,

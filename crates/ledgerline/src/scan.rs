@@ -29,8 +29,8 @@ impl ScanOptions {
     }
 
     /// The latest rows that meet a condition.
-    pub fn matching(filter: impl Into<Expression>) -> Self {
-        Self { filter: Some(filter.into()), ..Self::default() }
+    pub fn matching(filter: Expression) -> Self {
+        Self { filter: Some(filter), ..Self::default() }
     }
 }
 
@@ -105,8 +105,10 @@ impl Scan {
 
     /// The given columns of those of its rows that also meet `filter`. Makes no request.
     pub fn narrow(&self, columns: Vec<String>, filter: Option<Expression>) -> Result<Self> {
-        let both = [self.predicate.clone(), self.view.predicate(filter)?].into_iter().flatten();
-        let both = both.reduce(|a, b| a.and(b, self.view.shape()));
+        let both = match (&self.predicate, self.view.predicate(filter)?) {
+            (Some(own), Some(other)) => Some(own.and(&*other, self.view.shape())?),
+            (own, other) => own.clone().or(other),
+        };
         self.view.scan_where(Some(columns), both, self.keys.clone())
     }
 

@@ -136,8 +136,7 @@ impl Stager {
     pub async fn stage_within(self, range: Option<&Predicate>, rows: Rows) -> Result<Staged> {
         let check = |_: &_, batch: &RecordBatch| match range {
             Some(range) if !range.holds_for(batch)? => Err(invalid(format!(
-                "some of the new rows lie outside what they overwrite, {}",
-                range.expr()
+                "some of the new rows lie outside what they overwrite, {range}"
             ))),
             _ => Ok(()),
         };

@@ -166,9 +166,9 @@ impl Table {
     }
 
     /// Deletes the rows for which a condition is true.
-    pub async fn delete(&self, filter: impl Into<Expression>) -> Result<Commit> {
+    pub async fn delete(&self, filter: Expression) -> Result<Commit> {
         let mut draft = Draft::alone(self);
-        let made = draft.delete(filter.into()).await;
+        let made = draft.delete(filter).await;
         self.save(made.map(|()| draft)).await
     }
 

@@ -282,8 +282,7 @@ impl TransactionTable {
     }
 
     /// Deletes the rows for which a condition is true.
-    pub async fn delete(&self, filter: impl Into<Expression>) -> Result<()> {
-        let filter = filter.into();
+    pub async fn delete(&self, filter: Expression) -> Result<()> {
         let write = async {
             let mut draft = self.draft_to_write().await?;
             draft.delete(filter).await.map(|()| draft.set_token(self.token.as_ref()))

@@ -238,9 +238,7 @@ impl TableView {
 
     pub(crate) fn predicate(&self, filter: Option<Expression>) -> Result<Option<Predicate>> {
         let now = self.table.lake.logs().objects().now();
-        filter
-            .map(|filter| Predicate::new(&self.shape, filter.parse(&self.shape)?, now))
-            .transpose()
+        filter.map(|filter| filter.condition(&self.shape, now)).transpose()
     }
 
     /// Whether it belongs to a transaction whose commit depends on what is read from it.

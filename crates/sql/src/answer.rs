@@ -8,7 +8,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::prelude::DataFrame;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Result};
-use ledgerline_data::language::unwound;
+use ledgerline_expr::language::unwound;
 
 use crate::running::{aside, run};
 use crate::script::after_writes;

@@ -15,7 +15,8 @@ use datafusion::logical_expr::{
 };
 use futures::TryStreamExt;
 use ledgerline::{Error, Named, Result};
-use ledgerline_data::{NamedKeys, Shape, Sought, filter_for};
+use ledgerline_data::Shape;
+use ledgerline_expr::{NamedKeys, Sought, filter_for};
 
 use crate::change::TARGET;
 use crate::engine::Engine;

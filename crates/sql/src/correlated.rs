@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
     LogicalPlan, LogicalPlanBuilder, Operator, SkipType, binary_expr, ident, lit, scalar_subquery,
     when,
 };
-use ledgerline_data::language::{computing, values_may_vary};
+use ledgerline_expr::language::{computing, values_may_vary};
 
 use crate::held::Held;
 

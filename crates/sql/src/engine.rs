@@ -16,8 +16,8 @@ use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableWithJoins}
 use datafusion::sql::sqlparser::parser::Parser;
 use futures::TryStreamExt;
 use ledgerline::{Result, Time};
-use ledgerline_data::language::{Ledgerline, session, unwound};
 use ledgerline_data::memory::Allowance;
+use ledgerline_expr::language::{Ledgerline, session, unwound};
 
 use crate::ambiguity::BareNames;
 use crate::running::{aside, run};

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     self, Expr, GroupByExpr, SelectItem, SetExpr, Visit, VisitMut, Visitor, VisitorMut,
 };
-use ledgerline_data::language::session;
+use ledgerline_expr::language::session;
 
 pub fn prepare(statement: &mut ast::Statement) {
     let _ = VisitMut::visit(statement, &mut Prepare);

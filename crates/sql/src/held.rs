@@ -11,7 +11,7 @@ use datafusion::logical_expr::{
     Distinct, Expr, LogicalPlan, LogicalPlanBuilder, MaterializedCte, MaterializedCteId,
     MaterializedCtePlan, MaterializedCteScan,
 };
-use ledgerline_data::language::may_vary;
+use ledgerline_expr::language::may_vary;
 
 use crate::correlated::{is_lateral, reads_outside};
 

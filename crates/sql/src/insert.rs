@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SqliteOnConflict, TableObject};
 use ledgerline::Result;
-use ledgerline_data::language::assigned;
+use ledgerline_expr::language::assigned;
 
 use crate::engine::Engine;
 use crate::statement::plain_name;

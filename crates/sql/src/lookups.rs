@@ -14,7 +14,8 @@ use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, TableScan, TableScanBuilder};
 use futures::TryStreamExt;
 use ledgerline::{Result, TableView};
-use ledgerline_data::{KeyCollector, Keys, Shape, arrow_type, column_of};
+use ledgerline_data::{KeyCollector, Keys, Shape, arrow_type};
+use ledgerline_expr::column_of;
 
 use crate::change::TARGET;
 use crate::edits::WithIds;

@@ -21,7 +21,7 @@ use datafusion::sql::sqlparser::ast::{
     self, Cte, CteAsMaterialized, Ident, ObjectName, Query, TableFactor, Visit, VisitMut, Visitor,
     VisitorMut,
 };
-use ledgerline_data::language::{may_vary, session};
+use ledgerline_expr::language::{may_vary, session};
 
 use crate::correlated::reads_outside;
 use crate::engine::template;

@@ -29,8 +29,8 @@ use datafusion::physical_plan::{
 };
 use futures::future::poll_fn;
 use futures::{FutureExt, StreamExt, stream};
-use ledgerline_data::language::unwound;
 use ledgerline_data::memory::Allowance;
+use ledgerline_expr::language::unwound;
 
 use crate::named;
 use crate::recursive::sifted;
@@ -157,7 +157,7 @@ impl ExecutionPlan for Watched {
         let (stop, mut gauge) = (self.stop.clone(), memory.gauge(copies as u64));
         let rows = self.input.execute(part, context)?.map(move |batch| {
             let batch = stop.check().and(batch)?;
-            gauge.add(&batch).map(|()| batch)
+            gauge.add(&batch).map(|()| batch).map_err(ledgerline_expr::exhausted)
         });
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), rows)))
     }

@@ -10,7 +10,7 @@ use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{
     Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder, ident,
 };
-use ledgerline_data::language::sort_key;
+use ledgerline_expr::language::sort_key;
 
 /// Whether a join is an `EXCEPT` or an `INTERSECT`. No other is planned with nulls that are equal.
 pub fn is_one(join: &Join) -> bool {

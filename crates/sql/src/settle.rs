@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
     Subquery, Union, Values,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
-use ledgerline_data::language::{
+use ledgerline_expr::language::{
     self, Purpose, check_unasked, one_nan, settle_operation, sort_key, unify,
 };
 

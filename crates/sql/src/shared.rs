@@ -16,7 +16,7 @@ use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExp
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, FunctionArg, FunctionArgExpr, FunctionArguments, VisitMut, VisitorMut,
 };
-use ledgerline_data::language::call;
+use ledgerline_expr::language::call;
 
 use crate::sorting::{bare, stand_in};
 use crate::tables::quoted;

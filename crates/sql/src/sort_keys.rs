@@ -10,7 +10,7 @@ use datafusion::logical_expr::{self, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, GroupByExpr, SelectItem, SetExpr, VisitMut, VisitorMut,
 };
-use ledgerline_data::language::call;
+use ledgerline_expr::language::call;
 
 use crate::grouping::is_aggregate;
 use crate::sorting::{aliases, bare, column_or, is_total, name_of, nth};

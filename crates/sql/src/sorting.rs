@@ -23,7 +23,7 @@ use datafusion::logical_expr::{
     ident,
 };
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, VisitMut, VisitorMut};
-use ledgerline_data::language::{call, session};
+use ledgerline_expr::language::{call, session};
 
 use crate::grouping::{self, is_aggregate};
 use crate::tables::quoted;

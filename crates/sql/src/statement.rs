@@ -6,8 +6,8 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use ledgerline::{Isolation, Result};
-use ledgerline_data::language::{Ledgerline, tidy, with_parser};
 use ledgerline_data::memory;
+use ledgerline_expr::language::{Ledgerline, tidy, with_parser};
 
 use crate::alter::Alter;
 use crate::change::Change;
@@ -15,7 +15,7 @@ use crate::create::Create;
 use crate::insert::Insert;
 use crate::stack::{MOST_CONNECTIVES, STACK_BYTES, with_room};
 use crate::tables::Wanted;
-use crate::{failed, invalid, refuse, unsupported};
+use crate::{invalid, refuse, unsupported};
 
 /// One parsed statement.
 #[derive(Debug)]
@@ -40,7 +40,7 @@ pub(crate) enum Kind {
 
 /// Parses statements that are separated by semicolons.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
-    memory::check_untouched(STACK_BYTES as u64).map_err(failed)?;
+    memory::check_untouched(STACK_BYTES as u64)?;
     with_room(|| with_parser(text, parse_all)).map_err(invalid)?
 }
 

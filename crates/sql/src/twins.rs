@@ -11,7 +11,7 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExpr};
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Visit, Visitor};
-use ledgerline_data::language::call;
+use ledgerline_expr::language::call;
 
 use crate::sorting::{bare, hidden, stand_in};
 use crate::tables::quoted;

@@ -17,7 +17,7 @@ use datafusion::logical_expr::planner::{
 };
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast::{self, TableFactor};
-use ledgerline_data::language::{
+use ledgerline_expr::language::{
     has_false_key, has_window_on_a_lost_key, without_false_keys, without_keys,
 };
 

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     self, Expr, GroupByExpr, SelectItem, TableFactor, Visit, VisitMut, Visitor, VisitorMut,
 };
-use ledgerline_data::language::call;
+use ledgerline_expr::language::call;
 
 use crate::grouping::{is_aggregate, resolve};
 use crate::sort_keys::{has, is_unnest};

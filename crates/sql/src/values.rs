@@ -9,7 +9,7 @@ use datafusion::logical_expr::binary::type_union_resolution;
 use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Union, Values,
 };
-use ledgerline_data::language::{Purpose, check_part, check_unasked, unify};
+use ledgerline_expr::language::{Purpose, check_part, check_unasked, unify};
 
 use crate::settle::types;
 

@@ -68,7 +68,7 @@ async fn tour(context: &Context, lake: &Lake, folder: &Path) -> Result<()> {
     check(last == WRITERS * BATCHES && rows == last * ROWS, "a batch is lost or repeated")?;
     say(format!("{last} versions and {rows} rows: every batch is there exactly once.\n"))?;
 
-    let deleted = table.delete("kg > 50").await?;
+    let deleted = table.delete(ledgerline_expr::sql("kg > 50")).await?;
     say(format!("Someone deletes `kg > 50` by mistake. That is version {}.", deleted.version))?;
     let middle = &history[history.len() / 2];
     for (label, target, expected) in [

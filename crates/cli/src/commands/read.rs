@@ -159,7 +159,7 @@ pub struct Scan {
 impl Scan {
     pub async fn run(self, context: &Context) -> Result<()> {
         let view = self.when.view(context, &self.table).await?;
-        let scan = view.scan(self.columns, self.filter.map(Into::into))?;
+        let scan = view.scan(self.columns, self.filter.map(ledgerline_expr::sql))?;
         if self.count {
             let rows = scan.count().await?;
             return context.print(json!({ "version": scan.version(), "rows": rows }), rows);

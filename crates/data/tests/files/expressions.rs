@@ -1,4 +1,4 @@
-use ledgerline_data::{Assignments, Predicate, parse};
+use ledgerline_data::Assignments;
 use ledgerline_format::{Error, Time};
 
 use crate::{Fixture, json, schema};
@@ -10,7 +10,7 @@ fn numbers_mean_what_was_written() {
     let before = row("12345678901234567.89", "0.30000000000000004");
     let shape = Fixture::new(&before, &[]).shape;
     let holds = |sql| {
-        let predicate = Predicate::new(&shape, parse(&shape, sql).unwrap(), Time(0)).unwrap();
+        let predicate = ledgerline_expr::sql(sql).condition(&shape, Time(0)).unwrap();
         predicate.holds_for(&before).unwrap()
     };
     assert!(holds("p = 12345678901234567.89") && !holds("p in (12345678901234567.88, -0.1)"));
@@ -19,7 +19,7 @@ fn numbers_mean_what_was_written() {
 
     let update = |p: &str, f: &str| {
         let pairs =
-            [("p", p), ("f", f)].map(|(name, sql)| (name.into(), parse(&shape, sql).unwrap()));
+            [("p", p), ("f", f)].map(|(name, sql)| (name.into(), ledgerline_expr::sql(sql)));
         Assignments::new(&shape, pairs.to_vec(), Time(0))?.apply(&before)
     };
     assert_eq!(
@@ -40,18 +40,18 @@ fn a_fraction_is_as_exact_as_what_it_meets() {
     let before = row("0.3", "0.1");
     let shape = Fixture::new(&before, &[]).shape;
     let holds = |sql| {
-        let predicate = Predicate::new(&shape, parse(&shape, sql).unwrap(), Time(0)).unwrap();
+        let predicate = ledgerline_expr::sql(sql).condition(&shape, Time(0)).unwrap();
         predicate.holds_for(&before).unwrap()
     };
     assert!(holds("g = 0.1") && holds("g in (0.1, 7)") && !holds("g > 0.1"));
     assert!(!holds("n = 9007199254740993.0") && !holds("n in (9007199254740993, 0.5)"));
-    let rounded = Predicate::new(&shape, parse(&shape, "[g] = [0.1]").unwrap(), Time(0));
+    let rounded = ledgerline_expr::sql("[g] = [0.1]").condition(&shape, Time(0));
     assert!(matches!(rounded, Err(Error::InvalidInput(why)) if why.contains("would be rounded")));
     assert!(holds("p = 0.1 + 0.2") && holds("sqrt(0.25) = 0.5"));
 
     let update = |p: &str, g: &str| {
         let pairs =
-            [("p", p), ("g", g)].map(|(name, sql)| (name.into(), parse(&shape, sql).unwrap()));
+            [("p", p), ("g", g)].map(|(name, sql)| (name.into(), ledgerline_expr::sql(sql)));
         Assignments::new(&shape, pairs.to_vec(), Time(0))?.apply(&before)
     };
     let (p, g) = ("case when n > 0 then 1.1 else 0 end", "case when p > 0 then 1.0 end / 3");

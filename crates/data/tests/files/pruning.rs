@@ -1,14 +1,14 @@
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, Float32Array, Int32Array, StringArray, TimestampSecondArray};
-use ledgerline_data::{Predicate, Reader, Shape, parse};
+use ledgerline_data::{Predicate, Reader, Shape};
 use ledgerline_format::{Error, Result, Time};
 use proptest::prelude::*;
 
 use crate::{Fixture, batch, json, schema};
 
 fn predicate(shape: &Shape, sql: &str) -> Result<Predicate> {
-    Predicate::new(shape, parse(shape, sql)?, Time(86_400_000_000))
+    ledgerline_expr::sql(sql).condition(shape, Time(86_400_000_000))
 }
 
 const FLOATS: [f32; 7] = [f32::NAN, -f32::NAN, 0.0, -0.0, 0.1, -1.0, f32::INFINITY];
@@ -102,12 +102,12 @@ proptest! {
             for live in table.files.iter().filter(|live| predicate.covers(&live.file.bounds)) {
                 let reader = Reader::new(&table.shape, &[], Some(&predicate)).unwrap();
                 let read = table.read(reader, std::slice::from_ref(live)).await.unwrap();
-                assert_eq!(read.num_rows() as u64, live.file.rows, "{}", predicate.expr());
+                assert_eq!(read.num_rows() as u64, live.file.rows, "{predicate}");
             }
             table.files.retain(|live| predicate.filter().may_match(&live.file.bounds));
             table.read(Reader::new(&table.shape, &[], Some(&predicate)).unwrap(), &table.files).await
         });
-        prop_assert_eq!(read.unwrap().num_rows(), expected, "{}", predicate.expr());
+        prop_assert_eq!(read.unwrap().num_rows(), expected, "{}", predicate);
     }
 }
 
@@ -139,7 +139,7 @@ async fn ordinary_conditions_skip_files() {
     ] {
         let predicate = predicate(&table.shape, sql).unwrap();
         let may_match = |live: &_| predicate.filter().may_match(live);
-        assert!(!table.files.iter().any(|f| may_match(&f.file.bounds)), "{}", predicate.expr());
+        assert!(!table.files.iter().any(|f| may_match(&f.file.bounds)), "{}", predicate);
     }
 }
 

@@ -12,6 +12,7 @@ use itertools::Itertools;
 use ledgerline::{Isolation, Lake, Options, Table, TableId, TableOptions, Target, VacuumOptions};
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Env, Hedging, Memory};
+use ledgerline_expr::sql;
 use ledgerline_format::{Change, DataFile, Location, layout};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
@@ -73,7 +74,7 @@ async fn a_load_writes_only_what_changed_even_in_a_new_process() {
 #[tokio::test(start_paused = true)]
 async fn a_load_names_nothing_that_cleanup_takes_within_a_day() {
     let (mirrors, (table, _)) = (Mirrors::new(), table_with_two_rows().await);
-    let deleted = table.delete("id = 1").await.unwrap().version;
+    let deleted = table.delete(sql("id = 1")).await.unwrap().version;
     load(&mirrors, &table).await;
     for _ in 0..3 {
         sleep(DAY).await;

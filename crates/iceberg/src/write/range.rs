@@ -10,8 +10,9 @@ use ledgerline::datafusion::sql::sqlparser::ast::{
 };
 use ledgerline::datafusion::sql::sqlparser::parser::Parser;
 use ledgerline::datafusion::sql::sqlparser::tokenizer::Token;
-use ledgerline_data::language::{tidy, with_parser};
-use ledgerline_data::{Predicate, Shape, parse};
+use ledgerline_data::Shape;
+use ledgerline_expr::language::{tidy, with_parser};
+use ledgerline_expr::sql;
 use ledgerline_format::Filter;
 
 use super::summary::REPLACES;
@@ -37,8 +38,8 @@ pub fn of(conditions: &[&String], shape: &Shape, now: Time) -> Result<Vec<Filter
     }
     let mut ranges = Vec::new();
     for condition in conditions {
-        let plain = parse(shape, &widened(&read(condition)?))?;
-        ranges.push(Predicate::new(shape, plain, now)?.filter().clone());
+        let plain = sql(widened(&read(condition)?));
+        ranges.push(plain.condition(shape, now)?.filter().clone());
     }
     ranges.retain(|range| *range != Filter::NONE);
     Ok(ranges)

@@ -8,8 +8,8 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use itertools::Itertools;
 use ledgerline_data::{
-    Assignments, Keys, NamedKeys, Predicate, ROW_ID_COLUMN, Reader, Shape, batch_bounds,
-    gather_ids, key_hashes, slices,
+    Assignments, Keys, Predicate, ROW_ID_COLUMN, Reader, Shape, batch_bounds, gather_ids,
+    key_hashes, slices,
 };
 use ledgerline_format::{Bounds, FileId, Filter, IdSet, KeySet};
 
@@ -81,7 +81,7 @@ impl Removals {
         let (whole, files): (Vec<_>, _) =
             plan.files.into_iter().partition(|live| self.keys.is_none() && is_whole(live));
         self.bounds.extend(whole.iter().map(|live| (live.id, live.file.bounds.clone())));
-        let mut columns = predicate.map(Predicate::columns).unwrap_or_default();
+        let mut columns = predicate.map(|it| it.columns()).unwrap_or_default();
         columns.extend(self.keys.iter().flat_map(|_| self.view.shape().key_names()));
         let columns = with_ids(columns.into_iter().unique().collect());
         let reader = Reader::new(self.view.shape(), &columns, predicate)?;
@@ -124,12 +124,7 @@ pub async fn with_keys(
 
 /// The keys that a delete or an update claims because its condition names them.
 fn named_keys(view: &TableView, predicate: Option<&Predicate>) -> Named {
-    let named = NamedKeys::new(view.shape(), predicate.map(Predicate::expr));
-    if named.are_too_many() {
-        Named::Within(filter_of(predicate))
-    } else {
-        Named::Keys(named.hashes())
-    }
+    predicate.map_or(Named::Keys(Vec::new()), |it| it.named_keys(view.shape()))
 }
 
 impl Draft {
@@ -154,9 +149,7 @@ impl Draft {
     ) -> Result<()> {
         let view = self.view().await?;
         let (shape, now) = (view.shape(), self.table.lake.logs().objects().now());
-        let values =
-            values.into_iter().map(|(name, it)| it.parse_for(shape, &name).map(|it| (name, it)));
-        let assignments = Assignments::new(shape, values.collect::<Result<_>>()?, now)?;
+        let assignments = Assignments::new(shape, values, now)?;
         let predicate = view.predicate(filter)?;
         let view = view.narrowed_to(predicate.as_ref()).await?;
         let reader = Reader::new(shape, &with_ids(shape.names()), predicate.as_ref())?;

@@ -22,8 +22,9 @@ use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSe
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayFormatType, ExecutionPlan, Partitioning};
 use futures::{StreamExt, TryStreamExt};
-use ledgerline_data::language::with_one_nan;
-use ledgerline_data::{Reader, filter_for};
+use ledgerline_data::Reader;
+use ledgerline_expr::filter_for;
+use ledgerline_expr::language::with_one_nan;
 use ledgerline_format::{Filter, IdSet};
 
 use self::deal::{Hand, deal};

@@ -21,6 +21,7 @@ use ledgerline::{
     VacuumOptions,
 };
 use ledgerline_bucket::{Bucket, Env, Memory};
+use ledgerline_expr::sql;
 use ledgerline_format::codec::decode;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Action, Location, Record, Root, Segment, WriteSet};
@@ -118,7 +119,7 @@ async fn transcribe_view(out: &mut String, view: &TableView) -> Result<()> {
     let mut rows: Vec<_> = batches.iter().flat_map(lines).collect();
     rows.sort();
     rows.iter().for_each(|row| writeln!(out, "    {row}").unwrap());
-    let some = view.scan(None, Some("id >= 3".into()))?.count().await?;
+    let some = view.scan(None, Some(sql("id >= 3")))?.count().await?;
     writeln!(out, "    ({some} with id >= 3)").unwrap();
     Ok(())
 }
@@ -133,7 +134,7 @@ fn lines(batch: &RecordBatch) -> impl Iterator<Item = String> {
 /// Writes on top of a lake, checkpoints it and cleans it.
 async fn carry_on(lake: &Lake) -> Result<()> {
     for table in lake.tables().await? {
-        table.update(vec![("id".to_owned(), "id + 100".into())], Some("id = 3".into())).await?;
+        table.update(vec![("id".to_owned(), sql("id + 100"))], Some(sql("id = 3"))).await?;
         make::checkpoint(lake, table.id().into()).await?;
     }
     lake.vacuum(VacuumOptions::default(), |_, _| ()).await?;

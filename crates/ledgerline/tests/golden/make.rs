@@ -10,6 +10,7 @@ use ledgerline::{
     CompactOptions, Isolation, Lake, Result, Table, TableOptions, Target, Token, VacuumOptions,
 };
 use ledgerline_bucket::{Bucket, Hedging, Memory};
+use ledgerline_expr::sql;
 use ledgerline_format::{
     Action, Change, DataFile, Filter, Location, LogId, NamespaceEdit, Reservation, TableId,
 };
@@ -47,7 +48,7 @@ async fn fill(lake: &Lake) -> Result<()> {
 
     let tx = lake.transaction(Isolation::Serializable);
     tx.table("trimmed").await?.append(plain([9])).await?;
-    tx.table("shipments").await?.delete("id = 2").await?;
+    tx.table("shipments").await?.delete(sql("id = 2")).await?;
     tx.commit().await?;
     change_columns(&shipments).await?;
 
@@ -57,7 +58,7 @@ async fn fill(lake: &Lake) -> Result<()> {
     checkpoint(lake, types.id().into()).await?;
     let sparse = lake.create_table("sparse", &plain_schema(), &TableOptions::default()).await?;
     sparse.append(plain(0..24)).await?;
-    sparse.delete("id % 2 = 0").await?;
+    sparse.delete(sql("id % 2 = 0")).await?;
     add_foreign(lake, &sparse).await?;
     reserve_all(lake, &sparse).await?;
     checkpoint(lake, sparse.id().into()).await?;
@@ -80,7 +81,7 @@ async fn expire_some(lake: &Lake, table: &Table) -> Result<()> {
     }
     checkpoint(lake, LogId::Lake).await?;
     tokio::time::sleep(DAY * 3).await;
-    table.delete("id = 4").await?;
+    table.delete(sql("id = 4")).await?;
     assert!(lake.vacuum(VacuumOptions::default(), |_, _| ()).await?.versions_expired > 0);
     Ok(())
 }
@@ -90,18 +91,18 @@ async fn change_rows(lake: &Lake, table: &Table) -> Result<()> {
     let token = Token { name: "gps-7".to_owned(), epoch, sequence: 812 };
     table.once(token).append(plain([1, 2, 3, 4])).await?;
     let kept = table.upsert(plain([4, 5])).await?.version;
-    table.overwrite(plain([7]), Some("depot = 'oslo'".into())).await?;
+    table.overwrite(plain([7]), Some(sql("depot = 'oslo'"))).await?;
     checkpoint(lake, table.id().into()).await?;
     table.restore(kept).await?;
     // Enough keys that they go in a file of their own, in rows that are gone again at once.
     let tx = lake.transaction(Isolation::default());
     tx.join(table)?.upsert(plain(1000..3200)).await?;
-    tx.join(table)?.delete("id >= 1000").await?;
+    tx.join(table)?.delete(sql("id >= 1000")).await?;
     tx.commit().await?;
-    table.update(vec![("kg".to_owned(), "kg * 2".into())], Some("id = 1".into())).await?;
+    table.update(vec![("kg".to_owned(), sql("kg * 2"))], Some(sql("id = 1"))).await?;
     checkpoint(lake, table.id().into()).await?;
     assert!(table.compact(CompactOptions::default()).await?.files_added > 0);
-    table.delete("id = 5").await?;
+    table.delete(sql("id = 5")).await?;
     // One change by key is resolved. Another, whose keys fill a file, is left to a manifest.
     table.upsert(plain([2])).await?;
     table.resolve().await?;
@@ -145,11 +146,11 @@ async fn create_filled(lake: &Lake, like: &Table) -> Result<()> {
     let definition = like.definition().await?.as_ref().clone();
     writer.create_table_at(id, "sales.filled", definition, vec![file]).await?;
     let table = lake.table("sales.filled").await?;
-    table.delete("id = 0").await?;
+    table.delete(sql("id = 0")).await?;
     checkpoint(lake, id.into()).await?;
     for row in 1..6 {
         tokio::time::sleep(Duration::from_millis(50)).await;
-        table.delete(format!("id = {row}").as_str()).await?;
+        table.delete(sql(format!("id = {row}"))).await?;
     }
     Ok(())
 }

@@ -3,6 +3,7 @@ use ledgerline::arrow::array::{RecordBatch, record_batch};
 use ledgerline::arrow::datatypes::{DataType, Field};
 use ledgerline::{Error, Isolation, Rows, ScanOptions, TableOptions, Target, Time, Token};
 use ledgerline_bucket::Bucket;
+use ledgerline_expr::sql;
 
 use crate::{World, latest, only, rows, schema, set};
 
@@ -38,9 +39,9 @@ async fn a_bad_write_changes_nothing() {
     assert_fails!(InvalidInput:
         table.upsert(vec![rows(&[(5, 50)]), rows(&[(6, 60), (5, 51)])]),
         table.overwrite(rows(&[(5, 50)]), only("id < 5")),
-        table.delete("kg >"),
-        table.delete("weight > 1"),
-        table.delete("id / kg = 1"),
+        table.delete(sql("kg >")),
+        table.delete(sql("weight > 1")),
+        table.delete(sql("id / kg = 1")),
         table.update(set("kg", "id / kg"), None),
         table.update(set("kg", "'heavy'"), None),
         table.update(set("id", "null"), None),
@@ -70,7 +71,7 @@ async fn a_bad_read_or_name_says_so() {
         lake.rename_table("t", ""),
         keyless.upsert(rows(&[(1, 10)])),
         table.scan(ScanOptions { columns: Some(unknown.to_vec()), ..Default::default() }),
-        table.scan(ScanOptions::matching("kg")),
+        table.scan(ScanOptions::matching(sql("kg"))),
         table.changes(1, Some(0)),
     );
     assert_fails!(AlreadyExists: lake.create_table("t", &schema, &plain), lake.rename_table("keyless", "t"));

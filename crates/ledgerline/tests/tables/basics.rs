@@ -5,6 +5,7 @@ use ledgerline::arrow::datatypes::{Int64Type, UInt64Type};
 use ledgerline::datafusion::prelude::SessionContext;
 use ledgerline::{Error, Isolation, Operation, Reason, ScanOptions, Staged, Target, Token};
 use ledgerline::{Lake, Options, TableOptions};
+use ledgerline_expr::sql;
 
 use crate::{World, compact, latest, only, pairs, rows, set};
 
@@ -18,7 +19,7 @@ async fn every_write_makes_a_version_that_stays_readable() {
         assert_eq!((upsert.version, upsert.rows_added, upsert.rows_removed), (3, 2, None));
         table.update(set("kg", "kg * 2"), only("id = 1")).await.unwrap();
         compact(&table).await.unwrap();
-        table.delete("kg = 30").await.unwrap();
+        table.delete(sql("kg = 30")).await.unwrap();
         table.overwrite(rows(&[(5, 50)]), only("id >= 4")).await.unwrap();
         table.restore(2).await.unwrap();
         table.rename_column("kg", "weight").await.unwrap();
@@ -63,7 +64,7 @@ async fn every_write_makes_a_version_that_stays_readable() {
         );
 
         let transaction = world.lake().transaction(Isolation::Serializable);
-        transaction.table("t").await.unwrap().delete("true").await.unwrap();
+        transaction.table("t").await.unwrap().delete(sql("true")).await.unwrap();
         transaction.commit().await.unwrap();
         let snapshot = world.lake().snapshot(None, None).await.unwrap();
         assert_eq!(snapshot.versions()["t"], 10);
@@ -81,8 +82,8 @@ async fn a_transaction_reads_its_own_writes_and_others_see_all_or_none() {
     in_a.append(rows(&[(3, 30), (4, 40)])).await.unwrap();
     in_a.update(set("kg", "kg + 1"), only("id in (1, 3)")).await.unwrap();
     in_a.upsert(rows(&[(1, 12)])).await.unwrap();
-    in_a.delete("id = 2").await.unwrap();
-    in_a.delete("nonsense").await.unwrap_err();
+    in_a.delete(sql("id = 2")).await.unwrap();
+    in_a.delete(sql("nonsense")).await.unwrap_err();
     in_b.append(rows(&[(9, 90)])).await.unwrap();
     let expected = [(1, 12), (3, 31), (4, 40)];
     assert_eq!(pairs(&in_a.scan(None, None).await.unwrap()).await, expected);
@@ -93,7 +94,7 @@ async fn a_transaction_reads_its_own_writes_and_others_see_all_or_none() {
     assert_eq!(commits["a"].timestamp, commits["b"].timestamp);
     assert_eq!((latest(&a).await, latest(&b).await), (expected.to_vec(), vec![(9, 90)]));
     assert_eq!(before.versions().into_values().collect::<Vec<_>>(), [1, 0]);
-    assert!(matches!(in_b.delete("true").await, Err(Error::InvalidInput(_))));
+    assert!(matches!(in_b.delete(sql("true")).await, Err(Error::InvalidInput(_))));
     assert!(matches!(transaction.commit().await, Err(Error::InvalidInput(_))));
 }
 
@@ -136,7 +137,7 @@ async fn a_named_writer_is_applied_once_and_its_old_instance_is_shut_out() {
 #[tokio::test(start_paused = true)]
 async fn datafusion_can_query_a_view() {
     let table = World::new(5).table("t", &[&[(1, 10), (2, 20)], &[(3, 30)], &[(4, 40)]]).await;
-    table.delete("id = 2").await.unwrap();
+    table.delete(sql("id = 2")).await.unwrap();
     let session = SessionContext::new();
     session.register_table("t", Arc::new(table.view(Target::Latest).await.unwrap())).unwrap();
     for (sql, expected) in

@@ -88,7 +88,7 @@ async fn racing_upserts_are_all_saved_and_the_latest_version_wins() {
 async fn a_filter_never_brings_back_a_superseded_row() {
     let table = World::new(1).table("t", &[&[(1, 10), (2, 20)]]).await;
     table.upsert(rows(&[(1, 99)])).await.unwrap();
-    let old = table.scan(ScanOptions::matching("kg < 50")).await.unwrap();
+    let old = table.scan(ScanOptions::matching(sql("kg < 50"))).await.unwrap();
     assert_eq!(pairs(&old).await, [(2, 20)]);
     let without_key = old.narrow(vec!["kg".to_owned()], None).unwrap().collect().await.unwrap();
     assert_eq!(without_key, [record_batch!(("kg", Int64, [20])).unwrap()]);
@@ -135,7 +135,7 @@ async fn since_refuses_exactly_the_keys_that_have_changed() {
         world.table("t", &[&[(1, 10), (2, 20), (3, 30), (4, 40)], &[(5, 50), (7, 70)]]).await;
     table.upsert(rows(&[(1, 11)])).await.unwrap();
     table.update(set("kg", "21"), only("kg = 20")).await.unwrap();
-    table.delete("kg >= 50").await.unwrap();
+    table.delete(sql("kg >= 50")).await.unwrap();
     table.delete_keys(keys(&[3])).await.unwrap();
     table.compact(CompactOptions::default()).await.unwrap();
     for kg in 0..20 {
@@ -201,7 +201,7 @@ async fn a_delete_of_millions_reads_their_keys_only_if_it_meets_an_upsert() {
     table.append(rows(&Vec::from_iter((0..ROWS).map(|n| (2 * n, 0))))).await.unwrap();
     let transaction = table.lake().transaction(Isolation::default());
     let joined = transaction.join(&table).unwrap();
-    assert_eq!(count(&trace(&world, joined.delete("kg = 0")).await, Verb::Get, "/data/"), 0);
+    assert_eq!(count(&trace(&world, joined.delete(sql("kg = 0"))).await, Verb::Get, "/data/"), 0);
     table.upsert(rows(&[(7, 70)])).await.unwrap();
     assert_eq!(transaction.commit().await.unwrap()["t"].rows_removed, Some(ROWS as u64));
     assert_eq!(latest(&table).await, [(7, 70)]);
@@ -367,7 +367,7 @@ async fn with_no_maintainer_writers_keep_the_backlog_bounded() {
     let most = backlogs.iter().max().unwrap();
     assert!((1_000_000..1_500_000).contains(most) && backlogs.contains(&0), "{backlogs:?}");
     assert_eq!(
-        table.scan(ScanOptions::matching("kg = 15")).await.unwrap().count().await,
+        table.scan(ScanOptions::matching(sql("kg = 15"))).await.unwrap().count().await,
         Ok(100_000)
     );
     assert_eq!(table.scan(ScanOptions::default()).await.unwrap().count().await, Ok(100_000));

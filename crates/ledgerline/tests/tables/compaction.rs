@@ -21,7 +21,7 @@ async fn file_rows(table: &Table) -> Vec<u64> {
 async fn small_files_become_one_without_their_dead_rows() {
     let world = World::new(1);
     let table = world.table("t", &[&[(1, 1), (2, 2)], &[(3, 3)], &[(4, 4), (5, 5)]]).await;
-    let before = table.delete("id = 2 or id = 3").await.unwrap().version;
+    let before = table.delete(sql("id = 2 or id = 3")).await.unwrap().version;
     let report = table.compact(CompactOptions::default()).await.unwrap();
     assert_eq!((report.files_removed, report.files_added, report.rows_dropped), (3, 1, 2));
     assert_eq!(file_rows(&table).await, [3]);
@@ -30,7 +30,7 @@ async fn small_files_become_one_without_their_dead_rows() {
     let full = CompactOptions { effort: Effort::Full, ..CompactOptions::default() };
     assert_eq!(table.compact(full).await.unwrap().attempts, 0);
 
-    table.delete("id > 0").await.unwrap();
+    table.delete(sql("id > 0")).await.unwrap();
     table.compact(CompactOptions::default()).await.unwrap();
     assert_eq!((file_rows(&table).await, latest(&table).await), (vec![], vec![]));
 }
@@ -75,12 +75,12 @@ async fn stalled(world: &World, table: &Table, span: Duration) -> JoinHandle<Com
 async fn rows_that_die_during_a_compaction_stay_dead() {
     let world = World::new(3);
     let table = world.table("t", &[&[(1, 1), (2, 2)], &[(3, 3), (4, 4)], &[(5, 5)]]).await;
-    table.delete("id = 1").await.unwrap();
+    table.delete(sql("id = 1")).await.unwrap();
     let run = stalled(&world, &table, Duration::from_secs(2)).await;
-    table.delete("id = 3").await.unwrap();
+    table.delete(sql("id = 3")).await.unwrap();
     table.upsert(rows(&[(4, 40)])).await.unwrap();
     let late = table.lake().transaction(Isolation::default());
-    late.table("t").await.unwrap().delete("id = 5").await.unwrap();
+    late.table("t").await.unwrap().delete(sql("id = 5")).await.unwrap();
     assert_eq!(run.await.unwrap().conflicts, 0);
     late.commit().await.unwrap();
     assert_eq!(latest(&table).await, [(2, 2), (4, 40)]);
@@ -131,7 +131,7 @@ async fn a_full_compaction_does_not_go_back_for_rows_that_die_meanwhile() {
         let world = World::new(9);
         let table = world.table("t", &[]).await;
         table.append(noise(0..1000)).await.unwrap();
-        table.delete("id = 0").await.unwrap();
+        table.delete(sql("id = 0")).await.unwrap();
         let bucket = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
         let stall = Fault::Stall(Duration::from_secs(2));
         bucket.script(move |verb, key| {
@@ -143,7 +143,7 @@ async fn a_full_compaction_does_not_go_back_for_rows_that_die_meanwhile() {
         let run = tokio::spawn(async move { slow.compact(options).await.unwrap() });
         for id in 1..40 {
             sleep(Duration::from_secs(1)).await;
-            table.delete(format!("id = {id}")).await.unwrap();
+            table.delete(sql(format!("id = {id}"))).await.unwrap();
         }
         let report = run.await.unwrap();
         assert_eq!((report.commits, report.rows_dropped), (1, 1));
@@ -162,10 +162,10 @@ async fn a_large_file_is_not_rewritten_for_a_few_rows() {
     table.append(noise(0..100_000)).await.unwrap();
     table.append(noise(100_000..100_002)).await.unwrap();
     table.append(noise(100_002..100_003)).await.unwrap();
-    table.delete("id < 100").await.unwrap();
+    table.delete(sql("id < 100")).await.unwrap();
     table.compact(CompactOptions::default()).await.unwrap();
     assert_eq!(file_rows(&table).await, [100_000, 3]);
-    table.delete("id < 30000").await.unwrap();
+    table.delete(sql("id < 30000")).await.unwrap();
     table
         .compact(CompactOptions { target_bytes: Some(1 << 20), ..effort(Effort::Normal) })
         .await
@@ -188,7 +188,7 @@ async fn a_sort_larger_than_its_memory_gives_files_that_do_not_overlap() {
     let batches = table.scan(ScanOptions::default()).await.unwrap().collect().await.unwrap();
     let kgs = batches.iter().flat_map(|b| b.column(1).as_primitive::<Int64Type>().values());
     assert!(kgs.is_sorted());
-    table.delete("id = 7").await.unwrap();
+    table.delete(sql("id = 7")).await.unwrap();
     assert_eq!(latest(&table).await, [&before[..7], &before[8..]].concat());
 
     let unknown = CompactOptions { sort_by: vec!["no".to_owned()], ..Default::default() };
@@ -205,7 +205,7 @@ async fn partitions_stay_apart_and_only_the_worn_one_is_rewritten() {
     let report = table.compact(CompactOptions::default()).await.unwrap();
     assert_eq!((report.commits, file_rows(&table).await), (1, vec![10, 10, 10]));
     // The ids of the three files are interleaved, so each one's range holds the dead ones.
-    table.delete("kg = 1").await.unwrap();
+    table.delete(sql("kg = 1")).await.unwrap();
     let report = table.compact(CompactOptions::default()).await.unwrap();
     assert_eq!((report.files_removed, report.files_added, report.rows_dropped), (1, 0, 10));
     assert_eq!(latest(&table).await.len(), 20);
@@ -255,12 +255,12 @@ async fn a_compactor_reads_a_files_ids_once_and_still_sees_it_wear_out() {
     assert_eq!(file_rows(&table).await, [40_000, 200_000]);
 
     for (end, reads) in [(110_000, 1), (120_000, 0), (130_000, 0)] {
-        table.delete(format!("id >= 100000 and id < {end}").as_str()).await.unwrap();
+        table.delete(sql(format!("id >= 100000 and id < {end}"))).await.unwrap();
         assert_eq!(files_read(&world, compactor.run(|_, _| ())).await.len(), reads);
     }
-    table.delete("id < 7999").await.unwrap();
+    table.delete(sql("id < 7999")).await.unwrap();
     assert_eq!(compactor.run(|_, _| ()).await.unwrap().commits, 0);
-    table.delete("id = 7999").await.unwrap();
+    table.delete(sql("id = 7999")).await.unwrap();
     assert_eq!(compactor.run(|_, _| ()).await.unwrap().rows_dropped, 8000);
 }
 

@@ -9,6 +9,7 @@ use ledgerline::{
     Error, Isolation, Options, Reason, Result, ScanOptions, Table, Target, Transaction, Via,
 };
 use ledgerline_bucket::{Bucket, Creation, Failure, Listed, Object};
+use ledgerline_expr::sql;
 use tokio::sync::Semaphore;
 
 use crate::{World, compact, latest, merge, only, pairs, rewrite, rows, set};
@@ -59,8 +60,8 @@ fn run(table: Table, operation: &'static str, id: i64, kg: i64) -> BoxFuture<'st
     let work = async move {
         match operation {
             "append" => table.append(rows(&[(id, kg)])).await,
-            "delete" => table.delete(row).await,
-            "delete of a new key" => table.delete(format!("id = {}", id + 100)).await,
+            "delete" => table.delete(sql(row)).await,
+            "delete of a new key" => table.delete(sql(format!("id = {}", id + 100))).await,
             "update" => table.update(set("kg", &kg.to_string()), only(&row)).await,
             "upsert" => table.upsert(rows(&[(id, kg)])).await,
             "insert by upsert" => table.upsert(rows(&[(id + 100, kg)])).await,
@@ -176,7 +177,7 @@ async fn an_overwrite_outlasts_a_compaction_of_the_files_that_it_removes() {
     let table = World::new(1).table("t", &[&[(1, 10), (2, 20)], &[(3, 30), (4, 40)]]).await;
     let (compaction, basis) = rewrite(&table.view(Target::Latest).await.unwrap()).await;
     // The compaction missed this delete, so its file holds the row, which must stay dead.
-    table.delete("id = 2").await.unwrap();
+    table.delete(sql("id = 2")).await.unwrap();
     let transaction = table.lake().transaction(Isolation::default());
     transaction.join(&table).unwrap().overwrite(rows(&[(1, 11)]), only("id < 4")).await.unwrap();
     table.commit_change(compaction, basis).await.unwrap();
@@ -199,7 +200,7 @@ async fn write_skew(isolation: Isolation) -> Result<()> {
         for table in &tables {
             transaction.join(table)?.scan(None, only("kg > 0")).await?.count().await?;
         }
-        transaction.join(emptied)?.delete("true").await?;
+        transaction.join(emptied)?.delete(sql("true")).await?;
         transactions.push(transaction);
     }
     assert!(transactions[0].commit().await?.keys().eq(["a"]));
@@ -257,20 +258,26 @@ async fn a_writer_that_missed_the_reuse_of_a_name_is_refused_once_and_an_append_
     let table = world.lake().table("t").await.unwrap();
     table.drop_column("kg").await.unwrap();
     table.add_column(&Field::new("kg", DataType::Int64, true)).await.unwrap();
-    table.delete("true").await.unwrap();
+    table.delete(sql("true")).await.unwrap();
     let refused = stale.commit([stale.stage(rows(&[(2, 20)])).await.unwrap()]).await;
     assert!(matches!(refused, Err(Error::Conflict { reason: Reason::Definition, .. })));
     table.drop_column("kg").await.unwrap();
     table.add_column(&Field::new("kg", DataType::Int64, true)).await.unwrap();
     stale.append(rows(&[(2, 20)])).await.unwrap();
-    assert_eq!(pairs(&table.scan(ScanOptions::matching("kg > 0")).await.unwrap()).await, [(2, 20)]);
+    assert_eq!(
+        pairs(&table.scan(ScanOptions::matching(sql("kg > 0"))).await.unwrap()).await,
+        [(2, 20)]
+    );
 
     table.drop_column("kg").await.unwrap();
     table.add_column(&Field::new("kg", DataType::Int64, true)).await.unwrap();
     let transaction = stale.lake().transaction(ledgerline::Isolation::default());
     transaction.join(&stale).unwrap().append(rows(&[(3, 30)])).await.unwrap();
     transaction.commit().await.unwrap();
-    assert_eq!(pairs(&table.scan(ScanOptions::matching("kg > 0")).await.unwrap()).await, [(3, 30)]);
+    assert_eq!(
+        pairs(&table.scan(ScanOptions::matching(sql("kg > 0"))).await.unwrap()).await,
+        [(3, 30)]
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -134,7 +134,7 @@ async fn a_maintainer_resolves_while_it_builds_an_index() {
 
 /// Wears out the only file of a table, and makes it slow to read.
 async fn stall_a_rewrite(world: &World, table: &Table) {
-    table.delete("id = -1").await.unwrap();
+    table.delete(sql("id = -1")).await.unwrap();
     let worn = table.scan(ScanOptions::default()).await.unwrap().files().await.unwrap().remove(0);
     let worn = worn.file.location.key(table.id()).unwrap();
     sleep(Duration::from_secs(60)).await;

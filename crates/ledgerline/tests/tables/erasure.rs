@@ -202,7 +202,7 @@ async fn a_maintainer_vacuums_an_idle_table_often_enough() {
     let world = World::new(3);
     let table = people(&world).await;
     table.append(emails(&["a", SECRET])).await.unwrap();
-    table.delete(format!("email = '{SECRET}'")).await.unwrap();
+    table.delete(sql(format!("email = '{SECRET}'"))).await.unwrap();
     table.compact(CompactOptions { effort: Effort::Full, ..Default::default() }).await.unwrap();
     let maintainer = process(&world).maintainer();
     // An engine reads the old version on its last day, and the catalog caches its bounds.
@@ -296,7 +296,7 @@ async fn a_full_compaction_outlasts_a_rival_that_is_copying_the_row_or_says_that
         });
         sleep(Duration::from_secs(1)).await;
 
-        table.delete(format!("email = '{SECRET}'")).await.unwrap();
+        table.delete(sql(format!("email = '{SECRET}'"))).await.unwrap();
         let sort_by = Vec::from_iter(sort_by.map(str::to_owned));
         let full = CompactOptions { effort: Effort::Full, sort_by, ..Default::default() };
         let outcome = table.compact(full).await;
@@ -341,7 +341,7 @@ async fn a_full_compaction_fails_if_it_could_not_find_the_rows_that_were_deleted
 }
 
 async fn erase(table: &Table) {
-    table.delete(format!("email = '{SECRET}'")).await.unwrap();
+    table.delete(sql(format!("email = '{SECRET}'"))).await.unwrap();
     compact_fully(table).await;
 }
 
@@ -350,9 +350,9 @@ async fn delete_secret_and_then_another(table: &Table, is_by_key: bool) -> u64 {
     table.append(emails(&["a", "b", "c", "d", "e", "f", "g", SECRET])).await.unwrap();
     let deleted = match is_by_key {
         true => table.delete_keys(emails(&[SECRET])).await,
-        false => table.delete(format!("email = '{SECRET}'")).await,
+        false => table.delete(sql(format!("email = '{SECRET}'"))).await,
     };
-    table.delete("email = 'a'").await.unwrap();
+    table.delete(sql("email = 'a'")).await.unwrap();
     deleted.unwrap().version
 }
 
@@ -437,7 +437,7 @@ async fn a_restore_is_refused_by_the_writes_that_come_while_it_copies() {
             sleep(SECOND).await;
             let (saved, reason) = match case {
                 "upsert" => (table.upsert(emails(&["x"])).await, Reason::Replaced),
-                "delete" => (table.delete("email = 'b'").await, Reason::Replaced),
+                "delete" => (table.delete(sql("email = 'b'")).await, Reason::Replaced),
                 "overwrite" => (table.overwrite(emails(&["x"]), None).await, Reason::Replaced),
                 "restore" => (table.restore(deleted - 1).await, Reason::Replaced),
                 "alter" => (table.rename_column("age", "years").await, Reason::Definition),
@@ -459,7 +459,7 @@ async fn a_restore_that_was_saved_is_not_refused_when_it_is_repeated() {
     let first = table.once(token.clone()).restore(deleted).await.unwrap();
     let meanwhile = async {
         sleep(SECOND).await;
-        table.delete("email = 'b'").await.unwrap();
+        table.delete(sql("email = 'b'")).await.unwrap();
     };
     let slow = slow_to_copy(&world, &table).once(token);
     let again = futures::join!(slow.restore(deleted), meanwhile).0.unwrap();
@@ -489,7 +489,7 @@ async fn a_writer_that_is_shut_out_is_told_whose_the_last_batch_was_though_it_ha
     let named = |epoch| table.once(Token { name: "repair".to_owned(), epoch, sequence: 1 });
     let first = named(1).restore(deleted).await.unwrap().version;
     table.claim_writer("repair").await.unwrap();
-    table.delete("true").await.unwrap();
+    table.delete(sql("true")).await.unwrap();
     wait_out(&table, RETENTION_DAYS + ERASURE_DAYS, u32::MAX).await;
     let again = named(1).restore(deleted).await;
     assert_eq!(again.map(|it| (it.version, it.replayed)), Ok((first, true)));
@@ -534,9 +534,9 @@ async fn a_restore_outlasts_the_erasures_and_changes_of_columns_that_come_while_
     let world = World::new(16);
     let table = people(&world).await;
     table.append(emails(&["a", "b"])).await.unwrap();
-    table.delete("email = 'a'").await.unwrap();
+    table.delete(sql("email = 'a'")).await.unwrap();
     let before = table.append(emails(&["c", SECRET])).await.unwrap().version;
-    table.delete(format!("email = '{SECRET}'")).await.unwrap();
+    table.delete(sql(format!("email = '{SECRET}'"))).await.unwrap();
     table.overwrite(emails(&[]), only("email <= 'b'")).await.unwrap();
     let slow = slow_to_copy(&world, &table);
     let meanwhile = async {

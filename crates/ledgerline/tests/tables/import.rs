@@ -42,7 +42,7 @@ async fn files_are_added_once_and_never_deleted() {
     assert_eq!(latest(&table).await, [(1, 1), (2, 2), (3, 3)]);
     assert_eq!(table.compact(CompactOptions::background()).await.unwrap().attempts, 0);
 
-    table.delete("id = 2").await.unwrap();
+    table.delete(sql("id = 2")).await.unwrap();
     for _ in ["live", "rewritten"] {
         for place in ["", "kg=3/..", "a.parquet"] {
             let again = import(&lake, &folder.path().join(place), false).await;
@@ -188,7 +188,7 @@ async fn a_restore_copies_an_imported_file_by_the_names_that_its_columns_had() {
     import(&lake, folder.path(), false).await.unwrap();
     let table = lake.table("t").await.unwrap();
     table.rename_column("kg", "weight").await.unwrap();
-    let deleted = table.delete("id = 2").await.unwrap().version;
+    let deleted = table.delete(sql("id = 2")).await.unwrap().version;
     table.rename_column("id", "kg").await.unwrap();
     table.compact(CompactOptions::default()).await.unwrap();
     table.restore(deleted).await.unwrap();

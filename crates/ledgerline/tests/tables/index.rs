@@ -101,7 +101,10 @@ async fn reads_by_key_give_what_a_scan_does_at_every_version() {
             let outcome = match world.env.random() % 9 {
                 0 => table.append(new).await.map(drop),
                 1 => table.delete_keys(keys(&ids)).await.map(drop),
-                2 => table.delete(is_first).await.map(|it| assert_eq!(it.rows_removed, Some(had))),
+                2 => table
+                    .delete(sql(is_first))
+                    .await
+                    .map(|it| assert_eq!(it.rows_removed, Some(had))),
                 3 => table
                     .update(set("kg", "kg + 1"), only(&is_first))
                     .await
@@ -130,9 +133,10 @@ async fn whatever_names_a_key_reads_only_that_key_s_file() {
     let table = reopen(&world, &scattered(&world).await);
     let get = async |id| pairs(&table.get(keys(&[id]), None).await.unwrap()).await;
     assert_eq!(data_files_read(&world, get(25)).await, (vec![(25, 25)], 1));
-    let scan = table.scan(ScanOptions::matching("id = 25 OR id = 35 AND kg > 0")).await.unwrap();
+    let scan =
+        table.scan(ScanOptions::matching(sql("id = 25 OR id = 35 AND kg > 0"))).await.unwrap();
     assert_eq!(data_files_read(&world, pairs(&scan)).await, (vec![(25, 25), (35, 35)], 1));
-    assert_eq!(data_files_read(&world, table.delete("id = 25")).await.1, 1);
+    assert_eq!(data_files_read(&world, table.delete(sql("id = 25"))).await.1, 1);
     assert_eq!(data_files_read(&world, table.update(set("kg", "0"), only("id = 26"))).await.1, 1);
 
     table.upsert(rows(&[(27, 0), (28, 0)])).await.unwrap();
@@ -141,7 +145,7 @@ async fn whatever_names_a_key_reads_only_that_key_s_file() {
     assert_eq!(data_files_read(&world, table.resolve()).await.1, 0);
     assert_eq!(latest(&table).await.len() as u64, KEYS - 1);
 
-    let open = table.scan(ScanOptions::matching("id = 31 OR kg = 32")).await.unwrap();
+    let open = table.scan(ScanOptions::matching(sql("id = 31 OR kg = 32"))).await.unwrap();
     assert_eq!(pairs(&open).await, [(31, 31), (32, 32)]);
 }
 
@@ -174,7 +178,7 @@ async fn a_transaction_gets_its_own_writes() {
     let transaction = table.lake().transaction(Isolation::Serializable);
     let within = transaction.join(&table).unwrap();
     within.upsert(rows(&[(20, 0), (99, 0)])).await.unwrap();
-    within.delete("id = 21").await.unwrap();
+    within.delete(sql("id = 21")).await.unwrap();
     within.append(rows(&[(22, 0)])).await.unwrap();
     let found = within.get(keys(&[20, 21, 22, 22, 30, 99]), None).await.unwrap();
     assert_eq!(pairs(&found).await, [(20, 0), (22, 0), (22, 22), (30, 30), (99, 0)]);
@@ -196,7 +200,7 @@ async fn an_erased_key_leaves_the_index_with_no_maintainer() {
         }
         bytes.windows(hash.len()).any(|window| window == hash)
     };
-    table.delete("id = 25").await.unwrap();
+    table.delete(sql("id = 25")).await.unwrap();
     let only_its_file =
         CompactOptions { effort: Effort::Full, target_bytes: Some(1), ..CompactOptions::default() };
     assert_eq!(table.compact(only_its_file).await.unwrap().files_removed, 1);

@@ -32,6 +32,7 @@ use ledgerline::{
 use ledgerline_bucket::testing::{Faults, Faulty};
 use ledgerline_bucket::{Env, Memory};
 use ledgerline_data::{ROW_ID_COLUMN, Reader, WriteOptions, Writer};
+use ledgerline_expr::sql;
 use ledgerline_format::{Basis, Change, Filter};
 use ledgerline_manifest::attach_ids;
 
@@ -76,11 +77,11 @@ fn rows(pairs: &[(i64, i64)]) -> RecordBatch {
 }
 
 fn set(column: &str, value: &str) -> Vec<(String, Expression)> {
-    vec![(column.to_owned(), value.into())]
+    vec![(column.to_owned(), sql(value))]
 }
 
 fn only(filter: &str) -> Option<Expression> {
-    Some(filter.into())
+    Some(sql(filter))
 }
 
 /// A scan's first two columns, sorted. Also checks its count.

@@ -107,7 +107,7 @@ async fn a_write_that_began_before_the_oldest_write_set_has_expired() {
     let table = short_lived(&world, "t").await;
     table.append(rows(&[(1, 1), (2, 2)])).await.unwrap();
     let late = world.lake().transaction(Isolation::default());
-    late.table("t").await.unwrap().delete("id = 1").await.unwrap();
+    late.table("t").await.unwrap().delete(sql("id = 1")).await.unwrap();
     let running = maintain(&world, 10 * MINUTE);
     for n in 0..500 {
         table.upsert(rows(&[(1 + n.min(1), n)])).await.unwrap();

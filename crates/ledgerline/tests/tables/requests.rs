@@ -6,6 +6,7 @@ use ledgerline::arrow::array::record_batch;
 use ledgerline::arrow::datatypes::{DataType, Field};
 use ledgerline::{Error, Isolation, Lake, Options, ScanOptions, Table, Target};
 use ledgerline_bucket::testing::Verb;
+use ledgerline_expr::sql;
 use ledgerline_format::Filter;
 use ledgerline_manifest::Shape;
 use parking_lot::Mutex;
@@ -87,7 +88,7 @@ async fn only_the_files_that_may_matter_are_read_and_each_with_one_request() {
     let world = World::new(1);
     let table = warm(&world, "t").await;
     let files_read = async |work| count(&trace::<()>(&world, work).await, Verb::Get, "/data/");
-    let scan = async |filter: &str| table.scan(ScanOptions::matching(filter)).await;
+    let scan = async |filter: &str| table.scan(ScanOptions::matching(sql(filter))).await;
     macro_rules! assert_reads {
         ($files:expr, $work:expr) => {
             let work: std::pin::Pin<Box<dyn Future<Output = _>>> =
@@ -100,9 +101,9 @@ async fn only_the_files_that_may_matter_are_read_and_each_with_one_request() {
     assert_reads!(2, scan("id in (0, 70)").await?.collect());
     assert_reads!(1, scan("id > 22").await?.count());
     assert_reads!(2, merge(&table, rows(&[(0, 3), (75, 3), (1000, 3)])));
-    assert_reads!(0, table.delete("id between 1001 and 2000"));
+    assert_reads!(0, table.delete(sql("id between 1001 and 2000")));
     // It covers three of these by bounds, and reads them only for the keys that it claims.
-    assert_reads!(5, table.delete("id between 10 and 42"));
+    assert_reads!(5, table.delete(sql("id between 10 and 42")));
     assert_reads!(6, scan("true").await?.collect());
 }
 
@@ -114,7 +115,7 @@ async fn a_warm_handle_learns_of_a_new_column_when_rows_need_it() {
     world.lake().table("t").await.unwrap().add_column(&note).await.unwrap();
     let noted = record_batch!(("id", Int64, [101]), ("note", Utf8, ["late"])).unwrap();
     assert_eq!(stale.append(vec![rows(&[(100, 1)]), noted]).await.unwrap().rows_added, 2);
-    let scan = stale.scan(ScanOptions::matching("note = 'late'")).await.unwrap();
+    let scan = stale.scan(ScanOptions::matching(sql("note = 'late'"))).await.unwrap();
     assert_eq!(scan.count().await, Ok(1));
 }
 

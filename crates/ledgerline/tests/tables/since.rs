@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline::{Commit, Error, Lake, Options, Reason, Result, ScanOptions, Table, Via};
 use ledgerline_bucket::{Bucket, Creation, Failure, Listed, Object};
+use ledgerline_expr::sql;
 
 use crate::{World, pairs, rows};
 
@@ -68,7 +69,7 @@ async fn upsert_beside_appends(seven: Option<usize>) -> (Result<Commit>, Vec<(i6
     let options = Options { via: Via::Direct, hedge: false, ..Options::default() };
     let late = Lake::new(bucket, world.env.clone(), options).table_by_id(table.id(), "t");
     let result = late.since(1).upsert(rows(&[(7, 1)])).await;
-    (result, pairs(&table.scan(ScanOptions::matching("id = 7")).await.unwrap()).await)
+    (result, pairs(&table.scan(ScanOptions::matching(sql("id = 7"))).await.unwrap()).await)
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,6 +6,7 @@ use ledgerline::{
     Error, Isolation, Lake, Operation, Options, ScanOptions, TableOptions, Token, VacuumOptions,
 };
 use ledgerline_bucket::Bucket;
+use ledgerline_expr::sql;
 use tokio::time::sleep;
 
 use crate::{World, latest, pairs, rows, schema};
@@ -17,7 +18,7 @@ async fn a_pin_keeps_rows_that_cleanup_would_take() {
     let world = World::new(1);
     let lake = world.lake();
     let table = world.table("t", &[&[(1, 10), (2, 20)], &[(3, 30)]]).await;
-    table.delete("id = 2").await.unwrap();
+    table.delete(sql("id = 2")).await.unwrap();
     let pin = lake.snapshot(None, None).await.unwrap().pin("close", DAY * 900).await.unwrap();
     table.overwrite(rows(&[(4, 40)]), None).await.unwrap();
     let open = table.scan(ScanOptions::version(2)).await.unwrap();
@@ -43,7 +44,7 @@ async fn a_pin_keeps_rows_that_cleanup_would_take() {
 async fn a_pinned_version_can_be_restored_after_its_history_is_gone() {
     let world = World::new(1);
     let table = world.table("t", &[&[(1, 10), (2, 20)], &[(3, 30)]]).await;
-    let version = table.delete("id = 2").await.unwrap().version;
+    let version = table.delete(sql("id = 2")).await.unwrap().version;
     table.lake().snapshot(None, None).await.unwrap().pin("good", DAY * 900).await.unwrap();
     table.overwrite(rows(&[(4, 40)]), None).await.unwrap();
     sleep(DAY * 400).await;

@@ -69,7 +69,9 @@ impl MemoryPool for Pool {
         }
         // The program around us takes memory too. To spill its rows, an operator may copy them.
         if wanted / step > held / step {
-            self.memory.check(if may_spill { wanted } else { more.max(step) } as u64)?;
+            self.memory
+                .check(if may_spill { wanted } else { more.max(step) } as u64)
+                .map_err(ledgerline_expr::exhausted)?;
         }
         self.grow(reservation, more);
         Ok(())

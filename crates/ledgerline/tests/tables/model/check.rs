@@ -3,6 +3,7 @@
 use ledgerline::arrow::array::AsArray;
 use ledgerline::arrow::datatypes::DataType;
 use ledgerline::{Error, Table, TableView, Target, Time};
+use ledgerline_expr::sql;
 use rand::rngs::StdRng;
 
 use super::plain::{Plain, Row, Values, values};
@@ -14,7 +15,7 @@ pub async fn view(view: &TableView, plain: &Plain, random: &mut StdRng) {
     let columns = fields.map(|field| (field.name(), *field.data_type() == DataType::Int64));
     assert!(columns.eq(plain.columns.iter().map(|c| (&c.name, c.is_wide))), "{view:?}");
     for condition in [None, Some(plain.condition(random))] {
-        let scan = view.scan(None, condition.as_ref().map(|c| c.sql().into())).unwrap();
+        let scan = view.scan(None, condition.as_ref().map(|c| sql(c.sql()))).unwrap();
         let batches = scan.collect().await.unwrap();
         let mut rows: Vec<_> = batches.iter().flat_map(|b| values(b, b.num_columns())).collect();
         rows.sort();

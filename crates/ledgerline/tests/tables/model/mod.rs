@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use ledgerline::arrow::datatypes::{DataType, Field, Schema};
 use ledgerline::{Commit, Error, Isolation, Lake, Reason, TableOptions, Target, Time, Transaction};
+use ledgerline_expr::sql;
 use ledgerline_format::{Basis, Change};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -35,14 +36,12 @@ macro_rules! send {
             Write::Upsert(rows) => $table.upsert($plain.batch(rows)).await,
             Write::DeleteKeys(rows) => $table.delete_keys($plain.batch(rows)).await,
             Write::Apply(changes) => $table.apply($plain.changes(changes), Some("is_gone")).await,
-            Write::Delete(condition) => $table.delete(condition.sql()).await,
+            Write::Delete(condition) => $table.delete(sql(condition.sql())).await,
             Write::Update(Column { name, .. }, condition) => {
                 $table.update(set(name, &format!("{name} + 1")), only(&condition.sql())).await
             }
             Write::Overwrite(rows, condition) => {
-                $table
-                    .overwrite($plain.batch(rows), condition.as_ref().map(|c| c.sql().into()))
-                    .await
+                $table.overwrite($plain.batch(rows), condition.as_ref().map(|c| sql(c.sql()))).await
             }
         }
     };

@@ -7,10 +7,10 @@ use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use ledgerline_data::conform::item_of;
+use ledgerline_data::memory;
 
 use super::Ledgerline;
-use crate::conform::item_of;
-use crate::memory;
 
 /// Twice what a table may hold.
 const DEEPEST: usize = 2 * ledgerline_format::DEEPEST_NESTING;

@@ -65,7 +65,6 @@ pub use repeated::{may_vary, values_may_vary};
 pub use spans::check_key;
 pub use stored::assigned;
 pub use unique::{has_false_key, has_window_on_a_lost_key, without_false_keys, without_keys};
-pub use zones::late_times_in_utc;
 
 use self::kernel::Kernel;
 

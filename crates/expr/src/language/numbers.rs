@@ -10,11 +10,11 @@ use arrow::datatypes::{Field, Float64Type};
 use datafusion::common::{DFSchema, Result, exec_err};
 use datafusion::functions::math::expr_fn::log10;
 use datafusion::logical_expr::{ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF};
+use ledgerline_data::conform::cast;
 
 use super::casts::convert;
 use super::kernel::{Around, Kernel};
 use super::settle_operation;
-use crate::conform::cast;
 
 /// What a call becomes before its operands come to one type, if it is another.
 pub fn call(name: &str, arguments: &[Expr], schema: &DFSchema) -> Result<Option<Expr>> {

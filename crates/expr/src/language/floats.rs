@@ -14,9 +14,9 @@ use datafusion::common::float_semantics::has_float_leaf;
 use datafusion::common::{DFSchema, Result, exec_err};
 use datafusion::logical_expr::Operator::{self, Divide, Minus, Multiply, Plus};
 use datafusion::logical_expr::{BinaryExpr, ColumnarValue, Expr, ExprSchemable};
+use ledgerline_data::conform::{cast, item_of};
 
 use super::kernel::Kernel;
-use crate::conform::{cast, item_of};
 
 /// Has a value that may hold floats give only the usual NaN.
 pub fn one_nan(value: Expr, schema: &DFSchema) -> Result<Expr> {

@@ -14,10 +14,10 @@ use arrow::temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY};
 use datafusion::common::{Result, exec_datafusion_err, exec_err, plan_err};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, UnaryOperator, Value};
+use ledgerline_data::conform::cast;
 
 use super::casts::{change_within, within};
 use super::kernel::Kernel;
-use crate::conform::cast;
 
 /// What an interval's months are worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

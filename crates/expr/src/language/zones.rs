@@ -1,7 +1,6 @@
 //! Summer time after 2099, where Arrow's tables of zones end. A later time is converted as the
 //! same day of the last year before then that has its calendar. Texts with a format go the same way.
 
-use std::borrow::Cow;
 use std::error::Error;
 use std::sync::Arc;
 
@@ -13,27 +12,15 @@ use arrow::datatypes::DataType::{self, Int64, Timestamp, Utf8};
 use arrow::datatypes::{Field, Int64Type, TimeUnit};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use chrono::format::{Fixed, Item, Parsed, StrftimeItems, parse};
-use chrono::{DateTime, Datelike, Days, NaiveDate, SecondsFormat, Utc};
+use chrono::{DateTime, Datelike, NaiveDate, Utc};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, plan_err};
 use datafusion::logical_expr::{ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF};
+use ledgerline_data::conform::cast;
+use ledgerline_data::late_times::{in_utc, late_times_in_utc, stand_in};
 
 use super::casts::{change_within, within};
 use super::kernel::{Around, Kernel};
 use super::spans::nanoseconds_in;
-use crate::conform::cast;
-
-const LAST_YEAR: i32 = 2099;
-
-/// The year that stands in for a later one, and the days from it to that.
-fn stand_in(year: i32) -> Option<(i32, i64)> {
-    let start = |year| NaiveDate::from_yo_opt(year, 1);
-    let own = start(year).filter(|_| year > LAST_YEAR)?;
-    // In the last year itself, the tables do not reach to the end in every zone.
-    let mut earlier = (0..LAST_YEAR).rev().map_while(start);
-    let like =
-        earlier.find(|it| (it.weekday(), it.leap_year()) == (own.weekday(), own.leap_year()));
-    like.map(|it| (it.year(), (own - it).num_days()))
-}
 
 /// For an operation whose operands have their types.
 pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -176,20 +163,4 @@ impl Kernel for LateTimes {
             Ok(cast(&texts, values.data_type())?)
         })
     }
-}
-
-/// The same times, with those that Arrow would misread spelt in UTC.
-pub fn late_times_in_utc(texts: &StringArray) -> ArrayRef {
-    let respelt = |text| in_utc(text).map_or(Cow::Borrowed(text), Cow::Owned);
-    Arc::new(StringArray::from_iter(texts.iter().map(|text| text.map(respelt))))
-}
-
-/// None for text that needs no help, or that is left for the cast to judge.
-fn in_utc(text: &str) -> Option<String> {
-    let (year, rest) = text.trim().split_at_checked(4)?;
-    let (year, days) = stand_in(year.parse().ok()?)?;
-    let time = string_to_datetime(&Utc, &format!("{year}{rest}")).ok()?;
-    // To add a length of time would lose a leap second.
-    let time = time.checked_add_days(Days::new(days.unsigned_abs()))?;
-    (time.year() <= 9999).then(|| time.to_rfc3339_opts(SecondsFormat::AutoSi, true))
 }

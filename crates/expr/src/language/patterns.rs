@@ -12,9 +12,9 @@ use datafusion::sql::sqlparser::ast::BinaryOperator::{
     PGRegexIMatch, PGRegexMatch, PGRegexNotIMatch, PGRegexNotMatch, StringConcat,
 };
 use datafusion::sql::sqlparser::ast::{Expr, Value};
+use ledgerline_data::conform::cast;
 
 use super::kernel::{Around, Kernel};
-use crate::conform::cast;
 
 /// DataFusion's `~` matches any part of a text, and its `SIMILAR TO` has the signs of `LIKE`.
 /// One that may have been written with those in mind is left as it is, and then refused.

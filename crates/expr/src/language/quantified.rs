@@ -13,11 +13,11 @@ use datafusion::logical_expr::Operator::{self, Eq, Gt, GtEq, Lt, LtEq, NotEq};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, binary_expr, cast, lit};
 use datafusion::physical_expr_common::datum::apply_cmp;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
+use ledgerline_data::conform::{self, item_of};
 
 use super::kernel::Kernel;
 use super::order::SortKey;
 use super::{casts, settle_operation};
-use crate::conform::{self, item_of};
 
 /// Rewrites a comparison with a list. Leaves one with a subquery, and anything else, as it is.
 pub fn reparse(expr: &mut ast::Expr) {

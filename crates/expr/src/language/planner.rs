@@ -21,6 +21,7 @@ use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
+use ledgerline_data::conform::item_of;
 
 use super::casts::timestamp;
 use super::kernel::Kernel;
@@ -32,7 +33,6 @@ use super::quantified::Unsettled;
 use super::unique::TrueKeys;
 use super::unsorted::{HideHeldOrder, HideKeysOfGroups};
 use super::{arithmetic, depth, lists};
-use crate::conform::item_of;
 
 /// Functions, rules and settings, without any table. A process that uses no SQL never makes it.
 pub fn session() -> &'static SessionState {

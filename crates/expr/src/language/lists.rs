@@ -17,13 +17,13 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, cast, lit,
 };
+use ledgerline_data::conform::{self, item_of};
 
 use super::arithmetic::is_whole_days;
 use super::casts::{change_within, timestamp};
 use super::kernel::{Around, Kernel};
 use super::spans::{Months, check_key, to_duration};
 use super::{bytes, constants, settle_operation};
-use crate::conform::{self, item_of};
 
 /// What a call becomes before its operands come to one type, if it is another.
 pub fn call(name: &str, arguments: &[Expr], schema: &DFSchema) -> Result<Option<Expr>> {

@@ -13,13 +13,11 @@ use datafusion::functions::core::expr_fn::get_field;
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, lit};
 use itertools::Itertools;
+use ledgerline_data::{KeyHasher, Shape, arrow_type, for_each, value_at};
 use ledgerline_format::{Field, Value};
 
-use crate::keys::KeyHasher;
 use crate::language::uncast;
 use crate::prune::{column_of, constant_for};
-use crate::value::{for_each, value_at};
-use crate::{Shape, arrow_type};
 
 /// Lists of values that are joined by `AND` multiply. No product is longer than this.
 const MOST_COMBINATIONS: usize = 1 << 20;

@@ -15,12 +15,12 @@ use datafusion::common::{Result, ScalarValue, plan_err, resources_err};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use ledgerline_data::conform::item_of;
+use ledgerline_data::memory::{self, BATCH_ROWS, TOO_LITTLE};
 
 use super::casts::within;
 use super::kernel::Around;
 use super::spans::nanoseconds_in;
-use crate::conform::item_of;
-use crate::memory::{self, BATCH_ROWS, TOO_LITTLE};
 
 /// A result is copied as it is built, and again as it is handed on.
 const COPIES: f64 = 4.0;
@@ -70,7 +70,7 @@ fn constant(value: &Expr) -> Option<ScalarValue> {
 
 /// Fails unless there is room for a result of so many bytes.
 pub fn check(bytes: f64) -> Result<()> {
-    memory::check((bytes * COPIES) as u64)
+    memory::check((bytes * COPIES) as u64).map_err(crate::exhausted)
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -6,10 +6,10 @@ use arrow::array::{ArrayRef, AsArray, BinaryArray, StringArray};
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable};
+use ledgerline_data::conform::cast;
 
 use super::casts::{change_within, within};
 use super::kernel::Kernel;
-use crate::conform::cast;
 
 /// Readies a value for its cast, if that makes bytes of any text in it.
 pub fn read(value: &mut Expr, from: &DataType, to: &DataType) {

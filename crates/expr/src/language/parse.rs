@@ -8,10 +8,11 @@ use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Visit, VisitMut, VisitorMut};
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
+use ledgerline_data::Shape;
 use ledgerline_format::Result;
 
 use super::{clauses, doubling, patterns, quantified, session, spans, unwound, with_parser};
-use crate::{Shape, invalid};
+use crate::invalid;
 
 const DEEPEST: usize = 128;
 /// Each of these puts a plan one level deeper: set operations, tables and named subqueries.

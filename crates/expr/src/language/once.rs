@@ -17,11 +17,11 @@ use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Between, Expr, ExprSchemable, Operator, Volatility, ident};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr_common::datum::apply_cmp;
+use ledgerline_data::conform::cast;
 
 use super::kernel::Kernel;
 use super::{session, settle_operation};
-use crate::conform::cast;
-use crate::expr::compile;
+use crate::plan::compile;
 
 /// So many of them, one within the other, are left to DataFusion.
 const MOST_NESTED: usize = 3;

@@ -15,12 +15,12 @@ use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Int64Type, TimeUn
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, exec_err, plan_err};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, cast, lit};
+use ledgerline_data::conform::{self, item_of};
+use ledgerline_data::loosened;
 
 use super::casts::{self, within};
 use super::kernel::Kernel;
 use super::spans::nanoseconds_in;
-use crate::conform::{self, item_of};
-use crate::text::loosened;
 
 /// The value that `SET` stores in a column, before it is settled.
 ///

@@ -5,12 +5,8 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, Like, Operator, TryCast};
+use ledgerline_data::{MOST_RANGES, Shape, apply_transform, cover, leaf_type, value_at, widens};
 use ledgerline_format::{Field, Filter, Transform, Type, Value};
-
-use crate::keys::{MOST_RANGES, cover};
-use crate::types::leaf_type;
-use crate::value::value_at;
-use crate::{Shape, partition, widens};
 
 /// A filter may go into the log, and is tested against every file, so it must stay small.
 const MOST_TERMS: usize = 1024;
@@ -34,7 +30,7 @@ pub fn equals(shape: &Shape, field: &Field, value: &Value) -> Filter {
     let buckets = partitions
         .filter(|p| p.source == field.id && matches!(p.transform, Transform::Bucket(_)))
         .filter_map(|p| {
-            let bucket = partition::apply(p.transform, &field.kind, value.into())?;
+            let bucket = apply_transform(p.transform, &field.kind, value.into())?;
             Some(Filter::equals(p.id, Value::Int(bucket)))
         });
     all([between(field, Included(value.clone()), Included(value.clone()))]

@@ -10,12 +10,12 @@ use datafusion::common::float_semantics::normalize_floats;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable};
 use itertools::Itertools;
+use ledgerline_data::conform::{self, item_of};
+use ledgerline_data::loosened;
 
 use super::casts::{self, convert, in_utc, move_to_utc, within};
 use super::kernel::Kernel;
 use super::{is_cast, stored};
-use crate::conform::{self, item_of};
-use crate::text::loosened;
 
 /// For a call whose arguments have yet to come to one type.
 pub fn prepare(expr: &mut Expr, schema: &DFSchema) -> Result<()> {

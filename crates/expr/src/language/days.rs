@@ -10,10 +10,10 @@ use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::datatypes::DataType::{self, Date32, Date64, Utf8};
 use datafusion::common::Result;
 use datafusion::logical_expr::Expr;
+use ledgerline_data::conform::cast;
 
 use super::casts::{change_within, within};
 use super::kernel::Kernel;
-use crate::conform::cast;
 
 /// Readies a value for its cast, if that makes a date of any text in it.
 pub fn prepare(value: &mut Expr, from: &DataType, to: &DataType) {

@@ -7,14 +7,14 @@ use arrow::datatypes::{DataType, FieldRef, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast, lit, try_cast};
+use ledgerline_data::conform::{self, item_of, makes_decimal, masked, to_decimals};
+use ledgerline_data::loosened;
 
 use super::floats::{ToFloat, may_overflow};
 use super::kernel::Kernel;
 use super::lists::Spelt;
 use super::spans::{Months, WithUnits, to_duration};
 use super::{bytes, days, zones};
-use crate::conform::{self, item_of, makes_decimal, masked, to_decimals};
-use crate::text::loosened;
 
 /// A timestamp in UTC, or in no zone.
 pub fn timestamp(unit: TimeUnit, is_zoned: bool) -> DataType {
