@@ -51,7 +51,7 @@ and 22, because a folder of more than a page takes one for each of its 16 shards
 
 ## Do the tests bite?
 
-`crates/cleanup/tests/frozen.rs` freezes a writer, and then a cleaner, before each of its requests in turn. It also races six processes that
+`crates/cleanup/tests/cleanup/frozen.rs` freezes a writer, and then a cleaner, before each of its requests in turn. It also races six processes that
 freeze at random, on 24 seeds. Seeds 100 to 699 passed too.
 
 Eleven safeguards were then switched off, one at a time: sparing restores, sparing pins, cancelling a removal when its file is revived,

@@ -6,6 +6,6 @@
 
 **Fix.** It takes in dropped tables and unnoted commits, reads every floor, lists the log, and decodes every file. It counts the index runs that lack a part, in `index_runs_lost`. Those are no error: they change no answer, and a frozen builder leaves some in a sound lake.
 
-**Test.** `python/tests/test_backups.py`, `crates/cleanup/tests/gaps.rs`, `a_damaged_object_is_reported_and_like_a_missing_one_is_rebuilt`.
+**Test.** `python/tests/test_backups.py`, `crates/cleanup/tests/cleanup/gaps.rs`, `a_damaged_object_is_reported_and_like_a_missing_one_is_rebuilt`.
 
 **Cost.** `verify` now decodes every row, and reads a long imported file twice.

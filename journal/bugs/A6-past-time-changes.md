@@ -9,7 +9,7 @@
 **Fix.** R14: a reader that finds a log open at its time closes it with an empty record, and reads again. The stalled segment loses its position and is dated anew. The lake log is closed too where the answer rests on its names.
 A reader that may not write waits until its time is a second old, and reads again. Before, any commit that was simply under way changed its answer.
 
-**Test.** `testing/scenarios/tests/past.rs`, the model's `past/stalls`, and `closed_times` in the simulation, with the mutant `r14-queue-is-closed`. `test_a_reader_that_may_not_write_reads_a_past_time_the_same` is expected to fail.
+**Test.** `testing/scenarios/tests/scenarios/past.rs`, the model's `past/stalls`, and `closed_times` in the simulation, with the mutant `r14-queue-is-closed`. `test_a_reader_that_may_not_write_reads_a_past_time_the_same` is expected to fail.
 
 **Cost.** The first read of a time after a quiet table's last record makes one commit's requests, for each such table. It is refused while the bucket takes no writes for any reason but denial. A read-only handle spends 2 s on finding that out, and then one refused put for each such read, so that a denial which passes is not remembered. At the present time it also waits for up to a second, or five if its clock is ahead.
 

@@ -8,6 +8,6 @@
 
 The verdict of a drop now holds the table's retention. So a table that is damaged after its drop is purged once that has passed since its log was last written, and no named pin holds it.
 
-**Test.** `crates/cleanup/tests/damaged.rs`, `python/tests/test_damaged_tables.py`.
+**Test.** `crates/cleanup/tests/cleanup/damaged.rs`, `python/tests/test_damaged_tables.py`.
 
 **Cost.** A drop first reads the table's log anew, and a damaged one three times. A damaged table cannot be read once dropped, even if it is mended, and its files stay for the default retention. A drop reads its table's head once more, and the lake's state has one more entry for each table that awaits its purge. One that is damaged after its drop may stay for up to twice its retention, as cleanup also writes to its log, and each vacuum reports it until then.

@@ -11,7 +11,7 @@
 That left a writer who had only just read the log, a long gap with no hint, and the very last segments. For those each log now has a *bookmark*, a small object that names its last segment (`crates/log/src/bookmark.rs`). A committer overwrites it after each win. Every read of the head and every claim that does not follow one at once fetches it at the same time, so it costs no round. A claim that it contradicts is not acknowledged, and no reader takes that segment.
 A late put can put it back, so each position also has [a witness](bookmark-put-back.md) that nothing overwrites.
 
-**Test.** `crates/cleanup/tests/gaps.rs`, `python/tests/test_lost_segments.py`, `test_the_last_segment_of_a_table_is_lost`, the mutants `bookmark-is-not-read` and `bookmark-bars-no-claim`.
+**Test.** `crates/cleanup/tests/cleanup/gaps.rs`, `python/tests/test_lost_segments.py`, `test_the_last_segment_of_a_table_is_lost`, the mutants `bookmark-is-not-read` and `bookmark-bars-no-claim`.
 
 **Cost.** The first read of a log that is not being written just then, and any after a minute without one (25 ms in a folder), takes up to 43 more gets, in one more round. Each vacuum of a log takes as many, and from 1 to 17 listings.
 The bookmark takes one get for each read and each claim, and at most one put for each segment: $5.40 a million segments at S3's prices. In a bucket no commit waits for the put, but `close` does, for up to two seconds. In a folder a commit waits for it, which is two more syncs. A copy of a live lake whose bookmark is newer than its log is refused until that is deleted. A new kind of object, which older lakes lack and need not have.

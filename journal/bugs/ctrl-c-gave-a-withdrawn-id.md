@@ -7,6 +7,6 @@ And Ctrl-C in `unpin` gave no id, which means that nothing was saved, though som
 
 **Fix.** An id is forgotten whenever it is known not to be saved. An interrupted `unpin` gives an id for which `resolve` raises `IndeterminateError` and says to call it again. The command exits with 11.
 
-**Test.** `a_request_that_was_withdrawn_does_not_stand_for_the_one_that_is_sent_next` in `testing/scenarios/tests/outcomes.rs`, and `test_ctrl_c_in_unpin_does_not_say_that_nothing_was_done`.
+**Test.** `a_request_that_was_withdrawn_does_not_stand_for_the_one_that_is_sent_next` in `testing/scenarios/tests/scenarios/outcomes.rs`, and `test_ctrl_c_in_unpin_does_not_say_that_nothing_was_done`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** After any of those three refusals, a table that knows the batch as saved speaks for all.
 
-**Test.** `a_named_transaction_gets_its_first_answer_whatever_its_other_table_says` in `testing/scenarios/tests/outcomes.rs`.
+**Test.** `a_named_transaction_gets_its_first_answer_whatever_its_other_table_says` in `testing/scenarios/tests/scenarios/outcomes.rs`.
 
 **Cost.** A read of each table's log after such a refusal.

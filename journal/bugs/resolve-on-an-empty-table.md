@@ -6,6 +6,6 @@
 
 **Fix.** The floor's checkpoint names its last commit, which the search now compares. At version 0 there is no other.
 
-**Test.** `a_table_that_has_only_been_created_answers_for_its_trimmed_log` in `testing/scenarios/tests/outcomes.rs`.
+**Test.** `a_table_that_has_only_been_created_answers_for_its_trimmed_log` in `testing/scenarios/tests/scenarios/outcomes.rs`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** A client is not reused after a saved request that took no version.
 
-**Test.** `test_ctrl_c_as_a_rename_ends_gives_an_id_that_outlasts_the_next_write`, and `a_saved_call_that_takes_no_version_is_still_resolved_after_its_writers_next_commits` in `testing/scenarios/tests/outcomes.rs`.
+**Test.** `test_ctrl_c_as_a_rename_ends_gives_an_id_that_outlasts_the_next_write`, and `a_saved_call_that_takes_no_version_is_still_resolved_after_its_writers_next_commits` in `testing/scenarios/tests/scenarios/outcomes.rs`.
 
 **Cost.** A log's state keeps an entry for each such call for seven days, where it kept one for each process.

@@ -8,7 +8,7 @@ For up to 2 s a reader took it, and a rival built on it and was told "saved". Th
 **Fix.** A head counts only once the witnesses have been read back from its end, to one that names its segment (`crates/log/src/bookmark.rs`). Until then nothing is read or answered from it, and no claim on top of it is won.
 So a refused segment never gets a witness, nor does any on top of it, and a witness vouches for all before it. A reader looks beside the floors, and a committer beside its claim. `verify` reads the witness of every segment that it replays.
 
-**Test.** In `crates/cleanup/tests/gaps.rs`, `no_reader_takes_the_segment_that_a_dead_writer_left_in_a_lost_place` and the next five. The simulation sends two rivals after the refused writer, which catches the mutants `witness-bars-no-rival` and `witness-is-not-read-back`.
+**Test.** In `crates/cleanup/tests/cleanup/gaps.rs`, `no_reader_takes_the_segment_that_a_dead_writer_left_in_a_lost_place` and the next five. The simulation sends two rivals after the refused writer, which catches the mutants `witness-bars-no-rival` and `witness-is-not-read-back`.
 
 **Cost.** Up to two more gets for a read of a busy log that finds something new, and for a claim on another's segment. If neither witness is there and more is unchecked, that takes another round, and up to 32 more gets in each. `verify` makes one more get for each segment.
 A rival that is refused may leave a segment too, which must be deleted once the lost one is put back. The first that can puts the bookmark forward, which stops the rest before they claim.

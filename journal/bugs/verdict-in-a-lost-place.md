@@ -8,7 +8,7 @@ A read of an old version could also get the commit in [such a segment](segment-i
 
 **Fix.** Both check what they have read, beside their floors (`check_stretch` in `crates/log/src/bookmark.rs`). If the short cut fails that, the lake's head is read as usual. A committer that finds no verdict skips the check, as it acts on nothing.
 
-**Test.** In `crates/cleanup/tests/gaps.rs`, `no_old_version_is_read_from_a_segment_in_a_lost_place`, `a_transaction_whose_verdict_is_lost_does_not_pass_for_undecided` and `no_table_notes_a_verdict_that_was_left_in_a_lost_place`.
+**Test.** In `crates/cleanup/tests/cleanup/gaps.rs`, `no_old_version_is_read_from_a_segment_in_a_lost_place`, `a_transaction_whose_verdict_is_lost_does_not_pass_for_undecided` and `no_table_notes_a_verdict_that_was_left_in_a_lost_place`.
 The simulation's [aimed seeds](../simulation.md#aimed-seeds) meet all three, and the mutants are `lost-old-version-is-replaced`, `lost-verdict-passes-for-none` and `lost-verdict-is-replaced`.
 
 **Cost.** One more get for each look for a young verdict, and as a rule up to four more if it is relied on. Three more for each run of a replay that stops short of the head, and one for each segment if they have no witnesses.

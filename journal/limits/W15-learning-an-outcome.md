@@ -11,4 +11,4 @@
 commit that was ever made, kept for ever: at 300 a second, over nine thousand million a year. Not keeping that is what the user asks for by setting a retention, and a longer one moves the horizon with it.
 A named writer's last batch is remembered for good, so a job that needs no horizon has a way.
 
-`testing/scenarios/tests/outcomes.rs` runs both sides of the horizon.
+`testing/scenarios/tests/scenarios/outcomes.rs` runs both sides of the horizon.

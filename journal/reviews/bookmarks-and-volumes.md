@@ -25,7 +25,7 @@ No sound lake was made to look corrupt, and no saved commit was called unsaved.
 - A copy of a live lake, or a restore that keeps newer files, may have a bookmark ahead of its log. That is refused, and the error says what to delete.
 - The purge of a table that was damaged after its drop, the note of a failed sync, and two mounts of one folder.
 - An engine's upload goes at the first full sweep that comes its retention, its grace and four days after it, which is the bound on erasure.
-- The simulation loses no segments, so no mutant of the bookmark could be caught there. `crates/cleanup/tests/gaps.rs` stands in.
+- The simulation loses no segments, so no mutant of the bookmark could be caught there. `crates/cleanup/tests/cleanup/gaps.rs` stands in.
 
 ## Changed tests
 

@@ -12,8 +12,8 @@ use ledgerline_bucket::{Env, Memory, Objects, Policy};
 use ledgerline_commit::Options;
 use ledgerline_console::{Args, Console, Subject};
 use ledgerline_format::{Change, Token};
+use ledgerline_kit::Process;
 use ledgerline_relay::{Member, Relay, Via};
-use ledgerline_scenarios::Process;
 use ledgerline_serve::Listen;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde_json::{Value, json};
@@ -81,7 +81,7 @@ async fn it_tells_of_a_table_and_writes_nothing() {
         let token = Some(Token { name: "scanner".to_owned(), epoch: 0, sequence });
         let mut change = Change { token, ..writer.staged(a).await };
         change.add[0].bytes = 1 << 20;
-        writer.writer.commit(vec![ledgerline_scenarios::edit(a, change)]).await.unwrap();
+        writer.writer.commit(vec![ledgerline_kit::edit(a, change)]).await.unwrap();
     }
     let viewer = lake.console(None, Vec::new()).await;
 
@@ -152,7 +152,7 @@ async fn it_asks_relays_and_store_nodes_for_their_health() {
     }
     let lake = Lake::new();
     let logs = lake.process().logs;
-    let wires = Arc::new(ledgerline_scenarios::Wires::default());
+    let wires = Arc::new(ledgerline_kit::Wires::default());
     let me = Member { address: urls[0].clone(), public_key: [0; 32] };
     let relay = Relay::new(logs.clone(), Options::default(), wires, me);
     tokio::spawn(async move { relay.run().await });

@@ -11,9 +11,9 @@ use std::time::Duration;
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Bucket, Env, Memory};
 use ledgerline_format::{DataFile, Location, TableId};
+use ledgerline_kit::{Process, edit};
 use ledgerline_relay::http::Http;
 use ledgerline_relay::{Network, Via, roster};
-use ledgerline_scenarios::{Process, edit};
 use reqwest::StatusCode;
 use running::{objects, start, writer};
 

@@ -16,9 +16,9 @@ use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Faulty, Profile};
 use ledgerline_bucket::{Hedging, Objects, Policy};
+use ledgerline_kit::{Process, Wires, World, edit};
 use ledgerline_log::Target;
 use ledgerline_relay::{Health, Member, Network, Unreachable, Via};
-use ledgerline_scenarios::{Process, Wires, World, edit};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 

@@ -17,8 +17,8 @@ use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_commit::Edit;
 use ledgerline_format::{Basis, Filter, Operation, TableId, Value};
+use ledgerline_kit::{Process, World, edit};
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World, edit};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const PER_SEGMENT: u64 = 15;
@@ -42,7 +42,7 @@ async fn stream_edit(me: &Process, table: TableId, n: u64, version: u64) -> Edit
         true => me.upsert(table, first..first + keys, version).await,
         false => edit(table, me.staged(table).await),
     };
-    ledgerline_scenarios::bound(&mut edit, 1);
+    ledgerline_kit::bound(&mut edit, 1);
     edit
 }
 

@@ -9,9 +9,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_format::{Filter, TableId};
+use ledgerline_kit::{Process, World};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World};
 use tokio::time::{Instant, sleep};
 
 /// What a process does, how many of them do it, how many times each, and how many milliseconds apart.

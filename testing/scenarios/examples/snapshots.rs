@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
+use ledgerline_kit::World;
 use ledgerline_relay::Via;
-use ledgerline_scenarios::World;
 use tokio::time::{Instant, sleep};
 
 const SNAPSHOTS: usize = 20;
@@ -30,7 +30,7 @@ fn main() {
 /// Each writer appends to two tables in turn, without rest. The first one's clock has the `lead`.
 async fn measure(count: usize, writers: usize, lead: Duration) {
     let mut world = World::new(Profile::S3, 1);
-    world.hedge = false;
+    world.policy.hedge = false;
     let reader = world.process(Via::Direct);
     let founder = world.process(Via::Direct);
     let tables = join_all((0..count).map(async |at| founder.create(&format!("t{at:03}")).await));

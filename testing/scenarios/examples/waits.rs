@@ -24,8 +24,8 @@ use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_bucket::{Env, Hedging};
 use ledgerline_format::TableId;
+use ledgerline_kit::{Process, World, edit};
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World, edit};
 use tokio::time::{Instant, sleep, sleep_until};
 
 fn setting(name: &str, default: f64) -> f64 {
@@ -135,7 +135,7 @@ async fn main() {
         () => Profile::S3,
     };
     let mut world = World::new(profile, setting("seed", 1.0) as u64);
-    world.hedge = setting("hedge", 1.0) > 0.0;
+    world.policy.hedge = setting("hedge", 1.0) > 0.0;
     let founder = world.process(Via::Direct);
     let names = (0..setting("tables", 1.0) as usize).map(|n| format!("t{n}"));
     let tables: Arc<[_]> =

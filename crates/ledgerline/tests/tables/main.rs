@@ -29,7 +29,7 @@ use ledgerline::{
     Commit, Expression, Isolation, Lake, Operation, Options, Plan, Result, Scan, ScanOptions,
     Table, TableOptions, TableView, Target,
 };
-use ledgerline_bucket::testing::{Faults, Faulty};
+use ledgerline_bucket::testing::{Faults, Faulty, Profile};
 use ledgerline_bucket::{Env, Memory};
 use ledgerline_data::{ROW_ID_COLUMN, Reader, WriteOptions, Writer};
 use ledgerline_expr::sql;
@@ -44,9 +44,8 @@ struct World {
 
 impl World {
     fn new(seed: u64) -> Self {
-        let env = Env::simulated(seed, tokio::time::Instant::now());
-        let memory = Arc::new(Memory::new(env.clone()));
-        Self { bucket: Faulty::new(memory, env.clone(), Faults::default()), env }
+        let kit = ledgerline_kit::World::new(Profile::default(), seed);
+        Self { bucket: kit.bucket(), env: kit.env() }
     }
 
     /// The lake as a new process sees it.

@@ -13,7 +13,7 @@ use ledgerline_relay::{Member, Network, Via, roster};
 use ledgerline_serve::Listen;
 use tokio::sync::oneshot;
 
-use ledgerline_scenarios::Process;
+use ledgerline_kit::Process;
 
 pub struct Running {
     pub memory: Arc<Memory>,

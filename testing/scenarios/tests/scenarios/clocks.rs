@@ -7,9 +7,9 @@ use std::time::Duration;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_bucket::{Env, Memory};
 use ledgerline_format::{Action, Error, Fence};
+use ledgerline_kit::{Process, World};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World};
 use tokio::time::sleep;
 
 const CLOSE: Duration = Duration::from_secs(2);

@@ -10,9 +10,9 @@ use futures::future::join_all;
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Error, Filter, TableId, layout};
+use ledgerline_kit::{World, edit};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{World, edit};
 use tokio::time::{Instant, sleep};
 
 /// Has each of so many new processes append so many times, and checks the versions that they get.
@@ -59,7 +59,7 @@ async fn a_storm_of_new_processes_makes_a_bounded_number_of_requests() {
 #[tokio::test(start_paused = true)]
 async fn a_quiet_writer_pays_for_a_segment_its_witness_and_its_bookmark_and_an_idle_one_nothing() {
     let mut world = World::new(Profile::S3, 3);
-    world.hedge = false;
+    world.policy.hedge = false;
     let me = world.process(Via::Inbox);
     let bookmarks = Arc::<[[AtomicU64; 2]; 2]>::default();
     let counted = bookmarks.clone();

@@ -6,9 +6,9 @@ use futures::future::{join_all, pending};
 use ledgerline_bucket::testing::{Fault, Profile};
 use ledgerline_bucket::{Bucket, ReadLimiter};
 use ledgerline_format::{Error, Hint, LogId, TableId, layout};
+use ledgerline_kit::{Process, World};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -21,7 +21,7 @@ async fn busy() -> (World, Process, TableId, AbortOnDropHandle<()>) {
         while stream.append(&[table]).await.is_ok() {}
     }));
     sleep(Duration::from_secs(10)).await;
-    world.hedge = false;
+    world.policy.hedge = false;
     (world, writer, table, stream)
 }
 

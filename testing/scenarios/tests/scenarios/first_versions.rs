@@ -5,9 +5,9 @@ use std::time::Duration;
 use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_format::{Action, Fence};
+use ledgerline_kit::{Process, World};
 use ledgerline_log::{Head, Target};
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World};
 
 #[tokio::test(start_paused = true)]
 async fn versions_before_the_first_checkpoint_stay_readable() {
@@ -27,7 +27,7 @@ async fn versions_before_the_first_checkpoint_stay_readable() {
 #[tokio::test(start_paused = true)]
 async fn a_create_is_found_behind_a_checkpoint_from_before_its_verdict() {
     let Process { logs, writer, .. } = World::new(Profile::default(), 1).process(Via::Direct);
-    let created = writer.create_table("a", ledgerline_scenarios::definition()).await.unwrap();
+    let created = writer.create_table("a", ledgerline_kit::definition()).await.unwrap();
     let log = logs.log(created.id.table);
     let mut undecided = Head::default();
     let first = log.segment(1, Hedging::Idle).await.unwrap().unwrap();

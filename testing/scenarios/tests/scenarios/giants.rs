@@ -8,9 +8,9 @@ use ledgerline_commit::Edit;
 use ledgerline_format::{
     Basis, Change, DataFile, Error, Filter, Location, Operation, Seal, TableId, Time,
 };
+use ledgerline_kit::{Process, World, definition, edit};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World, definition, edit};
 use tokio::time::sleep;
 
 async fn giant(me: &Process, table: TableId, files: usize) -> Edit {

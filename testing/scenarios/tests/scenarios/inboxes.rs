@@ -7,8 +7,8 @@ use futures::future::join_all;
 use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_format::TableId;
+use ledgerline_kit::{Process, World};
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// Commits in order, while its uploads keep to their schedule. Gives each commit's due time and wait.

@@ -7,8 +7,8 @@ use ledgerline_commit::Edit;
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Basis, Change, Error, Filter, Operation, TableId, Value};
+use ledgerline_kit::{Process, World, bound, edit};
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World, bound, edit};
 
 /// Each takes a segment, so that these span three stretches of checkpoints.
 const COMMITS: u64 = 4400;

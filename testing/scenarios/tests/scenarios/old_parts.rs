@@ -8,9 +8,9 @@ use ledgerline_format::{
     Action, ClientId, LogId, Part, Position, Record, RequestId, Ruling, Segment, TxnId, Verdict,
     codec, layout,
 };
+use ledgerline_kit::World;
 use ledgerline_log::{Logs, Target};
 use ledgerline_relay::Via;
-use ledgerline_scenarios::World;
 use tokio::time::{advance, sleep};
 
 /// Longer than a generation of verdicts.

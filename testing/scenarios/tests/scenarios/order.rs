@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Floor, TableId, codec, layout};
+use ledgerline_kit::{Process, World};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World};
 use tokio::time::sleep;
 
 /// Too little for a look at the store's clock to correct.
@@ -159,7 +159,7 @@ async fn a_snapshot_of_busy_tables_does_not_wait_for_a_date_that_is_minutes_ahea
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_of_tables_that_have_not_moved_reads_each_once() {
     let mut world = World::new(Profile::S3, 1);
-    world.hedge = false;
+    world.policy.hedge = false;
     create(&world.process(Via::Direct), 3).await;
     sleep(FAST * 10).await;
     let reader = world.process(Via::Direct);

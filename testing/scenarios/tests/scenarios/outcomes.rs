@@ -11,9 +11,9 @@ use ledgerline_format::{
     Action, Change, CommitId, Definition, Error, Fence, Filter, Floor, LogId, NamespaceEdit,
     OUTCOME_MEMORY, Operation, Record, Segment, TableId, Token, codec, layout,
 };
+use ledgerline_kit::{Process, World, edit};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World, edit};
 use tokio::time::sleep;
 
 const DAY: Duration = Duration::from_hours(24);
@@ -108,11 +108,8 @@ async fn a_table_and_its_first_rows_are_one_request() {
     let world = World::new(Profile::S3, 3);
     let (me, table) = (world.process(Via::Direct), TableId(7));
     let rows = me.staged(table).await;
-    let saved = me
-        .writer
-        .create_table_at(table, "t", ledgerline_scenarios::definition(), rows)
-        .await
-        .unwrap();
+    let saved =
+        me.writer.create_table_at(table, "t", ledgerline_kit::definition(), rows).await.unwrap();
     assert_eq!(saved.marks[0].version, 1);
     fence(&me, table.into()).await;
 
@@ -135,7 +132,7 @@ async fn a_create_that_never_reached_its_log_is_not_saved() {
     let me = world.process(Via::Direct);
     me.create("first").await;
     me.bucket.script(|verb, _| (verb == Verb::Create).then_some(Fault::Error));
-    let id = unknown(me.writer.create_table("t", ledgerline_scenarios::definition()).await);
+    let id = unknown(me.writer.create_table("t", ledgerline_kit::definition()).await);
     assert_eq!(world.process(Via::Direct).writer.resolve(id).await, Ok(None));
 }
 
@@ -239,7 +236,7 @@ async fn a_commit_is_resolved_in_few_requests_until_its_history_is_trimmed() {
 async fn a_table_that_has_only_been_created_answers_for_its_trimmed_log() {
     let world = World::new(Profile::Express, 11);
     let (me, other) = (world.process(Via::Direct), world.process(Via::Direct));
-    let created = me.writer.create_table("t", ledgerline_scenarios::definition()).await.unwrap();
+    let created = me.writer.create_table("t", ledgerline_kit::definition()).await.unwrap();
     let table = created.id.table;
     let append = edit(table, me.staged(table).await);
     cut_off(&me, false);
@@ -262,8 +259,7 @@ async fn upgrade(world: &World, table: TableId) {
     let state = logs.log(table).refresh().await.unwrap().state.clone();
     let last = logs.log(table).segment(state.position, Hedging::Normal).await.unwrap().unwrap();
     let writer_features = vec!["hovercraft".to_owned()];
-    let definition =
-        Definition { revision: 1, writer_features, ..ledgerline_scenarios::definition() };
+    let definition = Definition { revision: 1, writer_features, ..ledgerline_kit::definition() };
     let definition = Some(Arc::new(definition));
     let alter = Change { operation: Operation::Alter, definition, ..Change::default() };
     let own = writer.commit(vec![edit(table, alter.clone())]).await;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::TableId;
+use ledgerline_kit::{Process, World, edit};
 use ledgerline_relay::{Via, roster};
-use ledgerline_scenarios::{Process, World, edit};
 use tokio::time::{sleep, timeout};
 
 /// A lake with one table and one relay, and a writer that has used them.

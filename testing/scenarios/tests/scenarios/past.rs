@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Error, TableId, Time, Version};
+use ledgerline_kit::{Process, World};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 

@@ -7,8 +7,8 @@ use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_commit::Options;
 use ledgerline_format::Error;
+use ledgerline_kit::{Wires, World};
 use ledgerline_relay::{Member, Relay, Via};
-use ledgerline_scenarios::{Wires, World};
 use tokio::time::{sleep, timeout};
 
 #[tokio::test(start_paused = true)]

@@ -6,8 +6,8 @@ use std::time::Duration;
 use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Error, State};
+use ledgerline_kit::World;
 use ledgerline_relay::Via;
-use ledgerline_scenarios::World;
 use tokio::time::{sleep, timeout};
 
 #[tokio::test(start_paused = true)]

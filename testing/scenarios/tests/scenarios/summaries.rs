@@ -6,15 +6,15 @@ use futures::future::try_join_all;
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_format::{Error, Filter, Floor, Hint, LogId, TableId, codec, layout};
+use ledgerline_kit::{Process, World};
 use ledgerline_log::{Target, View};
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World};
 use tokio::time::sleep;
 
 /// Two tables and a lake log that have all been busy until now, 30 positions past a checkpoint.
 async fn busy() -> (World, Process, [TableId; 2]) {
     let mut world = World::new(Profile::S3, 1);
-    world.hedge = false;
+    world.policy.hedge = false;
     world.start_relay("relay").await;
     let writer = world.process(Via::Auto);
     let tables = [writer.create("a").await, writer.create("b").await];

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use ledgerline_bucket::testing::{Fault, Faults, Faulty};
-use ledgerline_bucket::{Bucket, Env, Hedging, Memory, Objects, Policy};
+use ledgerline_bucket::testing::{Fault, Faulty, Profile};
+use ledgerline_bucket::{Bucket, Hedging, Memory, Policy};
 use ledgerline_cleanup::{Options, Report, Verified, vacuum_table, verify};
 use ledgerline_commit::{Edit, Writer};
 use ledgerline_format::layout::{self, Area};
@@ -16,9 +16,10 @@ use ledgerline_format::{
     Attached, Basis, Change, DataFile, Definition, Error, Filter, IdSet, LiveFile, Location,
     NamedPin, Operation, Result, TableId, Time, Version, codec,
 };
+pub use ledgerline_kit::described;
 use ledgerline_log::{Logs, Target};
 use ledgerline_manifest::Shape;
-use ledgerline_relay::{Router, Via};
+use ledgerline_relay::Via;
 use tokio::time::Instant;
 
 pub const MINUTE: Duration = Duration::from_secs(60);
@@ -27,15 +28,16 @@ pub const FULL: Options = Options { dry_run: false, full: true };
 
 pub struct World {
     pub bucket: Arc<Memory>,
-    began: Instant,
-    seed: AtomicU64,
+    kit: ledgerline_kit::World,
 }
 
 impl World {
     pub fn new(seed: u64) -> Self {
-        let began = Instant::now();
-        let bucket = Arc::new(Memory::new(Env::simulated(0, began)));
-        Self { bucket, began, seed: AtomicU64::new(seed << 32) }
+        let mut kit = ledgerline_kit::World::new(Profile::default(), seed);
+        kit.policy = Policy { patience: HOUR * 24, hedge: false };
+        kit.shape = Shape::TINY;
+        (kit.options.timeout, kit.options.checkpoint_every) = (HOUR * 24, 6);
+        Self { bucket: kit.memory.clone(), kit }
     }
 
     /// A process that never gives up waiting, so that a stalled request is as good as a freeze.
@@ -44,28 +46,18 @@ impl World {
     }
 
     pub fn process_via(&self, via: Via) -> Process {
-        self.start(via, Env::simulated(self.seed.fetch_add(1, SeqCst), self.began))
+        self.start(via, 0)
     }
 
     /// A process whose machine's clock is so many seconds ahead.
     pub fn process_ahead_by(&self, seconds: i64) -> Process {
-        let truth = Env::simulated(0, self.began);
-        let clock = move || Time(truth.now().0 + seconds * 1_000_000);
-        self.start(Via::Direct, Env::seeded(self.seed.fetch_add(1, SeqCst), clock))
+        self.start(Via::Direct, seconds)
     }
 
-    fn start(&self, via: Via, env: Env) -> Process {
-        let faulty = Faulty::new(self.bucket.clone(), env.clone(), Faults::default());
-        let objects =
-            Objects::new(faulty.clone(), env, Policy { patience: HOUR * 24, hedge: false });
-        let (router, logs) =
-            (Router::new(objects.clone(), via, None), Logs::new(objects, Shape::TINY));
-        let options = ledgerline_commit::Options {
-            timeout: HOUR * 24,
-            checkpoint_every: 6,
-            is_server: false,
-        };
-        Process { writer: Writer::new(logs.clone(), router, options), logs, faulty }
+    fn start(&self, via: Via, seconds_ahead: i64) -> Process {
+        let clock = move |now: Time| Time(now.0 + seconds_ahead * 1_000_000);
+        let started = self.kit.process_with(via, None, clock);
+        Process { logs: started.logs, writer: started.writer, faulty: started.bucket }
     }
 
     /// The keys under a folder of a table.
@@ -220,19 +212,6 @@ impl Process {
 
 pub fn definition(retention: Duration, grace: Duration) -> Definition {
     Definition { retention, grace, ..Definition::default() }
-}
-
-pub fn described(location: Location) -> DataFile {
-    DataFile {
-        location,
-        bytes: 4,
-        rows: 1,
-        revision: 0,
-        bounds: Default::default(),
-        stored_ids: None,
-        amends: false,
-        seal: None,
-    }
 }
 
 pub fn adding(file: DataFile) -> Change {

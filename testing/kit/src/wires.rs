@@ -1,0 +1,92 @@
+//! The network between writers and relays.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use ledgerline_bucket::testing::Faulty;
+use ledgerline_relay::{Health, Member, Network, Relay, Unreachable};
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+struct Host {
+    relay: Arc<Relay>,
+    bucket: Arc<Faulty>,
+    heartbeat: JoinHandle<()>,
+}
+
+/// As over HTTP.
+const LARGEST_CALL: usize = 64 << 20;
+
+/// A network with a millisecond's delay each way.
+#[derive(Default)]
+pub struct Wires {
+    hosts: Mutex<BTreeMap<String, Host>>,
+    extra_delay: Mutex<Duration>,
+    /// What the relays say of their queues.
+    pub queue: Mutex<Duration>,
+    pub pings: AtomicU64,
+    pub calls: AtomicU64,
+}
+
+impl Wires {
+    pub(crate) fn host(&self, address: &str, relay: Arc<Relay>, bucket: Arc<Faulty>) {
+        let running = relay.clone();
+        let heartbeat = tokio::spawn(async move { drop(running.run().await) });
+        self.hosts.lock().insert(address.to_owned(), Host { relay, bucket, heartbeat });
+    }
+
+    /// Adds this to each way of the calls to come.
+    pub fn delay(&self, extra: Duration) {
+        *self.extra_delay.lock() = extra;
+    }
+
+    /// From now on the relay answers nothing, and none of its requests reaches the bucket.
+    pub fn freeze(&self, address: &str) {
+        let host = self.hosts.lock().remove(address).unwrap();
+        host.heartbeat.abort();
+        host.bucket.set(|faults| faults.errors = 1.0);
+    }
+
+    async fn carry<T>(&self, address: &str, serve: impl AsyncFnOnce(Arc<Relay>) -> T) -> T {
+        let relay = || self.hosts.lock().get(address).map(|host| host.relay.clone());
+        let delay = Duration::from_millis(1) + *self.extra_delay.lock();
+        sleep(delay).await;
+        let Some(serving) = relay() else { return std::future::pending().await };
+        let reply = serve(serving).await;
+        sleep(delay).await;
+        if relay().is_some() { reply } else { std::future::pending().await }
+    }
+}
+
+#[async_trait]
+impl Network for Wires {
+    async fn health(&self, to: &Member) -> Option<Health> {
+        self.pings.fetch_add(1, Ordering::Relaxed);
+        let queue = *self.queue.lock();
+        Some(self.carry(&to.address, async |relay| relay.health(queue).await).await)
+    }
+
+    async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        self.calls.fetch_add(1, Ordering::Relaxed);
+        if call.len() > LARGEST_CALL {
+            sleep(Duration::from_secs(1)).await;
+            return Err(Unreachable { reason: "too large".to_owned(), may_have_arrived: true });
+        }
+        let queue = *self.queue.lock();
+        if !queue.is_zero() {
+            sleep(queue).await;
+        }
+        Ok(self.carry(&to.address, async |relay| relay.serve(&call).await).await)
+    }
+}
+
+impl std::fmt::Debug for Wires {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Wires")
+    }
+}
