@@ -116,7 +116,7 @@ def test_a_transfer_that_is_moving_outlasts_its_timeout_and_is_not_sent_again(ur
         writer, reader = (near, far) if is_read else (far, near)
         writer.append(noise)
         assert reader.scan().to_arrow()["bytes"] == noise["bytes"]
-    assert sum(carried) < 3.5 * noise.nbytes
+    assert sum(carried) < 1.25 * noise.nbytes
 
 
 def test_behind_a_proxy_that_hides_an_uploads_progress_a_longer_timeout_is_enough(uri):

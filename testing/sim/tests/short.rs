@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::thread;
 
+use ledgerline_kit::on_each_seed;
 use ledgerline_sim::{
     FIRST_AIMED_SEED, FIRST_CLOCK_SEED, FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_WIDE_SEED,
     Report, run,
@@ -15,21 +16,12 @@ const KEYED_SEEDS: u64 = 80;
 const ENGINE_SEEDS: u64 = 24;
 const CLOCK_SEEDS: u64 = 12;
 const AIMED_SEEDS: u64 = 30;
-const THREADS: u64 = 4;
 
 /// Nearly all are reached by one seed in twenty or more, so that no change of timing loses them.
 const BRANCHES: &str = include_str!("branches.txt");
 const WIDE_BRANCHES: &str = include_str!("wide-branches.txt");
 const KEYED_BRANCHES: &str = include_str!("keyed-branches.txt");
 const AIMED_BRANCHES: &str = include_str!("aimed-branches.txt");
-
-fn run_all(Range { start, end }: Range<u64>) -> Vec<(u64, Report)> {
-    let share =
-        move |first| (first..end).step_by(THREADS as usize).map(|seed| (seed, run(seed, false)));
-    let firsts = start..start + THREADS;
-    let threads = firsts.map(|first| thread::spawn(move || Vec::from_iter(share(first))));
-    Vec::from_iter(threads).into_iter().flat_map(thread::JoinHandle::join).flatten().collect()
-}
 
 #[test]
 fn every_promise_is_kept_and_every_branch_is_reached() {
@@ -63,7 +55,7 @@ fn so_too_in_the_races_that_chance_seldom_brings_about() {
 }
 
 fn check(seeds: Range<u64>, branches: &str) {
-    let reports = run_all(seeds.clone());
+    let reports = on_each_seed(seeds.clone(), |seed| run(seed, false));
     assert_eq!(reports.len(), seeds.count());
     for (seed, Report { violations, .. }) in &reports {
         let replay = format!("cargo run --release -p ledgerline-sim -- --replay {seed}");

@@ -45,15 +45,22 @@ async fn racing_writers_get_each_version_once_by_every_way() {
     assert_eq!(world.take_counts().lists, 0);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_storm_of_new_processes_makes_a_bounded_number_of_requests() {
-    let world = World::new(Profile::S3, 2);
+/// Expected to fail: see journal/bugs/collapse-under-load.md.
+#[test]
+#[should_panic = "seeds missed the limit"]
+fn a_storm_of_new_processes_makes_a_bounded_number_of_requests() {
+    crate::meets_its_limit_on_every_seed(storm_of_new_processes);
+}
+
+async fn storm_of_new_processes(seed: u64) -> Result<(), String> {
+    let world = World::new(Profile::S3, seed);
     let table = world.process(Via::Direct).create("t").await;
     race(&world, table, Via::Direct, 1, 300).await;
     world.take_counts();
     race(&world, table, Via::Auto, 200, 1).await;
     let counts = world.take_counts();
-    assert!(counts.creates + counts.puts < 200 * 14 && counts.gets < 200 * 130, "{counts:?}");
+    let is_bounded = counts.creates + counts.puts < 200 * 14 && counts.gets < 200 * 130;
+    if is_bounded { Ok(()) } else { Err(format!("{counts:?}")) }
 }
 
 #[tokio::test(start_paused = true)]

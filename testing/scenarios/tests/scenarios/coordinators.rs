@@ -40,7 +40,11 @@ struct Crowd {
 
 impl Crowd {
     async fn start() -> Self {
-        let world = World::new(Profile::S3, 1);
+        Self::with_seed(1).await
+    }
+
+    async fn with_seed(seed: u64) -> Self {
+        let world = World::new(Profile::S3, seed);
         let founder = world.process(Via::Direct);
         let tables = (0..6).map(async |number| founder.create(&format!("t{number}")).await);
         let tables: Arc<[_]> = join_all(tables).await.into();
@@ -132,14 +136,20 @@ async fn transactions_on_busy_tables_take_under_a_second() {
     assert!(waits.len() > 50 && slow * 20 < waits.len(), "{slow} of {} were slow", waits.len());
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_store_with_too_little_room_slows_the_writers_and_does_not_stop_them() {
-    let crowd = Crowd::start().await;
+/// Expected to fail: see journal/bugs/collapse-under-load.md.
+#[test]
+#[should_panic = "seeds missed the limit"]
+fn a_store_with_too_little_room_slows_the_writers_and_does_not_stop_them() {
+    crate::meets_its_limit_on_every_seed(store_with_too_little_room);
+}
+
+async fn store_with_too_little_room(seed: u64) -> Result<(), String> {
+    let crowd = Crowd::with_seed(seed).await;
     crowd.world.limit(1500.0);
     sleep(SECOND * 25).await;
     let saved = crowd.watch(SECOND * 10).await.len();
     crowd.read_back().await;
-    assert!(saved > 400, "{saved} commits were saved");
+    if saved > 400 { Ok(()) } else { Err(format!("{saved} commits were saved")) }
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,3 +18,11 @@ mod refusals;
 mod refused_posts;
 mod relays;
 mod summaries;
+
+/// Runs a scenario on 24 seeds. It gives an error if it misses its limit, and panics on anything worse.
+fn meets_its_limit_on_every_seed(scenario: impl AsyncFn(u64) -> Result<(), String> + Sync) {
+    let runs = ledgerline_kit::on_each_seed(1..25, |seed| ledgerline_kit::simulate(scenario(seed)));
+    let missed =
+        Vec::from_iter(runs.into_iter().filter_map(|(seed, run)| Some((seed, run.err()?))));
+    assert!(missed.is_empty(), "{} seeds missed the limit: {missed:?}", missed.len());
+}

@@ -78,15 +78,22 @@ async fn a_snapshot_with_a_write_has_the_rename_that_its_writer_made_before() {
     assert!(me.logs.snapshot(None, Some(time)).await.unwrap().contains_key("renamed"));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_snapshot_of_many_busy_tables_is_fresh_and_in_order_after_a_few_rounds() {
-    let world = World::new(Profile::S3, 1);
+/// Expected to fail: see journal/bugs/collapse-under-load.md.
+#[test]
+#[should_panic = "seeds missed the limit"]
+fn a_snapshot_of_many_busy_tables_is_fresh_and_in_order_after_a_few_rounds() {
+    crate::meets_its_limit_on_every_seed(snapshots_of_busy_tables);
+}
+
+async fn snapshots_of_busy_tables(seed: u64) -> Result<(), String> {
+    let world = World::new(Profile::S3, seed);
     let tables = create(&world.process(Via::Direct), 150).await;
     for pair in 0..20 {
         keep_writing(world.process(Via::Direct), vec![tables[pair], tables[149 - pair]]);
     }
     let (reader, fast) = (world.process(Via::Direct), world.process_ahead(Via::Direct, FAST));
     let looks = world.count_requests(Verb::Get, tables[75]);
+    let mut most = 0;
     for round in 0..12 {
         let writer = if round % 2 == 0 { &fast } else { &reader };
         let saved = writer.append(&[tables[74]]).await.unwrap().marks[0];
@@ -99,8 +106,11 @@ async fn a_snapshot_of_many_busy_tables_is_fresh_and_in_order_after_a_few_rounds
         }
         // A round asks a quiet table for two positions, its floor and at most its hint.
         let looks = looks.load(std::sync::atomic::Ordering::Relaxed);
-        assert!(round == 0 || looks <= 6 * 4, "{looks} requests");
+        if round > 0 {
+            most = most.max(looks);
+        }
     }
+    if most <= 6 * 4 { Ok(()) } else { Err(format!("{most} requests")) }
 }
 
 #[tokio::test(start_paused = true)]

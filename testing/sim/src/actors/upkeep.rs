@@ -1,6 +1,7 @@
 //! Cleaners, and the pins that they must respect.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::FutureExt;
 use ledgerline_bucket::Bucket;
@@ -10,6 +11,7 @@ use ledgerline_log::Target;
 use tokio::time::sleep;
 
 use super::Client;
+use crate::check::Checker;
 use crate::history::Pin;
 use crate::plan::seconds;
 
@@ -100,7 +102,12 @@ impl Client {
         self.process.trace(format_args!("pins {versions:x?} as {name} for {lifetime:?}"));
         let result = cleanup::pin(&self.writer, &name, &views, lifetime).await;
         // A pin that lapsed while it was being made did have its name, as that error allows (P1).
-        if !matches!(result, Err(Error::Indeterminate(_))) && self.is_told_no(&result) {
+        if let Err(Error::Indeterminate(why)) = &result {
+            if self.world.now() + self.widest_clock_gap() < until {
+                let what = format!("{name} cannot have lapsed, and yet: {why}");
+                self.world.violate(Checker::Progress, what);
+            }
+        } else if self.is_told_no(&result) {
             self.world.history().failed_records.push(name.clone());
         }
         result?;
@@ -108,6 +115,13 @@ impl Client {
         let made = self.world.next_number();
         self.world.history().pins.push(Pin { name, versions, made, until });
         Ok(())
+    }
+
+    /// The most by which this process's clock can gain between two readings.
+    fn widest_clock_gap(&self) -> Duration {
+        let hazards = &self.world.plan.hazards;
+        let wrong_by = hazards.wrong_clock.map_or(0, |(_, seconds)| seconds.unsigned_abs());
+        hazards.skew * 2 + seconds(wrong_by + u64::from(hazards.rounds_times))
     }
 
     pub(super) fn some_pin(&self) -> Option<usize> {
