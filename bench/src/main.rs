@@ -8,6 +8,7 @@
 
 mod actors;
 mod backdate;
+mod between;
 mod check;
 mod commands;
 mod keyed;

@@ -1,7 +1,7 @@
 //! Writes, to a table or to a table within a transaction.
 
-use ledgerline::datafusion::common::ScalarValue;
 use ledgerline::{Expression, Staged, Table, TransactionTable, Version};
+use ledgerline_expr::datafusion::common::ScalarValue;
 use ledgerline_expr::sql;
 use pyo3::prelude::*;
 

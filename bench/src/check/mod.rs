@@ -15,6 +15,7 @@ use ledgerline_log::Cut;
 pub use self::audit::Verdict;
 use self::audit::{Found, audit, writes};
 use self::replay::{Replay, Replayed};
+use crate::between::between;
 use crate::keyed::Keys;
 use crate::past::{Past, TICKS};
 use crate::plan::{Plan, connect};
@@ -91,7 +92,7 @@ fn tag_of(view: &TableView, change: &Change) -> Result<Option<Tag>> {
 
 async fn tally(view: &TableView) -> Result<Tally> {
     let (mut batches, mut tally) =
-        (view.scan(None, Some(ledgerline_expr::sql("id >= 0")))?.stream(), Tally::default());
+        (view.scan(None, Some(between("id", 0..=i64::MAX)))?.stream(), Tally::default());
     while let Some(batch) = batches.try_next().await? {
         tally.add(&batch)?;
     }
@@ -101,10 +102,9 @@ async fn tally(view: &TableView) -> Result<Tally> {
 /// The first and the last slice also take any row whose number is out of range.
 async fn compare(view: &TableView, mut replay: Replay<'_>, end: u64) -> Result<Replayed> {
     while let Some(slice) = replay.next_slice(KEYS_AT_ONCE) {
-        let low = (slice.start > 0).then(|| format!("number >= {}", slice.start));
-        let high = (slice.end < end).then(|| format!("number < {}", slice.end));
-        let filter = low.into_iter().chain(high).reduce(|low, high| format!("{low} AND {high}"));
-        let mut batches = view.scan(None, filter.map(ledgerline_expr::sql))?.stream();
+        let low = if slice.start > 0 { slice.start as i64 } else { i64::MIN };
+        let high = if slice.end < end { slice.end as i64 - 1 } else { i64::MAX };
+        let mut batches = view.scan(None, Some(between("number", low..=high)))?.stream();
         while let Some(batch) = batches.try_next().await? {
             replay.compare(&batch)?;
         }

@@ -71,7 +71,7 @@ async fn plans(site: &Site, args: &Args, suffix: &str) -> Result<()> {
     let days = args.files.div_ceil(FILES_PER_DAY);
     for (column, first, values) in [("day", FIRST_DAY, days), ("id", FIRST_ID, args.files * ROWS)] {
         let jobs = (0..args.repeats).map(|_| {
-            let filter = format!("{column} = {}", first + rand::random_range(0..values) as i64);
+            let filter = (column.to_owned(), first + rand::random_range(0..values) as i64);
             Job::Plan { filter, version: None, as_of: None }
         });
         report(&format!("by_{column}{suffix}"), site.plans(jobs).await?);

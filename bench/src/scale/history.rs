@@ -37,7 +37,7 @@ pub async fn history(Args { versions, repeats }: Args, settings: &[String]) -> R
     let (last, age) = (past.version(0, TICKS), past.span(TICKS));
     let plan = |version: Option<u64>, as_of| {
         let row = rand::random_range(0..past.rows(version.unwrap_or(last)).max(1));
-        Job::Plan { filter: format!("id = {}", FIRST_ID + row as i64), version, as_of }
+        Job::Plan { filter: ("id".to_owned(), FIRST_ID + row as i64), version, as_of }
     };
     let latest = (0..repeats).map(|_| plan(None, None));
     report("latest", site.plans(latest).await?);
@@ -46,7 +46,7 @@ pub async fn history(Args { versions, repeats }: Args, settings: &[String]) -> R
     let by_time = (0..repeats).map(|_| {
         let share = rand::random_range(0.1..1.0);
         let row = rand::random_range(0..past.rows(past.version(0, (share * TICKS as f64) as u64)));
-        let filter = format!("id = {}", FIRST_ID + row as i64);
+        let filter = ("id".to_owned(), FIRST_ID + row as i64);
         Job::Plan { filter, version: None, as_of: Some(dawn + age.mul_f64(share)) }
     });
     report("old_time", site.plans(by_time).await?);

@@ -3,9 +3,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use ledgerline::{CompactOptions, ScanOptions, Table};
-use ledgerline_expr::sql;
 use serde_json::json;
 
 use super::streams::Relays;
@@ -46,7 +48,13 @@ pub async fn ingest(Args { at_once, seconds }: Args, settings: &[String]) -> Res
     let (took, cpu) = (began.elapsed().as_secs_f64(), my_cpu_seconds() - cpu);
     report("compaction", pace(done.files_removed, took, cpu));
 
-    let rows = compactor.scan(ScanOptions::matching(sql("grams % 2 >= 0"))).await?.count().await?;
+    // A count would take the log's word for it, and read no file.
+    let grams = ScanOptions { columns: Some(vec!["grams".to_owned()]), ..ScanOptions::default() };
+    let (mut batches, mut rows) = (compactor.scan(grams).await?.stream(), 0);
+    while let Some(batch) = batches.try_next().await? {
+        let grams = batch.column(0).as_primitive::<Int64Type>().iter().flatten();
+        rows += grams.filter(|grams| grams % 2 >= 0).count() as u64;
+    }
     ensure!(rows == appends * ROWS, "{appends} appends left {rows} rows");
     Ok(())
 }

@@ -6,7 +6,6 @@ use anyhow::{Result, ensure};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Lake, ScanOptions, Target, Time, Version};
 use ledgerline_bucket::{Env, Objects, Policy};
-use ledgerline_expr::sql;
 use ledgerline_format::{Basis, Change, Operation};
 use ledgerline_manifest::{attach_ids, attach_keys};
 use ledgerline_serve::{Listen, terminated};
@@ -14,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{Site, open, quantile};
+use crate::between::between;
 use crate::meter::Meter;
 use crate::plan::{connect, wall_clock};
 use crate::preload::{Phantoms, key_hashes};
@@ -27,7 +27,8 @@ pub enum Job {
     /// Serves as a relay at this host and port.
     Relay(String),
     /// Opens the table by name and plans a scan, of the latest version unless told otherwise.
-    Plan { filter: String, version: Option<Version>, as_of: Option<Time> },
+    /// The filter is a column and the value that it must have.
+    Plan { filter: (String, i64), version: Option<Version>, as_of: Option<Time> },
     /// Commits so many files at once.
     Giant { files: u64 },
     /// Uploads so many rows, and commits them in place of as many old ones.
@@ -63,9 +64,9 @@ impl Job {
                 let objects = Objects::new(bucket, Env::system(), Policy::default());
                 return Ok(ledgerline_relay::http::serve(objects, args, terminated()).await?);
             }
-            Self::Plan { filter, version, as_of } => {
+            Self::Plan { filter: (column, value), version, as_of } => {
                 let target = version.map(Target::Version).or(as_of.map(Target::AsOf));
-                let options = ScanOptions::matching(sql(filter));
+                let options = ScanOptions::matching(between(&column, value..=value));
                 let options = ScanOptions { target: target.unwrap_or_default(), ..options };
                 let scan = open(bucket).table(&table_name(0)).await?.scan(options).await?;
                 json!(Planned {

@@ -6,7 +6,7 @@
 use std::path::Path;
 
 use arrow::array::RecordBatch;
-use ledgerline_format::Result;
+use ledgerline_format::{Error, Result};
 
 use crate::invalid;
 
@@ -89,6 +89,13 @@ pub fn check(bytes: u64) -> Result<()> {
 /// what is never touched.
 pub fn check_untouched(bytes: u64) -> Result<()> {
     if process().all(|it| bytes <= it.free) { Ok(()) } else { Err(invalid(TOO_LITTLE)) }
+}
+
+/// What a user is told if a temporary file fails.
+pub fn cannot_spill(error: impl std::fmt::Display) -> Error {
+    let folder = std::env::temp_dir();
+    let folder = folder.display();
+    invalid(format!("cannot spill to {folder}: {error}. Name a folder with more room in TMPDIR"))
 }
 
 /// Has glibc hand each large block back to the system from now on, in the whole process. Batches of

@@ -8,6 +8,7 @@ mod named;
 mod plan;
 mod prune;
 
+pub use datafusion;
 pub use named::{NamedKeys, Sought};
 pub use plan::{parsed, sql, value};
 pub use prune::{column_of, filter_for};

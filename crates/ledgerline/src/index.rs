@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
-use datafusion::logical_expr::Expr;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::{
     FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, key_hashes, row_ids,
 };
-use ledgerline_expr::NamedKeys;
 use ledgerline_format::{FileId, Filter, IdSet, Totals, Unresolved};
 use ledgerline_keys::{Entry, Found, Index, KeySource, Live, Reuse};
 
@@ -127,16 +125,7 @@ impl TableView {
         Ok(view)
     }
 
-    /// Narrows it to the keys that some conditions name, if no other row can meet them.
-    pub(crate) async fn narrowed_by(&self, conditions: &[Expr], filter: &Filter) -> Result<Self> {
-        let named = self.may_have_index().then(|| NamedKeys::new(self.shape(), conditions));
-        match named.and_then(|named| named.only_hashes()) {
-            Some(hashes) => self.narrowed(&hashes, filter).await,
-            None => Ok(self.clone()),
-        }
-    }
-
-    /// The same for one condition, which may be absent.
+    /// Narrows it to the keys that a condition names, if no other row can meet it.
     pub(crate) async fn narrowed_to(&self, predicate: Option<&Predicate>) -> Result<Self> {
         let predicate = predicate.filter(|_| self.may_have_index());
         match predicate.and_then(|it| Some((it.only_keys(self.shape())?, it.filter()))) {

@@ -22,6 +22,9 @@
 //! A [`Lake`] hands out [`Table`]s, which always act on the latest version. Reads go through a
 //! [`TableView`], which never moves. Writes are gathered in a draft for each table, and a
 //! [`Transaction`] commits several drafts as one. All handles are cheap to clone and share.
+//!
+//! This crate links no SQL planner. `ledgerline-expr` turns SQL into an [`Expression`], as above, and
+//! `ledgerline-sql` runs whole statements. A condition in plain Rust implements [`Plannable`].
 
 #![warn(clippy::disallowed_methods)]
 
@@ -38,12 +41,10 @@ mod input;
 mod lake;
 mod maintain;
 mod pins;
-mod provider;
 mod restore;
 mod scan;
 mod settings;
 mod snapshot;
-pub mod spill;
 mod stage;
 mod table;
 mod transaction;
@@ -51,6 +52,7 @@ mod upkeep;
 mod view;
 mod writers;
 
+pub use arrow;
 pub use changes::Changes;
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
 pub use draft::together::Apart;
@@ -62,19 +64,18 @@ pub use lake::{Lake, Options};
 pub use ledgerline_cleanup::{Options as VacuumOptions, Report as VacuumReport, Verified};
 pub use ledgerline_commit::Sent;
 pub use ledgerline_data::{
-    Batches, Condition, Expression, Formula, Named, Plannable, TableOptions, make_statics,
-    partition_text,
+    Batches, Condition, Expression, Formula, Named, Plannable, Predicate, Shape, TableOptions,
+    make_statics, partition_text,
 };
 pub use ledgerline_format::conflict::Reason;
 pub use ledgerline_format::{
-    CommitId, Definition, Error, Isolation, LiveFile, Operation, Result, TableId, Time, Token,
-    Version,
+    Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Operation, Result, TableId,
+    Time, Token, Version,
 };
 pub use ledgerline_log::Target;
 pub use ledgerline_relay::Via;
 pub use maintain::{MaintainReport, Maintainer};
 pub use pins::Pin;
-pub use provider::{from_datafusion, to_datafusion};
 pub use scan::{Scan, ScanOptions};
 pub use settings::Settings;
 pub use snapshot::Snapshot;
@@ -83,7 +84,6 @@ pub use table::{Commit, Table};
 pub use transaction::{Transaction, TransactionTable};
 pub use view::{Plan, TableView};
 pub use writers::WriterState;
-pub use {arrow, datafusion};
 
 fn invalid(problem: impl std::fmt::Display) -> Error {
     Error::InvalidInput(problem.to_string())

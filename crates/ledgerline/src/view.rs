@@ -45,7 +45,7 @@ pub struct Plan {
     pub superseded: Option<Arc<Superseded>>,
 }
 
-/// A table at one version. It never moves. It is also a DataFusion `TableProvider`.
+/// A table at one version. It never moves.
 #[derive(Clone)]
 pub struct TableView {
     table: Table,
@@ -247,7 +247,7 @@ impl TableView {
     }
 
     /// Tells a serializable transaction that its outcome may depend on these rows.
-    pub(crate) fn note_read(&self, filter: &Filter) {
+    pub fn note_read(&self, filter: &Filter) {
         let Some(reads) = &self.reads else { return };
         let mut reads = reads.lock();
         if !reads.contains(filter) {

@@ -27,7 +27,7 @@ use crate::change::{Action, Branch, Change, IN_SOURCE, Side, TARGET};
 use crate::engine::{Engine, select};
 use crate::insert::stored;
 use crate::tables::quoted;
-use crate::{claims, failed, invalid, lookups, unsupported};
+use crate::{Provider, claims, failed, invalid, lookups, unsupported};
 
 const BRANCH: &str = "_branch";
 
@@ -284,7 +284,7 @@ impl Branch {
 /// A table with its row ids as a last column.
 #[derive(Debug)]
 pub struct WithIds {
-    view: TableView,
+    view: Provider,
     schema: SchemaRef,
 }
 
@@ -292,7 +292,7 @@ impl WithIds {
     pub fn new(view: &TableView) -> Self {
         let ids = Field::new(ROW_ID_COLUMN, DataType::Int64, false);
         let fields: Vec<_> = view.schema().fields().iter().cloned().chain([ids.into()]).collect();
-        Self { view: view.clone(), schema: Schema::new(fields).into() }
+        Self { view: Provider(view.clone()), schema: Schema::new(fields).into() }
     }
 }
 

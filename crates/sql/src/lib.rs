@@ -25,6 +25,7 @@ mod moments;
 mod moving;
 mod named;
 mod percentile;
+mod provider;
 mod recursive;
 mod replaced;
 mod running;
@@ -47,6 +48,7 @@ mod using;
 mod values;
 
 pub use answer::Answer;
+pub use provider::{Provider, from_datafusion, to_datafusion};
 pub use script::Script;
 pub use session::Session;
 pub use stack::{STACK_BYTES, threads};
@@ -70,5 +72,5 @@ fn refuse(clauses: &[(&str, bool)]) -> Result<()> {
 }
 
 fn failed(error: DataFusionError) -> Error {
-    ledgerline::from_datafusion(&error)
+    from_datafusion(&error)
 }

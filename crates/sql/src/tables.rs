@@ -16,6 +16,7 @@ use ledgerline::{
 };
 
 use crate::engine::Engine;
+use crate::provider::Provider;
 use crate::statement::plain_name;
 use crate::{failed, invalid, unsupported};
 
@@ -97,16 +98,16 @@ impl Wanted {
     /// The same, given the views of [`Self::names`].
     pub async fn load_with(&self, lake: &Lake, views: &[TableView], engine: &Engine) -> Result<()> {
         for (name, view) in self.current.iter().zip(views) {
-            engine.add(name, view.clone())?;
+            engine.add(name, Provider(view.clone()))?;
         }
         for (name, version) in &self.versions {
             let view = lake.table(name).await?.view(Target::Version(*version)).await?;
-            engine.add(&at_version(name, *version), view)?;
+            engine.add(&at_version(name, *version), Provider(view))?;
         }
         for (time, names) in &self.times {
             let (names, as_of) = (Vec::from_iter(names.clone()), engine.time(time.clone()).await?);
             for (name, view) in lake.snapshot(Some(&names), Some(as_of)).await?.tables() {
-                engine.add(&at_time(name, time), view.clone())?;
+                engine.add(&at_time(name, time), Provider(view.clone()))?;
             }
         }
         Ok(())

@@ -5,12 +5,12 @@
 //! comparisons anyway. So no other part is planned, and each stands for every row.
 
 use ledgerline::Time;
-use ledgerline::datafusion::sql::sqlparser::ast::{
+use ledgerline_data::Shape;
+use ledgerline_expr::datafusion::sql::sqlparser::ast::{
     BinaryOperator as Operator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
 };
-use ledgerline::datafusion::sql::sqlparser::parser::Parser;
-use ledgerline::datafusion::sql::sqlparser::tokenizer::Token;
-use ledgerline_data::Shape;
+use ledgerline_expr::datafusion::sql::sqlparser::parser::Parser;
+use ledgerline_expr::datafusion::sql::sqlparser::tokenizer::Token;
 use ledgerline_expr::language::{tidy, with_parser};
 use ledgerline_expr::sql;
 use ledgerline_format::Filter;

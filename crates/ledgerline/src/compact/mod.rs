@@ -4,8 +4,6 @@
 //! order. Each job reserves its files in the log first, so any number of runs can share a table.
 
 mod job;
-mod lengths;
-mod nested;
 mod plan;
 mod revived;
 mod sort;

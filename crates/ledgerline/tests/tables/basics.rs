@@ -1,8 +1,5 @@
-use std::sync::Arc;
-
 use ledgerline::arrow::array::AsArray;
 use ledgerline::arrow::datatypes::{Int64Type, UInt64Type};
-use ledgerline::datafusion::prelude::SessionContext;
 use ledgerline::{Error, Isolation, Operation, Reason, ScanOptions, Staged, Target, Token};
 use ledgerline::{Lake, Options, TableOptions};
 use ledgerline_expr::sql;
@@ -132,20 +129,6 @@ async fn a_named_writer_is_applied_once_and_its_old_instance_is_shut_out() {
     assert!(matches!(zombie, Err(Error::Conflict { reason: Reason::Epoch, .. })));
     batch(1, 9).append(rows(&[(3, 30)])).await.unwrap();
     assert_eq!(latest(&table).await, [(1, 11), (3, 30)]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn datafusion_can_query_a_view() {
-    let table = World::new(5).table("t", &[&[(1, 10), (2, 20)], &[(3, 30)], &[(4, 40)]]).await;
-    table.delete(sql("id = 2")).await.unwrap();
-    let session = SessionContext::new();
-    session.register_table("t", Arc::new(table.view(Target::Latest).await.unwrap())).unwrap();
-    for (sql, expected) in
-        [("select sum(kg) from t where id < 4", 40), ("select count(*) from t", 3)]
-    {
-        let answer = session.sql(sql).await.unwrap().collect().await.unwrap();
-        assert_eq!(answer[0].column(0).as_primitive::<Int64Type>().value(0), expected);
-    }
 }
 
 #[tokio::test(start_paused = true)]

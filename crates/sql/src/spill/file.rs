@@ -12,9 +12,9 @@ use arrow::datatypes::DataType;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
-use ledgerline::to_datafusion;
+use ledgerline_data::memory::cannot_spill;
 
-use crate::invalid;
+use crate::to_datafusion;
 
 pub struct SpillFile {
     file: Arc<File>,
@@ -67,9 +67,5 @@ fn without_shared_text(column: &ArrayRef) -> ArrayRef {
 }
 
 fn unusable(error: io::Error) -> DataFusionError {
-    let folder = std::env::temp_dir();
-    to_datafusion(invalid(format!(
-        "cannot spill to {}: {error}. Name a folder with more room in TMPDIR",
-        folder.display()
-    )))
+    to_datafusion(cannot_spill(error))
 }

@@ -4,6 +4,7 @@ mod file;
 mod join;
 mod pieces;
 mod pool;
+mod unnamed;
 
 use std::sync::Arc;
 

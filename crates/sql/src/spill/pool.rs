@@ -18,7 +18,7 @@ static SPILLERS: AtomicUsize = AtomicUsize::new(0);
 /// Where a statement reserves memory and spills.
 pub fn runtime(memory: Allowance) -> Result<Arc<RuntimeEnv>> {
     let pool = Pool { memory, size: usize::try_from(memory.limit() / 2).unwrap_or(usize::MAX) };
-    ledgerline::spill::unnamed_files().with_memory_pool(Arc::new(pool)).build_arc()
+    super::unnamed::unnamed_files().with_memory_pool(Arc::new(pool)).build_arc()
 }
 
 /// An operator that can spill is served until the pool is half full. From then on it gets only its

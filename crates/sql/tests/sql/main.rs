@@ -2,6 +2,8 @@
 //! `connection`s a session.
 #![allow(clippy::unwrap_used, clippy::panic)]
 
+mod provider;
+
 use std::sync::Arc;
 
 use arrow::util::display::{ArrayFormatter, FormatOptions};

@@ -1,6 +1,6 @@
 //! Which of DataFusion's partitions reads what. No I/O.
 
-use crate::LiveFile;
+use ledgerline::LiveFile;
 
 /// What a request costs, in bytes' worth of time.
 const REQUEST_BYTES: u64 = 1 << 20;

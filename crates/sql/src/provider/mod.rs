@@ -22,14 +22,15 @@ use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSe
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayFormatType, ExecutionPlan, Partitioning};
 use futures::{StreamExt, TryStreamExt};
+use ledgerline::{Error, Plan, TableView};
 use ledgerline_data::Reader;
-use ledgerline_expr::filter_for;
 use ledgerline_expr::language::with_one_nan;
+use ledgerline_expr::{NamedKeys, filter_for};
 use ledgerline_format::{Filter, IdSet};
 
 use self::deal::{Hand, deal};
 use self::statistics::estimate;
-use crate::{Error, Plan, TableView, invalid};
+use crate::invalid;
 
 /// Wraps one of our errors so that [`from_datafusion`] can find it again.
 pub fn to_datafusion(error: Error) -> DataFusionError {
@@ -46,10 +47,14 @@ pub fn from_datafusion(error: &DataFusionError) -> Error {
     })
 }
 
+/// A table at one version, as a DataFusion [`TableProvider`].
+#[derive(Clone, Debug)]
+pub struct Provider(pub TableView);
+
 #[async_trait]
-impl TableProvider for TableView {
+impl TableProvider for Provider {
     fn schema(&self) -> SchemaRef {
-        self.shape().schema().clone()
+        self.0.shape().schema().clone()
     }
 
     fn table_type(&self) -> TableType {
@@ -70,14 +75,14 @@ impl TableProvider for TableView {
         filters: &[Expr],
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
-        let names = self.shape().names();
+        let names = self.0.shape().names();
         let projected = |indexes: &[usize]| indexes.iter().map(|at| names[*at].clone()).collect();
         let columns = projection.map_or_else(|| names.clone(), projected);
         self.execution_plan(session, &columns, filters, limit).await
     }
 }
 
-impl TableView {
+impl Provider {
     /// Reads `columns`, which may include `_row_id`, from the files and row groups that may meet
     /// all the `filters`. Rows that fail them may come too.
     pub async fn execution_plan(
@@ -88,13 +93,17 @@ impl TableView {
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
         let filter =
-            Filter::And(filters.iter().map(|expr| filter_for(self.shape(), expr)).collect());
-        self.note_read(&filter);
-        let reader = Reader::new(self.shape(), columns, None).map_err(to_datafusion)?;
-        let view = self.narrowed_by(filters, &filter).await.map_err(to_datafusion)?;
+            Filter::And(filters.iter().map(|expr| filter_for(self.0.shape(), expr)).collect());
+        self.0.note_read(&filter);
+        let reader = Reader::new(self.0.shape(), columns, None).map_err(to_datafusion)?;
+        let named = self.0.may_have_index().then(|| NamedKeys::new(self.0.shape(), filters));
+        let view = match named.and_then(|named| named.only_hashes()) {
+            Some(hashes) => self.0.narrowed(&hashes, &filter).await.map_err(to_datafusion)?,
+            None => self.0.clone(),
+        };
         let Plan { files, dead, superseded } = view.plan(&filter).await.map_err(to_datafusion)?;
         let reader = superseded.into_iter().fold(reader, Reader::without_superseded);
-        let statistics = estimate(self.shape(), reader.schema(), &files).into();
+        let statistics = estimate(self.0.shape(), reader.schema(), &files).into();
         let hands = deal(files, session.config().target_partitions()).into();
         let reader = reader.skipping(filter).paced();
         let shares = Shares { view, reader, hands, dead, statistics, limit };

@@ -3,10 +3,9 @@
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::stats::Precision;
 use datafusion::common::{ColumnStatistics, ScalarValue, Statistics};
+use ledgerline::LiveFile;
 use ledgerline_data::Shape;
 use ledgerline_format::{Bounds, Value};
-
-use crate::LiveFile;
 
 /// A guess at the size of a value whose type does not fix it.
 const TEXT_BYTES: usize = 24;
