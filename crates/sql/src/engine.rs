@@ -91,10 +91,10 @@ impl Engine {
     async fn plan_as_it_is(&self, mut statement: ast::Statement) -> Result<LogicalPlan> {
         replaced::prepare(&mut statement)?;
         let uses = named::prepare(&mut statement)?;
-        sorting::prepare(&mut statement);
+        sorting::prepare(&mut statement)?;
         grouping::prepare(&mut statement);
         unnested::prepare(&mut statement);
-        using::prepare(&mut statement);
+        using::prepare(&mut statement)?;
         let (state, bare) = (self.state(), BareNames::of(&statement));
         let planning = async move {
             let plan = unique::plan(state, statement).await?;

@@ -41,8 +41,6 @@ impl VisitorMut for Prepare {
         if matches!(select.group_by, GroupByExpr::All(_)) && has_only_totals(&select.projection) {
             select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
         }
-        let is_set =
-            |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by
             && keys.iter().any(is_set)
         {
@@ -62,6 +60,10 @@ impl VisitorMut for Prepare {
         }
         ControlFlow::Continue(())
     }
+}
+
+pub fn is_set(key: &Expr) -> bool {
+    matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_))
 }
 
 /// Within a set or `DISTINCT ON`, the planner would take a column's number for a constant.

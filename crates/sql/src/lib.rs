@@ -5,6 +5,7 @@
 //! and `MERGE` become a query for the rows that go and come. `docs/sql.md` has the language.
 
 mod aggregates;
+mod alike;
 mod alter;
 mod ambiguity;
 mod answer;
@@ -46,6 +47,7 @@ mod unique;
 mod unnested;
 mod using;
 mod values;
+mod wildcards;
 
 pub use answer::Answer;
 pub use provider::{Provider, from_datafusion, to_datafusion};

@@ -6,8 +6,8 @@
 //! hidden from it, and are looked up once the query is planned.
 //!
 //! It also takes any part of a key for a selected column that is printed alike, and prints neither
-//! casts nor brackets. So a key is [selected](crate::sort_keys) if it can be. In the others, such
-//! parts are made to look different.
+//! casts nor brackets. So a key is [selected](crate::sort_keys) if it can be. Any other key with
+//! such a part is [refused](crate::alike).
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -27,7 +27,7 @@ use ledgerline_expr::language::{call, session};
 
 use crate::grouping::{self, is_aggregate};
 use crate::tables::quoted;
-use crate::using;
+use crate::{alike, using};
 
 /// Stands for a name. It is given the table, which may be empty, and the column, each after an `@`.
 const HIDDEN: &str = "@name";
@@ -118,16 +118,16 @@ fn the_one<'a>(named: &[Named<'a>]) -> Option<Named<'a>> {
     }
 }
 
-pub fn prepare(statement: &mut ast::Statement) {
-    let _ = statement.visit(&mut Prepare);
+pub fn prepare(statement: &mut ast::Statement) -> ledgerline::Result<()> {
+    statement.visit(&mut Prepare).break_value().map_or(Ok(()), Err)
 }
 
 struct Prepare;
 
 impl VisitorMut for Prepare {
-    type Break = ();
+    type Break = ledgerline::Error;
 
-    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
         if let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) =
             &mut query.order_by
         {
@@ -139,10 +139,13 @@ impl VisitorMut for Prepare {
                 &mut query.order_by
         {
             for key in keys {
+                let written = key.expr.clone();
                 prepare_key(&mut key.expr, select);
-                rename_totals(&mut key.expr, select);
                 hide_place(&mut key.expr, select);
                 hide_taken_name(&mut key.expr, select);
+                if let Err(error) = alike::check(&key.expr, &written, select) {
+                    return ControlFlow::Break(error);
+                }
             }
         }
         ControlFlow::Continue(())
@@ -214,12 +217,7 @@ fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
         return;
     }
     let hides_all = select.distinct == Some(ast::Distinct::Distinct) && !has_groups;
-    // What is grouped or distinct must still be recognised.
-    let is_kept = (has_groups || select.distinct.is_some())
-        && (casts_twice(&select.group_by) || casts_twice(&select.projection));
-    let parts_casts = !is_kept;
-    let _ =
-        key.visit(&mut Hide { aliases, casts, hides_all, parts_casts, skipped: 0, in_total: 0 });
+    let _ = key.visit(&mut Hide { aliases, casts, hides_all, skipped: 0, in_total: 0 });
 }
 
 /// The grouped columns from which the other keys are computed, as in `GROUP BY at::DATE, at`.
@@ -256,43 +254,6 @@ fn keys_of_other_keys(select: &ast::Select) -> Vec<String> {
         ControlFlow::Continue(())
     });
     if search.is_break() { Vec::new() } else { names }
-}
-
-fn is_cast_of_cast(expr: &ast::Expr) -> bool {
-    matches!(expr, ast::Expr::Cast { expr, .. } if matches!(bare(expr), ast::Expr::Cast { .. }))
-}
-
-fn casts_twice(sql: &impl ast::Visit) -> bool {
-    let test = |it: &_| match is_cast_of_cast(it) {
-        true => ControlFlow::Break(()),
-        false => ControlFlow::Continue(()),
-    };
-    ast::visit_expressions(sql, test).is_break()
-}
-
-/// The cast of an aggregate has that aggregate's name too, so the key's own is given another.
-fn rename_totals(key: &mut ast::Expr, select: &ast::Select) {
-    let total = |expr: &ast::Expr| match expr {
-        ast::Expr::Function(call) if is_aggregate(expr) && call.filter.is_none() => {
-            Some(call.name.to_string().to_lowercase()).filter(|name| name != "grouping")
-        }
-        _ => None,
-    };
-    let cast = Vec::from_iter(select.projection.iter().filter_map(|item| match item {
-        SelectItem::UnnamedExpr(expr) if matches!(bare(expr), ast::Expr::Cast { .. }) => {
-            total(uncast(expr))
-        }
-        _ => None,
-    }));
-    let _ = ast::visit_expressions_mut(key, |part| {
-        if select.distinct.is_none()
-            && total(part).is_some_and(|name| cast.contains(&name))
-            && let ast::Expr::Function(call) = part
-        {
-            call.filter = Some(ast::Expr::value(ast::Value::Boolean(true)).into());
-        }
-        ControlFlow::<()>::Continue(())
-    });
 }
 
 /// After groups, the planner would refuse a column that is computed from them and has no name.
@@ -386,8 +347,6 @@ struct Hide<'a> {
     aliases: Vec<(&'a ast::Ident, &'a ast::Expr)>,
     casts: BTreeSet<&'a str>,
     hides_all: bool,
-    /// Whether a call may be put between two casts, of which the planner would drop the inner one.
-    parts_casts: bool,
     /// How deep the visit is within a subquery, or within what it has written itself.
     skipped: usize,
     /// How many aggregates and windows it is within.
@@ -448,11 +407,6 @@ impl VisitorMut for Hide<'_> {
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
         match self.skipped {
-            0 if self.parts_casts && self.in_total == 0 && is_cast_of_cast(expr) => {
-                if let ast::Expr::Cast { expr: inner, .. } = expr {
-                    **inner = call("coalesce", [(**inner).clone()]);
-                }
-            }
             0 => self.in_total -= usize::from(is_total(expr)),
             _ => self.skipped -= 1,
         }

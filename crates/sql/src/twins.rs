@@ -11,11 +11,12 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExpr};
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Visit, Visitor};
+use ledgerline::Error;
 use ledgerline_expr::language::call;
 
-use crate::sorting::{bare, hidden, stand_in};
+use crate::sorting::{bare, hidden, name_of, stand_in};
 use crate::tables::quoted;
-use crate::{grouping, shared, using};
+use crate::{grouping, invalid, shared, using};
 
 /// Given a key and two columns, it is the one that the key is not, or else the key again.
 const TWIN: &str = "@twin";
@@ -27,8 +28,13 @@ pub fn register(mut state: SessionStateBuilder) -> SessionStateBuilder {
 }
 
 /// Adds the keys to a query whose [`shared`] columns have been offered.
-pub fn group(select: &mut ast::Select, order: &Option<ast::OrderBy>) {
-    let GroupByExpr::Expressions(keys, _) = &select.group_by else { return };
+pub fn group(select: &mut ast::Select, order: &Option<ast::OrderBy>) -> ControlFlow<Error> {
+    let GroupByExpr::Expressions(keys, _) = &select.group_by else {
+        return ControlFlow::Continue(());
+    };
+    if keys.iter().any(grouping::is_set) {
+        return refuse_two_spellings(select, order);
+    }
     let mut twins = Vec::new();
     for mut key in keys.iter().cloned() {
         grouping::resolve(&mut key, &select.projection);
@@ -39,11 +45,7 @@ pub fn group(select: &mut ast::Select, order: &Option<ast::OrderBy>) {
         };
         for [join, source] in using::same_in(select, &name.value) {
             let other = [if own.is_some() { &join } else { &source }, &name.value];
-            let is_read = reads(&select.projection, other)
-                || reads(&select.having, other)
-                || reads(&select.qualify, other)
-                || reads(order, other);
-            if is_read && own.is_none_or(|it| it.value == source) {
+            if reads_groups(select, order, other) && own.is_none_or(|it| it.value == source) {
                 let path = |of| ast::Expr::CompoundIdentifier(vec![quoted(of), name.clone()]);
                 twins.push(call(TWIN, [key.clone(), path(&join), path(&source)]));
             }
@@ -52,6 +54,31 @@ pub fn group(select: &mut ast::Select, order: &Option<ast::OrderBy>) {
     if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
         keys.extend(twins);
     }
+    ControlFlow::Continue(())
+}
+
+/// A grouping set could leave out one of the two and keep the other, and databases differ on that.
+fn refuse_two_spellings(select: &ast::Select, order: &Option<ast::OrderBy>) -> ControlFlow<Error> {
+    ast::visit_expressions(&select.group_by, |part| {
+        let Some(name) = name_of(part).map(str::to_owned) else { return ControlFlow::Continue(()) };
+        let is_read = |table: &String| {
+            reads(&select.group_by, [table, &name]) || reads_groups(select, order, [table, &name])
+        };
+        match using::same_in(select, &name).iter().find(|pair| pair.iter().all(is_read)) {
+            Some([_, source]) => ControlFlow::Break(invalid(format!(
+                "with ROLLUP, CUBE or GROUPING SETS, write either {name} or {source}.{name} throughout"
+            ))),
+            None => ControlFlow::Continue(()),
+        }
+    })
+}
+
+/// Whether a clause that comes after the groups reads this column.
+fn reads_groups(select: &ast::Select, order: &Option<ast::OrderBy>, column: [&String; 2]) -> bool {
+    reads(&select.projection, column)
+        || reads(&select.having, column)
+        || reads(&select.qualify, column)
+        || reads(order, column)
 }
 
 /// Whether it names this column outside of an aggregate.

@@ -18,52 +18,39 @@ use datafusion::logical_expr::planner::{
 use datafusion::logical_expr::utils::expand_wildcard;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
-    self, JoinOperator, SelectItem, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    self, JoinOperator, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
 };
+use ledgerline::Error;
 
-use crate::shared::{Offer, Offered, name_in};
+use crate::shared::{Offer, Offered};
 use crate::sorting::select_of;
 use crate::tables::alias_of;
-use crate::twins;
+use crate::{twins, wildcards};
 
 /// Puts brackets around each such join, since a [`RelationPlanner`] is shown no other joins, and
 /// helps the planner to find the columns that they share by their bare names.
-pub fn prepare(statement: &mut ast::Statement) {
-    let _ = statement.visit(&mut Prepare::default());
+pub fn prepare(statement: &mut ast::Statement) -> ledgerline::Result<()> {
+    let mut prepare = Prepare::default();
+    statement.visit(&mut prepare).break_value().map_or(Ok(()), Err)?;
+    wildcards::prepare(statement, prepare.unnamed)
 }
 
 #[derive(Default)]
 struct Prepare {
     /// How many subqueries have been given a name.
     unnamed: usize,
-    /// Whether any query so far has such a join. Those that a query reads are visited before it.
-    has_sharing: bool,
 }
 
 impl VisitorMut for Prepare {
-    type Break = ();
+    type Break = Error;
 
-    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
         select.from.iter_mut().for_each(|from| nest(from, &mut self.unnamed));
-        if select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_))) {
-            // `*` would give only one of the two, unless they are of another table than the join's.
-            for from in &mut select.from {
-                if factors(from).any(repeats_a_shared_name) {
-                    name_subqueries(from, &mut self.unnamed);
-                }
-            }
-        }
-        let offered = sharings(select);
-        if offered.is_empty() && self.has_sharing {
-            spell_wildcards(select);
-        }
-        self.has_sharing |= !offered.is_empty();
-        Offer::of(offered).within(select);
-        twins::group(select, &None);
-        ControlFlow::Continue(())
+        Offer::of(sharings(select)).within(select);
+        twins::group(select, &None)
     }
 
-    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
         let offered = select_of(&query.body).map_or(Vec::new(), sharings);
         match &mut *query.body {
             _ if offered.is_empty() || query.order_by.is_none() => {}
@@ -76,12 +63,12 @@ impl VisitorMut for Prepare {
             _ => Offer::of(offered).within_order(&mut query.order_by),
         }
         if let SetExpr::Select(select) = &mut *query.body {
-            twins::group(select, &query.order_by);
+            twins::group(select, &query.order_by)?;
         }
         ControlFlow::Continue(())
     }
 
-    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
         if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
             nest(table_with_joins, &mut self.unnamed);
         }
@@ -101,7 +88,7 @@ fn nest(from: &mut TableWithJoins, unnamed: &mut usize) {
 }
 
 /// A column of no table would sort before the shared one.
-fn name_subqueries(from: &mut TableWithJoins, unnamed: &mut usize) {
+pub fn name_subqueries(from: &mut TableWithJoins, unnamed: &mut usize) {
     let joined = from.joins.iter_mut().map(|join| &mut join.relation);
     for factor in std::iter::once(&mut from.relation).chain(joined) {
         match factor {
@@ -117,79 +104,20 @@ fn name_subqueries(from: &mut TableWithJoins, unnamed: &mut usize) {
     }
 }
 
-/// Writes `*` as `a.*, b.*`, which takes no notice of what a subquery's `a` and `b` share.
-fn spell_wildcards(select: &mut ast::Select) {
-    let tables = select.from.iter().map(shown_tables).collect::<Option<Vec<_>>>();
-    let Some(tables) = tables.map(|it| it.concat()).filter(|it| it.len() > 1) else { return };
-    for item in std::mem::take(&mut select.projection) {
-        match item {
-            SelectItem::Wildcard(options) if options == Default::default() => {
-                select.projection.extend(tables.iter().map(|table| {
-                    let table = ast::SelectItemQualifiedWildcardKind::ObjectName(table.clone());
-                    SelectItem::QualifiedWildcard(table, options.clone())
-                }));
-            }
-            other => select.projection.push(other),
-        }
-    }
-}
-
-/// The names of these tables, if each has one, and `*` gives the columns of them all.
-fn shown_tables(from: &TableWithJoins) -> Option<Vec<ast::ObjectName>> {
-    use JoinOperator::*;
-    let shows_both = |join: &ast::Join| {
-        let is_outer = matches!(join.join_operator, LeftOuter(_) | RightOuter(_) | FullOuter(_));
-        is_outer
-            || matches!(join.join_operator, Join(_) | Inner(_) | Left(_) | Right(_) | CrossJoin(_))
-    };
-    let names = factors(from).map(|factor| match factor {
-        TableFactor::Table { alias: Some(alias), .. }
-        | TableFactor::Derived { alias: Some(alias), .. } => Some(alias.name.clone().into()),
-        TableFactor::Table { name, args: None, .. } if name.0.len() == 1 => Some(name.clone()),
-        _ => None,
-    });
-    from.joins.iter().all(shows_both).then(|| names.collect())?
-}
-
-/// Whether this is a subquery with no alias that selects, say, `a.id` and `b.id` after `USING (id)`.
-fn repeats_a_shared_name(factor: &TableFactor) -> bool {
-    let TableFactor::Derived { subquery, alias: None, .. } = factor else { return false };
-    let Some(select) = select_of(&subquery.body) else { return false };
-    let names = Vec::from_iter(select.projection.iter().filter_map(|item| {
-        let SelectItem::UnnamedExpr(value) = item else { return None };
-        match name_in(value).unwrap_or(value) {
-            ast::Expr::Identifier(name) => Some(&name.value),
-            ast::Expr::CompoundIdentifier(path) => path.last().map(|name| &name.value),
-            _ => None,
-        }
-    }));
-    let joins = sharings(select);
-    let is_shared =
-        |name| joins.iter().any(|it| it.names.as_ref().is_none_or(|it| it.contains(name)));
-    let shows = |table: &&String| {
-        use ast::SelectItemQualifiedWildcardKind::ObjectName;
-        let mut items = select.projection.iter();
-        items.any(|it| matches!(it, SelectItem::QualifiedWildcard(ObjectName(it), _) if plain(it) == **table))
-    };
-    let mut sharings = self::joins(select).into_iter().filter_map(Sharing::at_end);
-    sharings.any(|it| it.tables.iter().filter(shows).count() > 1)
-        || names.iter().enumerate().any(|(at, name)| names[..at].contains(name) && is_shared(name))
-}
-
 fn nested(joins: TableWithJoins) -> TableFactor {
     TableFactor::NestedJoin { table_with_joins: joins.into(), alias: None }
 }
 
 /// The joins whose shared columns a query may name.
 fn sharings(select: &ast::Select) -> Vec<Offered> {
-    let joins = joins(select).into_iter().filter_map(Sharing::at_end);
+    let joins = joins(&select.from).into_iter().filter_map(Sharing::at_end);
     joins.map(|it| Offered { table: it.table, names: it.names }).collect()
 }
 
 /// Pairs of a query's tables whose columns of this name, if both have one, are the same: a join's,
 /// and the one that it takes the column from.
 pub fn same_in(select: &ast::Select, name: &str) -> Vec<[String; 2]> {
-    let pairs = joins(select).into_iter().filter_map(|from| {
+    let pairs = joins(&select.from).into_iter().filter_map(|from| {
         let table = Sharing::at_end(from)?.table;
         Some(sources(from, name).into_iter().map(move |source| [table.clone(), source]))
     });
@@ -216,8 +144,8 @@ fn sources(from: &TableWithJoins, name: &str) -> Vec<String> {
 }
 
 /// All the joins whose tables a query may name.
-fn joins(select: &ast::Select) -> Vec<&TableWithJoins> {
-    let (mut unseen, mut found) = (Vec::from_iter(&select.from), Vec::new());
+pub fn joins(from: &[TableWithJoins]) -> Vec<&TableWithJoins> {
+    let (mut unseen, mut found) = (Vec::from_iter(from), Vec::new());
     while let Some(from) = unseen.pop() {
         found.push(from);
         for factor in factors(from) {
@@ -229,24 +157,25 @@ fn joins(select: &ast::Select) -> Vec<&TableWithJoins> {
     found
 }
 
-fn factors(from: &TableWithJoins) -> impl Iterator<Item = &TableFactor> {
+pub fn factors(from: &TableWithJoins) -> impl Iterator<Item = &TableFactor> {
     std::iter::once(&from.relation).chain(from.joins.iter().map(|join| &join.relation))
 }
 
 /// A join that shares columns between its sides.
-struct Sharing {
+#[derive(Clone, PartialEq)]
+pub struct Sharing {
     kind: JoinType,
     /// The columns of `USING`. A natural join has none.
-    names: Option<Vec<String>>,
+    pub names: Option<Vec<String>>,
     /// The table that the shared columns are said to be of.
     table: String,
     /// What the statement calls the tables that are joined.
-    tables: Vec<String>,
+    pub tables: Vec<String>,
 }
 
 impl Sharing {
     /// The last of these joins, if it shares columns.
-    fn at_end(from: &TableWithJoins) -> Option<Self> {
+    pub fn at_end(from: &TableWithJoins) -> Option<Self> {
         let (kind, constraint) = match &from.joins.last()?.join_operator {
             JoinOperator::Join(it) | JoinOperator::Inner(it) => (JoinType::Inner, it),
             JoinOperator::Left(it) | JoinOperator::LeftOuter(it) => (JoinType::Left, it),
@@ -310,7 +239,7 @@ pub fn is_shared(table: &str) -> bool {
     table.starts_with(['(', '\u{1}'])
 }
 
-fn table_names(from: &TableWithJoins) -> Vec<String> {
+pub fn table_names(from: &TableWithJoins) -> Vec<String> {
     let names = factors(from).flat_map(|factor| match factor {
         TableFactor::Table { alias: Some(alias), .. }
         | TableFactor::Derived { alias: Some(alias), .. }
@@ -323,7 +252,7 @@ fn table_names(from: &TableWithJoins) -> Vec<String> {
     names.collect()
 }
 
-fn plain(name: &ast::ObjectName) -> String {
+pub fn plain(name: &ast::ObjectName) -> String {
     match &name.0[..] {
         [ast::ObjectNamePart::Identifier(name)] => name.value.clone(),
         _ => name.to_string(),

@@ -265,9 +265,6 @@ def test_a_change_reads_only_the_rows_that_its_clause_has(lake, change, why):
         lake.sql(change)
 
 
-STILL_ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="keys printed alike")
-
-
 @pytest.mark.parametrize(
     "query",
     [
@@ -295,23 +292,34 @@ STILL_ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="keys
         "SELECT sum(z * 2)::TEXT, unnest([1]) FROM c GROUP BY k ORDER BY sum(z * 2)",
         "SELECT c.*, j::TEXT AS q, l FROM c, (SELECT j * 3 AS j, l FROM d) s "
         "GROUP BY q, j, k, z, l ORDER BY j, k",
-        "SELECT c.*, sum(j * 2)::TEXT, l FROM c, d GROUP BY k, z, l ORDER BY sum(j * 2), k",
-        "SELECT sum(z * 2)::TEXT FROM c WHERE EXISTS (SELECT x FROM a WHERE a.k <= c.k "
-        "ORDER BY x - z) GROUP BY k ORDER BY sum(z * 2)",
         "SELECT k AS q, -k AS k FROM (SELECT k + 0 AS k FROM c) GROUP BY q ORDER BY -k + 0 * q",
         "SELECT z FROM c ORDER BY (SELECT min(x) FROM a WHERE a.k = c.k), z",
         "SELECT k, sum(z)::BOOLEAN::INT AS q FROM c GROUP BY k::BOOLEAN::INT, k ORDER BY -q, k",
         "SELECT -z AS q FROM c ORDER BY q + 1, k + 1",
         "SELECT z FROM c WHERE EXISTS (SELECT x FROM a WHERE a.k = c.k ORDER BY x - z) ORDER BY z",
         "SELECT count(*) FROM a JOIN b USING (k) GROUP BY a.k ORDER BY k",
-        pytest.param(
-            "SELECT DISTINCT sum(z * 2)::TEXT FROM c GROUP BY k ORDER BY sum(z * 2)",
-            marks=STILL_ALIKE,
-        ),
     ],
 )
 def test_a_sort_key_is_not_taken_for_a_column_that_is_printed_alike(lake, query):
     assert rows(lake.sql(query).to_arrow()) == duckdb.connect().execute(TABLES + query).fetchall()
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT DISTINCT sum(z * 2)::TEXT FROM c GROUP BY k ORDER BY sum(z * 2)",
+        "SELECT sum(z * 2)::TEXT FROM c WHERE EXISTS (SELECT x FROM a WHERE a.k <= c.k "
+        "ORDER BY x - z) GROUP BY k ORDER BY sum(z * 2)",
+        "SELECT DISTINCT CAST(SUM(c.z) AS TEXT) FROM c GROUP BY k ORDER BY sum(z) DESC",
+        "SELECT c.*, sum(j * 2)::TEXT, l FROM c, d GROUP BY k, z, l ORDER BY sum(j * 2), k",
+        "SELECT k * (3 - z) AS q, k, z FROM c GROUP BY ALL ORDER BY k * 3 - z",
+        "SELECT DISTINCT k * (3 - z), k, z FROM c GROUP BY 1, 2, 3 ORDER BY k * 3 - z",
+        "SELECT DISTINCT z FROM (SELECT z + 0 AS z FROM c) GROUP BY z ORDER BY z::BOOLEAN::INT",
+    ],
+)
+def test_a_sort_key_that_could_be_mistaken_is_refused(lake, query):
+    with pytest.raises(ll.InvalidInputError, match="select it with AS"):
+        lake.sql(query)
 
 
 @pytest.mark.parametrize("items", ["a.k, c.k", "a.*, c.*", "*", "unnest({'p': x, 'q': z}), k"])
@@ -375,34 +383,47 @@ def test_a_wildcard_gives_every_column_of_a_subquery(lake, subquery, alias):
     assert_as_in_duckdb(lake, f"SELECT * FROM (SELECT {subquery}) {alias}")
 
 
-DROPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="`*` is left to DataFusion")
-
-
 @pytest.mark.parametrize(
     "tables",
     [
         "(SELECT a.*, c.* FROM a JOIN c USING (k))",
-        pytest.param("(SELECT a.k FROM a JOIN c USING (k)), c", marks=DROPPED),
-        pytest.param("(a CROSS JOIN c), (SELECT 1 FROM a JOIN c USING (k)) s", marks=DROPPED),
-        pytest.param(
-            "a, c WHERE EXISTS (SELECT 1 FROM a NATURAL JOIN c) ORDER BY -x", marks=DROPPED
-        ),
-        "a, c WHERE EXISTS (SELECT 1 FROM a NATURAL JOIN c)",
-        "a FULL JOIN b AS c ON a.k = c.k WHERE x IN (SELECT x FROM a JOIN c USING (k))",
-        "a, c, (SELECT 1 FROM a JOIN c USING (k)) s",
-        "a JOIN c ON a.k < c.k WHERE a.k IN (SELECT k FROM a JOIN c USING (k))",
+        "(SELECT a.k FROM a JOIN c USING (k)), c",
+        "a WHERE x IN (SELECT x FROM a JOIN c USING (k))",
+        "a, c WHERE EXISTS (SELECT 1 FROM a p NATURAL JOIN c q) ORDER BY -x",
+        "a JOIN c USING (k) WHERE x > (SELECT avg(x) FROM a JOIN c USING (k))",
     ],
 )
 def test_a_wildcard_takes_no_notice_of_the_joins_of_a_subquery(lake, tables):
     assert_as_in_duckdb(lake, f"SELECT * FROM {tables}")
 
 
-def test_a_subquery_that_shows_one_side_of_a_join_keeps_its_tables_names(lake):
-    subquery = "(SELECT a.*, d.* FROM a JOIN c USING (k), d)"
-    found = lake.sql(f"SELECT * FROM {subquery} WHERE a.k = 4 AND j = 3").to_arrow()
-    assert rows(found) == [(4, 30, 3, [1])]
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT * FROM (a CROSS JOIN c), (SELECT 1 FROM a JOIN c USING (k)) s",
+        "SELECT * FROM a, c WHERE EXISTS (SELECT 1 FROM a NATURAL JOIN c) ORDER BY -x",
+        "SELECT * EXCLUDE (x) FROM a, c WHERE EXISTS (SELECT 1 FROM a NATURAL JOIN c)",
+        "SELECT * FROM a JOIN b c ON a.k = c.k WHERE x IN (SELECT x FROM a JOIN c USING (k))",
+        "SELECT * FROM a p JOIN a q USING (x) WHERE EXISTS (SELECT 1 FROM a p JOIN a q USING (k))",
+        "WITH v AS (SELECT x FROM a JOIN c USING (k)), w AS (SELECT 1 FROM v) "
+        "SELECT * FROM a, c, w",
+    ],
+)
+def test_a_wildcard_that_would_drop_a_column_is_refused(lake, query):
+    with pytest.raises(ll.InvalidInputError, match="give them aliases"):
+        lake.sql(query)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_shared_column_and_its_source_are_one_key_of_a_rollup(lake):
-    assert_as_in_duckdb(lake, "SELECT k, a.k FROM a JOIN c USING (k) GROUP BY ROLLUP (k), a.k")
+@pytest.mark.parametrize("tables", ["a JOIN c USING (k)", "c NATURAL RIGHT JOIN a"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT k, a.k FROM @ GROUP BY ROLLUP (k), a.k",
+        "SELECT k, a.k FROM @ GROUP BY CUBE (1, 2)",
+        "SELECT a.k AS j, k FROM @ GROUP BY GROUPING SETS ((a.k), (k, a.k))",
+        "SELECT count(*) FROM @ GROUP BY ROLLUP (a.k + 1) ORDER BY k + 1",
+    ],
+)
+def test_grouping_sets_refuse_two_spellings_of_a_shared_column(lake, query, tables):
+    with pytest.raises(ll.InvalidInputError, match=r"either k or a\.k throughout"):
+        lake.sql(query.replace("@", tables))

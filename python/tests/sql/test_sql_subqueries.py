@@ -317,14 +317,3 @@ def test_a_change_by_key_may_hold_a_subquery(lake):
         DELETE FROM t WHERE id = ANY (SELECT k FROM b ORDER BY y LIMIT 2)
     """)
     assert sorted(rows(lake.sql("SELECT * FROM t").to_arrow())) == [(0,), (4,)]
-
-
-def test_grouping_sets_tell_a_shared_column_from_its_source(lake):
-    """DuckDB makes a null of a key that a set names twice, so it is given two columns."""
-    groups = "GROUP BY GROUPING SETS ((@), (k, @))"
-    ours = f"SELECT a.k AS j, k FROM a JOIN b USING (k) {groups.replace('@', 'a.k')}"
-    theirs = (
-        f"SELECT * FROM (SELECT a.k AS j, k FROM a JOIN b USING (k)) {groups.replace('@', 'j')}"
-    )
-    expected = duckdb.connect().execute(TABLES + theirs).fetchall()
-    assert Counter(rows(lake.sql(ours).to_arrow())) == Counter(expected)
