@@ -63,7 +63,7 @@ class HistoryEntry:
     """How many rows its new files hold."""
     bytes_added: int
     rows_deleted: int | None
-    """How many rows it marked dead, or None if it named them by key, or too many for the log."""
+    """How many rows it deleted or replaced. None if it named them by key, or that has expired."""
     writer: str | None
     sequence: int | None
     restored_version: int | None

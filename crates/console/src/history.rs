@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::TryStreamExt;
 use ledgerline_format::{Operation, Result, Time, Version};
 use serde::Serialize;
 
@@ -40,7 +41,8 @@ impl Subject {
         let head = self.logs.settled(&self.logs.log(table)).await?;
         let last = head.state.table.mark.version.min(until.unwrap_or(Version::MAX));
         let first = last.saturating_sub(PAGE - 1).max(first_in_log(&head));
-        let digests = self.digests(table, &head, first, last).await?;
+        let commits = self.logs.log(table).commits(&head, first..=last).try_concat().await?;
+        let digests = self.logs.digests(table, &commits).await?;
         let names = BTreeMap::from_iter(lake.state.catalog.names.iter().map(|(n, id)| (id, n)));
         let commits = digests.iter().rev().map(|commit| {
             let others = commit.tables.iter().filter(|&&other| other != table);

@@ -136,7 +136,7 @@ impl Subject {
         Ok(Activity::new(&commits, cut_short.unwrap_or(now - WINDOW), now))
     }
 
-    pub(crate) async fn digests(
+    async fn digests(
         &self,
         table: TableId,
         head: &Head,

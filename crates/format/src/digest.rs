@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attached, Commit, Mark, Operation, RequestId, TableId, Token};
+use crate::{Commit, IdSet, Mark, Operation, RequestId, TableId, Token};
 
 /// What history says of a commit. Its size does not depend on how much the commit did.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,12 +23,20 @@ pub struct Digest {
     pub rows_added: u64,
     /// How long its new files are.
     pub bytes_added: u64,
-    /// How many rows it marked dead, unless it named them by key or in a file of their own.
+    /// How many rows it marked dead, unless it named them by key or in a file that was not fetched.
     pub rows_killed: Option<u64>,
     /// Its named writer and batch.
     pub token: Option<Token>,
     /// All the tables of its transaction.
     pub tables: Arc<[TableId]>,
+}
+
+impl Digest {
+    /// Whether it took rows away by removing their files, which marks none of them dead.
+    pub fn replaces_files(&self) -> bool {
+        let is_restore = matches!(self.operation, Operation::Restore(_));
+        self.files_removed > 0 && !self.operation.keeps_rows() && !is_restore
+    }
 }
 
 impl From<&Commit> for Digest {
@@ -43,8 +51,7 @@ impl From<&Commit> for Digest {
             bytes_added: change.add.iter().map(|file| file.bytes).fold(0, u64::saturating_add),
             rows_killed: match &change.kill {
                 None => change.by_key.is_none().then_some(0),
-                Some(Attached::Inline(ids)) => Some(ids.len()),
-                Some(Attached::File { .. } | Attached::Files { .. }) => None,
+                Some(ids) => ids.get().map(IdSet::len),
             },
             token: change.token.clone(),
             tables: tables.clone(),

@@ -1,6 +1,8 @@
 //! A table's commits.
 
-use futures::TryStreamExt;
+use std::slice;
+
+use futures::{StreamExt, TryStreamExt};
 use ledgerline_format::Digest;
 use ledgerline_log::Head;
 use serde::{Serialize, Serializer};
@@ -27,7 +29,7 @@ pub struct HistoryEntry {
     pub rows_added: u64,
     /// How long its new files are.
     pub bytes_added: u64,
-    /// How many rows it marked dead, unless it named them by key, or they fill a file of their own.
+    /// How many rows it deleted or replaced. None if it named them by key, or what would tell has expired.
     pub rows_deleted: Option<u64>,
     /// Its named writer and batch.
     pub writer: Option<Token>,
@@ -84,12 +86,19 @@ impl Table {
         if first <= oldest && state.fence.checkpoint > 0 {
             // The oldest version's own segment may be trimmed.
             let view = logs.view(self.id, Target::Version(oldest)).await?;
-            digests.extend(view.tail.last().map(Digest::from).or(view.base.manifest.last.clone()));
+            match view.tail.last() {
+                Some(commit) => digests = logs.digests(self.id, slice::from_ref(commit)).await?,
+                None => digests.extend(view.base.manifest.last.clone().map(|last| Digest {
+                    rows_killed: last.rows_killed.filter(|_| !last.replaces_files()),
+                    ..last
+                })),
+            }
             first = oldest.saturating_add(1);
         }
-        let batches = logs.log(self.id).commits(head, first.max(oldest)..=latest);
-        let later = batches.map_ok(|commits| Vec::from_iter(commits.iter().map(Digest::from)));
-        digests.extend(later.try_concat().await?);
+        let mut batches = logs.log(self.id).commits(head, first.max(oldest)..=latest).boxed();
+        while let Some(commits) = batches.try_next().await? {
+            digests.extend(logs.digests(self.id, &commits).await?);
+        }
         Ok(digests)
     }
 }

@@ -1,5 +1,6 @@
 //! Reading logs. Nothing here writes, lists or waits for a writer.
 
+mod digests;
 mod end;
 mod floors;
 mod head;
