@@ -2,7 +2,9 @@
 
 use futures::{StreamExt, TryStreamExt, future};
 use indicatif::{HumanBytes, HumanCount};
-use ledgerline::{Batches, HistoryEntry, Operation, Settings, TableView, Target, Time, Version};
+use ledgerline::{
+    Batches, Error, HistoryEntry, Operation, Settings, TableView, Target, Time, Version,
+};
 use serde_json::json;
 
 use crate::context::Context;
@@ -32,7 +34,15 @@ impl When {
             return Ok(snapshot.table(table)?.clone());
         }
         let target = self.version.map(Target::Version).or(self.as_of.map(Target::AsOf));
-        Ok(context.table(table).await?.view(target.unwrap_or_default()).await?)
+        let lake = context.lake()?;
+        match (lake.table(table).await, self.as_of) {
+            // The table that had this name then may have been renamed or dropped since.
+            (Err(Error::NotFound(_)), Some(time)) => {
+                let snapshot = lake.snapshot(Some(&[table.to_owned()]), Some(time)).await?;
+                Ok(snapshot.table(table)?.clone())
+            }
+            (found, _) => Ok(found?.view(target.unwrap_or_default()).await?),
+        }
     }
 }
 
