@@ -4,7 +4,7 @@
 //! null. It also takes the end of the file, or any later quote, to close a quote that was left open.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, StringBuilder, new_null_array};
@@ -17,6 +17,13 @@ type Result<T> = std::result::Result<T, ArrowError>;
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 /// Of a value, and of the rows before it in its batch. Twice this fits an Arrow array.
 const MOST_BYTES: usize = 1_000_000_000;
+/// The usual separators: the byte, its name, and how to ask for it.
+const SEPARATORS: [(u8, &str, &str); 4] = [
+    (b',', "commas", "','"),
+    (b';', "semicolons", "';'"),
+    (b'\t', "tabs", "tab"),
+    (b'|', "bars", "'|'"),
+];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Place {
@@ -32,17 +39,18 @@ enum Place {
 pub struct Reader {
     pub names: Vec<String>,
     source: BufReader<File>,
+    separator: u8,
     line: u64,
     last_byte: u8,
 }
 
 impl Reader {
-    pub fn new(file: File) -> Result<Self> {
+    pub fn new(file: File, separator: u8) -> Result<Self> {
         let mut source = BufReader::new(file);
         if source.fill_buf()?.starts_with(BYTE_ORDER_MARK.as_bytes()) {
             source.consume(BYTE_ORDER_MARK.len());
         }
-        let mut reader = Self { names: Vec::new(), source, line: 1, last_byte: 0 };
+        let mut reader = Self { names: Vec::new(), source, separator, line: 1, last_byte: 0 };
         reader.names = reader.row()?.into_iter().flatten().map(Option::unwrap_or_default).collect();
         Ok(reader)
     }
@@ -85,7 +93,7 @@ impl Reader {
                     let (found, or_more) =
                         (values.len(), if values.len() > width { " or more" } else { "" });
                     return Err(bad(format!(
-                        "line {line} has {found} values{or_more}, and not {width}"
+                        "line {line} has {found} values{or_more}, and not {width} as the header has"
                     )));
                 }
                 values => return Ok(values),
@@ -102,6 +110,8 @@ impl Reader {
             self.source.consume(usize::from(byte.is_some()));
             let last = std::mem::replace(&mut self.last_byte, byte.unwrap_or_default());
             self.line += u64::from(byte == Some(b'\n'));
+            let is_separator = byte == Some(self.separator);
+            let ends_value = is_separator || matches!(byte, None | Some(b'\r' | b'\n'));
             place = match (place, byte) {
                 (Place::StartOfValue, None) if values.is_empty() => return Ok(None),
                 (Place::StartOfValue, Some(b'\n')) if last == b'\r' => place,
@@ -115,19 +125,19 @@ impl Reader {
                     Place::Quoted
                 }
                 (Place::Quoted, None) => return Err(unclosed(began_on)),
-                (_, None | Some(b',' | b'\r' | b'\n')) => {
+                (Place::PastQuote, _) if !ends_value => return Err(unclosed(began_on)),
+                (_, Some(byte)) if !ends_value => {
+                    text.push(byte);
+                    Place::Bare
+                }
+                _ => {
                     let not_text = |_| bad(format!("line {began_on} is not UTF-8"));
                     let value = String::from_utf8(std::mem::take(&mut text)).map_err(not_text)?;
                     values.push((place != Place::StartOfValue).then_some(value));
-                    if byte != Some(b',') || (1..values.len()).contains(&self.names.len()) {
+                    if !is_separator || (1..values.len()).contains(&self.names.len()) {
                         return Ok(Some(values));
                     }
                     Place::StartOfValue
-                }
-                (Place::PastQuote, _) => return Err(unclosed(began_on)),
-                (_, Some(byte)) => {
-                    text.push(byte);
-                    Place::Bare
                 }
             };
             if text.len() > MOST_BYTES {
@@ -135,6 +145,58 @@ impl Reader {
             }
         }
     }
+}
+
+/// Reads the value of `--separator`.
+pub fn separator(text: &str) -> std::result::Result<u8, &'static str> {
+    match text.as_bytes() {
+        b"tab" | b"\\t" => Ok(b'\t'),
+        [byte] if !b"\"\r\n".contains(byte) => Ok(*byte),
+        _ => Err("give one ASCII character other than a quote, or the word tab"),
+    }
+}
+
+/// Refuses a file whose first line has, outside of quotes, as many of another separator as of
+/// the one that is assumed.
+pub fn check_separator(file: File, assumed: u8) -> Result<()> {
+    let (mut counts, mut is_quoted, mut has_begun) = ([0_usize; 256], false, false);
+    for byte in BufReader::new(file).bytes() {
+        match byte? {
+            b'"' => is_quoted = !is_quoted,
+            b'\r' | b'\n' if has_begun && !is_quoted => break,
+            b'\r' | b'\n' => {}
+            byte => {
+                has_begun |= !BYTE_ORDER_MARK.as_bytes().contains(&byte);
+                counts[usize::from(byte)] += usize::from(!is_quoted);
+            }
+        }
+    }
+    let count = |byte: u8| counts[usize::from(byte)];
+    let others = SEPARATORS.into_iter().filter(|(byte, ..)| *byte != assumed);
+    match others.max_by_key(|(byte, ..)| count(*byte)) {
+        Some((byte, name, option)) if count(byte) >= count(assumed).max(1) => Err(bad(format!(
+            "its first line is separated by {name}: pass --separator {option}, or --separator {:?} \
+             if they are part of a column's name",
+            char::from(assumed)
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Refuses a first line that is a title, or whose separators have spaces after them.
+pub fn check_header(names: &[String]) -> Result<()> {
+    if let Some(at) = names.iter().position(String::is_empty) {
+        return Err(bad(format!(
+            "column {} has no name: the first line must be the header, with no title above it",
+            at + 1
+        )));
+    }
+    if names.len() > 1 && names[1..].iter().all(|name| name.starts_with(' ')) {
+        let problem = "a space follows each separator, and would be part of each name and value: \
+                       take those out, or to keep them pass --separator";
+        return Err(bad(problem.to_owned()));
+    }
+    Ok(())
 }
 
 fn truth(text: &str) -> Result<bool> {

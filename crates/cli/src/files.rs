@@ -20,39 +20,55 @@ const BATCH_ROWS: usize = 8192;
 
 type Reader = Box<dyn RecordBatchReader + Send>;
 
+/// How text files are written.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Dialect {
+    /// What separates the values of a CSV file, such as ';' or tab [default: a comma, or in a .tsv file a tab].
+    #[arg(long, alias = "delimiter", value_name = "CHARACTER", value_parser = csv::separator)]
+    separator: Option<u8>,
+}
+
 /// A file's columns. Those of a text file are guessed from all its rows.
-pub fn schema(path: &Path) -> Result<SchemaRef> {
-    columns(path).map_err(|error| unreadable(path, &error))
+pub fn schema(path: &Path, dialect: Dialect) -> Result<SchemaRef> {
+    columns(path, dialect).map_err(|error| unreadable(path, &error))
 }
 
 /// The rows of some files. Text is read as the types of `table`, so `007` stays a string.
-pub fn rows(paths: Vec<PathBuf>, table: SchemaRef) -> Rows {
+pub fn rows(paths: Vec<PathBuf>, dialect: Dialect, table: SchemaRef) -> Rows {
     let (progress, total) = (Progress::new("reading files").callback(), paths.len() as u64);
     let files = stream::iter(paths.into_iter().zip(0..)).map(move |(path, done)| {
         progress(done, total);
-        let reader = open(&path, &table).map_err(|error| unreadable(&path, &error))?;
+        let reader = open(&path, dialect, &table).map_err(|error| unreadable(&path, &error))?;
         Result::<_>::Ok(stream::iter(reader).map_err(move |error| unreadable(&path, &error)))
     });
     Rows::stream(files.try_flatten())
+}
+
+/// The lines of a text file, but for the empty ones.
+pub fn lines(path: &Path) -> Result<Vec<String>> {
+    let text = std::fs::read_to_string(path).map_err(|error| unreadable(path, &error.into()))?;
+    Ok(text.lines().filter(|line| !line.is_empty()).map(str::to_owned).collect())
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Parquet,
     Arrow,
-    Csv,
+    /// With its separator.
+    Csv(u8),
     Json,
 }
 
-fn kind(path: &Path) -> Result<Kind, ArrowError> {
+fn kind(path: &Path, Dialect { separator }: Dialect) -> Result<Kind, ArrowError> {
     let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
     match extension.to_str().unwrap_or_default() {
         "parquet" | "pq" => Ok(Kind::Parquet),
         "arrow" | "feather" => Ok(Kind::Arrow),
-        "csv" => Ok(Kind::Csv),
+        "csv" => Ok(Kind::Csv(separator.unwrap_or(b','))),
+        "tsv" => Ok(Kind::Csv(separator.unwrap_or(b'\t'))),
         "jsonl" | "ndjson" | "json" => Ok(Kind::Json),
         _ => {
-            let expected = "expected a .parquet, .csv, .jsonl or .arrow file";
+            let expected = "expected a .parquet, .csv, .tsv, .jsonl or .arrow file";
             Err(ArrowError::InvalidArgumentError(expected.to_owned()))
         }
     }
@@ -65,30 +81,31 @@ fn check_rereadable(path: &Path) -> Result<(), ArrowError> {
     is_plain.then_some(()).ok_or_else(|| ArrowError::InvalidArgumentError(problem.to_owned()))
 }
 
-fn columns(path: &Path) -> Result<SchemaRef, ArrowError> {
+fn columns(path: &Path, dialect: Dialect) -> Result<SchemaRef, ArrowError> {
     check_rereadable(path)?;
-    let looks = match kind(path)? {
-        Kind::Parquet | Kind::Arrow => return Ok(open(path, &Schema::empty())?.schema()),
-        Kind::Csv => {
+    let looks = match kind(path, dialect)? {
+        Kind::Parquet | Kind::Arrow => return Ok(open(path, dialect, &Schema::empty())?.schema()),
+        Kind::Csv(separator) => {
+            let named = csv_columns(path, separator, dialect, &Schema::empty())?;
             // Read through first, since Arrow would take in all that follows an open quote.
-            texts(path, &csv_columns(path)?)?.try_for_each(|batch| batch.map(drop))?;
+            texts(path, dialect, &named)?.try_for_each(|batch| batch.map(drop))?;
             let format = arrow::csv::reader::Format::default().with_header(true);
-            format.infer_schema(File::open(path)?, None)?.0
+            format.with_delimiter(separator).infer_schema(File::open(path)?, None)?.0
         }
         Kind::Json => json::reader::infer_json_schema(BufReader::new(File::open(path)?), None)?.0,
     };
     let mut guesses = Vec::from_iter(looks.fields().iter().map(|it| Guess::new(it.data_type())));
-    for batch in texts(path, &looks)? {
+    for batch in texts(path, dialect, &looks)? {
         guesses.iter_mut().zip(batch?.columns()).for_each(|(guess, column)| guess.see(column));
     }
     Ok(retyped(&looks, guesses.iter().map(Guess::finish)))
 }
 
-fn open(path: &Path, table: &Schema) -> Result<Reader, ArrowError> {
-    let named = match kind(path)? {
+fn open(path: &Path, dialect: Dialect, table: &Schema) -> Result<Reader, ArrowError> {
+    let named = match kind(path, dialect)? {
         Kind::Parquet => return Ok(Box::new(read_local(File::open(path)?, BATCH_ROWS)?)),
         Kind::Arrow => return arrow_file(File::open(path)?),
-        Kind::Csv => csv_columns(path)?,
+        Kind::Csv(separator) => csv_columns(path, separator, dialect, table)?,
         Kind::Json => table.clone(),
     };
     // The table itself refuses a column that it lacks, and a null where a value is required.
@@ -96,7 +113,7 @@ fn open(path: &Path, table: &Schema) -> Result<Reader, ArrowError> {
         table.field_with_name(field.name()).map_or(DataType::Utf8, |it| loosened(it.data_type()))
     });
     let schema = retyped(&named, kinds);
-    let (batches, typed) = (texts(path, &schema)?, schema.clone());
+    let (batches, typed) = (texts(path, dialect, &schema)?, schema.clone());
     let batches = batches.map(move |batch| {
         let batch = batch?;
         let columns = batch.columns().iter().zip(typed.fields()).map(|(column, field)| {
@@ -122,10 +139,10 @@ fn arrow_file(file: File) -> Result<Reader, ArrowError> {
 }
 
 /// A text file's rows, with its numbers and times still as they are written.
-fn texts(path: &Path, columns: &Schema) -> Result<Reader, ArrowError> {
+fn texts(path: &Path, dialect: Dialect, columns: &Schema) -> Result<Reader, ArrowError> {
     let schema = retyped(columns, columns.fields().iter().map(|it| as_text(it.data_type())));
-    if kind(path)? == Kind::Csv {
-        let (mut rows, typed) = (csv::Reader::new(File::open(path)?)?, schema.clone());
+    if let Kind::Csv(separator) = kind(path, dialect)? {
+        let (mut rows, typed) = (csv::Reader::new(File::open(path)?, separator)?, schema.clone());
         let kinds = Vec::from_iter(columns.fields().iter().map(|it| it.data_type().clone()));
         let batches = std::iter::from_fn(move || rows.columns(&kinds, BATCH_ROWS).transpose())
             .map(move |columns| RecordBatch::try_new(typed.clone(), columns?));
@@ -137,9 +154,21 @@ fn texts(path: &Path, columns: &Schema) -> Result<Reader, ArrowError> {
 }
 
 /// The columns that a CSV file's first line names, as text.
-fn csv_columns(path: &Path) -> Result<Schema, ArrowError> {
+fn csv_columns(
+    path: &Path,
+    separator: u8,
+    dialect: Dialect,
+    table: &Schema,
+) -> Result<Schema, ArrowError> {
     check_rereadable(path)?;
-    let names = csv::Reader::new(File::open(path)?)?.names.into_iter();
+    let names = csv::Reader::new(File::open(path)?, separator).map(|reader| reader.names);
+    let is_known = |name: &String| table.field_with_name(name).is_ok();
+    let fits = names.as_ref().is_ok_and(|names| names.iter().all(is_known));
+    if dialect.separator.is_none() && !fits {
+        csv::check_separator(File::open(path)?, separator)?;
+        names.iter().try_for_each(|names| csv::check_header(names))?;
+    }
+    let names = names?.into_iter();
     Ok(Schema::new(Vec::from_iter(names.map(|name| Field::new(name, DataType::Utf8, true)))))
 }
 

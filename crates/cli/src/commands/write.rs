@@ -15,9 +15,11 @@ use crate::{Progress, files, time};
 #[derive(Debug, clap::Args)]
 pub struct Create {
     table: String,
-    /// Take the columns and rows of this .parquet, .csv, .jsonl or .arrow file.
+    /// Take the columns and rows of this .parquet, .csv, .tsv, .jsonl or .arrow file.
     #[arg(long, value_name = "FILE")]
     from: PathBuf,
+    #[command(flatten)]
+    dialect: files::Dialect,
     /// Take only its columns.
     #[arg(long)]
     empty: bool,
@@ -49,13 +51,13 @@ impl Create {
             properties: self.property.into_iter().collect(),
             ..defaults
         };
-        let (name, schema) = (self.table, files::schema(&self.from)?);
+        let (name, schema) = (self.table, files::schema(&self.from, self.dialect)?);
         if self.empty {
             context.lake()?.create_table(&name, &schema, &options).await?;
             return context
                 .print_saved(json!({ "version": 0 }), format!("created {name}: version 0"));
         }
-        let rows = files::rows(vec![self.from], schema.clone());
+        let rows = files::rows(vec![self.from], self.dialect, schema.clone());
         let commit = context.lake()?.create_table_as(&name, &schema, &options, rows).await?;
         context.print_commit(format!("created {name} with {} rows", commit.rows_added), commit)
     }
@@ -64,9 +66,11 @@ impl Create {
 #[derive(Debug, clap::Args)]
 pub struct Append {
     table: String,
-    /// .parquet, .csv, .jsonl or .arrow files.
+    /// .parquet, .csv, .tsv, .jsonl or .arrow files.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
+    #[command(flatten)]
+    dialect: files::Dialect,
     /// Append exactly once, as this writer.
     #[arg(long, requires = "sequence", value_name = "NAME")]
     writer: Option<String>,
@@ -84,7 +88,8 @@ impl Append {
         if let Some((name, sequence)) = self.writer.zip(self.sequence) {
             table = table.once(Token { name, epoch: self.epoch, sequence });
         }
-        let commit = table.append(files::rows(self.files, table.schema().await?)).await?;
+        let commit =
+            table.append(files::rows(self.files, self.dialect, table.schema().await?)).await?;
         context.print_commit(format!("added {} rows to {}", commit.rows_added, self.table), commit)
     }
 }
@@ -92,8 +97,15 @@ impl Append {
 #[derive(Debug, clap::Args)]
 pub struct Import {
     table: String,
-    /// A folder, a prefix such as s3://bucket/old/, or one file. The files must stay there unchanged.
-    folder: String,
+    /// A folder, a prefix such as s3://bucket/old/, or any number of files. The files must stay there unchanged.
+    #[arg(required_unless_present = "files_from", value_name = "FOLDER|FILE")]
+    places: Vec<String>,
+    /// Import the files that this text file names, one on each line.
+    #[arg(long, value_name = "FILE", conflicts_with = "places")]
+    files_from: Option<PathBuf>,
+    /// State that the bucket's listing shows every file already, so that its lag is not measured.
+    #[arg(long)]
+    trust_listing: bool,
     /// Pass over the files that were imported before.
     #[arg(long)]
     only_new: bool,
@@ -104,10 +116,17 @@ pub struct Import {
 
 impl Import {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self { table: name, folder, only_new, key } = self;
-        let options = ImportOptions { only_new, table: TableOptions { key, ..Default::default() } };
+        let Self { table: name, places, files_from, trust_listing, only_new, key } = self;
+        let table = TableOptions { key, ..Default::default() };
+        let (lake, options) = (context.lake()?, ImportOptions { only_new, trust_listing, table });
         let progress = Progress::new("importing").callback();
-        let report = context.lake()?.import(&name, &folder, &options, progress).await?;
+        let report = match (files_from, &places[..]) {
+            (None, [place]) => lake.import(&name, place, &options, progress).await?,
+            (None, files) => lake.import_files(&name, files, &options, progress).await?,
+            (Some(list), _) => {
+                lake.import_files(&name, &files::lines(&list)?, &options, progress).await?
+            }
+        };
         let ImportReport { files, rows, version, left_out, .. } = &report;
         let mut text = format!("imported {rows} rows in {files} files: version {version}");
         if let Some(first) = left_out.first() {

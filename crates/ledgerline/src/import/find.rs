@@ -1,20 +1,23 @@
 //! Finds the files under a folder, and refuses folders that are more than their files.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::pin::pin;
 
-use futures::future::try_join_all;
-use futures::stream::{self, Stream, TryStreamExt};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use itertools::Itertools;
 use ledgerline_bucket::{Hedging, Listed, is_plain_key};
 use ledgerline_data::Source;
 use ledgerline_format::Location;
 
+use super::lag::{self, Listing};
 use super::outside::absolute;
 use super::paths::{self, MARKER_FOLDERS};
 use crate::{Error, Lake, Result, TableId, invalid};
 
 /// How much of a file is read at a time, to find its end.
 const STRIDE: u64 = 8 << 20;
+const LOOKS_AT_ONCE: usize = 32;
 
 /// A file to import.
 #[derive(Clone, Debug)]
@@ -26,49 +29,97 @@ pub struct Found {
 /// What lies under a folder.
 #[derive(Debug, Default)]
 pub struct Folder {
-    /// It ends in a slash.
+    /// It ends in a slash, unless the files lie in different stores.
     pub uri: String,
-    /// In the order of their names. There is at least one.
+    /// In the order of their names, or as they were given. There is at least one.
     pub files: Vec<Found>,
     /// The paths of the files that are taken to hold no rows.
     pub left_out: Vec<String>,
 }
 
 /// `place` is a folder, a prefix in a bucket, or one file.
-pub async fn find(lake: &Lake, place: &str) -> Result<Folder> {
+pub async fn under(lake: &Lake, place: &str, trusts_listing: bool) -> Result<Folder> {
     let place = absolute(place)?;
     refuse_what_listings_omit(&place)?;
-    let mut folder = Folder::at(place.trim_end_matches('/'));
-    if !std::path::Path::new(&place).is_file() {
-        let mut listing = pin!(list(folder.source(lake)?));
-        while let Some((path, bytes)) = listing.try_next().await? {
-            folder.consider(path, bytes)?;
-        }
-    }
+    let mut folder = Folder::listed(lake, &place).await?;
     if folder.files.is_empty()
-        && let Some((parent, name)) = place.rsplit_once('/')
         && let Some(bytes) = length(lake, &place).await?
+        // In a bucket, an empty object may stand for a folder.
+        && (bytes > 0 || !place.contains("://"))
     {
-        folder = Folder::at(parent);
-        folder.add(name, bytes)?;
+        return Folder::around(lake, vec![Found { uri: place, bytes }]).await;
+    }
+    let nothing = |hint| Error::NotFound(format!("there is no file to import at {place}{hint}"));
+    if place.contains("://") && !trusts_listing {
+        match lag::wait_out(lake, &folder.uri, folder.source(lake)?).await? {
+            Listing::Current => folder = Folder::listed(lake, &place).await?,
+            Listing::InDoubt(why) if folder.files.is_empty() => {
+                return Err(nothing(format!(" so far, but {why}")));
+            }
+            Listing::InDoubt(why) => return Err(why),
+        }
     }
     if folder.files.is_empty() {
         let hint = folder.left_out.first().map(|path| format!(", only such as {path}"));
-        let hint = hint.unwrap_or_default();
-        return Err(Error::NotFound(format!("there is no file to import at {place}{hint}")));
+        return Err(nothing(hint.unwrap_or_default()));
     }
-    if let Some(Found { uri, .. }) = folder.files.iter().find(|it| paths::is_reserved(&it.uri)) {
-        return Err(invalid(format!(
-            "a lake would take {uri} for the lake's own object: move or rename it"
-        )));
-    }
-    refuse_enclosing_tables(&folder, folder.source(lake)?).await?;
+    refuse_reserved(&folder.files)?;
+    refuse_enclosing_tables(lake, [folder.uri.trim_end_matches('/')].into()).await?;
     Ok(folder)
+}
+
+/// Each of `places` is a file. One that is named twice counts once.
+pub async fn named(lake: &Lake, places: &[String]) -> Result<Folder> {
+    let uris: Vec<_> = places.iter().map(|place| absolute(place)).try_collect()?;
+    let looks = Vec::from_iter(uris.into_iter().unique().map(|uri| async move {
+        match length(lake, &uri).await? {
+            Some(bytes) => Ok(Found { uri, bytes }),
+            None => Err(Error::NotFound(format!(
+                "there is no file to import at {uri}: a list names files, and no folders"
+            ))),
+        }
+    }));
+    Folder::around(lake, stream::iter(looks).buffered(LOOKS_AT_ONCE).try_collect().await?).await
+}
+
+fn refuse_reserved(files: &[Found]) -> Result<()> {
+    match files.iter().find(|it| paths::is_reserved(&it.uri)) {
+        Some(Found { uri, .. }) => Err(invalid(format!(
+            "a lake would take {uri} for the lake's own object: move or rename it"
+        ))),
+        None => Ok(()),
+    }
 }
 
 impl Folder {
     fn at(place: &str) -> Self {
         Self { uri: format!("{place}/"), ..Self::default() }
+    }
+
+    /// What a listing shows under `place` now.
+    async fn listed(lake: &Lake, place: &str) -> Result<Self> {
+        let mut folder = Self::at(place.trim_end_matches('/'));
+        if !std::path::Path::new(place).is_file() {
+            let mut listing = pin!(list(folder.source(lake)?));
+            while let Some((path, bytes)) = listing.try_next().await? {
+                folder.consider(path, bytes)?;
+            }
+        }
+        folder.left_out.retain(|path| !path.contains(lag::MARKER));
+        Ok(folder)
+    }
+
+    /// The innermost folder that holds these files, as if it held no others.
+    async fn around(lake: &Lake, files: Vec<Found>) -> Result<Self> {
+        let first = &files.first().ok_or_else(|| invalid("the list of files is empty"))?.uri;
+        let mut above = first.rmatch_indices('/').map(|(end, _)| &first[..=end]);
+        let uri = above.find(|folder| files.iter().all(|it| it.uri.starts_with(folder)));
+        let uri = uri.unwrap_or_default().to_owned();
+        files.iter().try_for_each(|it| refuse_table(&it.uri))?;
+        refuse_reserved(&files)?;
+        let parents = files.iter().filter_map(|it| Some(it.uri.rsplit_once('/')?.0)).collect();
+        refuse_enclosing_tables(lake, parents).await?;
+        Ok(Self { uri, files, left_out: Vec::new() })
     }
 
     fn source(&self, lake: &Lake) -> Result<Source> {
@@ -144,12 +195,18 @@ pub fn belongs_to(uri: &str, format: &str) -> Error {
 }
 
 /// Looks in each folder above for the metadata of a table. One that may not be listed may hold it.
-async fn refuse_enclosing_tables(folder: &Folder, Source { objects, key }: Source) -> Result<()> {
-    let root = folder.uri.strip_suffix(&key).unwrap_or_default();
-    let ancestors = [""].into_iter().chain(key.match_indices('/').map(|(end, _)| &key[..=end]));
-    let prefixes = ancestors.flat_map(|above| MARKER_FOLDERS.map(|name| format!("{above}{name}/")));
-    let look = async |prefix: String| {
-        let place = format!("{root}{prefix}");
+async fn refuse_enclosing_tables(lake: &Lake, folders: BTreeSet<&str>) -> Result<()> {
+    let mut places = BTreeMap::new();
+    for folder in folders.into_iter().map(Folder::at) {
+        let Source { objects, key } = folder.source(lake)?;
+        let root = folder.uri.strip_suffix(&key).unwrap_or_default();
+        let ancestors = [""].into_iter().chain(key.match_indices('/').map(|(end, _)| &key[..=end]));
+        for key in ancestors.flat_map(|above| MARKER_FOLDERS.map(|name| format!("{above}{name}/")))
+        {
+            places.insert(format!("{root}{key}"), Source { objects: objects.clone(), key });
+        }
+    }
+    let look = async |(place, Source { objects, key: prefix }): (String, Source)| {
         let unseen = |why: &dyn std::fmt::Display| {
             invalid(format!(
                 "these files may belong to another table, as {place} cannot be listed ({why}): \
@@ -171,7 +228,8 @@ async fn refuse_enclosing_tables(folder: &Folder, Source { objects, key }: Sourc
         };
         names.iter().try_for_each(|name| refuse_table(&format!("{place}{name}")))
     };
-    try_join_all(Vec::from_iter(prefixes.map(look))).await.map(drop)
+    let looks = Vec::from_iter(places.into_iter().map(look));
+    stream::iter(looks).buffered(LOOKS_AT_ONCE).try_collect().await
 }
 
 /// What is in a local folder, if there is one. Unlike a bucket, this follows a link.

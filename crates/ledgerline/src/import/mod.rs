@@ -2,6 +2,7 @@
 
 mod find;
 mod inspect;
+mod lag;
 mod outside;
 mod paths;
 mod reach;
@@ -25,6 +26,8 @@ use crate::{
 pub struct ImportOptions {
     /// Passes over the files that were imported before, instead of refusing them all.
     pub only_new: bool,
+    /// States that the bucket's listing shows every file already, so that its lag is not measured.
+    pub trust_listing: bool,
     /// For the table, if it has to be created.
     pub table: TableOptions,
 }
@@ -65,7 +68,7 @@ impl Lake {
     /// Adds the Parquet files under a folder or a prefix to a table, in place and as one commit.
     ///
     /// A missing table is created with the first file's columns. Every file is read through first,
-    /// and `progress` hears how many have been, and of how many.
+    /// and `progress` hears how many have been, and of how many. A listing that lags is waited for.
     pub async fn import(
         &self,
         name: &str,
@@ -74,7 +77,30 @@ impl Lake {
         progress: impl Fn(u64, u64) + Sync,
     ) -> Result<ImportReport> {
         self.outside().trust(place)?;
-        let folder = find::find(self, place).await?;
+        let folder = Box::pin(find::under(self, place, options.trust_listing)).await?;
+        self.import_found(name, folder, options, progress).await
+    }
+
+    /// Like [`Self::import`], for exactly these files. No listing need show them.
+    pub async fn import_files(
+        &self,
+        name: &str,
+        files: &[String],
+        options: &ImportOptions,
+        progress: impl Fn(u64, u64) + Sync,
+    ) -> Result<ImportReport> {
+        files.iter().try_for_each(|file| self.outside().trust(file))?;
+        let folder = Box::pin(find::named(self, files)).await?;
+        self.import_found(name, folder, options, progress).await
+    }
+
+    async fn import_found(
+        &self,
+        name: &str,
+        folder: Folder,
+        options: &ImportOptions,
+        progress: impl Fn(u64, u64) + Sync,
+    ) -> Result<ImportReport> {
         let table = match self.table(name).await {
             Err(Error::NotFound(_)) => {
                 match self.create_from(name, &folder, options, &progress).await {

@@ -19,7 +19,13 @@ fn write(folder: &Path, name: &str, batch: &RecordBatch) {
 
 async fn import(lake: &Lake, place: &Path, only_new: bool) -> Result<ImportReport> {
     let table = TableOptions { retention: Duration::from_secs(600), ..TableOptions::default() };
-    lake.import("t", place.to_str().unwrap(), &ImportOptions { only_new, table }, |_, _| ()).await
+    lake.import(
+        "t",
+        place.to_str().unwrap(),
+        &ImportOptions { only_new, table, ..Default::default() },
+        |_, _| (),
+    )
+    .await
 }
 
 fn three_files() -> tempfile::TempDir {
