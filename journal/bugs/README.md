@@ -299,11 +299,14 @@ One that is marked open may be so only in part, and its file says which.
 - [A join of two sorted sides was taken to be sorted by both](join-taken-for-sorted.md)
 - [A rank of groups was taken for their key](rank-taken-for-a-key.md)
 - [A recursive `UNION` lost rows](recursive-union-lost-rows.md)
-- [A sort key is taken for a column that is printed alike](sort-key-printed-alike.md) **Open**
+- [A sort key is taken for a column that is printed alike](sort-key-printed-alike.md)
 - [`ORDER BY (2)` did not sort](sorted-by-a-place-in-brackets.md)
 - [A value beside `unnest` was taken for the column that it reads](value-lost-beside-unnest.md)
-- [`*` drops a column that a subquery's join shares](wildcard-drops-a-shared-column.md) **Open**
-- [`ROLLUP` takes a shared column and its source for two keys](rollup-of-a-shared-column.md) **Open**
+- [`*` drops a column that a subquery's join shares](wildcard-drops-a-shared-column.md)
+- [`ROLLUP` takes a shared column and its source for two keys](rollup-of-a-shared-column.md)
+- [`--as-of` found no table after a drop or a rename](as-of-after-a-drop.md)
+- [History lost the count of a large delete](history-lost-a-count.md)
+- [A file with semicolons became one column](csv-with-another-separator.md)
 - [Some queries that DuckDB answers are refused](valid-queries-that-are-refused.md) **Open**
 - [Groups could not be sorted by a value that has no name](sorted-by-a-value-with-no-name.md)
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)
