@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_bucket::{Env, Objects, Policy};
 use ledgerline_console::{Args, Console, Subject};
 use ledgerline_log::Logs;
-use ledgerline_serve::Listen;
+use ledgerline_serve::{DefaultToken, Listen, make_private};
 
 use crate::plan::{PLAN_FILE, Plan, connect, wall_clock};
 use crate::preload::{begin_expiry, dawn, preload};
@@ -131,6 +131,7 @@ pub async fn run(
     begin_expiry(&workload, store.connect()?, dawn, wall_clock() + curtain(&workload)).await?;
     store.slow_down(&workload.store).await?;
     if console {
+        make_private(std::io::stderr())?;
         eprintln!("Watch it at {}", start_console(&store).await?);
     }
 
@@ -158,10 +159,12 @@ async fn start_console(store: &Store) -> Result<String> {
     let endpoints = listed.iter().flat_map(|list| list.split(',')).map(String::from).collect();
     let subject =
         Subject { uri, logs: Logs::new(objects, ledgerline_manifest::Shape::USUAL), endpoints };
-    let console = Console::bind(subject, Args { listen: Listen::loopback(), token: None }).await?;
-    let url = console.url();
+    let args =
+        Args { listen: Listen::loopback(), token: None, default_token: DefaultToken::default() };
+    let console = Console::bind(subject, args).await?;
+    let link = console.link();
     tokio::spawn(console.run(std::future::pending()));
-    Ok(url)
+    Ok(link)
 }
 
 pub async fn prepare(choice: Choice, lake: &str) -> Result<()> {

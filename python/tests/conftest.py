@@ -15,6 +15,8 @@ import requests
 
 # Nearly every test starts a lake. Those that are about starting one take this away.
 os.environ["LEDGERLINE_CREATE"] = "1"
+# Likewise, only the tests of tokens have a server make one up.
+os.environ["LEDGERLINE_NO_TOKEN"] = "1"
 
 SCHEMA = pa.schema([("id", pa.int64()), ("depot", pa.string()), ("kg", pa.float64())])
 

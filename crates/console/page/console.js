@@ -235,7 +235,16 @@ const panels = {
   history: panel(["history"], () => ofTable(state.until === null ? "/history" : `/history?until=${state.until}`), drawHistory),
 };
 
+/** Keeps the token of a printed link, and takes it out of the address bar. */
+function takeToken() {
+  const token = location.hash.match(/^#token=(.+)/)?.[1];
+  if (!token) return;
+  sessionStorage.setItem("token", token);
+  window.history.replaceState(null, "", location.pathname);
+}
+
 function refresh() {
+  takeToken();
   $("overview").hidden = Boolean(chosen());
   $("table").hidden = !chosen();
   document.title = [chosen(), "Ledgerline"].filter(Boolean).join(" · ");

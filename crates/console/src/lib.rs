@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use ledgerline_format::{Result, TableId};
 use ledgerline_log::{Head, Logs};
-use ledgerline_serve::{Access, Listen};
+use ledgerline_serve::{Access, DefaultToken, Listen, console_link};
 
 /// A head this old is good enough, so that many viewers cost the bucket little more than one.
 const FRESH: Duration = Duration::from_secs(1);
@@ -26,9 +26,13 @@ pub struct Args {
     /// Where it listens.
     #[command(flatten)]
     pub listen: Listen,
-    /// What viewers must know. Needed to listen anywhere but on loopback.
+    /// What viewers must know. By default one is made up and printed. Set it by the variable:
+    /// other users can read a command line.
     #[arg(long, env = "LEDGERLINE_CONSOLE_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
+    /// What to do without one.
+    #[command(flatten)]
+    pub default_token: DefaultToken,
 }
 
 /// What a console shows.
@@ -60,17 +64,29 @@ impl Subject {
 pub struct Console {
     server: ledgerline_serve::Server,
     routes: axum::Router,
+    new_token: Option<String>,
 }
 
 impl Console {
     /// Makes no request of the bucket.
     pub async fn bind(subject: Subject, args: Args) -> Result<Self> {
-        let access = Access::new(args.token.as_deref())?;
-        let server = args.listen.bind(access.authenticates()).await?;
-        Ok(Self { server, routes: routes::all(subject, access)? })
+        let new_token = args.default_token.make().filter(|_| args.token.is_none());
+        let access = Access::new(args.token.as_deref().or(new_token.as_deref()))?;
+        let server = args.listen.bind_for(access).await?;
+        Ok(Self { server, routes: routes::all(subject, access)?, new_token })
     }
 
-    /// Where to point a browser.
+    /// The token that it made up, if it did.
+    pub fn new_token(&self) -> Option<&str> {
+        self.new_token.as_deref()
+    }
+
+    /// Where to point a browser. The link holds the token that was made up, so it is a secret.
+    pub fn link(&self) -> String {
+        console_link(&self.url(), self.new_token())
+    }
+
+    /// Where it listens.
     pub fn url(&self) -> String {
         self.server.url()
     }

@@ -14,10 +14,11 @@ use ledgerline_console::{Args, Console, Subject};
 use ledgerline_format::{Change, Token};
 use ledgerline_kit::Process;
 use ledgerline_relay::{Member, Relay, Via};
-use ledgerline_serve::Listen;
+use ledgerline_serve::{DefaultToken, Listen};
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde_json::{Value, json};
 
+const NO_TOKEN: DefaultToken = DefaultToken { no_token: true };
 const TOKEN: &str = "correct-horse-battery";
 
 struct Lake(Arc<Memory>);
@@ -36,7 +37,11 @@ impl Lake {
 
     async fn console(&self, token: Option<&str>, endpoints: Vec<String>) -> Viewer {
         let Process { logs, bucket, .. } = self.process();
-        let args = Args { listen: Listen::loopback(), token: token.map(String::from) };
+        let args = Args {
+            listen: Listen::loopback(),
+            token: token.map(String::from),
+            default_token: NO_TOKEN,
+        };
         let subject = Subject { uri: "memory:".to_owned(), logs, endpoints };
         let console = Console::bind(subject, args).await.unwrap();
         let url = console.url();
@@ -197,9 +202,9 @@ async fn without_a_good_token_it_serves_only_this_machine() {
     for (token, may) in
         [(None, false), (Some(""), false), (Some("short"), false), (Some(TOKEN), true)]
     {
-        let listen = Listen { listen: "0.0.0.0:0".to_owned(), ..Listen::loopback() };
+        let listen = Listen { listen: "0.0.0.0:0".to_owned(), no_tls: true, ..Listen::loopback() };
         let subject = Subject { uri: String::new(), logs: lake.process().logs, endpoints: vec![] };
-        let args = Args { listen, token: token.map(String::from) };
+        let args = Args { listen, token: token.map(String::from), default_token: NO_TOKEN };
         assert_eq!(Console::bind(subject, args).await.is_ok(), may);
     }
 }

@@ -13,7 +13,7 @@ use clap::Parser;
 use ledgerline::{Lake, Operation, Options, Table, TableOptions, Via};
 use ledgerline_format::{Basis, Bounds, Change, ColumnBounds, DataFile, Location, Value};
 use ledgerline_manifest::attach_ids;
-use ledgerline_serve::Listen;
+use ledgerline_serve::{DefaultToken, Listen};
 
 const COLUMNS: i32 = 8;
 
@@ -83,9 +83,10 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
     let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     let listen = Listen { listen: address.to_string(), ..Listen::loopback() };
-    let args = ledgerline_iceberg::Args { listen, token: None, read_token: None };
+    let default_token = DefaultToken { no_token: true };
+    let args = ledgerline_iceberg::Args { listen, token: None, read_token: None, default_token };
     let apart = Lake::open(&uri, Options::default())?;
-    tokio::spawn(ledgerline_iceberg::serve(apart, args, std::future::pending()));
+    tokio::spawn(ledgerline_iceberg::Server::bind(args).await?.run(apart, std::future::pending()));
 
     let (writer, first, began) = (table.clone(), table.version().await?, Instant::now());
     tokio::spawn(async move {

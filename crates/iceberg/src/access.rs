@@ -10,7 +10,7 @@ use crate::failure::{Failure, Result};
 pub struct Tokens {
     /// None if there is only a token for reading.
     write: Option<Access>,
-    read: Access,
+    pub read: Access,
 }
 
 impl Tokens {
@@ -23,7 +23,7 @@ impl Tokens {
         Ok(Self { write: Some(Access::new(write)?).filter(|_| !is_read_only), read })
     }
 
-    pub fn are_required(&self) -> bool {
+    fn are_required(&self) -> bool {
         self.read.authenticates()
     }
 

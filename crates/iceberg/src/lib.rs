@@ -28,7 +28,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use ledgerline::{Lake, Result, TableId};
-use ledgerline_serve::Listen;
+use ledgerline_serve::{DefaultToken, Listen};
 use lru::LruCache;
 use parking_lot::Mutex;
 
@@ -41,12 +41,16 @@ pub struct Args {
     /// Where to listen.
     #[command(flatten)]
     pub listen: Listen,
-    /// The bearer token that may read and write. Off loopback, one of the two tokens is required.
+    /// The bearer token that may read and write. With neither token, one is made up and printed.
+    /// Set them by their variables: other users can read a command line.
     #[arg(long, env = "LEDGERLINE_ICEBERG_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
     /// The bearer token that may only read.
     #[arg(long, env = "LEDGERLINE_ICEBERG_READ_TOKEN", hide_env_values = true)]
     pub read_token: Option<String>,
+    /// What to do with neither.
+    #[command(flatten)]
+    pub default_token: DefaultToken,
 }
 
 const CLIENTS_AT_ONCE: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
@@ -62,10 +66,36 @@ struct Catalog {
     noting: Mutex<LruCache<(u64, TableId), Turn>>,
 }
 
-/// Serves the catalog until `stop` is done.
-pub async fn serve(lake: Lake, args: Args, stop: impl Future<Output = ()>) -> Result<()> {
-    let tokens = Tokens::new(args.token.as_deref(), args.read_token.as_deref())?;
-    let server = args.listen.bind(tokens.are_required()).await?;
-    let (mirrors, noting) = (Mirrors::new(), Mutex::new(LruCache::new(CLIENTS_AT_ONCE)));
-    server.run(routes::router(Catalog { lake, mirrors, noting }, tokens), stop).await
+/// A catalog with its socket open.
+pub struct Server {
+    socket: ledgerline_serve::Server,
+    tokens: Tokens,
+    new_token: Option<String>,
+}
+
+impl Server {
+    /// Makes no request of the bucket.
+    pub async fn bind(args: Args) -> Result<Self> {
+        let (write, read) = (args.token.as_deref(), args.read_token.as_deref());
+        let new_token = args.default_token.make().filter(|_| write.or(read).is_none());
+        let tokens = Tokens::new(write.or(new_token.as_deref()), read)?;
+        Ok(Self { socket: args.listen.bind_for(tokens.read).await?, tokens, new_token })
+    }
+
+    /// Where engines reach it.
+    pub fn url(&self) -> String {
+        self.socket.url()
+    }
+
+    /// The token that it made up, if it did.
+    pub fn new_token(&self) -> Option<&str> {
+        self.new_token.as_deref()
+    }
+
+    /// Serves the lake until `stop` is done.
+    pub async fn run(self, lake: Lake, stop: impl Future<Output = ()>) -> Result<()> {
+        let Self { socket: server, tokens, .. } = self;
+        let (mirrors, noting) = (Mirrors::new(), Mutex::new(LruCache::new(CLIENTS_AT_ONCE)));
+        server.run(routes::router(Catalog { lake, mirrors, noting }, tokens), stop).await
+    }
 }

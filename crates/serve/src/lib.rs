@@ -3,7 +3,9 @@
 mod access;
 mod listen;
 mod monitor;
+mod token;
 
 pub use access::{Access, bearer};
 pub use listen::{Listen, Server, terminated};
 pub use monitor::{encode_metric, health, health_by, metrics};
+pub use token::{DefaultToken, console_link, make_private};

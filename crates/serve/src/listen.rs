@@ -11,6 +11,8 @@ use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use ledgerline_format::{Error, Result};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::Access;
+
 /// How long requests under way may take once the server has been told to stop.
 const DRAIN: Duration = Duration::from_secs(10);
 /// Hundreds of writers may connect at the same instant.
@@ -29,25 +31,57 @@ pub struct Listen {
     /// The certificate's PEM private key.
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
+    /// Take tokens over plain HTTP off loopback, as behind a proxy that adds TLS.
+    #[arg(long, conflicts_with = "tls_cert")]
+    pub no_tls: bool,
 }
 
 impl Listen {
     /// Any free port on loopback, without TLS.
     pub fn loopback() -> Self {
-        Self { listen: "127.0.0.1:0".to_owned(), tls_cert: None, tls_key: None }
+        Self { listen: "127.0.0.1:0".to_owned(), tls_cert: None, tls_key: None, no_tls: false }
     }
 
     /// Opens the socket. Only a server that authenticates its callers may leave loopback.
     pub async fn bind(&self, authenticates: bool) -> Result<Server> {
-        let failed = |e| Error::InvalidInput(format!("cannot listen on {}: {e}", self.listen));
-        let address = tokio::net::lookup_host(&self.listen).await.map_err(failed)?.next();
-        let address = address.ok_or_else(|| failed(std::io::ErrorKind::NotFound.into()))?;
+        self.bind_at(self.address().await?, authenticates).await
+    }
+
+    /// Opens the socket of a server whose callers send their token, which needs TLS off loopback.
+    pub async fn bind_for(&self, access: Access) -> Result<Server> {
+        let address = self.address().await?;
+        let is_exposed = !address.ip().is_loopback() && self.tls().is_none();
+        if access.authenticates() && is_exposed && !self.no_tls {
+            return Err(Error::InvalidInput(format!(
+                "tokens would travel to {address} in the clear: give --tls-cert and --tls-key, \
+                 or --no-tls if the network or a proxy protects them"
+            )));
+        }
+        self.bind_at(address, access.authenticates()).await
+    }
+
+    fn tls(&self) -> Option<(&PathBuf, &PathBuf)> {
+        self.tls_cert.as_ref().zip(self.tls_key.as_ref())
+    }
+
+    fn failure(&self, error: &std::io::Error) -> Error {
+        Error::InvalidInput(format!("cannot listen on {}: {error}", self.listen))
+    }
+
+    async fn address(&self) -> Result<SocketAddr> {
+        let found = tokio::net::lookup_host(&self.listen).await;
+        let first = found.and_then(|mut all| all.next().ok_or(std::io::ErrorKind::NotFound.into()));
+        first.map_err(|error| self.failure(&error))
+    }
+
+    async fn bind_at(&self, address: SocketAddr, authenticates: bool) -> Result<Server> {
+        let failed = |error| self.failure(&error);
         if !address.ip().is_loopback() && !authenticates {
             return Err(Error::InvalidInput(format!(
                 "{address} can be reached from other machines: set a token, or listen on 127.0.0.1"
             )));
         }
-        let tls = match self.tls_cert.as_ref().zip(self.tls_key.as_ref()) {
+        let tls = match self.tls() {
             Some((cert, key)) => {
                 Some(RustlsConfig::from_pem_file(cert, key).await.map_err(failed)?)
             }

@@ -2,11 +2,12 @@
 
 import os
 import shutil
+import subprocess
 
 import ledgerline as ll
 import pyarrow as pa
 import pytest
-from conftest import SCHEMA, Server, rows
+from conftest import SCHEMA, Server, command, rows
 from playwright.sync_api import expect, sync_playwright
 
 HOSTILE = "<img src=x onerror=alert(1)>"
@@ -88,3 +89,21 @@ def test_it_asks_for_its_token(folder, table, page):
         page.get_by_role("button", name="Open").click()
         expect(page.locator("#tables")).to_contain_text(table.name)
         expect(page.locator("#login")).to_be_hidden()
+
+
+def test_the_link_that_it_prints_opens_it_and_keeps_its_token_from_the_address_bar(
+    folder, table, page, monkeypatch
+):
+    monkeypatch.delenv("LEDGERLINE_NO_TOKEN")
+    words = [command(), "--lake", folder, "console"]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as console:
+        try:
+            link = console.stdout.readline().strip()
+            page.goto(link.partition("#")[0])
+            expect(page.locator("#login")).to_be_visible()
+            for visit in lambda: page.goto(link), page.reload:
+                visit()
+                expect(page.locator("#tables")).to_contain_text(table.name)
+                assert "token" not in page.url
+        finally:
+            console.terminate()

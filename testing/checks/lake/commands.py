@@ -97,10 +97,10 @@ def _server(options, cluster, name, verb, skewable=False):
     keys, address = cluster.keys, next(cluster.addresses)
     url = f"http://{cluster.network.link('anyone', name, cluster.front(name, address))}"
     env = tables.Place(options.lake, cluster.endpoints(name), keys).variables()
-    tokens = ["--token", keys["secret_access_key"]]
-    tokens += ["--read-token", keys["read_only_secret_access_key"]]
+    env["LEDGERLINE_ICEBERG_TOKEN"] = keys["secret_access_key"]
+    env["LEDGERLINE_ICEBERG_READ_TOKEN"] = keys["read_only_secret_access_key"]
     command = [options.binary, "--lake", options.lake, verb, "--listen", address]
-    command += {"relay": ["--advertise", url], "iceberg": tokens}.get(verb, [])
+    command += ["--advertise", url] if verb == "relay" else []
     server = Process(name, command, cluster.folder, env, address, skewable or cluster.meddled)
     cluster.callback(server.kill)
     return server.start(), url
@@ -219,8 +219,8 @@ def run_keys(options):
     names = {
         "AWS_ACCESS_KEY_ID": "access_key_id",
         "AWS_SECRET_ACCESS_KEY": "secret_access_key",
-        "CHECK_TOKEN": "secret_access_key",
-        "CHECK_READ_TOKEN": "read_only_secret_access_key",
+        "LEDGERLINE_ICEBERG_TOKEN": "secret_access_key",
+        "LEDGERLINE_ICEBERG_READ_TOKEN": "read_only_secret_access_key",
     }
     for variable, key in names.items():
         print(f"export {variable}={shlex.quote(keys[key])}")

@@ -1,6 +1,7 @@
 """A store on this machine, with a proxy on every link and a disk of its own for each node."""
 
 import json
+import os
 import secrets
 import shutil
 import subprocess
@@ -154,4 +155,5 @@ class Cluster(ExitStack):
 
 
 def store_keys(binary, secret):
-    return json.loads(subprocess.check_output([binary, "store", "keys", "--secret", secret]))
+    env = os.environ | {"LEDGERLINE_STORE_SECRET": secret}
+    return json.loads(subprocess.check_output([binary, "store", "keys"], env=env))

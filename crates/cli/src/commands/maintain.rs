@@ -61,7 +61,7 @@ async fn serve(
     listen: &Listen,
     access: Access,
 ) -> Result<MaintainReport> {
-    let (stop, server) = (terminated(), listen.bind(access.authenticates()).await?);
+    let (stop, server) = (terminated(), listen.bind_for(access).await?);
     let mut registry = Registry::with_prefix("ledgerline_maintain");
     registry.register_collector(Box::new(Counters(maintainer.clone())));
     let guard = move |request: Request| ready(access.check(&request).map(|()| request));

@@ -1,10 +1,10 @@
 //! The commands.
 
-mod console;
 mod demo;
 mod maintain;
 mod pins;
 mod read;
+mod servers;
 mod sql;
 mod upkeep;
 mod write;
@@ -124,11 +124,8 @@ impl Command {
                 Ok(ledgerline_relay::http::serve(objects, args, ledgerline_serve::terminated())
                     .await?)
             }
-            Self::Iceberg(args) => {
-                let (lake, stop) = (context.lake()?.clone(), ledgerline_serve::terminated());
-                Ok(ledgerline_iceberg::serve(lake, args, stop).await?)
-            }
-            Self::Console(args) => console::run(context, args).await,
+            Self::Iceberg(args) => servers::catalog(context, args).await,
+            Self::Console(args) => servers::console(context, args).await,
             Self::Store(command) => Ok(command.run().await?),
             Self::Cluster(command) => Ok(command.run(context.json).await?),
             Self::Demo(command) => command.run(context).await,
