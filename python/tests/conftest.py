@@ -50,6 +50,10 @@ def run_json(*arguments):
     return json.loads(done.stdout)
 
 
+def found_store(folder):
+    subprocess.run([command(), "store", "found", "--dir", folder], check=True)
+
+
 class Server:
     """A server of the command, with its `url` and its `log`. Leaving the block sends SIGTERM."""
 

@@ -10,7 +10,7 @@ import traceback
 import ledgerline as ll
 import pytest
 import requests
-from conftest import SCHEMA, Server, command, rows, run_json
+from conftest import SCHEMA, Server, command, found_store, rows, run_json
 
 SECRET = "hunter2-hunter2-hunter2"
 LAKE = "s3://corvid/lake"
@@ -108,6 +108,7 @@ def test_in_the_logs_and_answers_of_a_working_lake(tmp_path, monkeypatch):
     keys = run_json("store", "keys", "--secret", SECRET)
     monkeypatch.setenv("LEDGERLINE_LOG", "trace")
     node = ["--dir", tmp_path / "node", "--listen", "127.0.0.1:0", "--secret", SECRET]
+    found_store(tmp_path / "node")
     with Server("store", "serve", *node) as store:
         store.wait_until_healthy()
         monkeypatch.setenv("AWS_ENDPOINT_URL", store.url)

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 import trustme
-from conftest import Server, command, ids, rows, run_json
+from conftest import Server, command, found_store, ids, rows, run_json
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
@@ -26,6 +26,7 @@ SERVERS = [*GUARDED, "relay", "store"]
 @pytest.fixture
 def words(folder, table, tmp_path):
     """The arguments that start a server on a free port."""
+    found_store(tmp_path / "node")
     store = ["store", "serve", "--dir", tmp_path / "node", "--listen", "127.0.0.1:0"]
     return lambda name: store if name == "store" else ["--lake", folder, name]
 

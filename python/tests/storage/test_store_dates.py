@@ -4,7 +4,7 @@ import time
 from email.utils import parsedate_to_datetime
 
 import requests
-from conftest import Server, compiled
+from conftest import Server, compiled, found_store
 
 SHIM = r"""
 #include <stdlib.h>
@@ -23,6 +23,7 @@ def test_replies_follow_a_clock_that_is_set_back(tmp_path, monkeypatch):
     monkeypatch.setenv("LD_PRELOAD", compiled(SHIM, tmp_path / "clock.so"))
     monkeypatch.setenv("AHEAD", str(tmp_path / "ahead"))
     flags = ["--dir", tmp_path / "node", "--listen", "127.0.0.1:0", "--threads", "1"]
+    found_store(tmp_path / "node")
     with Server("store", "serve", *flags) as node:
 
         def hours_ahead(path):

@@ -11,7 +11,6 @@ import requests
 from conftest import SCHEMA, run_json, wait_until
 
 
-@pytest.mark.xfail(reason="cut off from all later nodes, founders not told of any look like new")
 def test_founders_that_know_of_no_later_node_start_no_second_store(tmp_path):
     def cluster(verb, *flags):
         return run_json("cluster", verb, "--dir", tmp_path, *flags)

@@ -111,6 +111,8 @@ class Cluster(ExitStack):
         ]
         disk = self.disks[name] = Disk(self.folder / name)
         self.callback(disk.close)
+        if name in self._founders:
+            subprocess.run([self.binary, "store", "found", "--dir", disk.data], check=True)
         command = [self.binary, "store", "serve", "--dir", disk.data, "--listen", address, *flags]
         command += ["--peers", ",".join(peers), "--id", len(self.nodes) + 1, "--scrub-every", "3s"]
         skewable = len(self.nodes) % 3 == 1 or self._behind or self.meddled

@@ -51,6 +51,14 @@ pub enum Error {
     /// The flags contradict each other or the data folder.
     #[error("{0}")]
     Flags(&'static str),
+    /// A store cannot be founded in a folder that a node has used.
+    #[error("a node has already run in {0}: a store is founded once, in empty folders")]
+    Used(PathBuf),
+    /// A node that has no other to copy from was started on an empty folder.
+    #[error(
+        "{0} holds no store: put its data back, or start a new one with `store found --dir {0}`"
+    )]
+    NotFounded(PathBuf),
     /// The folder was not made by `cluster up`.
     #[error("no cluster in {0}")]
     NoCluster(PathBuf),

@@ -14,9 +14,6 @@ use crate::node::Node;
 use crate::peer::{Request, Response};
 
 const PATIENCE: Duration = Duration::from_secs(1);
-const CALL_FOUNDERS_EVERY: Duration = Duration::from_millis(500);
-/// Long enough for two of those calls, though the first meets a dead connection.
-const AWAIT_CALLS_FOR: Duration = Duration::from_secs(3);
 
 pub async fn run(node: Arc<Node>) {
     let mut changes = node.map_changes();
@@ -35,24 +32,6 @@ pub async fn run(node: Arc<Node>) {
             sleep(Duration::from_millis(50)).await;
         }
     }
-}
-
-/// A founder's replacement knows only the nodes that its command names, and would take itself for
-/// part of a new cluster. So later nodes keep calling the founders, and a node whose command may be
-/// out of date gives them time to.
-pub async fn meet_later_nodes(node: Arc<Node>, knows_all: bool) {
-    let founders = 1..=node.map().founding.nodes;
-    let wait = async {
-        sleep(if knows_all { Duration::ZERO } else { AWAIT_CALLS_FOR }).await;
-        node.has_met_later_nodes.store(true, Relaxed);
-    };
-    let call = async {
-        while !founders.contains(&node.id) {
-            join_all(founders.clone().map(|founder| exchange(&node, founder))).await;
-            sleep(CALL_FOUNDERS_EVERY).await;
-        }
-    };
-    tokio::join!(wait, call);
 }
 
 /// Tells every node that answers, at once.

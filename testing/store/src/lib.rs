@@ -16,6 +16,7 @@ mod cluster;
 mod codec;
 mod disk;
 mod error;
+mod founding;
 mod gossip;
 mod keys;
 mod keyspace;
@@ -50,6 +51,8 @@ pub fn may_be_logged(event: &tracing::Metadata<'_>) -> bool {
 /// The subcommands of `store`.
 #[derive(clap::Subcommand)]
 pub enum StoreCommand {
+    /// Make a folder a founding node's. Run it once, before a new store first starts
+    Found(founding::Found),
     /// Run one node of the object store
     Serve(Box<server::Serve>),
     /// Print, as JSON, the credentials that follow from a cluster's secret
@@ -60,6 +63,7 @@ impl StoreCommand {
     /// A node logs to stderr, unless the caller has already set up `tracing`.
     pub async fn run(self) -> Result<()> {
         match self {
+            Self::Found(flags) => founding::found(&flags.dir),
             Self::Keys(flags) => cluster::print(&flags.keys(&flags.secret(None)?)),
             Self::Serve(serve) => {
                 let filter = std::env::var("LEDGERLINE_LOG").unwrap_or(LOG_FILTER.into());

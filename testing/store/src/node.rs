@@ -35,8 +35,8 @@ pub struct Node {
     pub counters: Counters,
     pub stopping: CancellationToken,
     pub has_gossiped: AtomicBool,
-    /// Any node that the map lacks has had its time to call.
-    pub has_met_later_nodes: AtomicBool,
+    /// Its empty replicas may vote.
+    pub accepts_loss: bool,
     pub arrivals: Arrivals,
     map: watch::Sender<Map>,
     saving_map: Mutex<()>,
@@ -55,6 +55,7 @@ impl Node {
         disk: Disk,
         map: Map,
         dialer: Dialer,
+        accepts_loss: bool,
         failures: mpsc::UnboundedSender<Error>,
     ) -> Result<Arc<Self>> {
         let (replicas, inbox) = Replicas::new(map.founding.shards);
@@ -70,7 +71,7 @@ impl Node {
             counters: Counters::default(),
             stopping: CancellationToken::new(),
             has_gossiped: false.into(),
-            has_met_later_nodes: false.into(),
+            accepts_loss,
             arrivals: Arrivals::default(),
             map,
             saving_map: Mutex::default(),

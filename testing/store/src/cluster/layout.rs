@@ -11,9 +11,9 @@ use super::ports::Ports;
 use super::process::Process;
 use crate::disk::replace_file;
 use crate::keys::{Keys, secret_in};
-use crate::{Error, Result};
+use crate::{Error, Result, founding};
 
-/// Lists the later nodes outside any node's folder, so that even an empty one knows whom to ask.
+/// Lists the later nodes outside any node's folder, so that even an old copy of one knows whom to ask.
 const ADDED: &str = "added";
 
 #[derive(Serialize, Deserialize)]
@@ -102,6 +102,7 @@ impl Layout {
             dir,
         };
         ports.into_iter().try_for_each(|port| layout.add_node(port))?;
+        layout.nodes.iter().try_for_each(|node| founding::found(&node.dir))?;
         Ok(layout)
     }
 

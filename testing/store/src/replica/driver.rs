@@ -15,7 +15,7 @@ use super::{Event, Inbox, Input, Member, Standing};
 use crate::map::{Members, NodeId, ShardId};
 use crate::node::Node;
 use crate::shard::Machine;
-use crate::{Error, Result};
+use crate::{Error, Result, founding};
 
 /// How many events may share one flush, and so one sync.
 const BATCH_EVENTS: usize = 512;
@@ -69,7 +69,8 @@ impl Driver {
         }
         // Only now that the log has proved to fit them is it believed about the rest.
         node.disk.keep_only(&used)?;
-        node.disk.log.write(&mut batch, true)
+        node.disk.log.write(&mut batch, true)?;
+        founding::finish(&node.disk.folder)
     }
 
     /// A log's first batch has a record for every shard, so one that is missing later was lost.
@@ -86,14 +87,14 @@ impl Driver {
         {
             return Err(Error::Corrupt);
         }
-        if members.contains(self.node.id) {
+        if founding::is_due(&disk.folder) && members.contains(self.node.id) {
             self.found(shard, members)
         } else {
             Ok(Record::default())
         }
     }
 
-    /// A new cluster and a wiped disk start alike. Asking the others tells them apart.
+    /// Makes a replica of a new store. On any other empty disk, a replica waits for a copy.
     fn found(&self, shard: ShardId, members: Members) -> Result<Record> {
         let (disk, generation) = (&self.node.disk, rand::random());
         let keyspace = disk.create_keyspace(shard, generation)?;

@@ -133,6 +133,14 @@ impl Member {
         !self.is_behind() && !self.is_among_leavers()
     }
 
+    /// Empty replicas could elect one whose log is old. But of two voters each has every committed
+    /// entry, and neither can be elected without the other.
+    fn may_vote(&self) -> bool {
+        self.raft.store().record.generation.is_some()
+            || self.node.accepts_loss
+            || self.node.map().members(self.shard).voters.len() == 2
+    }
+
     fn is_among_leavers(&self) -> bool {
         let newest = self.node.map().members(self.shard);
         self.raft.store().members.voters.iter().filter(|node| !newest.contains(**node)).count() >= 2
@@ -267,7 +275,8 @@ impl Member {
         }
         match message.msg_type {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
-                if (Mark { term: message.log_term, index: message.index }) < floor.last =>
+                if !self.may_vote()
+                    || (Mark { term: message.log_term, index: message.index }) < floor.last =>
             {
                 return;
             }

@@ -10,7 +10,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -94,11 +93,9 @@ pub async fn find_floor(
                 return floor;
             }
             heard.extend(answers.keys());
-            let knows_everyone = node.has_met_later_nodes.load(Relaxed);
             let everyone: BTreeSet<_> = node.map().addresses.keys().copied().collect();
             heard.extend(ask_all(&node, shard, &everyone - &heard).await.keys());
-            if knows_everyone && heard.is_superset(&everyone) && node.map().members(shard) == newest
-            {
+            if heard.is_superset(&everyone) && node.map().members(shard) == newest {
                 return floor;
             }
         }

@@ -28,7 +28,7 @@ use crate::node::Node;
 use crate::peer::Dialer;
 use crate::replica::{janitor, placement};
 use crate::tls::TlsFlags;
-use crate::{Error, Result, gossip};
+use crate::{Error, Result, founding, gossip};
 
 /// The flags of `store serve`.
 #[derive(Clone, clap::Args)]
@@ -45,7 +45,7 @@ pub struct Serve {
     /// This node's place in --peers, from 1; a node added later takes an unused higher number
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     id: NodeId,
-    /// The nodes added since; without them, founders that all lost their disks would start afresh
+    /// The nodes added since to a cluster of one or two, which an old disk would not know of
     #[arg(long, value_delimiter = ',', value_name = "ID=HOST:PORT,...", value_parser = added_node)]
     added: Vec<(NodeId, String)>,
     /// A file that lists all of those, one to a line, and is kept up to date
@@ -54,6 +54,9 @@ pub struct Serve {
     /// Where the others reach a node added later; by default, --listen
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
+    /// Let this node's empty replicas elect one that may lack writes, after two disks were lost
+    #[arg(long)]
+    accept_loss: bool,
     /// Threads for requests; by default one for each core, up to 4
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -134,12 +137,23 @@ impl Serve {
         let secret = self.keys.secret(self.peers.is_empty().then_some(&own_secret))?;
         let (keys, map) = (self.keys.keys(&secret), self.map()?);
         let dialer = Dialer { secret, founding: map.founding, tls: self.tls.load()? };
+        if !founding::is_used(&self.dir) && !founding::is_due(&self.dir) {
+            if map.addresses.len() == 1 {
+                return Err(Error::NotFounded(self.dir.clone()));
+            }
+            tracing::warn!(
+                "the folder is empty, so this node waits for copies from the others; \
+                 a new store needs `store found` on each founder's empty folder first"
+            );
+        }
         recovery::set_aside_if_damaged(&self.dir, self.id, &map, &dialer).await?;
 
         let stop = stop_signal()?;
         let (failures, mut failure) = mpsc::unbounded_channel();
         // The engines panic on some garbled files.
-        let open = || Node::start(self.id, Disk::open(&self.dir)?, map, dialer, failures);
+        let open = || {
+            Node::start(self.id, Disk::open(&self.dir)?, map, dialer, self.accept_loss, failures)
+        };
         let node = catch_unwind(AssertUnwindSafe(open)).unwrap_or(Err(Error::Corrupt))?;
         let listener = http::listen(&self.listen)
             .await
@@ -147,8 +161,6 @@ impl Serve {
         tracing::info!(id = self.id, address = %listener.local_addr()?, "serving");
         janitor::start(&node, *self.tuning.scrub_every)?;
         tokio::spawn(gossip::run(node.clone()));
-        let knows_all = self.peers.is_empty() || self.added_file.is_some();
-        tokio::spawn(gossip::meet_later_nodes(node.clone(), knows_all));
         tokio::spawn(placement::run(node.clone(), *self.tuning.dead_after));
         tokio::spawn(Throttle::run(node.clone()));
         let reserve_mib = self.tuning.reserve_mib;

@@ -1,8 +1,9 @@
 //! Nothing starts a second store beside the one that has the data.
 
 use std::fs;
-use std::process::Command;
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -97,17 +98,88 @@ fn forget_later_nodes(words: &mut Vec<String>) {
     words.drain(flag..flag + 2);
 }
 
+fn store(words: &str, folder: &Path) -> Output {
+    let mut command = Command::new(BINARY);
+    command.arg("store").args(words.split(' ')).arg("--dir").arg(folder).output().unwrap()
+}
+
+/// For long enough to hold many elections.
+async fn assert_serves_nothing(cluster: &Cluster) {
+    let client = cluster.client(1);
+    let put = tokio::time::timeout(Duration::from_secs(8), create(&client, "new", "")).await;
+    assert!(!matches!(put, Ok(Ok(()))));
+    assert_not_forgotten(&client, "key").await;
+}
+
 #[tokio::test]
-async fn founders_that_were_told_of_no_later_node_wait_and_step_down_when_one_calls() {
+async fn a_store_is_founded_once_and_not_again_when_every_disk_is_lost() {
+    let mut cluster = Cluster::up("--shards 1").await;
+    cluster.kill(&[1, 2, 3]).await;
+    for node in 1..=3 {
+        assert!(!store("found", &cluster.folder(node)).status.success());
+        fs::remove_dir_all(cluster.folder(node).join("data")).unwrap();
+        cluster.start(node, |_| {}).await;
+    }
+    assert_serves_nothing(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_lone_node_on_an_empty_folder_says_how_to_found_a_store() {
+    let cluster = Cluster::up("--nodes 1").await;
+    cluster.kill(&[1]).await;
+    fs::remove_dir_all(cluster.folder(1)).unwrap();
+    let output = cluster.command("up").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("store found --dir"), "{output:?}");
+    assert!(store("found", &cluster.folder(1)).status.success());
+    cluster.run("up").await;
+    create(&cluster.client(1), "key", "saved").await.unwrap();
+}
+
+#[tokio::test]
+async fn two_empty_disks_elect_the_third_only_once_the_loss_is_accepted() {
+    let mut cluster = Cluster::up("--shards 1").await;
+    create(&cluster.client(1), "early", "saved").await.unwrap();
+    cluster.run("restart --node 3").await;
+    cluster.kill(&[3]).await;
+    create(&cluster.client(1), "key", "saved").await.unwrap();
+    cluster.kill(&[1, 2]).await;
+    (1..=2).for_each(|node| fs::remove_dir_all(cluster.folder(node)).unwrap());
+    for node in 1..=3 {
+        cluster.start(node, |_| {}).await;
+    }
+    assert_serves_nothing(&cluster).await;
+    cluster.kill(&[1]).await;
+    cluster.start(1, |words| words.push("--accept-loss".into())).await;
+    cluster.run("up").await;
+    assert_eq!(get(&cluster.client(2), "early").await.unwrap().unwrap(), "saved");
+}
+
+#[tokio::test]
+async fn a_cluster_of_two_may_lose_either_disk() {
+    let cluster = Cluster::up("--nodes 2 --shards 1").await;
+    create(&cluster.client(1), "key", "saved").await.unwrap();
+    for node in [1, 2] {
+        cluster.kill(&[1, 2]).await;
+        fs::remove_dir_all(cluster.folder(node)).unwrap();
+        cluster.run("up").await;
+    }
+    assert_eq!(get(&cluster.client(1), "key").await.unwrap().unwrap(), "saved");
+}
+
+#[tokio::test]
+async fn an_old_disk_and_two_empty_ones_that_know_of_no_later_node_serve_nothing() {
     let mut cluster = Cluster::up("--nodes 3 --shards 1 --dead-after 2s").await;
+    let backup = cluster.dir.path().join("backup");
+    cluster.kill(&[1]).await;
+    copy_folder(&cluster.folder(1), &backup);
+    cluster.run("up").await;
     cluster.info = cluster.run("add --nodes 3").await;
     lose_first_holders(&cluster).await;
-    let (client, started) = (cluster.client(1), Instant::now());
+    fs::rename(backup, cluster.folder(1)).unwrap();
     for node in 1..=3 {
         cluster.start(node, forget_later_nodes).await;
     }
-    eventually("a second store", async || get(&client, "key").await.is_ok()).await;
-    assert!(started.elapsed() > Duration::from_secs(3));
+    assert_serves_nothing(&cluster).await;
     (4..=6).for_each(|node| cluster.signal(node, Signal::CONT));
     for client in (1..=3).map(|node| cluster.client(node)) {
         eventually("the real store", async || matches!(get(&client, "key").await, Ok(Some(_))))
@@ -115,6 +187,7 @@ async fn founders_that_were_told_of_no_later_node_wait_and_step_down_when_one_ca
     }
 }
 
+/// Someone founds the store again by mistake.
 /// With two later nodes, a lost founder stays a voter, and the real leader writes to its replacement.
 #[tokio::test]
 async fn a_second_stores_log_does_not_pass_for_the_real_one() {
@@ -137,6 +210,7 @@ async fn a_second_stores_log_does_not_pass_for_the_real_one() {
     (4..=5).for_each(|node| cluster.signal(node, Signal::STOP));
     for node in 1..=3 {
         fs::remove_dir_all(cluster.folder(node)).unwrap();
+        assert!(store("found", &cluster.folder(node)).status.success());
         cluster.start(node, forget_later_nodes).await;
     }
     let client = cluster.client(1);

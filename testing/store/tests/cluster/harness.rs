@@ -45,7 +45,7 @@ impl Cluster {
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
-    fn command(&self, words: &str) -> Command {
+    pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(BINARY);
         command.args(["--json", "cluster"]).args(words.split_whitespace());
         command.arg("--dir").arg(self.dir.path());
