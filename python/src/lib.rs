@@ -1,6 +1,8 @@
 //! `ledgerline._native`: the Rust API, made blocking. The public classes are in `../ledgerline`.
 
+mod allocator;
 mod capsule;
+mod command;
 mod copy;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod daemon;
@@ -23,6 +25,8 @@ mod write;
 
 #[pyo3::pymodule]
 mod _native {
+    #[pymodule_export]
+    use crate::command::run_command;
     #[pymodule_export]
     use crate::feed::Feed;
     #[pymodule_export]

@@ -14,8 +14,8 @@ mod output;
 mod progress;
 mod time;
 
-use std::io;
-use std::process::{self, ExitCode};
+use std::ffi::OsString;
+use std::{io, process};
 
 use clap::Parser;
 use ledgerline::Sent;
@@ -38,9 +38,9 @@ struct Arguments {
     command: commands::Command,
 }
 
-/// Runs the command that this process was started with.
-pub fn main() -> ExitCode {
-    let Arguments { mut context, command } = Arguments::parse();
+/// Runs a command line, whose first word is the program's name, and gives its exit code.
+pub fn main(words: impl IntoIterator<Item = OsString>) -> u8 {
+    let Arguments { mut context, command } = Arguments::parse_from(words);
     logging::start(command.log_filter(), context.json);
     hush_damaged_files();
     if command.acts_for_others() {
@@ -68,7 +68,7 @@ pub fn main() -> ExitCode {
         runtime.shutdown_background();
         result
     });
-    result.map_or_else(|failure| failure.report(context.json).into(), |()| ExitCode::SUCCESS)
+    result.map_or_else(|failure| failure.report(context.json), |()| 0)
 }
 
 /// A decoder's panic is reported as the error that it becomes, and not as a crash too.

@@ -48,6 +48,12 @@ pub fn may_be_logged(event: &tracing::Metadata<'_>) -> bool {
     !event.target().starts_with("s3s")
 }
 
+/// The file to run for another copy of this program. If a script started it, the executable is the
+/// script's interpreter, so the script names itself in `LEDGERLINE_PROGRAM`.
+pub fn this_program() -> std::io::Result<std::path::PathBuf> {
+    std::env::var_os("LEDGERLINE_PROGRAM").map_or_else(std::env::current_exe, |it| Ok(it.into()))
+}
+
 /// The subcommands of `store`.
 #[derive(clap::Subcommand)]
 pub enum StoreCommand {

@@ -106,7 +106,7 @@ async fn race(folder: &Path) -> Result<Vec<(Version, Token)>> {
 
 /// Runs a writer in a process of its own, until it ends or has been given `limit` versions.
 async fn watch(folder: &Path, writer: u64, limit: usize) -> Result<Vec<(Version, Token)>> {
-    let mut child = Command::new(std::env::current_exe()?)
+    let mut child = Command::new(ledgerline_store::this_program()?)
         .args(["demo", "--writer", &writer.to_string(), "--dir"])
         .arg(folder)
         .stdout(Stdio::piped())

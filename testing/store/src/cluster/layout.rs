@@ -159,7 +159,7 @@ impl Layout {
             healthy: false,
             dir: self.dir.join(format!("{role}-{id}")),
             log: self.dir.join(format!("{role}-{id}.log")),
-            command: vec![std::env::current_exe()?.display().to_string()],
+            command: vec![crate::this_program()?.display().to_string()],
             env: BTreeMap::new(),
         })
     }

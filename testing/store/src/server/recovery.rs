@@ -39,10 +39,10 @@ pub async fn restart(folder: &Path, error: Error) -> Result<()> {
     } else {
         return Err(error);
     }
-    Err(std::process::Command::new(std::env::current_exe()?)
-        .args(std::env::args_os().skip(1))
-        .exec()
-        .into())
+    // If the executable is Python, it finds its virtual environment by the first word.
+    let mut words = std::env::args_os();
+    let mut again = std::process::Command::new(std::env::current_exe()?);
+    Err(again.arg0(words.next().unwrap_or_default()).args(words).exec().into())
 }
 
 /// Whether the disk refuses to read some file. No restart would cure that.
