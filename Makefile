@@ -8,7 +8,7 @@ PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/b
 WORKLOAD ?= storm
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: build demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines browser faketime develop format clean
+.PHONY: build wheel check-wheel demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines browser faketime develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway
 .NOTPARALLEL:
@@ -17,6 +17,16 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 build:
 	test -x .venv/bin/pip || $(PYTHON) -m venv .venv
 	.venv/bin/pip install --verbose --constraint python/requirements-dev.txt '.[duckdb,pandas,polars]'
+
+## A wheel in dist/ for any Linux with glibc 2.28 or later. Zig links it against that version.
+wheel: .tools/ready
+	.tools/bin/pip install --quiet maturin==1.17.3 ziglang==0.17.1
+	rm -f dist/ledgerline-*.whl
+	PATH="$(CURDIR)/.tools/bin:$$PATH" maturin build --zig --compatibility manylinux_2_28 --out dist
+
+## Installs that wheel, and the last commit by its git URL, outside the checkout, and uses each.
+check-wheel: wheel
+	$(PYTHON) scripts/check-wheel.py dist/ledgerline-*.whl git+file://$(CURDIR)
 
 ## Half a minute of the main job on a small cluster, which loses a relay and a store node.
 demo: $(BENCH)
@@ -150,7 +160,9 @@ check-bundle:
 ## that `cargo test` asks for, so that DataFusion is compiled once.
 develop: .tools/ready
 	cargo build --locked --workspace --all-targets
-	ln -sf $(TARGET)/debug/ledgerline .tools/bin/ledgerline
+	rm -f .tools/bin/ledgerline
+	printf '#!$(CURDIR)/.tools/bin/python\nfrom ledgerline_command import main\nmain()\n' > .tools/bin/ledgerline
+	chmod +x .tools/bin/ledgerline
 	ln -sf $(TARGET)/debug/$(LIBRARY) python/ledgerline/_native.abi3.so
 
 format: .tools/ready
