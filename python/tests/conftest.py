@@ -112,7 +112,7 @@ def running_cluster(folder):
     def run(verb, *flags):
         return run_json("cluster", verb, "--dir", folder / "cluster", *flags)
 
-    up = run("up", "--nodes", 3)
+    up = run("up", "--nodes", 3, "--store-only")
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("AWS_ENDPOINT_URL", up["endpoint"])
         patch.setenv("AWS_ACCESS_KEY_ID", up["access_key_id"])

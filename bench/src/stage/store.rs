@@ -58,7 +58,8 @@ impl Store {
     pub fn start(store: &workload::Store) -> Result<Self> {
         let folder = tempfile::Builder::new().prefix("ledgerline-bench-").tempdir()?;
         let mut up = myself()?;
-        up.args(["cluster", "up", "--nodes", &store.nodes.to_string(), "--dir"]).arg(folder.path());
+        up.args(["cluster", "up", "--store-only", "--nodes", &store.nodes.to_string(), "--dir"])
+            .arg(folder.path());
         // A cluster that lasts minutes needs no room kept back for recovering from a full disk.
         up.args(["--reserve-mib", "16"]);
         let up = up.env(OWNER, std::process::id().to_string()).stderr(Stdio::inherit()).output()?;

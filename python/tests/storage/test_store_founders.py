@@ -23,7 +23,7 @@ def test_founders_that_know_of_no_later_node_start_no_second_store(tmp_path):
     def has_left(lost):
         return any(len(it) == 3 and it[0] > lost for node in later for it in holders(node))
 
-    up, later = cluster("up", "--nodes", 3, "--shards", 1, "--dead-after", "2s"), []
+    up, later = cluster("up", "--nodes", 3, "--shards", 1, "--dead-after", "2s", "--store-only"), []
     options = {name: up[name] for name in ("endpoint", "access_key_id", "secret_access_key")}
     replacements = []
     try:

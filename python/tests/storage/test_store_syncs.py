@@ -51,7 +51,7 @@ def store(tmp_path, monkeypatch):
     def run(verb, *flags):
         return run_json("cluster", verb, "--dir", tmp_path / "cluster", *flags)
 
-    run("up", "--nodes", 1, "--shards", 1, "--scrub-every", "1s")
+    run("up", "--nodes", 1, "--shards", 1, "--scrub-every", "1s", "--store-only")
     yield run
     run("down")
 

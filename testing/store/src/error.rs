@@ -70,6 +70,9 @@ pub enum Error {
         /// Where it was found.
         to: PathBuf,
     },
+    /// The command that starts the cluster's lake failed, with these words.
+    #[error("the lake did not start: {0}")]
+    NoLake(String),
     /// The cluster has no node with this number.
     #[error("the cluster has no node {0}")]
     NoNode(u64),

@@ -70,7 +70,10 @@ impl StoreCommand {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Found(flags) => founding::found(&flags.dir),
-            Self::Keys(flags) => cluster::print(&flags.keys(&flags.secret(None)?)),
+            Self::Keys(flags) => {
+                ledgerline_serve::make_private(std::io::stdout())?;
+                cluster::print(&flags.keys(&flags.secret(None)?))
+            }
             Self::Serve(serve) => {
                 let filter = std::env::var("LEDGERLINE_LOG").unwrap_or(LOG_FILTER.into());
                 let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));

@@ -23,7 +23,7 @@ enum Command {
     /// Run one node
     #[command(subcommand)]
     Store(StoreCommand),
-    /// Run a whole cluster on this machine
+    /// Run a whole store on this machine
     #[command(subcommand)]
     Cluster(ClusterCommand),
 }
@@ -33,7 +33,7 @@ async fn main() -> ExitCode {
     let cli = Cli::parse();
     let result = match cli.command {
         Command::Store(command) => command.run().await,
-        Command::Cluster(command) => command.run(cli.json).await,
+        Command::Cluster(command) => command.store_only().run(cli.json).await,
     };
     result
         .inspect_err(|error| eprintln!("error: {error}"))

@@ -64,7 +64,7 @@ pub enum Command {
     /// Run a node of the simulated object store.
     #[command(subcommand)]
     Store(ledgerline_store::StoreCommand),
-    /// Run a whole simulated object store on this machine.
+    /// Run a simulated object store, a lake and its servers on this machine.
     #[command(subcommand)]
     Cluster(ledgerline_store::ClusterCommand),
     /// Race some writers on a folder, then travel in time.

@@ -34,14 +34,22 @@ impl Client {
         };
         let children = servers.iter().map(spawn).collect::<Result<Vec<_>>>()?;
         try_join_all(
-            servers.iter().zip(children).map(|(server, child)| self.await_health(server, child)),
+            servers
+                .iter()
+                .zip(children)
+                .map(|(server, child)| self.await_health(server, child, START_WITHIN)),
         )
         .await?;
         Ok(())
     }
 
-    async fn await_health(&self, server: &Process, mut child: Option<Child>) -> Result<()> {
-        let deadline = Instant::now() + START_WITHIN;
+    pub async fn await_health(
+        &self,
+        server: &Process,
+        mut child: Option<Child>,
+        patience: Duration,
+    ) -> Result<()> {
+        let deadline = Instant::now() + patience;
         while !self.is_healthy(server).await {
             let exit = child.as_mut().map(Child::try_wait).transpose()?.flatten();
             if exit.is_some() || Instant::now() > deadline {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Up;
@@ -30,6 +31,11 @@ pub struct Layout {
     pub tls_ca: Option<PathBuf>,
     pub nodes: Vec<Process>,
     pub relays: Vec<Process>,
+    pub maintainer: Option<Process>,
+    pub catalog: Option<Process>,
+    pub console: Option<Process>,
+    #[serde(default)]
+    pub has_started_lake: bool,
     /// The flags that every node shares.
     node_flags: Vec<String>,
     #[serde(default)]
@@ -92,6 +98,10 @@ impl Layout {
             tls_ca: absolute(up.tls.authorities())?,
             nodes: Vec::new(),
             relays: Vec::new(),
+            maintainer: None,
+            catalog: None,
+            console: None,
+            has_started_lake: false,
             node_flags: flags
                 .into_iter()
                 .filter_map(|(flag, value)| Some([flag.into(), value?]))
@@ -127,16 +137,29 @@ impl Layout {
         Ok(())
     }
 
-    pub fn add_relay(&mut self, port: u16) -> Result<()> {
+    /// A server of the lake, on a port of its own, that the subcommand `verb` runs.
+    pub fn server(&mut self, role: &str, id: u64, verb: &str) -> Result<Process> {
+        let port = self.ports.choose(1).pop().ok_or(Error::Flags("no port is free"))?;
         let listen = format!("127.0.0.1:{port}");
-        let mut relay =
-            self.process("relay", self.relays.len() as u64 + 1, format!("http://{listen}"))?;
-        relay
-            .command
-            .extend(["--lake", &self.lake, "relay", "--listen", &listen].map(String::from));
-        relay.env = self.client_env();
-        self.relays.push(relay);
-        Ok(())
+        let mut server = self.process(role, id, format!("http://{listen}"))?;
+        server.command.extend(["--lake", &self.lake, verb, "--listen", &listen].map(String::from));
+        server.env = self.client_env();
+        Ok(server)
+    }
+
+    /// Every process but the store's nodes.
+    pub fn lake_servers(&mut self) -> impl Iterator<Item = &mut Process> {
+        let others = [&mut self.maintainer, &mut self.catalog, &mut self.console];
+        self.relays.iter_mut().chain(others.into_iter().flatten())
+    }
+
+    /// Stops the lake's servers, so that they next start on this one.
+    pub async fn change_lake(&mut self, lake: &str) {
+        let old = std::mem::replace(&mut self.lake, lake.to_owned());
+        self.has_started_lake = false;
+        join_all(self.lake_servers().map(|server| server.stop(false))).await;
+        let words = self.lake_servers().flat_map(|server| &mut server.command);
+        words.filter(|word| **word == old).for_each(|word| lake.clone_into(word));
     }
 
     pub fn client_env(&self) -> BTreeMap<String, String> {
@@ -161,6 +184,7 @@ impl Layout {
             log: self.dir.join(format!("{role}-{id}.log")),
             command: vec![crate::this_program()?.display().to_string()],
             env: BTreeMap::new(),
+            token: None,
         })
     }
 }

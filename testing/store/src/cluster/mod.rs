@@ -1,27 +1,35 @@
 //! A whole cluster on one machine: `cluster up` and its siblings.
 
 mod client;
+mod describe;
 mod layout;
 mod ports;
 mod process;
+mod servers;
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use futures::future::join_all;
+use ledgerline_serve::make_private;
 use serde::Serialize;
 
 use self::client::Client;
 use self::layout::Layout;
-use crate::cloud::{CloudChange, Counts};
+use self::process::Process;
+use crate::cloud::CloudChange;
 use crate::server::Tuning;
 use crate::tls::TlsFlags;
 use crate::{Error, Result};
+
+/// Nodes that have just started hand leadership around, and are unready for a moment each time.
+const SETTLING: Duration = Duration::from_secs(10);
 
 /// The subcommands of `cluster`.
 #[derive(clap::Subcommand)]
 #[expect(missing_docs, reason = "the fields are shown by --help")]
 pub enum ClusterCommand {
-    /// Start a cluster, or the stopped servers of an existing one, and wait until it serves
+    /// Start a store, a lake and its servers, or what is stopped of them, and print how to connect
     Up {
         #[command(flatten)]
         folder: Folder,
@@ -70,17 +78,16 @@ pub struct Folder {
     dir: PathBuf,
 }
 
-/// The flags of `cluster up`. For an existing cluster, only relays and cloud behaviour count.
+/// The flags of `cluster up`. Those that shape the store count only for a new cluster.
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Up {
     /// How many store nodes
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: u16,
-    /// How many relays
-    #[arg(long, default_value_t = 0)]
-    relays: u16,
-    /// The lake that the relays serve; by default `lake` in the first bucket
+    #[command(flatten)]
+    servers: servers::Choice,
+    /// The lake to start and serve; by default `lake` in the first bucket
     #[arg(long, value_name = "URI")]
     lake: Option<String>,
     /// The first node's port; by default, free ports
@@ -95,9 +102,18 @@ pub struct Up {
 }
 
 impl ClusterCommand {
-    /// Prints the result to stdout, as JSON if `json` is set. Servers are started by running the
-    /// current executable with `store serve` or `relay`.
+    /// For a program that has `store serve`, and none of a lake's servers.
+    pub fn store_only(mut self) -> Self {
+        if let Self::Up { up, .. } = &mut self {
+            up.servers.store_only = true;
+        }
+        self
+    }
+
+    /// Prints the result to stdout, as JSON if `json` is set. Servers are started by running
+    /// [this program](crate::this_program) again.
     pub async fn run(self, json: bool) -> Result<()> {
+        let patience = if matches!(self, Self::Up { .. }) { SETTLING } else { Duration::ZERO };
         let layout = match self {
             Self::Up { folder, up } => bring_up(&folder.dir, *up).await?,
             Self::Status(folder) => Layout::load(&folder.dir)?,
@@ -109,7 +125,7 @@ impl ClusterCommand {
             }
             Self::Counters(folder) => {
                 let counts = Client::new(&Layout::load(&folder.dir)?)?.counts().await?;
-                return if json { print(&counts) } else { write(&describe_counts(&counts)) };
+                return if json { print(&counts) } else { write(&describe::counts(&counts)) };
             }
             Self::Restart { folder, node, kill } => {
                 let layout = Layout::load(&folder.dir)?;
@@ -135,8 +151,9 @@ impl ClusterCommand {
                 layout
             }
         };
-        let layout = inspect(layout).await?;
-        if json { print(&layout) } else { write(&describe(&layout)) }
+        let layout = inspect(layout, patience).await?;
+        make_private(std::io::stdout())?;
+        if json { print(&layout) } else { write(&describe::cluster(&layout)) }
     }
 }
 
@@ -145,15 +162,26 @@ async fn bring_up(dir: &Path, up: Up) -> Result<Layout> {
         Err(Error::NoCluster(_)) => (Layout::plan(dir, &up)?, true),
         loaded => (loaded?, false),
     };
-    layout.lake = up.lake.unwrap_or(layout.lake);
+    if let Some(lake) = up.lake.filter(|lake| *lake != layout.lake) {
+        layout.change_lake(&lake).await;
+    }
+    up.servers.add_to(&mut layout, is_new)?;
     layout.save()?;
     let started = async {
-        Client::new(&layout)?.start(&layout.nodes, true).await?;
-        Client::new(&layout)?.change_cloud(&up.cloud).await?;
-        let missing = usize::from(up.relays).saturating_sub(layout.relays.len());
-        layout.ports.choose(missing).into_iter().try_for_each(|port| layout.add_relay(port))?;
-        layout.save()?;
-        Client::new(&layout)?.start(&layout.relays, false).await
+        let (client, chosen) = (Client::new(&layout)?, up.servers.pick(&layout));
+        client.start(&layout.nodes, true).await?;
+        // The lake's servers need a store that answers, so old faults end first and new ones last.
+        if !is_new {
+            client.change_cloud(&up.cloud).await?;
+        }
+        if !chosen.is_empty() || is_new && !up.servers.store_only {
+            servers::start_lake(&mut layout)?;
+        }
+        client.start(&chosen, false).await?;
+        if is_new {
+            client.change_cloud(&up.cloud).await?;
+        }
+        Ok(())
     };
     match started.await {
         Ok(()) => Ok(layout),
@@ -166,65 +194,23 @@ async fn bring_up(dir: &Path, up: Up) -> Result<Layout> {
     }
 }
 
-/// Relays go first, while the store can still take what they are draining.
-async fn bring_down(layout: Layout) -> Layout {
-    for servers in [&layout.relays, &layout.nodes] {
-        join_all(servers.iter().map(|server| server.stop(false))).await;
-    }
+/// The lake's servers go first, while the store can still take what they are draining.
+async fn bring_down(mut layout: Layout) -> Layout {
+    join_all(layout.lake_servers().map(|server| server.stop(false))).await;
+    join_all(layout.nodes.iter().map(|node| node.stop(false))).await;
     layout
 }
 
-async fn inspect(mut layout: Layout) -> Result<Layout> {
+async fn inspect(mut layout: Layout, patience: Duration) -> Result<Layout> {
     let client = Client::new(&layout)?;
-    let servers = layout.nodes.iter_mut().chain(&mut layout.relays);
-    join_all(servers.map(async |server| {
-        server.healthy = client.is_healthy(server).await;
+    let look = async |server: &mut Process| {
+        server.healthy =
+            server.running().is_some() && client.await_health(server, None, patience).await.is_ok();
         server.pid = server.running();
-    }))
-    .await;
+    };
+    join_all(layout.nodes.iter_mut().map(&look)).await;
+    join_all(layout.lake_servers().map(&look)).await;
     Ok(layout)
-}
-
-/// Lines that a shell can evaluate.
-fn describe(layout: &Layout) -> String {
-    let mut lines = Vec::new();
-    for (role, servers) in [("node", &layout.nodes), ("relay", &layout.relays)] {
-        for server in servers {
-            let state = match server.pid {
-                Some(pid) if server.healthy => format!("pid {pid}"),
-                Some(pid) => format!("pid {pid}, not ready"),
-                None => "stopped".into(),
-            };
-            lines.push(format!("# {role} {}: {} ({state})", server.id, server.endpoint));
-        }
-    }
-    if let Some(node) = layout.nodes.iter().find(|node| node.pid.is_some()) {
-        // Other S3 clients take a single endpoint.
-        let mut env = layout.client_env();
-        env.insert("AWS_ENDPOINT_URL".into(), node.endpoint.clone());
-        env.insert("LEDGERLINE_LAKE".into(), layout.lake.clone());
-        lines.extend(env.iter().map(|(name, value)| format!("export {name}={value}")));
-        lines.push(format!(
-            "# To survive a node's loss, give Ledgerline AWS_ENDPOINT_URL={}",
-            layout.endpoint
-        ));
-    }
-    lines.join("\n")
-}
-
-fn describe_counts(counts: &Counts) -> String {
-    let mut lines = vec![format!(
-        "{:<8}{:<13}{:>6}{:>14}{:>18}",
-        "verb", "kind", "status", "requests", "bytes"
-    )];
-    for row in &counts.rows {
-        let (verb, kind) = (format!("{:?}", row.verb), format!("{:?}", row.kind));
-        lines.push(
-            format!("{verb:<8}{kind:<13}{:>6}{:>14}{:>18}", row.status, row.requests, row.bytes)
-                .to_lowercase(),
-        );
-    }
-    lines.join("\n")
 }
 
 pub(crate) fn print(value: &impl Serialize) -> Result<()> {

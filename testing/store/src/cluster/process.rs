@@ -21,12 +21,24 @@ pub struct Process {
     /// Empty unless it is running.
     pub pid: Option<u32>,
     pub healthy: bool,
-    /// A node's data. A relay's folder holds only its `pid` file.
+    /// A node's data. Another server's folder holds only its `pid` file.
     pub dir: PathBuf,
     pub log: PathBuf,
     /// Enough to start it again by hand.
     pub command: Vec<String>,
     pub env: BTreeMap<String, String>,
+    /// What a catalog or a console asks its callers for.
+    pub token: Option<String>,
+}
+
+/// The shell's own `AWS_*` variables are left out, as they may lead to another store.
+pub fn set_variables<'a>(
+    command: &'a mut Command,
+    variables: &BTreeMap<String, String>,
+) -> &'a mut Command {
+    let inherited =
+        std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"AWS_"));
+    command.env_clear().envs(inherited).envs(variables)
 }
 
 impl Process {
@@ -38,7 +50,7 @@ impl Process {
         fs::read_to_string(path).ok()?.trim().parse().ok()
     }
 
-    /// A node locks its own `pid` file. A relay is handed the locked file as its input.
+    /// A node locks its own `pid` file. Another server is handed the locked file as its input.
     pub fn spawn(&self, is_node: bool) -> Result<Child> {
         fs::create_dir_all(&self.dir)?;
         let path = self.dir.join("pid");
@@ -47,9 +59,8 @@ impl Process {
         let log = File::options().create(true).append(true).mode(0o600).open(&self.log)?;
         let (program, arguments) =
             self.command.split_first().ok_or(Error::Flags("a server has no command"))?;
-        let child = Command::new(program)
+        let child = set_variables(&mut Command::new(program), &self.env)
             .args(arguments)
-            .envs(&self.env)
             .stdin(lock.map_or(Stdio::null(), Stdio::from))
             .stdout(log.try_clone()?)
             .stderr(log)
