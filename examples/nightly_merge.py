@@ -2,6 +2,7 @@
 
 Scanners go on appending to `shipments` while it runs. Start it with `examples/spark-submit`:
 
+    export LEDGERLINE_ICEBERG_TOKEN=$(openssl rand -hex 16)
     ledgerline --lake s3://corvid/lake iceberg --listen 127.0.0.1:8181 &
     CATALOG=http://127.0.0.1:8181 examples/spark-submit examples/nightly_merge.py
 

@@ -62,6 +62,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 
 - [buckets.md](buckets.md): a folder that survives a power cut with no locks, S3's errors, and several endpoints.
 - [store-replication.md](store-replication.md): how the store keeps put-if-absent and 404 linearizable.
+- [cluster-up.md](cluster-up.md): what one command starts, and what it remembers.
 - [store-disks.md](store-disks.md): the store's two engines, corruption, and full disks.
 - [store-speed.md](store-speed.md): a pause that was not in the store, reads with one witness, and shedding.
 - [store-old-disk.md](store-old-disk.md): a node that returns with an old copy of its disk, which Raft does not allow for.

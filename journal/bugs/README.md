@@ -27,7 +27,7 @@ One that is marked open may be so only in part, and its file says which.
 - D20: [An engine's delete took a row that a restore had brought back](D20-delete-past-a-restore.md)
 - D21: [A stale engine's append stored null in a column whose name was reused](D21-reused-column-name.md)
 - D22: [A quote that was never closed made one row of the rest of a CSV file](D22-unclosed-quote.md)
-- D23: [Founders that came back empty started a second, empty store](D23-a-second-empty-store.md) **Open**
+- D23: [Founders that came back empty started a second, empty store](D23-a-second-empty-store.md)
 - D24: [A late message let an old disk lead, and saved writes were gone](D24-late-pre-vote.md)
 - D25: [S3 calls that the store lacks emptied or deleted the object](D25-operations-that-the-store-lacks.md)
 - D26: [A copy of a cluster's folder ran on the original's data](D26-copy-of-a-clusters-folder.md)
@@ -99,6 +99,7 @@ One that is marked open may be so only in part, and its file says which.
 - S5: [Erased rows stayed: in a dropped table, behind an unfinished pin, after the grace was raised, and in a killed sort's files](S5-erased-rows-stayed.md)
 - S6: [By default any reader opened whatever address a writer had "imported", local paths too](S6-readers-opened-any-import.md)
 - S7: [A file or key set named under a clock far ahead outlived the bound on erasure](S7-named-far-ahead.md)
+- N8: [Any user of the machine could drop a table through the catalog](N8-other-users-of-the-machine.md)
 
 ## Crashes and hangs
 

@@ -1,6 +1,6 @@
 # Replicas of a second, empty store took the places of the real one's
 
-**Showed.** After the open case of [D23](D23-a-second-empty-store.md), the later nodes were thawed. Their leaders gave shards to the founders, who kept the second store's logs, were made voters, and counted towards majorities.
+**Showed.** After founders had started [a second store](D23-a-second-empty-store.md), the later nodes were thawed. Their leaders gave shards to the founders, who kept the second store's logs, were made voters, and counted towards majorities.
 Real replicas were dropped to make way for them, until some shards had one real copy left.
 
 **Cause.** Raft takes two logs with the same terms and indexes for the same log, and a follower that has committed more than it is sent says that it has everything. The founders would have dropped their replicas only after five silent seconds.

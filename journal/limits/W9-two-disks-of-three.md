@@ -4,7 +4,7 @@ Our store saves a write on two of three replicas. It promises to keep it when on
 
 | Nodes 1 and 2 come back | Node 3 | Keys found |
 |---|---|---|
-| Empty | Had the writes | 30 |
+| Empty | Had the writes | 30, once one is started with `--accept-loss` |
 | From old copies | Had the writes | 30 |
 | From old copies | Was down during the writes | **0**, and all nodes are healthy |
 
