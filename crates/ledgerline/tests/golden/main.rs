@@ -38,9 +38,10 @@ fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/golden")
 }
 
+/// Those that were written in memory. The Python tests have the others.
 fn releases() -> Vec<PathBuf> {
     let folders = root().read_dir().unwrap().map(|entry| entry.unwrap().path());
-    let mut folders: Vec<_> = folders.filter(|path| path.is_dir()).collect();
+    let mut folders: Vec<_> = folders.filter(|path| path.join("lake").is_dir()).collect();
     folders.sort();
     assert!(!folders.is_empty());
     folders

@@ -1,0 +1,95 @@
+"""What a release stored reads as it did, and can be written to and cleaned."""
+
+import json
+import re
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import ledgerline as ll
+import pytest
+from conftest import rows, run_json, wait_until
+from engines import Catalog
+from pyarrow.fs import FileSelector
+
+from golden import GOLDEN, IMPORTS, PREFIX, URI, lines, store, transcript, transcript_of_pins
+
+BUCKET = GOLDEN / "0.1.0/bucket"
+FILES = {str(path.relative_to(BUCKET)): path for path in BUCKET.rglob("*") if path.is_file()}
+
+
+@pytest.fixture
+def released(cluster):
+    bucket = store()
+
+    def upload(key):
+        with bucket.open_output_stream(f"{PREFIX}/{key}") as stream:
+            stream.write(FILES[key].read_bytes())
+
+    def count():
+        return sum(it.is_file for it in bucket.get_file_info(FileSelector(PREFIX, True, True)))
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(upload, FILES))
+    wait_until(lambda: count() == len(FILES))
+    with ll.open(URI, allow_imports=[IMPORTS]) as lake:
+        yield lake
+
+
+def test_the_released_lake_has_every_kind_of_object():
+    keys = """lake/log/ lake/end$ lake/ends/ labels/tables/ labels/pins/ /passes/ /probes/ /relays$
+        /late/ /floor/0$ /floor/kept$ /hint$ /checkpoints/ /sets/ /data/ /index/root$ /index/./
+        /foreign/ /sightings$ /inbox/board$ /inbox/[0-9] /0-copies/.*parquet$ needs-no-copy$
+        /places/[0-9] /places/sum$ metadata.json$ ^imports/"""
+    assert [key for key in keys.split() if not any(map(re.compile(key).search, FILES))] == []
+    frames = re.compile(rb"LDGL....\x01(.)", re.S)
+    kinds = {kind.decode() for path in FILES.values() for kind in frames.findall(path.read_bytes())}
+    assert set("SORGFHMJQDTNIKVPLotseZBE") - kinds == set()
+
+
+def test_every_version_of_the_released_lake_reads_as_it_did(released):
+    assert transcript(released) == json.loads((GOLDEN / "0.1.0/expected.json").read_text())
+    released.verify()
+
+
+def test_engines_read_the_released_lake(released):
+    with Catalog(URI) as catalog:
+        catalog.restart("--allow-imports", IMPORTS)
+        catalog.check("orders", released.table("sales.orders").scan(), namespace="sales")
+        catalog.check("shipments", released.table("shipments").scan())
+        catalog.check("imported", released.table("imported").scan(where="id < 4"), "id < 4")
+
+
+def write_and_clean(lake):
+    """Changes a row of each table, and then cleans as hard as can be. No other row may change."""
+    tables, expected = [lake.table(name) for name in lake.tables()], []
+    for table in tables:
+        before = table.scan().to_arrow()["id"].to_pylist()
+        first = min(before)
+        table.update({"id": "id + 500"}, where=f"id = {first}")
+        after = table.scan().to_arrow()["id"].to_pylist()
+        assert sorted(after) == sorted(id + 500 * (id == first) for id in before)
+        expected.append(lines(table.scan()))
+        table.compact(effort="full")
+        table.configure(retention=0)
+    pinned = transcript_of_pins(lake)
+    wait_until(lambda: lake.vacuum(full=True).versions_expired > 0)
+    lake.verify()
+    assert [lines(table.scan()) for table in tables] == expected
+    assert transcript_of_pins(lake) == pinned
+
+
+def test_the_released_lake_can_be_written_to_and_cleaned(released):
+    shipments = released.table("shipments")
+    assert shipments.append({"id": [99]}, writer="gps-7", epoch=1, sequence=812).replayed
+    with released.transaction() as transaction:
+        transaction.table("debits").append(rows(5))
+        transaction.table("credits").append(rows(5))
+    for name in "debits", "credits":
+        assert sorted(released.table(name).scan().to_arrow()["id"].to_pylist()) == [3, 5]
+    run_json("--lake", URI, "--allow-imports", IMPORTS, "maintain", "--once")
+    write_and_clean(released)
+
+
+def test_the_small_lake_can_be_written_to_and_cleaned_in_a_folder(folder):
+    shutil.copytree(GOLDEN / "0.2/lake", folder)
+    write_and_clean(ll.open(folder))
