@@ -58,6 +58,11 @@ pub trait Bucket: Debug + Send + Sync + 'static {
     /// Deletes objects, in no particular order. A missing object is no error.
     async fn delete(&self, keys: &[String]) -> Result<(), Failure>;
 
+    /// As [`Self::delete`], for a store that may delete some of the keys and not others.
+    async fn delete_each(&self, keys: &[String]) -> Result<(), Undeleted> {
+        self.delete(keys).await.map_err(|why| Undeleted { keys: keys.to_vec(), why })
+    }
+
     /// One page of the objects under a folder (`prefix` ends in a slash) whose keys sort after
     /// `after`, in order. An empty page is the end. May lag for any length of time.
     /// Other programs' objects may have keys that are not [plain](is_plain_key).
@@ -82,6 +87,11 @@ pub trait Bucket: Debug + Send + Sync + 'static {
     /// Whether it is a folder, where to ask for a missing object costs next to nothing.
     fn is_folder(&self) -> bool {
         false
+    }
+
+    /// Fails if its replies have shown it to be a store that can lose commits. Makes no request.
+    fn check_safe_to_write(&self) -> ledgerline_format::Result<()> {
+        Ok(())
     }
 
     /// The date on the store's last reply, rounded down to a second. Makes no request.
@@ -128,6 +138,15 @@ pub enum ListStep {
     Page(Vec<Listed>),
     /// Nothing yet: ask again with this token.
     Further(String),
+}
+
+/// What a delete that failed has left to do.
+#[derive(Clone, Debug)]
+pub struct Undeleted {
+    /// The keys that may still be there.
+    pub keys: Vec<String>,
+    /// Why one of them is: a refusal, if any was refused.
+    pub why: Failure,
 }
 
 /// The reply to a put-if-absent.

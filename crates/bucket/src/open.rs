@@ -10,8 +10,9 @@ use crate::{Bucket, Env, Folder, Memory, is_plain_key};
 /// The bucket at `uri`: `s3://`, `gs://`, `az://`, `file://`, `memory://`, or a folder's path.
 ///
 /// Makes no request and creates nothing. `storage_options` are those of the `object_store` crate,
-/// and override the `AWS_*`, `GOOGLE_*` and `AZURE_*` variables. An S3 endpoint may be a
-/// comma-separated list. Each `memory://` is a new, empty bucket.
+/// and override the `AWS_*`, `GOOGLE_*` and `AZURE_*` variables. Credentials among them replace all
+/// of the environment's. An S3 endpoint may be a comma-separated list.
+/// Each `memory://` is a new, empty bucket.
 pub fn open<K: AsRef<str>, V: AsRef<str>>(
     uri: &str,
     storage_options: impl IntoIterator<Item = (K, V)>,

@@ -196,6 +196,66 @@ async fn a_listing_ends_only_where_it_says_so() {
     }
 }
 
+/// An S3 that answers a batch of deletes with `code(batches before, key)` for each key, or deletes it
+/// if that is empty. Also gives the keys of each batch.
+async fn deleting(
+    code: fn(usize, &str) -> &'static str,
+) -> (Objects, Arc<Mutex<Vec<Vec<String>>>>) {
+    let batches = Arc::new(Mutex::new(Vec::new()));
+    let noted = batches.clone();
+    let answer = async move |body: String| {
+        let keys = body.split("<Key>").skip(1).map(|it| it.split('<').next().unwrap().to_owned());
+        let (keys, mut noted) = (Vec::from_iter(keys), noted.lock());
+        let each = String::from_iter(keys.iter().map(|key| match code(noted.len(), key) {
+            "" => format!("<Deleted><Key>{key}</Key></Deleted>"),
+            it => format!("<Error><Key>{key}</Key><Code>{it}</Code><Message>no</Message></Error>"),
+        }));
+        noted.push(keys);
+        format!("<DeleteResult>{each}</DeleteResult>")
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let s3 = open("s3://b/p", [("endpoint", &*endpoint), ("skip_signature", "true")]).unwrap();
+    (Objects::new(s3, Env::system(), Policy::default()), batches)
+}
+
+#[tokio::test]
+async fn only_the_keys_that_failed_are_deleted_again() {
+    let (objects, batches) = deleting(|batch, key| match (batch, key) {
+        (0, "p/b" | "p/c") => "InternalError",
+        (_, "p/c") => "NoSuchKey",
+        _ => "",
+    })
+    .await;
+    objects.delete(&["a", "b", "c", "d"].map(String::from)).await.unwrap();
+    assert_eq!(batches.lock()[1..], [["p/b", "p/c"]]);
+}
+
+#[tokio::test]
+async fn a_key_that_may_not_be_deleted_is_a_refusal_on_every_cloud() {
+    let keys = ["a".to_owned(), "b".to_owned()];
+    let (objects, _) =
+        deleting(|_, key| if key == "p/a" { "SlowDown" } else { "AccessDenied" }).await;
+    let error = objects.delete(&keys).await.unwrap_err().to_string();
+    assert!(error.contains("AccessDenied") && !error.contains("try again"), "{error}");
+
+    for (status, is_refusal) in [("403 Forbidden", true), ("503 Busy", false)] {
+        let [_, google, azure] = stores(move |_, uri| {
+            let is_azure = uri.query().is_some_and(|query| query.contains("comp=batch"));
+            let id = |id| if is_azure { format!("{id}") } else { format!("<response-{id}>") };
+            let part = |n| format!("--b\r\nContent-ID: {}\r\n\r\nHTTP/1.1 {status}\r\n\r\n", id(n));
+            let headers: Headers = &[("content-type", "multipart/mixed; boundary=b")];
+            reply(200, headers, &(part(0) + &part(1) + "--b--\r\n"))
+        })
+        .await;
+        for bucket in [google, azure] {
+            let failure = bucket.delete(&keys).await.unwrap_err();
+            assert_eq!(matches!(failure, Failure::Rejected(_)), is_refusal, "{failure}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_batch_of_deletes_is_done_only_if_each_is() {
     let keys = ["a".to_owned(), "b".to_owned()];

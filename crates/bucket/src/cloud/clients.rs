@@ -1,9 +1,8 @@
 //! Builds a provider's clients from the environment and the caller's options.
 
-use std::str::FromStr;
 use std::sync::Arc;
 
-use ledgerline_format::{Error, Result};
+use ledgerline_format::Result;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as S3Key};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
@@ -11,7 +10,8 @@ use object_store::{ClientConfigKey, RetryConfig};
 use url::Url;
 
 use super::Client;
-use super::dates::{Dated, LastDate};
+use super::heard::{Heard, Listening};
+use super::settings::{invalid, parse, settings};
 use super::transport::Connector;
 use crate::open::{not_a_lake, refuse_credentials};
 
@@ -25,36 +25,36 @@ const IDLE_TIMEOUT: &str = "15s";
 pub fn build(
     url: &Url,
     options: &[(String, String)],
-    date: &LastDate,
+    heard: &Heard,
 ) -> Result<Vec<Arc<dyn Client>>> {
     match url.scheme() {
         _ if !url.has_host() => Err(not_a_lake(url.as_str(), "it names no bucket")),
-        "s3" | "s3a" => s3(url, options, date),
-        "gs" => Ok(vec![google(url, options, date)?]),
-        "az" | "abfs" | "abfss" => Ok(vec![azure(url, options, date)?]),
+        "s3" | "s3a" => s3(url, options, heard),
+        "gs" => Ok(vec![google(url, options, heard)?]),
+        "az" | "abfs" | "abfss" => Ok(vec![azure(url, options, heard)?]),
         _ => Err(not_a_lake(url.as_str(), "use s3://, gs://, az://, memory:// or a folder")),
     }
 }
 
 /// The three builders have the same methods, but no common trait.
 macro_rules! configured {
-    ($builder:ident, $key:ident, $url:expr, $options:expr, $date:expr) => {{
-        let builder = $builder::from_env()
+    ($builder:ident, $key:ident, $url:expr, $options:expr, $heard:expr) => {{
+        let builder = $builder::new()
             .with_url($url.as_str())
-            .with_http_connector(Dated(Connector, $date.clone()))
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_config($key::Client(ClientConfigKey::Timeout), TIMEOUT)
-            .with_config($key::Client(ClientConfigKey::PoolIdleTimeout), IDLE_TIMEOUT);
-        parse::<$key>($options)?
+            .with_http_connector(Listening(Connector, $heard.clone()))
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let ours = [("timeout", TIMEOUT), ("pool_idle_timeout", IDLE_TIMEOUT)];
+        let ours = ours.map(|(key, value)| (key.to_owned(), value.to_owned()));
+        settings::<$key>(&[&ours, $options].concat())?
             .into_iter()
             .fold(builder, |b, (key, value)| b.with_config(key, value))
     }};
 }
 
-fn s3(url: &Url, options: &[(String, String)], date: &LastDate) -> Result<Vec<Arc<dyn Client>>> {
-    let mut builder = configured!(AmazonS3Builder, S3Key, url, options, date);
+fn s3(url: &Url, options: &[(String, String)], heard: &Heard) -> Result<Vec<Arc<dyn Client>>> {
+    let mut builder = configured!(AmazonS3Builder, S3Key, url, options, heard);
     let given = parse::<S3Key>(options)?.into_iter().find_map(|(key, value)| {
-        matches!(key, S3Key::Endpoint | S3Key::S3Endpoint).then(|| value.to_owned())
+        matches!(key, S3Key::Endpoint | S3Key::S3Endpoint).then_some(value)
     });
     let endpoints = given
         .or_else(|| builder.get_config_value(&S3Key::S3Endpoint))
@@ -88,21 +88,12 @@ fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Build
     }
 }
 
-fn google(url: &Url, options: &[(String, String)], date: &LastDate) -> Result<Arc<dyn Client>> {
-    let builder = configured!(GoogleCloudStorageBuilder, GoogleConfigKey, url, options, date);
+fn google(url: &Url, options: &[(String, String)], heard: &Heard) -> Result<Arc<dyn Client>> {
+    let builder = configured!(GoogleCloudStorageBuilder, GoogleConfigKey, url, options, heard);
     Ok(Arc::new(builder.build().map_err(invalid)?))
 }
 
-fn azure(url: &Url, options: &[(String, String)], date: &LastDate) -> Result<Arc<dyn Client>> {
-    let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, options, date);
+fn azure(url: &Url, options: &[(String, String)], heard: &Heard) -> Result<Arc<dyn Client>> {
+    let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, options, heard);
     Ok(Arc::new(builder.build().map_err(invalid)?))
-}
-
-fn parse<K: FromStr>(options: &[(String, String)]) -> Result<Vec<(K, &str)>> {
-    let key = |key: &str| key.parse().map_err(|_| invalid(format!("there is no option {key:?}")));
-    options.iter().map(|(name, value)| Ok((key(name)?, value.as_str()))).collect()
-}
-
-fn invalid(why: impl std::fmt::Display) -> Error {
-    Error::InvalidInput(format!("check the storage options: {why}"))
 }

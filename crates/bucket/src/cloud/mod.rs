@@ -1,14 +1,17 @@
 //! S3, Google Cloud Storage and Azure, through `object_store` with its own retries turned off.
 
 mod clients;
-mod dates;
 mod draining;
 mod endpoints;
+mod heard;
+mod minio;
 mod proof;
 mod raw_keys;
+mod settings;
 mod transport;
 mod triage;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,10 +26,10 @@ use object_store::{
 };
 use url::Url;
 
-use crate::{Bucket, Creation, Env, Failure, ListStep, Listed, Object, is_plain_key};
-use dates::LastDate;
+use crate::{Bucket, Creation, Env, Failure, ListStep, Listed, Object, Undeleted, is_plain_key};
 use endpoints::Endpoints;
-use triage::{AnObject, failure, is_missing, is_past_the_end, turned_away};
+use heard::Heard;
+use triage::{AnObject, Deletion, deletion, failure, is_missing, is_past_the_end, turned_away};
 
 /// One request carries about 80 MB a second, so anything larger than two parts goes in parts.
 const PART_BYTES: usize = 8 << 20;
@@ -39,9 +42,10 @@ pub fn open(
     root: String,
     options: &[(String, String)],
 ) -> ledgerline_format::Result<Arc<dyn Bucket>> {
-    let date = LastDate::default();
-    let endpoints = Endpoints::new(clients::build(url, options, &date)?, Env::system().random());
-    Ok(Arc::new(Cloud { root, endpoints, date }))
+    let (mut options, heard) = (options.to_vec(), Heard::default());
+    let trusts_minio = minio::take_trust(&mut options)?;
+    let endpoints = Endpoints::new(clients::build(url, &options, &heard)?, Env::system().random());
+    Ok(Arc::new(Cloud { root, endpoints, heard, trusts_minio }))
 }
 
 /// A provider's client.
@@ -53,7 +57,8 @@ struct Cloud {
     /// Empty, or ends in a slash.
     root: String,
     endpoints: Endpoints<Arc<dyn Client>>,
-    date: LastDate,
+    heard: Heard,
+    trusts_minio: bool,
 }
 
 impl Cloud {
@@ -69,7 +74,11 @@ impl Cloud {
 #[async_trait]
 impl Bucket for Cloud {
     fn date(&self) -> Option<Time> {
-        self.date.get()
+        self.heard.date()
+    }
+
+    fn check_safe_to_write(&self) -> ledgerline_format::Result<()> {
+        if !self.trusts_minio && self.heard.is_minio() { Err(minio::refusal()) } else { Ok(()) }
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
@@ -101,19 +110,34 @@ impl Bucket for Cloud {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+        self.delete_each(keys).await.map_err(|undeleted| undeleted.why)
+    }
+
+    async fn delete_each(&self, keys: &[String]) -> Result<(), Undeleted> {
         let Some(first) = keys.first() else { return Ok(()) };
-        let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
+        let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>();
+        let paths = paths.map_err(|why| Undeleted { keys: keys.to_vec(), why })?;
         let store = self.endpoints.choose(first);
         let mut results = store.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let (mut gone, mut failures) = (BTreeSet::new(), Vec::new());
         while let Some(result) = results.next().await {
-            match result {
+            match result.map(String::from) {
                 // Only a part of a batch is `NotFound`, and `proof` has read what it says.
-                Ok(_) | Err(Error::NotFound { .. }) => {}
-                Err(error) if is_missing(&error) => {}
-                Err(error) => return store.finish(Err(failure(error))),
+                Ok(path) | Err(Error::NotFound { path, .. }) => drop(gone.insert(path)),
+                Err(error) => match deletion(&error) {
+                    Some(Deletion::Needless) => {}
+                    Some(Deletion::Failed(why)) => failures.push(why),
+                    None => {
+                        failures.push(failure(error));
+                        break;
+                    }
+                },
             }
         }
-        store.finish(Ok(()))
+        let worst = failures.into_iter().max_by_key(|it| matches!(it, Failure::Rejected(_)));
+        let left = keys.iter().filter(|key| !gone.contains(&format!("{}{key}", self.root)));
+        let deleted = store.finish(worst.map_or(Ok(()), Err));
+        deleted.map_err(|why| Undeleted { keys: left.cloned().collect(), why })
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {

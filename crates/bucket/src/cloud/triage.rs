@@ -5,7 +5,7 @@
 //! word. So replies are judged on their way to it.
 
 use async_trait::async_trait;
-use http::{HeaderValue, StatusCode};
+use http::{HeaderMap, StatusCode};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
 
 use super::proof::{self, Asked, element, unescaped};
@@ -14,6 +14,19 @@ use super::transport::Transport;
 use crate::{Creation, Failure};
 
 const MISSING_KEY: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
+/// How S3 and its likes, and Azure, refuse one key of a batch of deletes.
+const KEY_REFUSED: [&str; 10] = [
+    "AccessDenied",
+    "AccountProblem",
+    "AllAccessDisabled",
+    "InvalidArgument",
+    "InvalidRequest",
+    "MethodNotAllowed",
+    "400",
+    "401",
+    "403",
+    "409",
+];
 /// Errors that come with a 4xx status, although the same request may work next time.
 const PASSING: [&str; 7] = [
     "BadDigest",
@@ -60,8 +73,7 @@ impl HttpService for Triage {
             "" if code.is_empty() => "from something other than the store, it seems".to_owned(),
             message => unescaped(message),
         };
-        let date = head.headers.remove(http::header::DATE);
-        let reply = BadReply { asked, status, is_marked, date, code, message };
+        let reply = BadReply { asked, status, is_marked, headers: head.headers, code, message };
         Err(HttpError::new(HttpErrorKind::Unknown, reply))
     }
 }
@@ -72,7 +84,7 @@ struct BadReply {
     asked: Asked,
     status: StatusCode,
     is_marked: bool,
-    date: Option<HeaderValue>,
+    headers: HeaderMap,
     code: String,
     message: String,
 }
@@ -99,10 +111,10 @@ fn bad_reply(error: &object_store::Error) -> Option<&BadReply> {
     causes(error).find_map(|cause| cause.downcast_ref())
 }
 
-/// The date on an error that the store itself sent, as it does for a missing key.
-pub fn date_of_refusal(error: &HttpError) -> Option<&HeaderValue> {
+/// The headers of an error that the store itself sent, as it does for a missing key.
+pub fn headers_of_refusal(error: &HttpError) -> Option<&HeaderMap> {
     let reply: &BadReply = std::error::Error::source(error)?.downcast_ref()?;
-    reply.date.as_ref().filter(|_| !reply.code.is_empty())
+    (!reply.code.is_empty()).then_some(&reply.headers)
 }
 
 /// Whether the store said that there is no such key.
@@ -131,6 +143,33 @@ pub fn turned_away(error: &object_store::Error) -> Option<Creation> {
 /// Whether a get failed because its range starts past the object's end.
 pub fn is_past_the_end(error: &object_store::Error) -> bool {
     bad_reply(error).is_some_and(|reply| reply.status == StatusCode::RANGE_NOT_SATISFIABLE)
+}
+
+/// What a batch of deletes says of one key.
+pub enum Deletion {
+    /// The key was not there.
+    Needless,
+    Failed(Failure),
+}
+
+/// None if the error is about a whole request. `object_store` shows a key's code only in its text.
+pub fn deletion(error: &object_store::Error) -> Option<Deletion> {
+    use object_store::Error::{PermissionDenied, Unauthenticated};
+    let text = error.to_string();
+    let is_refused = match error {
+        _ if bad_reply(error).is_some() => return is_missing(error).then_some(Deletion::Needless),
+        PermissionDenied { .. } | Unauthenticated { .. } => true,
+        _ if text.contains("Bulk delete failed for ") => false,
+        _ => match text.strip_suffix(')')?.rsplit_once("(code: ")?.1 {
+            code if MISSING_KEY.contains(&code) => return Some(Deletion::Needless),
+            code => KEY_REFUSED.contains(&code),
+        },
+    };
+    Some(Deletion::Failed(if is_refused {
+        Failure::Rejected(text)
+    } else {
+        Failure::Transient(text)
+    }))
 }
 
 /// Whatever is not a clear refusal counts as passing, since the request may have had its effect.

@@ -16,7 +16,7 @@ use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Error, Result, Time};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::presence::Presence;
 use self::waiting::Failures;
@@ -30,6 +30,7 @@ const STUCK: Duration = Duration::from_millis(800);
 /// A store that has refused a request for this long means it. A shorter refusal may come from one
 /// node whose clock is wrong, from a token that is being renewed, or from a throttled key service.
 const LASTING_REFUSAL: Duration = Duration::from_secs(2);
+const DISCARD_WITHIN: Duration = Duration::from_secs(1);
 /// A transfer that shows no progress is given as long as it would take at this rate.
 const SLOW_BYTES_PER_SECOND: f64 = 10e6;
 /// More wait their turn, so that a process with too much to do still has sockets, and time to answer pings.
@@ -237,7 +238,7 @@ impl Objects {
 
     /// Writes an object whose name nobody else uses, or whose content nobody trusts.
     pub async fn put(&self, key: &str, bytes: Bytes, hedging: Hedging) -> Result<()> {
-        self.require_lake().await?;
+        self.permit_write().await?;
         let plan = self.plan(&self.writes, hedging, bytes.len() as u64);
         let attempt = || {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
@@ -250,7 +251,7 @@ impl Objects {
     ///
     /// After any error, a refusal too, the object may have landed or may yet.
     pub async fn claim(&self, key: &str, bytes: Bytes, hedging: Hedging) -> Result<Claim> {
-        self.require_lake().await?;
+        self.permit_write().await?;
         let plan = self.plan(&self.writes, hedging, bytes.len() as u64);
         let won = Arc::new(AtomicBool::new(false));
         let attempt = || {
@@ -274,16 +275,28 @@ impl Objects {
 
     /// Deletes objects.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
-        self.require_lake().await?;
-        for keys in keys.chunks(1000).map(Arc::<[String]>::from) {
+        self.permit_write().await?;
+        for keys in keys.chunks(1000) {
+            let left = Arc::new(Mutex::new(keys.to_vec()));
             let attempt = || {
-                let (bucket, keys) = (self.bucket.clone(), keys.clone());
-                async move { bucket.delete(&keys).await }
+                let (bucket, left) = (self.bucket.clone(), left.clone());
+                async move {
+                    let keys = left.lock().clone();
+                    bucket.delete_each(&keys).await.map_err(|undeleted| {
+                        *left.lock() = undeleted.keys;
+                        undeleted.why
+                    })
+                }
             };
             let plan = self.plan(&self.writes, Hedging::Idle, 64 << 20);
             self.race(&keys[0], plan, attempt).await?;
         }
         Ok(())
+    }
+
+    /// Tries briefly to delete objects that do no harm if they stay. A writer may lack the right.
+    pub async fn discard(&self, keys: &[String]) {
+        let _ = timeout(DISCARD_WITHIN, self.delete(keys)).await;
     }
 
     /// One page of a listing. Only cleanup and import may use it.
@@ -321,8 +334,14 @@ impl Objects {
     /// Puts if absent, for callers who need not know whose object a contested key holds.
     /// It tries until the store says whether the key was in use.
     pub async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation> {
-        self.require_lake().await?;
+        self.permit_write().await?;
         self.create_anywhere(key, bytes).await
+    }
+
+    /// In this order, since the look for a lake also shows what kind of store this is.
+    async fn permit_write(&self) -> Result<()> {
+        self.require_lake().await?;
+        self.bucket.check_safe_to_write()
     }
 
     async fn create_anywhere(&self, key: &str, bytes: Bytes) -> Result<Creation> {

@@ -23,6 +23,7 @@ impl Objects {
 
     /// Reads the bucket's clock, which is all that a process needs while others claim for it.
     pub async fn prepare_to_stamp(&self) -> Result<()> {
+        self.bucket.check_safe_to_write()?;
         self.set_clock_if(|clock| clock.is_stale(self.env.now())).await
     }
 
@@ -116,8 +117,7 @@ impl Objects {
         let rounds =
             keys.iter().map(|key| try_join_all((0..8).map(|_| self.create(key, Bytes::new()))));
         let rounds = try_join_all(rounds).await?;
-        // A writer need not have the right to delete, and four empty objects do no harm.
-        let _ = self.delete(&keys).await;
+        self.discard(&keys).await;
         let winners = |round: &Vec<_>| round.iter().filter(|c| **c == Creation::Created).count();
         if rounds.iter().any(|round| winners(round) > 1) { Err(no_put_if_absent()) } else { Ok(()) }
     }
@@ -133,7 +133,6 @@ impl Objects {
     }
 
     /// A time that has passed, even if the store's clock or this machine's is wrong.
-    /// Nothing may be expired or deleted by any other.
     pub fn now_or_earlier(&self) -> Time {
         let has_reading = self.clock.lock().is_some();
         let others = self.witnesses.lock().earliest(has_reading);

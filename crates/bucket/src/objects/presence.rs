@@ -38,6 +38,7 @@ impl Objects {
             let _alone = presence.looking.lock().await;
             if unseen().is_some() && !self.reads_a_lake().await? {
                 if presence.may_create {
+                    self.bucket.check_safe_to_write()?;
                     self.create_anywhere(layout::MARKER, MARKER_TEXT).await?;
                 } else if !self.lists_a_lake().await? {
                     return Err(Error::NoLake(presence.uri.clone()));

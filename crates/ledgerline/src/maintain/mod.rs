@@ -123,13 +123,14 @@ impl Maintainer {
 
     /// Looks after every table, new ones too, until `stop` is done.
     ///
-    /// Fails only if it cannot read the lake to begin with. Later errors are logged and retried.
+    /// Fails only if it cannot use the lake to begin with. Later errors are logged and retried.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<MaintainReport> {
         self.0.lake.indexes().keep_on_disk(INDEX_BYTES_ON_DISK);
         let (stopping, stopped) = watch::channel(false);
         let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
         let watching = async {
             self.follow_tables(&mut tasks, &mut running, &stopped).await?;
+            self.0.lake.logs().objects().bucket().check_safe_to_write()?;
             tasks.spawn(self.clone().watch_lake(stopped.clone()));
             loop {
                 sleep(NEW_TABLES_EVERY).await;

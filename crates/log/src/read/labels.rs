@@ -39,11 +39,8 @@ impl Logs {
     /// Writes a name's label, or removes it. A failure costs readers only time.
     pub async fn relabel<T: Labelled>(&self, name: &str, value: Option<&T>) {
         let (objects, key) = (self.objects(), layout::label(T::FOLDER, name));
-        let written = match value {
-            Some(value) => objects.put(&key, codec::encode(value), Hedging::Normal).await,
-            None => objects.delete(&[key]).await,
-        };
-        if let Err(error) = written {
+        let Some(value) = value else { return objects.discard(&[key]).await };
+        if let Err(error) = objects.put(&key, codec::encode(value), Hedging::Normal).await {
             tracing::warn!(name, %error, "a label could not be changed");
         }
     }

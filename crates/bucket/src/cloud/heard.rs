@@ -1,0 +1,67 @@
+//! Notes the date and the sender of each reply, which `object_store` does not pass on.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use async_trait::async_trait;
+use ledgerline_format::Time;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService,
+};
+use parking_lot::Mutex;
+
+/// What replies have told of the store. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct Heard(Arc<Mutex<Told>>);
+
+#[derive(Debug, Default)]
+struct Told {
+    date: Option<Time>,
+    is_minio: bool,
+}
+
+impl Heard {
+    /// The date on the last reply that had one.
+    pub fn date(&self) -> Option<Time> {
+        self.0.lock().date
+    }
+
+    /// Whether any reply came from MinIO.
+    pub fn is_minio(&self) -> bool {
+        self.0.lock().is_minio
+    }
+}
+
+/// A connector, or its client, that keeps a [`Heard`] up to date.
+#[derive(Debug)]
+pub struct Listening<T>(pub T, pub Heard);
+
+impl<T: HttpConnector> HttpConnector for Listening<T> {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Listening(self.0.connect(options)?, self.1.clone())))
+    }
+}
+
+#[async_trait]
+impl HttpService for Listening<HttpClient> {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let response = self.0.execute(request).await;
+        let headers = match &response {
+            Ok(response) => Some(response.headers()),
+            Err(error) => super::triage::headers_of_refusal(error),
+        };
+        if let Some(headers) = headers {
+            let date = headers.get(http::header::DATE).and_then(parse);
+            let is_minio = super::minio::has_sent(headers);
+            let mut told = self.1.0.lock();
+            *told = Told { date: date.or(told.date), is_minio: is_minio || told.is_minio };
+        }
+        response
+    }
+}
+
+fn parse(header: &http::HeaderValue) -> Option<Time> {
+    let date = httpdate::parse_http_date(header.to_str().ok()?).ok()?;
+    Some(Time(0) + date.duration_since(SystemTime::UNIX_EPOCH).ok()?)
+}

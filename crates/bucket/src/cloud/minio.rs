@@ -1,0 +1,37 @@
+//! MinIO passes any test of put-if-absent, and then skips the condition while it lacks a read quorum.
+//! Its replies do not tell its version, so only the user can say that theirs has the fix.
+
+use http::HeaderMap;
+use ledgerline_format::{Error, Result};
+
+use super::settings::invalid;
+use crate::switch;
+
+const OPTION: &str = "trust_minio";
+
+/// Takes our option from among `object_store`'s, and says whether the user trusts MinIO.
+pub fn take_trust(options: &mut Vec<(String, String)>) -> Result<bool> {
+    match options.extract_if(.., |(key, _)| key == OPTION).last() {
+        Some((_, it)) => switch(&it).ok_or_else(|| invalid("trust_minio must be true or false")),
+        None => {
+            Ok(std::env::var("LEDGERLINE_TRUST_MINIO").is_ok_and(|it| switch(&it) == Some(true)))
+        }
+    }
+}
+
+/// Whether MinIO sent these headers. A proxy may have put its own name in `Server`.
+pub fn has_sent(headers: &HeaderMap) -> bool {
+    let mut servers = headers.get_all(http::header::SERVER).iter().flat_map(|it| it.to_str());
+    servers.any(|name| name.to_ascii_lowercase().contains("minio"))
+        || headers.keys().any(|name| name.as_str().starts_with("x-minio-"))
+}
+
+pub fn refusal() -> Error {
+    Error::Unsupported(
+        "this bucket is on MinIO, whose releases up to RELEASE.2025-10-15 skip put-if-absent while \
+         they lack a read quorum, which can destroy a saved commit. If yours has the fix \
+         (github.com/minio/minio/issues/21603), set the storage option trust_minio=true or \
+         LEDGERLINE_TRUST_MINIO=1"
+            .to_owned(),
+    )
+}

@@ -1,0 +1,100 @@
+"""Credentials come from the options or from the environment, never from both."""
+
+import http.server
+import os
+import threading
+
+import ledgerline as ll
+import pytest
+
+KEYS = {"access_key_id": "given", "secret_access_key": "secret"}
+
+
+@pytest.fixture
+def cloud(monkeypatch):
+    """An empty bucket of any provider. Gives its URL, and the head of each request that it got."""
+    heads = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def log_message(self, *_):
+            pass
+
+        def do_GET(self):
+            heads.append(f"{self.path}\n{self.headers}")
+            body = b"<Error><Code>NoSuchKey</Code></Error>"
+            if "list-type" in self.path:
+                body = b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+            elif "comp=list" in self.path:
+                body = b"<EnumerationResults><Blobs/><NextMarker/></EnumerationResults>"
+            self.send_response(404 if b"Error" in body else 200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    for name in [it for it in os.environ if it.startswith(("AWS_", "GOOGLE_", "AZURE_"))]:
+        monkeypatch.delenv(name)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        url = f"http://127.0.0.1:{server.server_port}"
+        monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        # Whoever asked for the machine's role would ask here.
+        for name in "AWS_METADATA_ENDPOINT", "AZURE_MSI_ENDPOINT", "AZURE_AUTHORITY_HOST":
+            monkeypatch.setenv(name, url)
+        for name in "GCE_METADATA_HOST", "GCE_METADATA_IP":
+            monkeypatch.setenv(name, url.removeprefix("http://"))
+        threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
+        yield url, heads
+        server.shutdown()
+
+
+def read(scheme, url, options):
+    way = {"base_url" if scheme == "gs" else "endpoint": url, "allow_http": "true"}
+    way |= {"account_name": "a"} if scheme == "az" else {}
+    with pytest.raises(ll.NotFoundError):
+        ll.open(f"{scheme}://b/lake", way | options, create=False).tables()
+
+
+@pytest.mark.parametrize(
+    ("scheme", "options", "variables"),
+    [
+        ("s3", KEYS, "AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY AWS_SESSION_TOKEN"),
+        ("gs", {"bearer_token": "given"}, "GOOGLE_BEARER_TOKEN"),
+        ("az", {"sas_token": "sig=given"}, "AZURE_STORAGE_TOKEN"),
+    ],
+)
+def test_the_environment_s_credentials_are_sent_only_if_none_are_given(
+    cloud, monkeypatch, scheme, options, variables
+):
+    url, heads = cloud
+    for name in variables.split():
+        monkeypatch.setenv(name, "inherited")
+    with monkeypatch.context() as more:
+        more.setenv("GOOGLE_SERVICE_ACCOUNT_KEY", "no key at all")
+        for provider in "AWS", "GOOGLE", "AZURE":
+            more.setenv(f"{provider}_SKIP_SIGNATURE", "true")
+        read(scheme, url, options)
+    assert heads and all("given" in head and "inherited" not in head for head in heads)
+    read(scheme, url, {})
+    assert any("inherited" in head for head in heads)
+
+
+def test_an_import_sends_given_keys_without_the_environment_s_token(cloud, monkeypatch, folder):
+    url, heads = cloud
+    monkeypatch.setenv("AWS_SESSION_TOKEN", "inherited")
+    with pytest.raises(ll.NotFoundError):
+        ll.open(folder, KEYS | {"endpoint": url}).import_files("t", "s3://b/files")
+    assert heads and all("given" in head and "inherited" not in head for head in heads)
+
+
+@pytest.mark.parametrize(
+    ("scheme", "part"),
+    [("s3", "access_key_id"), ("s3", "session_token"), ("s3", "role_arn"), ("az", "client_secret")],
+)
+def test_a_part_of_some_credentials_is_not_made_whole_from_elsewhere(
+    cloud, monkeypatch, scheme, part
+):
+    url, heads = cloud
+    for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AZURE_CLIENT_ID", "AZURE_TENANT_ID":
+        monkeypatch.setenv(name, "inherited")
+    with pytest.raises(ll.InvalidInputError, match="all of the credentials") as raised:
+        read(scheme, url, {part: "hush"})
+    assert heads == [] and "hush" not in str(raised.value)
