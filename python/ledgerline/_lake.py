@@ -186,9 +186,11 @@ class Lake:
         report = self._handle.import_files(table, os.fspath(folder), only_new)
         return ImportReport(**json.loads(report))
 
-    def vacuum(self, *, dry_run: bool = False, full: bool = False) -> VacuumReport:
+    def vacuum(
+        self, *, dry_run: bool = False, full: bool = False, trust_clock: bool = False
+    ) -> VacuumReport:
         """Runs `Table.vacuum` on every table, and removes the dropped tables that are due."""
-        return VacuumReport(**json.loads(self._handle.vacuum(dry_run, full)))
+        return VacuumReport(**json.loads(self._handle.vacuum(dry_run, full, trust_clock)))
 
     def verify(self) -> VerifyReport:
         """Checks the lake's own log, and runs `Table.verify` on every table."""

@@ -141,12 +141,16 @@ class Table(RowWrites[Commit]):
         report = self._handle.compact(target, _convert.names(sort_by or []), effort)
         return CompactReport(**json.loads(report))
 
-    def vacuum(self, *, dry_run: bool = False, full: bool = False) -> VacuumReport:
+    def vacuum(
+        self, *, dry_run: bool = False, full: bool = False, trust_clock: bool = False
+    ) -> VacuumReport:
         """Deletes what no retained version, pin or write within its grace period needs.
 
         `full` also looks at every old file, for any that a lagging listing hid from earlier runs.
+        `trust_clock` states that this machine's clock is right. After that clock has leapt, a lake
+        in a folder raises `InvalidInputError` rather than expire anything, until it is told so.
         """
-        return VacuumReport(**json.loads(self._handle.vacuum(dry_run, full)))
+        return VacuumReport(**json.loads(self._handle.vacuum(dry_run, full, trust_clock)))
 
     def verify(self) -> VerifyReport:
         """Checks the log, checkpoints and data files against each other, or raises CorruptError."""

@@ -155,10 +155,16 @@ impl Lake {
         json(run(py, self.lake.get()?.import(table, folder, &options, progress))?)
     }
 
-    fn vacuum(&self, py: Python<'_>, dry_run: bool, full: bool) -> PyResult<String> {
+    fn vacuum(
+        &self,
+        py: Python<'_>,
+        dry_run: bool,
+        full: bool,
+        trust_clock: bool,
+    ) -> PyResult<String> {
         let progress = Progress::new("vacuuming").callback();
-        let (lake, options) = (self.lake.get()?, VacuumOptions { dry_run, full });
-        values::vacuumed(py, lake, run(py, lake.vacuum(options, progress))?)
+        let (lake, options) = (self.lake.get()?, VacuumOptions { dry_run, full, trust_clock });
+        json(run(py, lake.vacuum(options, progress))?)
     }
 
     fn verify(&self, py: Python<'_>) -> PyResult<String> {

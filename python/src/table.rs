@@ -74,10 +74,16 @@ impl Table {
         json(run(py, compactor.run(Progress::new("compacting").callback()))?)
     }
 
-    fn vacuum(&self, py: Python<'_>, dry_run: bool, full: bool) -> PyResult<String> {
+    fn vacuum(
+        &self,
+        py: Python<'_>,
+        dry_run: bool,
+        full: bool,
+        trust_clock: bool,
+    ) -> PyResult<String> {
         let _progress = Progress::new("vacuuming");
         let table = self.0.get()?;
-        values::vacuumed(py, table.lake(), run(py, table.vacuum(VacuumOptions { dry_run, full }))?)
+        json(run(py, table.vacuum(VacuumOptions { dry_run, full, trust_clock }))?)
     }
 
     fn verify(&self, py: Python<'_>) -> PyResult<String> {

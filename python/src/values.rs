@@ -25,18 +25,6 @@ pub fn json(report: impl Serialize) -> PyResult<String> {
     serde_json::to_string(&report).map_err(invalid)
 }
 
-/// A vacuum's report, with a warning if it was put off.
-pub fn vacuumed(
-    py: Python<'_>,
-    lake: &ledgerline::Lake,
-    report: impl Serialize,
-) -> PyResult<String> {
-    if let Some(why) = lake.why_vacuums_wait() {
-        py.import("warnings")?.call_method1("warn", (why, py.None(), 2))?;
-    }
-    json(report)
-}
-
 /// The variant of an enum that has this name.
 pub fn variant<T: DeserializeOwned>(name: &str) -> PyResult<T> {
     serde_json::from_value(name.into()).map_err(invalid)

@@ -13,6 +13,7 @@ use ledgerline_format::{
 use ledgerline_log::{Head, Log};
 
 use crate::end::check_end;
+use crate::leaps::unless_leapt;
 use crate::listing::Folders;
 use crate::sweep::{Sweep, outrun};
 use crate::trim::Retained;
@@ -56,8 +57,7 @@ pub async fn vacuum_lake(
 ///
 /// Here too a table that fails holds up no other, and the first error comes back at the end.
 pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report> {
-    // Boxed, or every caller up the stack would make room for it several times over.
-    Box::pin(vacuum_unnamed(writer, options)).await
+    unless_leapt(writer.objects(), options, |options| vacuum_unnamed(writer, options)).await
 }
 
 async fn vacuum_unnamed(writer: &Writer, options: Options) -> Result<Report> {
@@ -66,9 +66,6 @@ async fn vacuum_unnamed(writer: &Writer, options: Options) -> Result<Report> {
         return Ok(Report::default());
     }
     let mut sweep = Sweep::begin(writer, LogId::Lake, options).await?;
-    if sweep.must_wait().await? {
-        return Ok(sweep.report);
-    }
     check_end(sweep.logs, &sweep.log, &head).await?;
     let catalog = &head.state.catalog;
     for (name, pin) in &catalog.pins {

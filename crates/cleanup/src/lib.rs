@@ -17,6 +17,7 @@ mod floors;
 mod index;
 mod lake;
 mod landed;
+mod leaps;
 mod listing;
 mod misdated;
 mod nameless;
@@ -47,6 +48,8 @@ pub struct Options {
     /// Also looks at every old file, for any that a lagging listing hid from earlier runs.
     /// A run does this by itself once a week.
     pub full: bool,
+    /// States that this machine's clock is right. A lake in a folder asks for that after a leap.
+    pub trust_clock: bool,
 }
 
 /// What a run deleted, or in a dry run would delete. Racing runs may count the same objects.

@@ -42,7 +42,7 @@ pub async fn pin(
     let lake = writer.logs().lake().refresh().await?;
     objects.prepare_to_write().await?;
     match lake.state.catalog.pins.get(name) {
-        Some(old) if old.expires > objects.now_or_earlier() => return Err(name_taken(name)),
+        Some(old) if old.expires > objects.now_to_expire_by() => return Err(name_taken(name)),
         Some(old) => forget(writer, name, old).await?,
         None => {}
     }
@@ -132,7 +132,7 @@ pub async fn unpin(writer: &Writer, name: &str) -> Result<()> {
 pub async fn pins(logs: &Logs) -> Result<BTreeMap<String, NamedPin>> {
     let mut pins = BTreeMap::from_iter(logs.lake().refresh().await?.state.catalog.pins.clone());
     logs.objects().prepare_to_judge().await?;
-    pins.retain(|_, pin| pin.expires > logs.objects().now_or_earlier());
+    pins.retain(|_, pin| pin.expires > logs.objects().now_to_expire_by());
     Ok(pins)
 }
 
@@ -141,7 +141,7 @@ pub async fn pin_named(logs: &Logs, name: &str) -> Result<NamedPin> {
     let lake = logs.lake().refresh().await?;
     logs.objects().prepare_to_judge().await?;
     match lake.state.catalog.pins.get(name) {
-        Some(pin) if pin.expires > logs.objects().now_or_earlier() => Ok(pin.clone()),
+        Some(pin) if pin.expires > logs.objects().now_to_expire_by() => Ok(pin.clone()),
         Some(_) => Err(Error::Expired(format!("the lifetime of the pin {name:?} is over"))),
         None => Err(no_such_pin(name)),
     }

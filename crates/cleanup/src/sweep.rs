@@ -48,22 +48,18 @@ pub struct Sweep<'a> {
 impl<'a> Sweep<'a> {
     pub async fn begin(writer: &'a Writer, log: LogId, options: Options) -> Result<Self> {
         let (logs, objects) = (writer.logs(), writer.objects());
-        match options.dry_run {
-            true => objects.prepare_to_judge().await?,
-            false => objects.prepare_to_write().await?,
+        if !options.dry_run {
+            objects.prepare_to_write().await?;
         }
         Ok(Self { writer, logs, objects, log: logs.log(log), options, report: Report::default() })
     }
 
     /// The only time that cleanup goes by. One wrong clock can make it late, but never early.
     pub fn now(&self) -> Time {
-        self.objects.now_or_earlier()
-    }
-
-    /// Whether to leave all to a later run, in the hope that the clock is set right by then.
-    pub async fn must_wait(&self) -> Result<bool> {
-        let why = self.objects.ask_to_vacuum(!self.options.dry_run).await?;
-        Ok(why.inspect(|why| tracing::warn!("{why}")).is_some())
+        match self.options.trust_clock {
+            true => self.objects.now_or_earlier(),
+            false => self.objects.now_to_expire_by(),
+        }
     }
 
     pub fn is_full(&self, state: &State) -> bool {

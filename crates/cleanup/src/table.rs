@@ -12,6 +12,7 @@ use ledgerline_log::{Head, View};
 
 use crate::agreement::verify_known;
 use crate::end::{check_end, check_end_of_lake};
+use crate::leaps::unless_leapt;
 use crate::sweep::{Sweep, outrun};
 use crate::trim::Retained;
 use crate::{Options, Report};
@@ -24,8 +25,7 @@ const PINS_AT_ONCE: usize = 32;
 
 /// Expires a table's old versions and pins, and deletes what nothing needs any more.
 pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> Result<Report> {
-    // Boxed, or every caller up the stack would make room for it several times over.
-    Box::pin(vacuum(writer, table, options)).await
+    unless_leapt(writer.objects(), options, |options| vacuum(writer, table, options)).await
 }
 
 async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Report> {
@@ -37,9 +37,6 @@ async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Rep
         return Err(Error::NotFound(format!("there is no table with the id {table}")));
     };
     definition.check_writable()?;
-    if sweep.must_wait().await? {
-        return Ok(sweep.report);
-    }
     check_end(sweep.logs, &sweep.log, &head).await?;
     if head.state.undecided().next().is_some() {
         // A fence has such a part aborted, so its verdict must not lie past a gap.

@@ -52,11 +52,6 @@ impl Lake {
         cleanup::vacuum_lake(self.writer(), options, progress).await
     }
 
-    /// Why the last vacuum of a folder did nothing, if it doubted this machine's clock.
-    pub fn why_vacuums_wait(&self) -> Option<String> {
-        self.logs().objects().why_vacuums_wait()
-    }
-
     /// Checks the lake's own log, every table that is not purged, and that they tell of each other.
     pub async fn verify(&self, progress: impl Fn(u64, u64)) -> Result<Verified> {
         let no_files = |_| async { Ok(()) }.boxed();

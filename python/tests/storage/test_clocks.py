@@ -47,10 +47,13 @@ def run_ahead(tmp_path_factory):
     """Runs the command on a machine whose wall clock is so many seconds ahead."""
     library = compiled(SHIM, tmp_path_factory.mktemp("shim") / "clock.so")
 
-    def run(seconds, lake, *arguments):
+    def run(seconds, lake, *arguments, is_refused=False):
         env = os.environ | {"LD_PRELOAD": library, "SECONDS_AHEAD": str(seconds)}
         line = [command(), "--json", "--lake", str(lake), *arguments]
         done = subprocess.run(line, env=env, capture_output=True, timeout=120)
+        if is_refused:
+            assert done.returncode == 2 and b"--trust-clock" in done.stderr
+            return None
         assert done.returncode == 0, done.stderr.decode()
         return done.stdout if "sql" in arguments else json.loads(done.stdout)
 
@@ -79,7 +82,8 @@ def test_vacuums_of_a_folder_under_a_fast_clock_end_nothing(folder, run_ahead, a
         lake.create_table("dropped", SCHEMA, retention=5 * MINUTE)
         lake.drop_table("dropped")
     for _ in range(2):
-        assert not any(run_ahead(ahead, folder, "vacuum", "--full").values())
+        report = run_ahead(ahead, folder, "vacuum", "--full", is_refused=ahead > 15 * MINUTE)
+        assert report is None or not any(report.values())
     assert run_ahead(ahead, folder, "pins")
 
     lake = ll.open(folder)
@@ -102,38 +106,64 @@ def test_a_vacuum_that_doubts_the_clock_says_so_and_how_to_erase_at_once(folder)
     note = folder / "lake/probes/starts"
     boot, start, rest = note.read_text().split(" ", 2)
     note.write_text(f"{boot} {int(start) - DAY * 10**6} {rest}")
-    done = subprocess.run([command(), "--lake", str(folder), "vacuum"], capture_output=True)
-    assert b"lake/probes/starts" in done.stderr
     with ll.open(folder) as lake:
         for vacuum in [lake.vacuum, lake.table("t").vacuum]:
-            with pytest.warns(UserWarning, match=r"nothing was cleaned up.*lake/probes/starts"):
-                assert vacuum().versions_expired == 0
-        note.unlink()
-        assert lake.vacuum().versions_expired == 1
+            assert vacuum(dry_run=True, trust_clock=True).versions_expired == 1
+            for dry_run in False, True:
+                with pytest.raises(ll.InvalidInputError, match="trust_clock=True"):
+                    vacuum(dry_run=dry_run)
+        assert lake.vacuum(trust_clock=True).versions_expired == 1
+        lake.table("t").append(rows(2))
+    assert ll.open(folder).vacuum().versions_expired == 1
 
 
-def test_a_vacuum_that_always_follows_a_leap_is_not_always_put_off(folder, run_ahead):
+def test_a_vacuum_with_nothing_due_after_a_leap_succeeds_and_dates_no_log(folder, run_ahead):
+    with ll.open(folder) as lake:
+        lake.create_table("t", SCHEMA).append(rows(1))
+    segments = set(folder.glob("**/log/*/*"))
+    assert not any(run_ahead(DAY, folder, "vacuum").values())
+    run_ahead(DAY, folder, "maintain", "--once")
+    assert set(folder.glob("**/log/*/*")) == segments
+
+
+@pytest.mark.parametrize("what", ["pin", "dropped table", "upload"])
+def test_a_leap_ends_no_lifetime_until_the_clock_is_trusted(folder, run_ahead, what):
+    with ll.open(folder) as lake:
+        lake.create_table("t", SCHEMA, retention=DAY if what == "dropped table" else 90 * DAY)
+        if what == "pin":
+            lake.snapshot().pin("audit", ttl=DAY)
+        elif what == "upload":
+            lake.transaction().table("t").append(rows(1))
+        else:
+            lake.drop_table("t")
+    files = set(folder.glob("tables/**/*"))
+    run_ahead(30 * DAY, folder, "vacuum", is_refused=True)
+    assert set(folder.glob("tables/**/*")) == files
+    report = run_ahead(30 * DAY, folder, "vacuum", "--trust-clock")
+    assert report["pins_expired"] + report["tables_purged"] + report["orphan_files"] == 1
+
+
+def test_a_maintainer_says_that_it_doubts_the_clock_and_goes_on_once_told(folder, run_ahead):
+    with ll.open(folder) as lake:
+        for name in "ab":
+            lake.create_table(name, SCHEMA, retention=DAY).append(rows(1))
+    run_ahead(30 * DAY, folder, "maintain", "--once", is_refused=True)
+    assert run_ahead(30 * DAY, folder, "vacuum", "a", "--trust-clock")["versions_expired"] == 1
+    assert run_ahead(30 * DAY, folder, "maintain", "--once")["vacuum"]["versions_expired"] == 1
+
+
+@pytest.mark.parametrize("days", [31, 60])
+def test_a_second_leap_does_not_vouch_for_the_first(folder, run_ahead, days):
     with ll.open(folder) as lake:
         lake.create_table("t", SCHEMA, retention=DAY).append(rows(1))
-    assert run_ahead(30 * DAY, folder, "vacuum")["versions_expired"] == 0
-    # That leap has stood for over a week when the next one comes.
-    note = folder / "lake/probes/starts"
-    words = note.read_text().split()
-    words[4] = str(int(words[4]) - 8 * DAY * 10**6)
-    note.write_text(" ".join(words))
-    assert run_ahead(60 * DAY, folder, "vacuum")["versions_expired"] == 1
-
-
-def test_a_restart_does_not_vouch_for_a_clock_that_had_leapt(folder, run_ahead):
-    with ll.open(folder) as lake:
-        lake.create_table("t", SCHEMA, retention=5 * DAY).append(rows(1))
-    run_ahead(30 * DAY, folder, "vacuum")
-    # To the lake, a night for which the machine was off is one more leap.
-    assert run_ahead(31 * DAY, folder, "vacuum")["versions_expired"] == 0
+    for ahead in 30, days:
+        run_ahead(ahead * DAY, folder, "vacuum", is_refused=True)
     assert ids(ll.open(folder).table("t").scan(version=0)) == []
+    # Once the clock is set right, there is nothing to ask.
+    assert ll.open(folder).vacuum().versions_expired == 0
 
 
-def test_nor_does_a_clock_that_is_fast_from_the_machines_start(folder, run_ahead):
+def test_a_clock_that_is_fast_from_the_machines_start_ends_nothing(folder, run_ahead):
     with ll.open(folder) as lake:
         lake.create_table("t", SCHEMA, retention=DAY).append(rows(1))
         lake.snapshot().pin("audit", ttl=DAY)
@@ -141,25 +171,15 @@ def test_nor_does_a_clock_that_is_fast_from_the_machines_start(folder, run_ahead
     ahead = 60 * DAY + int(time.clock_gettime(time.CLOCK_BOOTTIME))
     for _ in range(2):
         restart(folder)
-        assert not any(run_ahead(ahead, folder, "vacuum", "--full").values())
+        run_ahead(ahead, folder, "vacuum", "--full", is_refused=True)
     assert run_ahead(ahead, folder, "pins")
 
 
-@pytest.mark.xfail(reason="it looks like time passing: journal/bugs/D36-fast-clock-in-a-folder.md")
-def test_nor_does_a_fast_clock_end_anything_after_another_leap(folder, run_ahead):
-    with ll.open(folder) as lake:
-        lake.create_table("t", SCHEMA, retention=DAY).append(rows(1))
-    run_ahead(30 * DAY, folder, "vacuum")
-    assert run_ahead(60 * DAY, folder, "vacuum")["versions_expired"] == 0
-
-
-def test_a_folder_takes_writes_after_a_fast_clock_that_nothing_could_tell(folder, run_ahead):
+def test_a_folder_takes_writes_after_a_fast_clock_that_was_trusted(folder, run_ahead):
     with ll.open(folder) as lake:
         for name in "ab":
             lake.create_table(name, SCHEMA).append(rows(1))
-    # As if somebody had vouched for the clock.
-    (folder / "lake/probes/starts").unlink(missing_ok=True)
-    assert run_ahead(90 * DAY, folder, "vacuum")["versions_expired"] == 2
+    assert run_ahead(90 * DAY, folder, "vacuum", "--trust-clock")["versions_expired"] == 2
 
     lake = ll.open(folder)
     lake.table("a").append(rows(2))

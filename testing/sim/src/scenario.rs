@@ -126,7 +126,7 @@ async fn lose_more(world: &Arc<World>) {
 /// Lets every old version expire, cleans up, and looks at what is left.
 async fn erase(world: &Arc<World>) {
     let cleaner = Client::new(&Process::start(world, Role::Cleaner));
-    let options = ledgerline_cleanup::Options { dry_run: false, full: true };
+    let options = ledgerline_cleanup::Options { dry_run: false, full: true, trust_clock: false };
     for table in cleaner.banks().into_iter().filter(|_| world.plan.is_keyed) {
         let resolver = Client::new(&Process::start(world, Role::Writer(Via::Direct)));
         insist(&resolver, || resolver.resolve_keys(table)).await;

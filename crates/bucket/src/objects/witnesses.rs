@@ -9,25 +9,27 @@ use tokio::time::Instant;
 
 use super::{Hedging, Objects};
 use crate::clock::{ERROR, ROUNDING};
-use crate::leaps::{Starts, Uptime};
+use crate::leaps::Starts;
 
 /// What they last said, each with when.
 #[derive(Debug, Default)]
 pub struct Witnesses {
     reply: Option<(Time, Instant)>,
-    /// The time by a wall clock less its newest leap, if it has leapt.
+    /// In a folder, the time by the wall clock less the leaps that are in doubt.
     unleapt: Option<(Time, Instant)>,
-    has_just_leapt: bool,
     /// The highest fence that was ahead of this process's time.
     pub(super) fence: Time,
 }
 
 impl Witnesses {
-    /// No later than this, by the earliest of them. A reading of the store is better than a reply.
+    /// No later than this, by the last reply. A reading of the store is better than a reply.
     pub(super) fn earliest(&self, has_reading: bool) -> Time {
-        let said = self.reply.filter(|_| !has_reading).into_iter().chain(self.unleapt);
-        said.map(|(time, at)| time + at.elapsed()).min().unwrap_or(Time::MAX)
+        since(self.reply.filter(|_| !has_reading))
     }
+}
+
+fn since(said: Option<(Time, Instant)>) -> Time {
+    said.map_or(Time::MAX, |(time, at)| time + at.elapsed())
 }
 
 impl Objects {
@@ -46,57 +48,45 @@ impl Objects {
         }
     }
 
-    /// Makes [`Self::now_or_earlier`] rest on two witnesses in a process that may not write.
+    /// [`Self::now_or_earlier`], less any leaps of a folder's clock that the user has not trusted.
+    /// Nothing may be expired or deleted by any other time.
+    pub fn now_to_expire_by(&self) -> Time {
+        let unleapt = since(self.witnesses.lock().unleapt);
+        self.now_or_earlier().min(unleapt)
+    }
+
+    /// Makes [`Self::now_to_expire_by`] rest on two witnesses in a process that may not write.
     /// Call it after some request. Only in a folder does it make one.
     pub async fn prepare_to_judge(&self) -> Result<()> {
-        self.look_for_leap(false).await
+        self.look_for_leap(false).await.map(drop)
     }
 
-    pub(super) async fn look_for_leap(&self, may_write: bool) -> Result<()> {
-        self.update_starts(may_write, |starts, _| starts).await
+    /// How far a folder's clock has leapt since it was last trusted. Zero for a bucket.
+    pub async fn look_for_leap(&self, may_write: bool) -> Result<Duration> {
+        self.update_starts(may_write, false).await
     }
 
-    /// Why a vacuum should leave all to a later one, if it should: the one clock of a folder has just
-    /// leapt far ahead, and whatever is written now would date its log that far ahead for good.
-    pub async fn ask_to_vacuum(&self, may_write: bool) -> Result<Option<String>> {
-        self.update_starts(may_write, Starts::after_vacuum).await?;
-        Ok(self.why_vacuums_wait())
+    /// Takes the user's word that this machine's clock is right now.
+    pub async fn trust_clock(&self) -> Result<()> {
+        self.update_starts(true, true).await.map(drop)
     }
 
-    /// The same, as this process last found it.
-    pub fn why_vacuums_wait(&self) -> Option<String> {
-        self.witnesses.lock().has_just_leapt.then(|| {
-            format!(
-                "nothing was cleaned up, nor will be for up to an hour: this machine's clock is far \
-                 ahead of when the lake last saw it, as after a leap or a restart. If the clock is \
-                 right, delete {} and vacuum again",
-                layout::STARTS
-            )
-        })
-    }
-
-    async fn update_starts(
-        &self,
-        may_write: bool,
-        change: fn(Starts, &Uptime) -> Starts,
-    ) -> Result<()> {
+    async fn update_starts(&self, may_write: bool, is_trusted: bool) -> Result<Duration> {
         if self.bucket.uptime().is_none() {
-            return Ok(());
+            return Ok(Duration::ZERO);
         }
         let note = self.get(layout::STARTS, None, Hedging::Normal).await?;
-        let Some(up) = self.bucket.uptime() else { return Ok(()) };
+        let Some(up) = self.bucket.uptime() else { return Ok(Duration::ZERO) };
         let (wall, at) = (self.env.now(), Instant::now());
         let old = note.and_then(|note| Starts::decode(&note.bytes, &up));
-        let new = change(Starts::after(old, &up, wall), &up);
-        {
-            let mut witnesses = self.witnesses.lock();
-            witnesses.unleapt = (!new.lead().is_zero()).then(|| (wall - new.lead(), at));
-            witnesses.has_just_leapt = new.has_just_leapt(&up);
-        }
+        let new = Starts::after(old.filter(|_| !is_trusted), &up, wall);
+        // With no leap so far, this still keeps one that comes during a vacuum from counting.
+        let unleapt = if new.lead.is_zero() { wall + ERROR } else { wall - new.lead };
+        self.witnesses.lock().unleapt = Some((unleapt, at));
         if may_write && old != Some(new) {
             self.put(layout::STARTS, new.encode(&up).into(), Hedging::Normal).await?;
         }
-        Ok(())
+        Ok(new.lead)
     }
 
     /// Writes a file that a commit will bring, under a name from `names`.

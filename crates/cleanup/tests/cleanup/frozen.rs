@@ -164,9 +164,13 @@ async fn act(process: &Process, tables: [TableId; 2]) -> Result<()> {
             Err(Error::Indeterminate(_)) => Ok(()),
             outcome => outcome,
         },
-        _ => vacuum_table(&process.writer, table, Options { dry_run: false, full: random(3) == 0 })
-            .await
-            .map(drop),
+        _ => vacuum_table(
+            &process.writer,
+            table,
+            Options { dry_run: false, full: random(3) == 0, trust_clock: false },
+        )
+        .await
+        .map(drop),
     }
 }
 

@@ -196,7 +196,11 @@ async fn a_slow_dry_run_does_not_look_for_a_pin_that_another_cleaner_has_swept()
         sleep(MINUTE).await;
 
         let requests = slow.freeze_at(step, MINUTE);
-        let dry_run = vacuum_table(&slow.writer, table, Options { dry_run: true, full: false });
+        let dry_run = vacuum_table(
+            &slow.writer,
+            table,
+            Options { dry_run: true, full: false, trust_clock: false },
+        );
         let (outcome, _) = tokio::join!(dry_run, async {
             sleep(SECOND).await;
             other.vacuum(table).await

@@ -49,7 +49,7 @@ async fn a_quiet_table_gets_all_its_space_back_as_a_dry_run_foretold() {
         sleep(HOUR).await;
 
         let (cleaner, before) = (world.process(), world.keys_under("").await);
-        let dry = Options { dry_run: true, full: false };
+        let dry = Options { dry_run: true, full: false, trust_clock: false };
         let foretold = vacuum_lake(&cleaner.writer, dry, |_, _| {}).await.unwrap();
         let counts = cleaner.faulty.take_counts();
         assert_eq!(

@@ -51,11 +51,15 @@ pub struct Vacuum {
     /// Also look at every old file, for any that a lagging listing hid from earlier runs.
     #[arg(long)]
     full: bool,
+    /// State that this machine's clock is right. A lake in a folder asks for that after a leap.
+    #[arg(long)]
+    trust_clock: bool,
 }
 
 impl Vacuum {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let options = VacuumOptions { dry_run: self.dry_run, full: self.full };
+        let options =
+            VacuumOptions { dry_run: self.dry_run, full: self.full, trust_clock: self.trust_clock };
         let report = {
             let progress = Progress::new("vacuuming").callback();
             match &self.table {

@@ -157,7 +157,7 @@ impl TableState {
             }
             let latest = logs.log(self.table.id).recent(Duration::MAX).await?;
             let due = schedule::vacuum_at(&latest, definition);
-            if self.is_thorough || logs.objects().now_or_earlier() >= due {
+            if self.is_thorough || logs.objects().now_to_expire_by() >= due {
                 report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
             }
             compacted.map(|()| latest.state.table.mark.time)

@@ -324,7 +324,7 @@ async fn a_pin_and_a_restore_keep_what_was_unresolved() {
     table.delete_keys(keys(&[2])).await.unwrap();
     for _ in 0..3 {
         sleep(Duration::from_hours(1)).await;
-        table.vacuum(VacuumOptions { full: true, dry_run: false }).await.unwrap();
+        table.vacuum(VacuumOptions { full: true, ..VacuumOptions::default() }).await.unwrap();
     }
     let cold = world.lake().table("t").await.unwrap();
     assert_eq!(latest(&cold).await, [(1, 11)]);

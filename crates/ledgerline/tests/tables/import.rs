@@ -61,7 +61,7 @@ async fn files_are_added_once_and_never_deleted() {
 
     table.compact(CompactOptions::default()).await.unwrap();
     tokio::time::sleep(Duration::from_hours(24)).await;
-    let full = VacuumOptions { full: true, dry_run: false };
+    let full = VacuumOptions { full: true, ..VacuumOptions::default() };
     assert!(table.vacuum(full).await.unwrap().versions_expired > 0);
     assert!(folder.path().join("a.parquet").exists());
     assert_eq!(import(&lake, folder.path(), true).await.unwrap().files, 0);
@@ -89,7 +89,7 @@ async fn a_file_is_remembered_after_any_number_of_imports_and_through_restores()
         tokio::time::sleep(Duration::from_secs(60)).await;
     }
     tokio::time::sleep(Duration::from_hours(24)).await;
-    let full = VacuumOptions { full: true, dry_run: false };
+    let full = VacuumOptions { full: true, ..VacuumOptions::default() };
     assert!(table.vacuum(full).await.unwrap().versions_expired > 300);
 
     write(folder.path(), "new.parquet", &rows(&[(1500, 0)]));

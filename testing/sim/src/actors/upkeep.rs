@@ -20,7 +20,11 @@ impl Client {
     pub async fn clean(&self) {
         let dice = &self.world.dice;
         while self.world.next_chore().await {
-            let options = cleanup::Options { dry_run: dice.chance(0.05), full: dice.chance(0.25) };
+            let options = cleanup::Options {
+                dry_run: dice.chance(0.05),
+                full: dice.chance(0.25),
+                trust_clock: false,
+            };
             let Some(&table) = self.some_tables(1).first() else { return };
             let result = match dice.within(0..10) {
                 _ if self.world.plan.neglects_tables => self.clean_lake_log(options).await,

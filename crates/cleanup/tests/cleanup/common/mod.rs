@@ -24,7 +24,7 @@ use tokio::time::Instant;
 
 pub const MINUTE: Duration = Duration::from_secs(60);
 pub const HOUR: Duration = Duration::from_secs(3600);
-pub const FULL: Options = Options { dry_run: false, full: true };
+pub const FULL: Options = Options { dry_run: false, full: true, trust_clock: false };
 
 pub struct World {
     pub bucket: Arc<Memory>,

@@ -99,7 +99,8 @@ impl Run {
                 }
             }
             3..8 => {
-                let options = VacuumOptions { full: self.random.random(), dry_run: false };
+                let options =
+                    VacuumOptions { full: self.random.random(), ..VacuumOptions::default() };
                 lake.vacuum(options, |_, _| ()).await.unwrap();
             }
             _ => {
