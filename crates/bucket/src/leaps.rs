@@ -21,6 +21,8 @@ pub struct Uptime {
     pub boot: String,
     /// The time since then.
     pub elapsed: Duration,
+    /// Whether the user says that this machine's wall clock is always right.
+    pub is_clock_trusted: bool,
 }
 
 impl Uptime {
@@ -29,7 +31,8 @@ impl Uptime {
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
         let seconds = std::fs::read_to_string("/proc/uptime").ok()?;
         let elapsed = Duration::try_from_secs_f64(seconds.split(' ').next()?.parse().ok()?).ok()?;
-        Some(Self { boot: boot.trim().to_owned(), elapsed })
+        let is_clock_trusted = crate::is_switched_on("LEDGERLINE_TRUST_CLOCK");
+        Some(Self { boot: boot.trim().to_owned(), elapsed, is_clock_trusted })
     }
 }
 
@@ -90,7 +93,7 @@ mod tests {
     fn leads(looks: &[(&str, u32, i64)]) -> Vec<u64> {
         let mut note = String::new();
         let look = |&(boot, day, started): &(&str, u32, i64)| {
-            let up = Uptime { boot: boot.to_owned(), elapsed: DAY * day };
+            let up = Uptime { boot: boot.to_owned(), elapsed: DAY * day, is_clock_trusted: false };
             let wall = Time((20_000 + started) * 86_400_000_000) + up.elapsed;
             let starts = Starts::after(Starts::decode(note.as_bytes(), &up), &up, wall);
             note = starts.encode(&up);

@@ -37,7 +37,7 @@ pub use leaps::Uptime;
 pub use limiter::{CacheShare, ReadLimiter};
 pub use memory::Memory;
 pub use objects::{Claim, Hedging, Objects, Policy};
-pub use open::{open, refuse_credentials, switch};
+pub use open::{is_switched_on, open, refuse_credentials};
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
 ///

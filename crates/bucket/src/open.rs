@@ -56,6 +56,11 @@ pub fn switch(text: &str) -> Option<bool> {
     }
 }
 
+/// Whether this variable of the environment is on.
+pub fn is_switched_on(variable: &str) -> bool {
+    std::env::var(variable).is_ok_and(|text| switch(&text) == Some(true))
+}
+
 fn misplaced_credentials() -> Error {
     let advice = "give credentials in the environment or as storage options";
     Error::InvalidInput(format!("an address may hold no password or query: {advice}"))

@@ -243,7 +243,7 @@ async fn a_key_that_may_not_be_deleted_is_a_refusal_on_every_cloud() {
     for (status, is_refusal) in [("403 Forbidden", true), ("503 Busy", false)] {
         let [_, google, azure] = stores(move |_, uri| {
             let is_azure = uri.query().is_some_and(|query| query.contains("comp=batch"));
-            let id = |id| if is_azure { format!("{id}") } else { format!("<response-{id}>") };
+            let id = |id| if is_azure { format!("{id}") } else { format!("<response-b+{id}>") };
             let part = |n| format!("--b\r\nContent-ID: {}\r\n\r\nHTTP/1.1 {status}\r\n\r\n", id(n));
             let headers: Headers = &[("content-type", "multipart/mixed; boundary=b")];
             reply(200, headers, &(part(0) + &part(1) + "--b--\r\n"))

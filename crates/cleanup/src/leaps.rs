@@ -35,7 +35,8 @@ pub async fn unless_leapt<F: Future<Output = Result<Report>>>(
     Err(Error::InvalidInput(format!(
         "nothing was cleaned up: this machine's clock has leapt {} h {} min ahead, or the machine \
          was off for that long, so history might expire early. If the date and time are right, \
-         vacuum with trust_clock=True or --trust-clock. If not, set the clock",
+         vacuum with trust_clock=True or --trust-clock, or set LEDGERLINE_TRUST_CLOCK=1. If not, \
+         set the clock",
         minutes / 60,
         minutes % 60,
     )))

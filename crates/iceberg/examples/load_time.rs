@@ -73,7 +73,7 @@ async fn time_load(address: SocketAddr) -> Result<u128, Box<dyn Error>> {
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
     let Args { lake: uri, files, rate, delete_every, loads } = Args::parse();
-    let lake = Lake::open(&uri, Options { via: Via::Direct, ..Options::default() })?;
+    let lake = Lake::open(&uri, Options { create: true, via: Via::Direct, ..Options::default() })?;
     let fields = (0..COLUMNS).map(|n| Field::new(format!("c{n}"), DataType::Int64, true));
     let schema = Schema::new(Vec::from_iter(fields));
     let table = lake.create_table("hot", &schema, &TableOptions::default()).await?;

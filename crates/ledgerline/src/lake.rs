@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use ledgerline_bucket::{Bucket, Env, Objects, Policy, ReadLimiter, first_mount_of, switch};
+use ledgerline_bucket::{
+    Bucket, Env, Objects, Policy, ReadLimiter, first_mount_of, is_switched_on,
+};
 use ledgerline_commit::Writer;
 use ledgerline_data::{Folder, Shape, Source, define};
 use ledgerline_format::{DataFile, Location};
@@ -58,7 +60,7 @@ impl Default for Options {
     fn default() -> Self {
         let commit = ledgerline_commit::Options::default();
         Self {
-            create: std::env::var("LEDGERLINE_CREATE").is_ok_and(|it| switch(&it) == Some(true)),
+            create: is_switched_on("LEDGERLINE_CREATE"),
             storage_options: BTreeMap::new(),
             allow_imports: None,
             via: Via::default(),

@@ -152,6 +152,13 @@ def test_a_maintainer_says_that_it_doubts_the_clock_and_goes_on_once_told(folder
     assert run_ahead(30 * DAY, folder, "maintain", "--once")["vacuum"]["versions_expired"] == 1
 
 
+def test_a_machine_whose_clock_is_always_trusted_is_never_asked(folder, run_ahead, monkeypatch):
+    with ll.open(folder) as lake:
+        lake.create_table("t", SCHEMA, retention=DAY).append(rows(1))
+    monkeypatch.setenv("LEDGERLINE_TRUST_CLOCK", "1")
+    assert run_ahead(30 * DAY, folder, "maintain", "--once")["vacuum"]["versions_expired"] == 1
+
+
 @pytest.mark.parametrize("days", [31, 60])
 def test_a_second_leap_does_not_vouch_for_the_first(folder, run_ahead, days):
     with ll.open(folder) as lake:

@@ -5,7 +5,7 @@ use http::HeaderMap;
 use ledgerline_format::{Error, Result};
 
 use super::settings::invalid;
-use crate::switch;
+use crate::open::{is_switched_on, switch};
 
 const OPTION: &str = "trust_minio";
 
@@ -13,9 +13,7 @@ const OPTION: &str = "trust_minio";
 pub fn take_trust(options: &mut Vec<(String, String)>) -> Result<bool> {
     match options.extract_if(.., |(key, _)| key == OPTION).last() {
         Some((_, it)) => switch(&it).ok_or_else(|| invalid("trust_minio must be true or false")),
-        None => {
-            Ok(std::env::var("LEDGERLINE_TRUST_MINIO").is_ok_and(|it| switch(&it) == Some(true)))
-        }
+        None => Ok(is_switched_on("LEDGERLINE_TRUST_MINIO")),
     }
 }
 

@@ -21,8 +21,9 @@ use tokio::time::{Instant, sleep_until};
 
 use super::draining;
 use super::triage::Triage;
+use crate::Env;
+use crate::open::switch;
 use crate::progress::{LONG, Progress};
-use crate::{Env, switch};
 
 /// A request that moves no byte for this long is dropped, unless its sender is more patient still.
 const SILENCE: Duration = Duration::from_secs(120);

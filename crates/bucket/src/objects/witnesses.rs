@@ -79,7 +79,7 @@ impl Objects {
         let Some(up) = self.bucket.uptime() else { return Ok(Duration::ZERO) };
         let (wall, at) = (self.env.now(), Instant::now());
         let old = note.and_then(|note| Starts::decode(&note.bytes, &up));
-        let new = Starts::after(old.filter(|_| !is_trusted), &up, wall);
+        let new = Starts::after(old.filter(|_| !is_trusted && !up.is_clock_trusted), &up, wall);
         // With no leap so far, this still keeps one that comes during a vacuum from counting.
         let unleapt = if new.lead.is_zero() { wall + ERROR } else { wall - new.lead };
         self.witnesses.lock().unleapt = Some((unleapt, at));

@@ -35,6 +35,8 @@ impl Default for Places {
     }
 }
 
+const REST_IN_DOUBT: Duration = Duration::from_mins(5);
+
 /// What the last visit saw. It is small, so that an idle table takes next to no memory.
 #[derive(Clone, Copy, Debug)]
 struct Seen {
@@ -69,6 +71,8 @@ pub struct TableState {
     /// Does every chore, due or not.
     is_thorough: bool,
     seen: Option<Seen>,
+    /// While a folder's clock is in doubt a vacuum stays due, and must not run at every visit.
+    rests_until: Time,
 }
 
 impl TableState {
@@ -76,7 +80,7 @@ impl TableState {
         let options =
             if is_thorough { CompactOptions::default() } else { CompactOptions::background() };
         let (compactor, indexer) = (table.automatic_compactor(options), Indexer::default());
-        Self { table, compactor, indexer, is_thorough, seen: None }
+        Self { table, compactor, indexer, is_thorough, rests_until: Time::default(), seen: None }
     }
 
     /// How long until the next visit. None after one that failed.
@@ -131,7 +135,11 @@ impl TableState {
             floors: head.floors,
             floors_read: now,
             last_commit: last_commit?,
-            chores_at: if has_more { now } else { schedule::chores_at(&head, &definition, now) },
+            chores_at: if has_more {
+                now
+            } else {
+                schedule::chores_at(&head, &definition, now).max(self.rests_until)
+            },
         });
         Ok(())
     }
@@ -157,8 +165,11 @@ impl TableState {
             }
             let latest = logs.log(self.table.id).recent(Duration::MAX).await?;
             let due = schedule::vacuum_at(&latest, definition);
-            if self.is_thorough || logs.objects().now_to_expire_by() >= due {
+            let objects = logs.objects();
+            if self.is_thorough || objects.now_or_earlier() >= due.max(self.rests_until) {
                 report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
+                let now = objects.now_or_earlier();
+                self.rests_until = now + now.since(objects.now_to_expire_by()).min(REST_IN_DOUBT);
             }
             compacted.map(|()| latest.state.table.mark.time)
         };
