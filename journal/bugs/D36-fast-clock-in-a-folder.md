@@ -1,21 +1,16 @@
 # In a folder, one vacuum under a fast clock expired history and pins
 
-**Open.** Only if the clock leaps far ahead twice, when the lesser leap is believed, or stays wrong for a week: `test_nor_does_a_fast_clock_end_anything_after_another_leap` is expected to fail.
-
 **Showed.** With the clock a month ahead, one `vacuum` deleted every old version, released every pin and purged dropped tables.
 
 **Cause.** Cleanup waits for two witnesses, but a folder's files are dated by the machine's own clock.
 
-**Fix.** The machine's uptime is the second witness (`crates/bucket/src/leaps.rs`). Cleanup discounts the newest forward leap for a week, and does nothing for an hour after a lone large one, so that it does not date the log ahead. Writes go by the wall clock as before: a virtual machine that was paused leaps too, and must not be shut out.
-The lake also notes when it last saw the machine. After a restart, the time since then counts as a leap, so a clock that is wrong from the start ends nothing either.
-That made any night with the machine off a second leap, which vouched for the first. So the greatest leap of the last week now stays in doubt too.
+**Fix.** The machine's uptime is the second witness (`crates/bucket/src/leaps.rs`). Leaps and stops add up, and nothing expires by them until the user says that the clock is right.
+Over 15 minutes, vacuum makes a dry run by the doubtful clock, and fails if a version, pin, upload or dropped table would go (`crates/cleanup/src/leaps.rs`).
+Otherwise it succeeds and writes no record, since that would date the log ahead for good. Commits go by the wall clock as before.
 
-**Test.** `test_vacuums_of_a_folder_under_a_fast_clock_end_nothing`, `test_nor_does_a_clock_that_is_fast_from_the_machines_start`, `test_a_restart_does_not_vouch_for_a_clock_that_had_leapt`, and the unit tests of `leaps.rs`.
+**Test.** `test_a_second_leap_does_not_vouch_for_the_first`, `test_a_leap_ends_no_lifetime_until_the_clock_is_trusted`, their neighbours, and the unit tests of `leaps.rs`.
 
-**Cost.** One small file, read with each reading of the clock and written once an hour. After a true leap, or a restart, cleanup is late by that much for a week, or until the next one is a week later.
-The first vacuum after a restart does nothing if the lake had not seen the machine for 15 minutes, and says so, [but not twice in a row](vacuum-after-every-restart.md). Deleting `lake/probes/starts` vouches for the clock. Systems other than Linux have no such witness.
+**Cost.** One small file, read with each reading of the clock. A machine that is often off erases nothing until someone answers, or sets `LEDGERLINE_TRUST_CLOCK=1`. Old metadata waits too.
 
-**No fix is possible** for the rest. Take a machine that runs a vacuum, is paused or switched off for a month, runs another, and so on. Take another whose clock is set a month ahead between vacuums.
-The wall clock, the uptime, the name of the start and every file's date are the same in both, and a folder has no other source of time. So whatever is written is the same too.
-In the first, [erasure](../../SECURITY.md#erasure) demands that old rows go, and in the second retention demands that they stay. Any rule must believe some leap in the end, or a laptop would never delete anything.
-This one believes the lesser of two, and any after a week. The same holds of one long stop and a clock that stays wrong.
+**Tried.** 0.1.0 believed the lesser of two leaps, and any after a week. But a machine that is off for a month between vacuums leaves the same traces as one whose clock is set a month ahead, so any such rule expires something early.
+I also weighed cleaning on by the clock less its leaps. That is never early, but a laptop would fall ever further behind with nobody told, and the records would carry the doubtful date.

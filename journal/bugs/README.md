@@ -41,7 +41,8 @@ One that is marked open may be so only in part, and its file says which.
 - D33: [An engine's files were deleted within their grace](D33-engines-uploads-go-early.md)
 - D34: [A purge deleted files that another table had imported from its folder](D34-import-from-a-tables-folder.md)
 - D35: [The test of put-if-absent took a 409 for proof](D35-409-is-no-proof.md)
-- D36: [In a folder, one vacuum under a fast clock expired history and pins](D36-fast-clock-in-a-folder.md) **Open**
+- D36: [In a folder, one vacuum under a fast clock expired history and pins](D36-fast-clock-in-a-folder.md)
+- N5: [On MinIO, a writer could overwrite a saved commit](N5-minio-skips-put-if-absent.md)
 
 ## Wrong answers
 
@@ -100,6 +101,7 @@ One that is marked open may be so only in part, and its file says which.
 - S6: [By default any reader opened whatever address a writer had "imported", local paths too](S6-readers-opened-any-import.md)
 - S7: [A file or key set named under a clock far ahead outlived the bound on erasure](S7-named-far-ahead.md)
 - N8: [Any user of the machine could drop a table through the catalog](N8-other-users-of-the-machine.md)
+- N9: [Keys in `storage_options` went out with the environment's session token](N9-credentials-from-two-sources.md)
 
 ## Crashes and hangs
 
@@ -127,6 +129,7 @@ One that is marked open may be so only in part, and its file says which.
 - H17: [Deep types, names and Parquet schemas overflow the stack, and damaged Arrow files panic the command](H17-deep-types-and-schemas.md)
 - H18: [A program aborted at its end if a daemon thread was writing](H18-daemon-thread-at-exit.md)
 - H19: [Deletes freed nothing on a full disk](H19-deletes-on-a-full-disk.md) **Open**
+- N12: [Without the right to delete, a lake's first `create_table` took 97 s](N12-refusal-inside-a-batch-delete.md)
 
 ## Other broken promises
 
