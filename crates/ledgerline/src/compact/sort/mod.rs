@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use futures::stream::{StreamExt, TryStreamExt};
-use ledgerline_data::{Batches, compute};
+use ledgerline_data::Batches;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::order::Order;
@@ -91,15 +91,14 @@ async fn sort(
         if lengths.iter().any(|length| *length > longest_row) {
             return Ok(None);
         }
-        // A piece keeps its whole batch in memory.
-        held_bytes += batch.get_array_memory_size();
+        // Rows count twice, since they are all held while the writer gathers their sorted copies.
+        held_bytes += 2 * batch.get_array_memory_size();
         // Keys are made a piece at a time: that of a list of small values takes ten times its length.
         let mut first = 0;
         while first < batch.num_rows() {
             let count = order.rows_in_a_batch(lengths[first..].iter().copied());
             let (rows, lengths) = (batch.slice(first, count), lengths[first..][..count].to_vec());
-            let (bytes, keying) = (lengths.iter().sum::<usize>(), order.clone());
-            let piece = compute(bytes as u64, move || keying.piece(rows, lengths)).await?;
+            let piece = order.piece(rows, lengths)?;
             (first, held_bytes) = (first + count, held_bytes + piece.bytes_to_sort());
             held.push(piece);
             if held_bytes > memory_bytes {

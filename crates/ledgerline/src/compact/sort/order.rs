@@ -178,16 +178,18 @@ fn gather<'a>(
     batch.transpose().map_err(invalid)
 }
 
-/// The batches that `fill` makes until it gives none. It runs beside the tasks that commit.
+/// The batches that `fill` makes until it gives none.
+///
+/// It runs in the caller's task. On a pool of threads, the allocator would keep a heap of freed
+/// batches for each thread, and the sort would take half as much memory again.
 fn stream_of(
     batch_bytes: usize,
     fill: impl FnMut(&mut Room) -> Result<Option<RecordBatch>> + Send + 'static,
 ) -> Sorted {
-    let batches = stream::try_unfold(fill, move |mut fill| {
-        compute(batch_bytes as u64, move || {
-            let mut room = Room::new(batch_bytes);
-            Ok(fill(&mut room)?.map(|batch| ((batch, room.used), fill)))
-        })
+    let batches = stream::try_unfold(fill, move |mut fill| async move {
+        tokio::task::yield_now().await;
+        let mut room = Room::new(batch_bytes);
+        Ok(fill(&mut room)?.map(|batch| ((batch, room.used), fill)))
     });
     batches.boxed()
 }

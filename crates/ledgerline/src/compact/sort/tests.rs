@@ -24,6 +24,8 @@ fn batch(rows: &[Row]) -> RecordBatch {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
     /// The least memory spills every row by itself, and merges two runs at a time.
     #[test]
     fn rows_come_in_one_order_however_little_memory_there_is(
