@@ -1,12 +1,13 @@
 //! What a request tells of the engine that sent it. No I/O.
 
 use axum::http::{HeaderMap, HeaderValue, header};
-use ledgerline::Version;
+use ledgerline::{Time, Version};
 use ledgerline_serve::bearer;
 
-pub const CLIENT_HEADER: &str = "x-ledgerline-client";
-/// A client may repeat its setting `cache-enabled` in this. Nothing else that it sends tells.
-const CACHE_HEADER: &str = "x-ledgerline-cache-enabled";
+use crate::settings::caches_nothing;
+
+const CLIENT_HEADER: &str = "x-ledgerline-client";
+const CONNECTED_HEADER: &str = "x-ledgerline-connected";
 /// In the token of a handle, this comes between its client's token and its name.
 const HANDLE: &str = ";ledgerline-handle=";
 /// Where that name is put once it has been taken off the token.
@@ -41,13 +42,15 @@ impl Library {
 #[derive(Clone, Copy, Debug)]
 pub struct Client {
     pub id: u64,
-    /// Whether a job may rest on a load that was made before it began, as Spark's do by default.
-    pub may_cache: bool,
+    /// When it was given its id.
+    pub connected: Time,
+    /// Whether it says that each of its statements opens its tables afresh.
+    pub caches_nothing: bool,
     /// The one that sent this request, if its token says.
     pub handle: Option<Handle>,
 }
 
-/// A table as a client has opened it: for one statement, for a stream, or for its cache.
+/// A table as a client has opened it: for one statement, or for a stream.
 #[derive(Clone, Copy, Debug)]
 pub struct Handle {
     pub id: u64,
@@ -58,9 +61,19 @@ impl Client {
     /// None but for Iceberg's Java library. Only that moves a snapshot before it is first refused.
     pub fn of(headers: &HeaderMap) -> Option<Self> {
         let id = text(headers, CLIENT_HEADER).filter(|_| Library::of(headers) == Library::Java)?;
-        let caches = text(headers, CACHE_HEADER);
-        let may_cache = !caches.is_some_and(|it| it.eq_ignore_ascii_case("false"));
-        Some(Self { id: id.parse().ok()?, may_cache, handle: Handle::of(headers) })
+        let connected = text(headers, CONNECTED_HEADER).and_then(|time| time.parse().ok());
+        Some(Self {
+            id: id.parse().ok()?,
+            connected: Time(connected.unwrap_or(0)),
+            caches_nothing: caches_nothing(headers),
+            handle: Handle::of(headers),
+        })
+    }
+
+    /// The settings that have a new client send its id, and the time of that, with each request.
+    pub fn overrides(id: u64, now: Time) -> [(String, String); 2] {
+        [(CLIENT_HEADER, id.to_string()), (CONNECTED_HEADER, now.0.to_string())]
+            .map(|(name, value)| (format!("header.{name}"), value))
     }
 }
 
@@ -88,6 +101,6 @@ impl Handle {
     }
 }
 
-fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+pub fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name)?.to_str().ok()
 }

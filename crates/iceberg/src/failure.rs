@@ -6,7 +6,7 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use ledgerline::{Error, Version};
+use ledgerline::Error;
 use serde_json::json;
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
@@ -15,6 +15,8 @@ pub type Result<T, E = Failure> = std::result::Result<T, E>;
 pub enum Failure {
     #[error("send this catalog's token as a bearer token")]
     NoToken,
+    #[error("the token is missing or wrong: {0}")]
+    NoJavaToken(&'static str),
     #[error("a catalog without a token answers only to localhost")]
     NotLocal,
     #[error("this token may only read")]
@@ -30,13 +32,6 @@ pub enum Failure {
     /// The table is no longer as the engine requires. It may load it again and retry.
     #[error("{0}")]
     Outdated(String),
-    /// Engines must not retry this by themselves, as only a new job can do better.
-    #[error(
-        "rows came after version {0}, which Spark may have cached or loaded before this statement \
-         began. Run it again. If rows keep coming, give the catalog a token, cache-enabled=false \
-         and header.x-ledgerline-cache-enabled=false"
-    )]
-    MaybeCached(Version),
     #[error("the commit may have been saved: {0}")]
     Unknown(String),
     #[error(transparent)]
@@ -77,7 +72,7 @@ impl Failure {
     fn status_and_type(&self) -> (StatusCode, &'static str) {
         use StatusCode as Is;
         match self {
-            Self::NoToken => (Is::UNAUTHORIZED, "NotAuthorizedException"),
+            Self::NoToken | Self::NoJavaToken(_) => (Is::UNAUTHORIZED, "NotAuthorizedException"),
             Self::ReadOnly | Self::NotLocal => (Is::FORBIDDEN, "ForbiddenException"),
             Self::NoNamespace(_) => (Is::NOT_FOUND, "NoSuchNamespaceException"),
             Self::NotEmpty(_) => (Is::CONFLICT, "NamespaceNotEmptyException"),
@@ -92,7 +87,7 @@ impl Failure {
             Self::NamespaceExists(_) | Self::Lake(Error::AlreadyExists(_)) => {
                 (Is::CONFLICT, "AlreadyExistsException")
             }
-            Self::MaybeCached(_) | Self::Lake(Error::InvalidInput(_) | Error::Expired(_)) => {
+            Self::Lake(Error::InvalidInput(_) | Error::Expired(_)) => {
                 (Is::BAD_REQUEST, "BadRequestException")
             }
             Self::Lake(Error::Unsupported(_)) => {

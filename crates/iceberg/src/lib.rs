@@ -22,6 +22,7 @@ mod order;
 mod properties;
 mod routes;
 mod schema;
+mod settings;
 mod write;
 
 use std::num::NonZeroUsize;
@@ -64,6 +65,7 @@ struct Catalog {
     lake: Lake,
     mirrors: Mirrors,
     noting: Mutex<LruCache<(u64, TableId), Turn>>,
+    layouts: Mutex<LruCache<(u64, TableId), order::Layouts>>,
 }
 
 /// A catalog with its socket open.
@@ -96,6 +98,7 @@ impl Server {
     pub async fn run(self, lake: Lake, stop: impl Future<Output = ()>) -> Result<()> {
         let Self { socket: server, tokens, .. } = self;
         let (mirrors, noting) = (Mirrors::new(), Mutex::new(LruCache::new(CLIENTS_AT_ONCE)));
-        server.run(routes::router(Catalog { lake, mirrors, noting }, tokens), stop).await
+        let layouts = Mutex::new(LruCache::new(CLIENTS_AT_ONCE));
+        server.run(routes::router(Catalog { lake, mirrors, noting, layouts }, tokens), stop).await
     }
 }

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use futures::future::OptionFuture;
 use ledgerline::{Result, TableId, Time, Version};
 use ledgerline_bucket::{Claim, Hedging};
-use ledgerline_format::IdSet;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Load};
 use serde::{Deserialize, Serialize};
@@ -18,14 +17,10 @@ use serde_json::Value;
 
 use crate::Catalog;
 use crate::client::Client;
-use crate::order::{Layout, Names, Openings, Places};
+use crate::order::Revised;
 use crate::properties::DATA_PATH;
 
 const VERSIONS_NOTED: usize = 64;
-/// A client's own commits are known among this many of a table's last.
-pub const COMMITS_NOTED: u64 = 10_000;
-/// Ends the folders that a handle is given when it loads its table again.
-pub const REFRESHED: &str = "/refreshed";
 
 /// The newest versions that a client has been shown.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,19 +29,9 @@ pub struct Loads {
     /// The newest version at which it has opened a handle, as each query and each write does.
     #[serde(default)]
     pub opened: Version,
-    /// The first at which it opened one, or the last from which a job was told to start again.
+    /// The oldest that it has been shown as the latest.
     #[serde(default)]
-    pub floor: Option<Version>,
-    /// Whether it is known to have opened only one.
-    #[serde(default)]
-    pub has_only_one: bool,
-    #[serde(default)]
-    openings: Openings,
-    #[serde(default)]
-    pub layout: Layout,
-    /// The versions that it has made, if it may cache.
-    #[serde(default)]
-    made: IdSet,
+    pub first: Option<Revised>,
     /// How many edits have made this note.
     edits: u64,
 }
@@ -61,8 +46,6 @@ enum Shown {
     ToCommit,
     /// So, and once since. That may be for the commit's next attempt, which keeps the first folder.
     OnceMore,
-    /// To a job that was refused for good. The next one starts from it.
-    Ended,
 }
 
 impl Framed for Loads {
@@ -72,10 +55,6 @@ impl Framed for Loads {
 impl Loads {
     pub fn has(&self, version: Version) -> bool {
         self.versions.contains_key(&version)
-    }
-
-    pub fn has_made(&self, version: Version) -> bool {
-        self.made.contains(version)
     }
 
     /// The newest version that the client can have read before it made `moved`, if that is known.
@@ -92,21 +71,13 @@ pub struct Notes {
     pub of_handle: Option<Loads>,
 }
 
-impl Notes {
-    /// The version that the handle had at first, or when a job of its was last told to start again.
-    pub fn began(&self, client: Client) -> Version {
-        let opened = client.handle.map_or(self.of_client.opened, |handle| handle.opened);
-        opened.max(self.of_handle.as_ref().unwrap_or(&self.of_client).floor.unwrap_or_default())
-    }
-}
-
 /// What a client is shown a version for.
 #[derive(Clone, Copy)]
-pub enum Occasion {
-    Opening,
-    /// It has made this version.
-    Writing(Version),
-    Other,
+pub struct Occasion {
+    /// Whether it opens a handle.
+    pub opens: bool,
+    /// False if it named a version, a time or a pin.
+    pub is_latest: bool,
 }
 
 impl Catalog {
@@ -124,29 +95,17 @@ impl Catalog {
         else {
             return Ok(());
         };
-        let (names, places) = (Names::of(&answer["metadata"]), Places::of(&answer["metadata"]));
         let note = |loads: &mut Loads| {
             let shown = match loads.versions.get(&load.version) {
                 None => Shown::Once(load.time),
                 Some(Shown::ToCommit) => Shown::OnceMore,
-                Some(Shown::Ended) => Shown::Ended,
                 Some(_) => Shown::Again,
             };
-            loads.layout.note(&places, matches!(occasion, Occasion::Opening));
-            match occasion {
-                Occasion::Opening => {
-                    if load.version >= loads.opened {
-                        loads.openings.note(load, names);
-                    }
-                    loads.opened = loads.opened.max(load.version);
-                    loads.has_only_one = loads.floor.is_none();
-                    loads.floor.get_or_insert(load.version);
-                }
-                Occasion::Writing(version) if client.may_cache => {
-                    loads.made.insert(version);
-                    loads.made.remove_range(..version.saturating_sub(COMMITS_NOTED));
-                }
-                Occasion::Writing(_) | Occasion::Other => {}
+            if occasion.opens {
+                loads.opened = loads.opened.max(load.version);
+            }
+            if occasion.is_latest && loads.first.is_none_or(|(first, _)| load.version < first) {
+                loads.first = Some((load.version, load.revision));
             }
             loads.versions.insert(load.version, shown);
             if loads.versions.len() > VERSIONS_NOTED {
@@ -170,24 +129,6 @@ impl Catalog {
 
     pub async fn notes(&self, client: Client, table: TableId) -> Result<Notes> {
         self.edit_both(client, table, |_| ()).await
-    }
-
-    /// Notes that the job which made `moved` has ended, so that the next one starts from that version.
-    pub async fn note_end(&self, client: Client, table: TableId, moved: Load) -> Result<()> {
-        let keep = |loads: &mut Loads| {
-            loads.versions.insert(moved.version, Shown::Ended);
-            loads.floor = loads.floor.max(Some(moved.version));
-        };
-        self.edit_both(client, table, keep).await.map(drop)
-    }
-
-    /// Whether a write by this load may have read its columns in another order. It says so once.
-    pub async fn doubts_order(&self, client: Client, table: TableId, load: Load) -> Result<bool> {
-        let is_in_doubt = self.edit_loads(client.id, table, |_| ()).await?.openings.doubts(load);
-        if is_in_doubt {
-            self.edit_loads(client.id, table, |loads| loads.openings.forget()).await?;
-        }
-        Ok(is_in_doubt)
     }
 
     async fn edit_both(

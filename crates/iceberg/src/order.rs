@@ -1,126 +1,119 @@
-//! Whether a table's columns changed places between a client's loads. No I/O.
+//! Whether a table's columns have changed places since a client connected.
 //!
-//! For `INSERT INTO t SELECT * FROM t`, Spark opens the table to learn what `*` means, again to
-//! learn where each position goes, and a third time to check that the first's names are still there.
-//! So it misses a change of their order between the first two, and writes values into other columns.
-//!
-//! Trino misses any change between its two loads. With no token, the first may be any of its client's.
+//! For `INSERT INTO t SELECT * FROM t`, Spark opens the table to learn what `*` means, and again to
+//! learn where each position goes. It misses a change of order between the two, and writes values
+//! into other columns. Nothing ties a statement's loads together, so the first may be any of its client's.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use ledgerline::Time;
+use ledgerline::{Definition, Error, Result, Table, TableView, Target, Version};
 use ledgerline_format::layout::Load;
-use serde::{Deserialize, Serialize};
-use serde_json::Value;
-use xxhash_rust::xxh3::xxh3_64;
+use ledgerline_format::{Field, Type};
 
-/// Hashes of the names of a schema's fields.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Names {
-    sorted: u64,
-    in_order: u64,
+use crate::Catalog;
+use crate::client::Client;
+
+/// A version, and the revision of its definition.
+pub type Revised = (Version, u32);
+
+/// The definitions that a client may have been shown, as far as this server has looked.
+#[derive(Clone)]
+pub struct Layouts {
+    through: Revised,
+    /// Oldest first. No two have the same fields.
+    distinct: Vec<Arc<Definition>>,
 }
 
-impl Names {
-    /// Those of the current schema in a table's metadata.
-    pub fn of(metadata: &Value) -> Self {
-        let mut names = Vec::new();
-        visit(current_schema(metadata), &mut |field, _| names.extend(field["name"].as_str()));
-        let in_order = xxh3_64(names.join("\0").as_bytes());
-        names.sort_unstable();
-        Self { sorted: xxh3_64(names.join("\0").as_bytes()), in_order }
-    }
-}
-
-/// The place of each field among its siblings, by its id.
-pub struct Places(BTreeMap<u64, usize>);
-
-impl Places {
-    /// Those of the current schema in a table's metadata.
-    pub fn of(metadata: &Value) -> Self {
-        let mut places = BTreeMap::new();
-        visit(current_schema(metadata), &mut |field, place| {
-            places.extend(field["id"].as_u64().map(|id| (id, place)));
-        });
-        Self(places)
-    }
-
-    fn hash_through(&self, last: u64) -> u64 {
-        let numbers = self.0.range(..=last).flat_map(|(id, place)| [*id, *place as u64]);
-        xxh3_64(&Vec::from_iter(numbers.flat_map(u64::to_le_bytes)))
-    }
-}
-
-/// Whether the fields that a client has been shown have kept their places. New ones may follow them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Layout {
-    #[default]
-    Unseen,
-    Steady {
-        last_id: u64,
-        hash: u64,
-    },
-    Shifted,
-}
-
-impl Layout {
-    pub fn note(&mut self, places: &Places, is_opening: bool) {
-        let is_steady = match *self {
-            // Otherwise the note of its opening has been lost.
-            Self::Unseen => is_opening,
-            Self::Steady { last_id, hash } => places.hash_through(last_id) == hash,
-            Self::Shifted => false,
+impl Catalog {
+    /// Whether rows that were written by position into a load's columns may be meant for others.
+    pub async fn doubts_order(&self, client: Client, now: &TableView, load: Load) -> Result<bool> {
+        let (table, key) = (now.table(), (client.id, now.table().id()));
+        let known = self.layouts.lock().get(&key).cloned();
+        let mut layouts = match known {
+            Some(layouts) => layouts,
+            None => {
+                let through = self.first_shown(client, table).await?;
+                if through.1 >= load.revision {
+                    return Ok(false);
+                }
+                Layouts { through, distinct: vec![definition_at(table, through.0).await?] }
+            }
         };
-        *self = match places.0.keys().next_back().filter(|_| is_steady) {
-            Some(&last_id) => Self::Steady { last_id, hash: places.hash_through(last_id) },
-            None => Self::Shifted,
+        let written = match load.revision == now.definition().revision {
+            true => now.definition().clone(),
+            false => definition_at(table, load.version).await?,
         };
+        layouts.extend(table, load.version, written.clone()).await?;
+        let mut earlier = layouts.distinct.iter().take_while(|it| it.revision < load.revision);
+        let is_in_doubt = earlier.any(|read| are_misplaced(&read.fields, &written.fields));
+        self.layouts.lock().put(key, layouts);
+        Ok(is_in_doubt)
+    }
+
+    /// The oldest version that a client can have been shown as the latest. The time at which it
+    /// connected tells that if its note is lost, and its note if a clock is wrong.
+    async fn first_shown(&self, client: Client, table: &Table) -> Result<Revised> {
+        let (by_time, notes) = futures::join!(
+            table.view(Target::AsOf(client.connected)),
+            self.notes(client, table.id())
+        );
+        let by_time = match by_time {
+            Ok(view) => (view.version(), view.definition().revision),
+            Err(Error::NotFound(_) | Error::Expired(_)) => {
+                let logs = self.lake.logs();
+                let oldest = logs.settled(&logs.log(table.id())).await?.state.swept.oldest;
+                (oldest, definition_at(table, oldest).await?.revision)
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(notes?.of_client.first.map_or(by_time, |noted| noted.min(by_time)))
     }
 }
 
-/// What a client was shown when it opened a table.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Openings {
-    last: Option<Names>,
-    /// The time of the last that had the names of the one before it, in another order.
-    reordered: Option<Time>,
-    /// Whether another has followed that one, as none does for a write that reads other tables.
-    is_followed: bool,
-}
-
-impl Openings {
-    pub fn note(&mut self, load: Load, names: Names) {
-        let last = self.last.replace(names);
-        if last.is_some_and(|last| last.sorted == names.sorted && last != names) {
-            (self.reordered, self.is_followed) = (Some(load.time), false);
-        } else {
-            self.is_followed = self.reordered.is_some();
+impl Layouts {
+    /// Finds every revision up to a version, by halving the spans that hide one.
+    async fn extend(&mut self, table: &Table, to: Version, last: Arc<Definition>) -> Result<()> {
+        let mut ahead = vec![(to, last)];
+        while let Some((version, definition)) = ahead.pop().filter(|it| it.0 > self.through.0) {
+            let middle = version.midpoint(self.through.0);
+            if definition.revision > self.through.1 + 1 && middle > self.through.0 {
+                let between = definition_at(table, middle).await?;
+                ahead.extend([(version, definition), (middle, between)]);
+                continue;
+            }
+            self.through = (version, definition.revision);
+            if self.distinct.iter().all(|known| known.fields != definition.fields) {
+                self.distinct.push(definition);
+            }
         }
-    }
-
-    /// Whether rows that were written by this load may have been read in another order.
-    pub fn doubts(self, load: Load) -> bool {
-        self.is_followed && self.reordered == Some(load.time)
-    }
-
-    /// Lets the next job pass, which has the same load if the table is cached.
-    pub fn forget(&mut self) {
-        (self.reordered, self.is_followed) = (None, false);
+        Ok(())
     }
 }
 
-fn current_schema(metadata: &Value) -> &Value {
-    let mut schemas = metadata["schemas"].as_array().into_iter().flatten();
-    schemas.find(|it| it["schema-id"] == metadata["current-schema-id"]).unwrap_or(&Value::Null)
+async fn definition_at(table: &Table, version: Version) -> Result<Arc<Definition>> {
+    Ok(table.view(Target::Version(version)).await?.definition().clone())
 }
 
-/// Calls `see` with each field within a type, in order, and with its place among its siblings.
-fn visit<'a>(kind: &'a Value, see: &mut impl FnMut(&'a Value, usize)) {
-    for (place, field) in kind["fields"].as_array().into_iter().flatten().enumerate() {
-        see(field, place);
-        visit(&field["type"], see);
-    }
-    for part in ["element", "key", "value"].into_iter().filter_map(|part| kind.get(part)) {
-        visit(part, see);
+/// Whether a position means another field. Spark itself refuses too many values, or too few.
+fn are_misplaced(read: &[Field], written: &[Field]) -> bool {
+    let is_misplaced = |(was, is): (&Field, &Field)| {
+        was.id != is.id
+            || was.name != is.name && written.iter().any(|other| other.name == was.name)
+            || holds_misplaced(&was.kind, &is.kind)
+    };
+    read.len() == written.len() && read.iter().zip(written).any(is_misplaced)
+}
+
+fn holds_misplaced(read: &Type, written: &Type) -> bool {
+    match (read, written) {
+        (Type::Struct(read), Type::Struct(written)) => are_misplaced(read, written),
+        (Type::List(was), Type::List(is)) | (Type::FixedList(was, _), Type::FixedList(is, _)) => {
+            holds_misplaced(&was.kind, &is.kind)
+        }
+        (Type::Map { key, value }, Type::Map { key: new_key, value: new_value }) => {
+            holds_misplaced(&key.kind, &new_key.kind)
+                || holds_misplaced(&value.kind, &new_value.kind)
+        }
+        _ => false,
     }
 }

@@ -102,7 +102,12 @@ pub fn check(wanted: &Properties, shown: &Properties) -> Result<()> {
     };
     let mut wanted =
         wanted.iter().filter(|(key, value)| *key != NAME_MAPPING && !is_echo(key, value));
-    match wanted.find(|(key, value)| is_derived(key) && shown.get(*key) != Some(value)) {
+    // Iceberg reads the fixed ones in any case, and Trino sends the format in capitals.
+    let is_shown = |key: &str, value: &String| {
+        shown.get(key) == Some(value)
+            || FIXED.iter().any(|(fixed, ours)| *fixed == key && ours.eq_ignore_ascii_case(value))
+    };
+    match wanted.find(|(key, value)| is_derived(key) && !is_shown(key, value)) {
         Some((key, _)) => Err(unsupported(format!("the catalog decides the property {key}"))),
         None => Ok(()),
     }

@@ -11,24 +11,24 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use ledgerline::{Error, TableView, Target};
+use ledgerline::{Error, TableView, Target, Version};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::Catalog;
 use crate::access::Tokens;
-use crate::client::{CLIENT_HEADER, Client, Handle, Library};
+use crate::client::{Client, Handle, Library};
 use crate::failure::{Failure, Result, invalid, unsupported};
-use crate::loads::{Occasion, REFRESHED};
+use crate::loads::Occasion;
 use crate::mirror::metadata::backdate;
 use crate::mirror::twins;
 use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
-use crate::properties::{DATA_PATH, METADATA_PATH, Properties};
+use crate::properties::Properties;
 use crate::schema::check_for_duckdb;
 use crate::write::protocol::{CommitTable, CreateTable, Identifier};
+use crate::{Catalog, settings};
 
 /// Requests name manifests and hold no lists of files, so only a wide schema is long.
 const LONGEST_BODY_BYTES: usize = 4 << 20;
@@ -88,7 +88,11 @@ async fn admit(
     let (started, writes) = (Instant::now(), !request.method().is_safe());
     let route =
         request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
-    let response = match tokens.admit(&request) {
+    let admitted = match tokens.admit(&request) {
+        Ok(()) if writes => settings::check_writing(request.headers()),
+        admitted => admitted.map_err(|failure| settings::advise(failure, request.headers())),
+    };
+    let response = match admitted {
         Ok(()) => next.run(request).await,
         Err(failure) => failure.into_response(),
     };
@@ -106,10 +110,11 @@ fn read<T>(body: Body<T>) -> Result<T> {
     body.map(|Json(body)| body).map_err(|rejection| invalid(rejection.body_text()))
 }
 
-async fn config(State(catalog): Shared) -> Json<Value> {
-    let client = catalog.lake.logs().objects().env().random().to_string();
-    let overrides = json!({format!("header.{CLIENT_HEADER}"): client});
-    Json(json!({"defaults": {}, "overrides": overrides, "endpoints": ENDPOINTS}))
+async fn config(State(catalog): Shared, headers: HeaderMap) -> Result<Json<Value>> {
+    let (mut overrides, objects) =
+        (settings::check_connecting(&headers)?, catalog.lake.logs().objects());
+    overrides.extend(Client::overrides(objects.env().random(), objects.now()));
+    Ok(Json(json!({"defaults": {}, "overrides": overrides, "endpoints": ENDPOINTS})))
 }
 
 #[derive(Deserialize)]
@@ -233,20 +238,11 @@ async fn load_table(
         When::At(Target::Latest) => served.response_to_follow(library).await?,
         _ => served.response(library),
     };
-    let opens = options.snapshots.is_some();
-    let occasion = if opens { Occasion::Opening } else { Occasion::Other };
-    catalog.note_load(client, &response, occasion).await?;
-    if client.is_some() && !opens {
-        for path in [DATA_PATH, METADATA_PATH] {
-            if let Value::String(folder) = &mut response["metadata"]["properties"][path] {
-                folder.push_str(REFRESHED);
-            }
-        }
-    } else if client.is_some() {
-        let handle = Handle { id: lake.logs().objects().env().random(), opened: served.version() };
-        if let Some(token) = handle.token(&headers) {
-            response["config"] = json!({ "token": token });
-        }
+    let (opens, is_latest) =
+        (options.snapshots.is_some(), matches!(when, When::At(Target::Latest)));
+    catalog.note_load(client, &response, Occasion { opens, is_latest }).await?;
+    if opens {
+        open_handle(&catalog, &headers, &mut response, served.version());
     }
     if is_duckdb {
         let twins = match when {
@@ -256,6 +252,14 @@ async fn load_table(
         backdate(&mut response["metadata"], lake, &twins);
     }
     Ok(Json(response))
+}
+
+/// Gives a Java client the token for all its later requests through this table.
+fn open_handle(catalog: &Catalog, headers: &HeaderMap, answer: &mut Value, opened: Version) {
+    let handle = |_| Handle { id: catalog.lake.logs().objects().env().random(), opened };
+    if let Some(token) = Client::of(headers).map(handle).and_then(|it| it.token(headers)) {
+        answer["config"] = json!({ "token": token });
+    }
 }
 
 async fn table_exists(State(catalog): Shared, Path(path): TablePath) -> Result<StatusCode> {
@@ -281,8 +285,9 @@ async fn create_table(
         listing.check_namespace_for_duckdb(&namespace)?;
     }
     let answer = catalog.create(&name, request, library).await;
-    let answer = answer.map_err(|failure| failure.about(&name))?;
-    after_write(&catalog, &headers, answer, Occasion::Other).await
+    let mut answer = answer.map_err(|failure| failure.about(&name))?;
+    open_handle(&catalog, &headers, &mut answer, 0);
+    after_write(&catalog, &headers, answer).await
 }
 
 async fn commit_table(
@@ -293,21 +298,15 @@ async fn commit_table(
 ) -> Result<Json<Value>> {
     let name = TableName::parse(&path.0, &path.1)?.writable()?;
     let (request, library) = (read(body)?, Library::of(&headers));
-    let (served, made) =
-        catalog.commit_table(&name, request, (library, Client::of(&headers))).await?;
-    let occasion = made.map_or(Occasion::Other, Occasion::Writing);
+    let served = catalog.commit_table(&name, request, (library, Client::of(&headers))).await?;
     let answer = served.response_to_follow(library).await;
     let answer = answer.map_err(|error| Failure::Unknown(error.to_string()))?;
-    after_write(&catalog, &headers, answer, occasion).await
+    after_write(&catalog, &headers, answer).await
 }
 
 /// The answer to a write is a load too.
-async fn after_write(
-    catalog: &Catalog,
-    headers: &HeaderMap,
-    answer: Value,
-    occasion: Occasion,
-) -> Result<Json<Value>> {
+async fn after_write(catalog: &Catalog, headers: &HeaderMap, answer: Value) -> Result<Json<Value>> {
+    let occasion = Occasion { opens: false, is_latest: true };
     let noted = catalog.note_load(Client::of(headers), &answer, occasion).await;
     noted.map(|()| Json(answer)).map_err(|error| Failure::Unknown(error.to_string()))
 }

@@ -64,7 +64,7 @@ impl Insert {
     ///
     /// A row keeps its id through a compaction, and only a restore brings an old id back. The engine
     /// may have read a later version than `seen`, so a row that left and came back is not old.
-    pub async fn old_rows(&self, seen: Version, view: &TableView) -> Result<IdSet> {
+    async fn old_rows(&self, seen: Version, view: &TableView) -> Result<IdSet> {
         let logs = self.table.lake().logs();
         let head = logs.settled(&logs.log(self.table.id())).await?;
         // A pin may keep that version readable, but the log forgets the restores that followed it.
@@ -83,7 +83,7 @@ impl Insert {
     }
 
     /// Whether `view` has a row with one of the keys, other than those `ignored`.
-    pub async fn is_taken_besides(&self, ignored: IdSet, view: &TableView) -> Result<bool> {
+    async fn is_taken_besides(&self, ignored: IdSet, view: &TableView) -> Result<bool> {
         let mut plan = view.plan(&self.within).await?;
         plan.files.retain(|live| !ignored.contains_range(live.row_range()));
         plan.dead = (ignored | &*plan.dead).into();

@@ -1,7 +1,6 @@
 //! An engine's creates and commits, as ordinary commits to the log.
 
 mod adopt;
-mod cached;
 mod define;
 mod files;
 mod insert;
@@ -21,14 +20,13 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use futures::future::{OptionFuture, try_join_all};
-use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target, Version};
+use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target};
 use ledgerline_commit::Edit;
 use ledgerline_data::Shape;
 use ledgerline_format::{Basis, Change, DataFile, Definition, FileName, Filter, layout};
 use serde_json::{Value, json};
 
 use self::adopt::{Adopted, Upload};
-use self::cached::Job;
 use self::files::Folder;
 use self::insert::Insert;
 use self::intent::Intent;
@@ -110,14 +108,13 @@ impl Catalog {
         Ok(self.after_commit(&lake.table_by_id(table, name)).await?.response(library))
     }
 
-    /// Commits to one table, and gives its new metadata, and the version if this request made one.
+    /// Commits to one table, and gives its new metadata.
     pub async fn commit_table(
         &self,
         name: &str,
         request: CommitTable,
         sender: Sender,
-    ) -> Result<(Served, Option<Version>)> {
-        let mut made = None;
+    ) -> Result<Served> {
         let identity = Identity::of(&self.lake, &request);
         let commit = async {
             if request.requirements.iter().any(|r| matches!(r, Requirement::AssertCreate)) {
@@ -125,11 +122,11 @@ impl Catalog {
             }
             let table = self.lake.table(name).await?;
             let edit = self.edit(&table, request, sender).await.map_err(Failure::of_commit)?;
-            made = self.finish(Vec::from_iter(edit)).await?;
+            self.finish(Vec::from_iter(edit)).await?;
             Ok(table.id())
         };
         let table = commit.or_else(|failure| self.saved_before(identity, failure)).await?;
-        Ok((self.after_commit(&self.lake.table_by_id(table, name)).await?, made))
+        self.after_commit(&self.lake.table_by_id(table, name)).await
     }
 
     /// Commits to all of several tables, or to none.
@@ -141,7 +138,7 @@ impl Catalog {
         });
         let commit = async {
             let edits = try_join_all(edits).await.map_err(Failure::of_commit)?;
-            self.finish(edits.into_iter().flatten().collect()).await.map(drop)
+            self.finish(edits.into_iter().flatten().collect()).await
         };
         commit.or_else(|failure| self.saved_before(identity, failure).map_ok(drop)).await
     }
@@ -177,7 +174,7 @@ impl Catalog {
         &self,
         table: &Table,
         request: CommitTable,
-        sender @ (_, client): Sender,
+        sender: Sender,
     ) -> Result<Option<Prepared>> {
         let (mut wish, now) = (Wish::new(request.updates)?, table.view(Target::Latest).await?);
         let earlier = wish.earlier_revision(&request.requirements)?;
@@ -192,12 +189,7 @@ impl Catalog {
         if wish.snapshots.is_empty() {
             return Ok(alter(table, definition));
         }
-        let changed = self.change_rows(&now, &wish, definition, sender).await;
-        let noted = client.zip(wish.moved(&self.lake));
-        if let (Err(Failure::MaybeCached(_)), Some((client, moved))) = (&changed, noted) {
-            self.note_end(client, table.id(), moved).await?;
-        }
-        changed
+        self.change_rows(&now, &wish, definition, sender).await
     }
 
     /// An append depends on nothing but its keys. Anything else depends on what its engine saw.
@@ -208,6 +200,7 @@ impl Catalog {
         definition: Option<Arc<Definition>>,
         (library, client): Sender,
     ) -> Result<Option<Prepared>> {
+        plan::check_handle(wish, client)?;
         let shape = Shape::new(definition.as_ref().unwrap_or(now.definition()).clone());
         let folder = Folder { lake: &self.lake, table: now.table().id() };
         let edit = folder.edit(&wish.snapshots).await?;
@@ -215,8 +208,8 @@ impl Catalog {
         let uploads = folder.uploads(&shape, &edit).await?;
         seen::check_columns(now, wish, &uploads)?;
         let mut seen = Seen::of(now, wish, &uploads)?;
-        let planned = self.check_trino(now.table(), wish, &uploads, client).await?;
-        self.check_order(now.table(), wish, &uploads, client).await?;
+        let planned = plan::check_trino(now.table(), wish, &uploads, client).await?;
+        self.check_order(now, wish, &uploads, client).await?;
         let Adopted { files, claims } = folder.adopt(&shape, &uploads).await?;
         let change = Change { definition, ..self.append_of(wish, &uploads, files)? };
         let insert = Insert::of(now, &change, claims.clone());
@@ -231,8 +224,6 @@ impl Catalog {
                         may_overwrite.then_some(Basis { version: 0, read: Some(Filter::ALL) });
                     return Ok(Some(Prepared::new(now.table(), change, basis, uploads)));
                 };
-                let job = Job { wish, edit: &edit, parent: now, insert: Some(&insert) };
-                self.check_cached(client, job, seen.surely).await?;
                 // Its query may have found by either version that its keys were free.
                 let version = planned.map_or(seen.basis, |planned| planned.min(seen.basis));
                 let basis = Some(Basis { version, read: None });
@@ -270,10 +261,7 @@ impl Catalog {
         let loads = noted.map(|(client, moved)| self.loads(client, folder.table, moved));
         let loads = OptionFuture::from(loads).await.transpose()?;
         let seen = seen.knowing(client.zip(loads), wish, &edit);
-        let job = Job { wish, edit: &edit, parent: &parent, insert: insert.as_ref() };
-        self.check_cached(client, job, seen.surely).await?;
-        let rewritten = rewrite::rewrite((now, &parent), seen, &edit, claims, change).await;
-        let (change, basis) = rewritten.map_err(|failure| seen.blame(failure))?;
+        let (change, basis) = rewrite::rewrite((now, &parent), seen, &edit, claims, change).await?;
         Ok(Some(Prepared::new(now.table(), change, Some(basis), uploads)))
     }
 
@@ -288,12 +276,12 @@ impl Catalog {
         })
     }
 
-    async fn finish(&self, mut prepared: Vec<Prepared>) -> Result<Option<Version>> {
+    async fn finish(&self, mut prepared: Vec<Prepared>) -> Result<()> {
         let mut rebases = 0..MOST_REBASES;
-        let made = loop {
+        loop {
             let failure = match self.save(prepared.iter().map(|it| it.edit.clone()).collect()).await
             {
-                Ok(made) => break made,
+                Ok(()) => break,
                 Err(failure) => failure,
             };
             let is_doubtful = matches!(
@@ -308,9 +296,9 @@ impl Catalog {
             if !moved.await.map_err(Failure::of_commit)?.contains(&true) {
                 return Err(failure);
             }
-        };
+        }
         adopt::discard(&self.lake, prepared.into_iter().flat_map(|it| it.uploads).collect()).await;
-        Ok(made)
+        Ok(())
     }
 
     async fn after_commit(&self, table: &Table) -> Result<Served> {

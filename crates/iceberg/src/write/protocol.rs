@@ -6,7 +6,6 @@ use ledgerline_format::{ColumnId, FileName, Time};
 use serde::Deserialize;
 
 use crate::failure::Result;
-use crate::loads::REFRESHED;
 use crate::names::{Namespace, SEPARATOR, TableName};
 use crate::notes::SortOrder;
 use crate::properties::Properties;
@@ -171,11 +170,6 @@ impl NewSnapshot {
     /// The load after which its list of manifests was written.
     pub fn load(&self, lake: &Lake) -> Option<Load> {
         Load::of(self.manifest_list.strip_prefix(lake.uri())?)
-    }
-
-    /// Whether its handle had another version until that load.
-    pub fn is_refreshed(&self) -> bool {
-        self.manifest_list.rsplit_once('/').is_some_and(|(folder, _)| folder.ends_with(REFRESHED))
     }
 
     /// The same for every copy of a request. An engine's next attempt has only another stamp.

@@ -32,11 +32,6 @@ pub async fn rewrite(
     let mut rows = parent.row_ids(&files).await?;
     let unseen = unseen(parent, seen, &rows).await?;
     let has_missed_rows = !unseen.is_empty() || was_moved_past_a_restore(table, seen).await?;
-    // They may be older than its job. A TRUNCATE must then take them, an overwrite from the table's
-    // own rows must not, and the two send the same.
-    if has_missed_rows && seen.may_be_cached {
-        return Err(Failure::MaybeCached(seen.surely));
-    }
     // Only appended rows may stay. For any others, what may be an overwrite must conflict as one.
     let (version, replaces) = match has_missed_rows && seen.surely < seen.basis {
         true => (seen.surely, change.replaces.clone().or(Some(Filter::ALL))),

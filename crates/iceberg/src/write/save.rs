@@ -13,9 +13,7 @@ use crate::failure::{Failure, Result, invalid};
 impl Catalog {
     /// A batch that was saved, and then undone by a restore, is saved again. The log would not take
     /// it from the same writer, so it goes by a name that also says which restore it follows.
-    ///
-    /// Gives the version that it made of the first table. A repeat makes none.
-    pub(super) async fn save(&self, mut edits: Vec<Edit>) -> Result<Option<Version>> {
+    pub(super) async fn save(&self, mut edits: Vec<Edit>) -> Result<()> {
         let first_attempt = edits.clone();
         let mut is_undone = false;
         while !edits.is_empty() {
@@ -28,7 +26,7 @@ impl Catalog {
                 result => result.map_err(failure)?,
             };
             if !saved.replayed {
-                return Ok(saved.marks.first().map(|mark| mark.version));
+                return Ok(());
             }
             is_undone = false;
             for ((edit, first), mark) in edits.iter_mut().zip(&first_attempt).zip(&saved.marks) {
@@ -46,7 +44,7 @@ impl Catalog {
                 return Err(invalid("this batch was saved before, and a restore has undone it"));
             }
         }
-        Ok(None)
+        Ok(())
     }
 
     /// The restore that has left a commit out of the table, if one has, and the version that shows so.

@@ -10,11 +10,10 @@ use ledgerline_format::layout::Load;
 
 use super::adopt::Upload;
 use super::files::FileEdit;
-use super::protocol::NewSnapshot;
 use super::summary::SPARK;
 use super::wish::Wish;
 use crate::client::Client;
-use crate::failure::{Failure, Result};
+use crate::failure::Result;
 use crate::loads::Notes;
 use crate::mirror::metadata::version_shown;
 
@@ -28,8 +27,6 @@ pub struct Seen {
     pub at_most: Version,
     /// The load onto which it moved its snapshot.
     pub moved: Option<Load>,
-    /// Its job may have begun only after rows that it has not seen were appended.
-    pub may_be_cached: bool,
 }
 
 impl Seen {
@@ -42,43 +39,26 @@ impl Seen {
         let written = uploads.iter().map(|it| it.load.map_or(moved_to, |load| load.version));
         let basis = written.clone().fold(moved_to, Version::min);
         let at_most = written.fold(basis, Version::max).min(parent);
-        Ok(Self { basis, surely: basis, at_most, moved, may_be_cached: false })
+        Ok(Self { basis, surely: basis, at_most, moved })
     }
 
     /// Adds what its client's loads tell, if it is one whose loads are noted.
     pub fn knowing(self, noted: Option<(Client, Notes)>, wish: &Wish, edit: &FileEdit) -> Self {
         let (Some((client, notes)), Some(moved)) = (noted, self.moved) else { return self };
-        let is_spark = wish.summaries(SPARK).next().is_some();
-        let seen = Self { may_be_cached: is_spark && client.may_cache, ..self };
         if !edit.added.is_empty() {
             let last = notes.of_client.before(moved).filter(|_| notes.of_client.has(self.basis));
-            return Self { at_most: self.at_most.max(last.unwrap_or(moved.version)), ..seen };
+            return Self { at_most: self.at_most.max(last.unwrap_or(moved.version)), ..self };
         }
         // Spark's overwrite with no rows names no folder, and looks like a delete of whole files.
         // So it is dated by the version that its handle had.
-        let loads = notes.of_handle.as_ref().unwrap_or(&notes.of_client);
-        let had = loads.before(moved).max(client.handle.map(|handle| handle.opened));
-        let Some(had) = had.filter(|_| is_spark) else { return seen };
-        // A handle with no token, which lacked the version that it moved to, may be any thread's.
-        let is_any = client.handle.is_none()
-            && !loads.has_only_one
-            && wish.snapshots.iter().any(NewSnapshot::is_refreshed);
-        let oldest = if is_any { had.min(loads.floor.unwrap_or_default()) } else { had };
-        let (may_be_cached, had) = (seen.may_be_cached || oldest < had, oldest);
-        // It may have read through another handle. If it may be cached, any missed row refuses it.
-        let at_most = if may_be_cached { had } else { had.max(notes.of_client.opened) };
-        let (surely, at_most) = (had.min(self.basis), at_most.min(moved.version));
-        Self { surely, at_most, may_be_cached, ..seen }
-    }
-
-    /// A job that may be cached is not retried for an expired version, which it would only find again.
-    pub fn blame(self, failure: Failure) -> Failure {
-        match failure {
-            Failure::Lake(Error::Expired(_)) if self.may_be_cached => {
-                Failure::MaybeCached(self.surely)
-            }
-            other => other,
-        }
+        let is_spark = wish.summaries(SPARK).next().is_some();
+        let Some((handle, loads)) = client.handle.zip(notes.of_handle).filter(|_| is_spark) else {
+            return self;
+        };
+        let had = loads.before(moved).unwrap_or_default().max(handle.opened);
+        // It may have read through another handle.
+        let at_most = had.max(notes.of_client.opened).min(moved.version);
+        Self { surely: had.min(self.basis), at_most, ..self }
     }
 
     /// As if it had read the version onto which it moved its snapshot.
