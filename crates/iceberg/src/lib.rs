@@ -18,6 +18,7 @@ mod mirror;
 mod names;
 mod namespaces;
 mod notes;
+mod null_lists;
 mod order;
 mod properties;
 mod routes;
@@ -66,6 +67,19 @@ struct Catalog {
     mirrors: Mirrors,
     noting: Mutex<LruCache<(u64, TableId), Turn>>,
     layouts: Mutex<LruCache<(u64, TableId), order::Layouts>>,
+    searched: Mutex<LruCache<TableId, null_lists::Searched>>,
+}
+
+impl Catalog {
+    fn new(lake: Lake) -> Self {
+        Self {
+            lake,
+            mirrors: Mirrors::new(),
+            noting: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),
+            layouts: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),
+            searched: Mutex::new(LruCache::new(mirror::TABLES_REMEMBERED)),
+        }
+    }
 }
 
 /// A catalog with its socket open.
@@ -97,8 +111,6 @@ impl Server {
     /// Serves the lake until `stop` is done.
     pub async fn run(self, lake: Lake, stop: impl Future<Output = ()>) -> Result<()> {
         let Self { socket: server, tokens, .. } = self;
-        let (mirrors, noting) = (Mirrors::new(), Mutex::new(LruCache::new(CLIENTS_AT_ONCE)));
-        let layouts = Mutex::new(LruCache::new(CLIENTS_AT_ONCE));
-        server.run(routes::router(Catalog { lake, mirrors, noting, layouts }, tokens), stop).await
+        server.run(routes::router(Catalog::new(lake), tokens), stop).await
     }
 }

@@ -66,14 +66,6 @@ pub fn is_default(key: &str, value: &str) -> bool {
     (key, value) == RETRY_FOR
 }
 
-/// Whether an engine tries a commit again by itself after a conflict. A first attempt may use up
-/// any time that the table sets for that.
-pub fn allows_retries(definition: &Definition) -> bool {
-    let count = definition.properties.get("commit.retry.num-retries");
-    count.is_none_or(|count| count.parse::<u64>().is_ok_and(|count| count > 0))
-        && !definition.properties.contains_key(RETRY_FOR.0)
-}
-
 /// Whether engines are told that bounds of text are never cut short, and so are values. Ours may be.
 pub fn has_full_metrics(definition: &Definition) -> bool {
     definition.properties.iter().any(|(key, mode)| {

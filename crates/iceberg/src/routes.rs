@@ -22,7 +22,7 @@ use crate::access::Tokens;
 use crate::client::{Client, Handle, Library};
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::loads::Occasion;
-use crate::mirror::metadata::backdate;
+use crate::mirror::metadata::{backdate, withhold_null_lists};
 use crate::mirror::twins;
 use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
 use crate::properties::Properties;
@@ -218,22 +218,27 @@ async fn load_table(
     let (library, client) = (Library::of(&headers), Client::of(&headers));
     let is_duckdb = library == Library::DuckDb;
     if is_duckdb {
-        check_for_duckdb(&view.definition().fields)?;
-        let listing = match catalog.listing(&when).await {
-            // A table that has always had its name can be found at a time whose others are forgotten.
-            Err(Failure::Lake(Error::Expired(_))) => catalog.listing(&NOW).await,
-            listing => listing,
-        };
-        listing?.check_for_duckdb(&name, &when)?;
+        check_names_for_duckdb(&catalog, &view, &name, &when).await?;
     }
+    let mut closed = None;
     let served = match when {
         When::At(Target::Latest) if is_duckdb => {
-            catalog.mirrors.latest(&twins::decided(view, asked).await?).await?
+            let (view, time) = twins::decided(view, asked).await?;
+            closed = Some(time);
+            catalog.mirrors.latest(&view).await?
         }
         When::At(Target::Latest) => catalog.mirrors.latest(&view).await?,
         _ => catalog.mirrors.fixed(view).await?,
     };
     catalog.mirrors.check_imports(&served).await?;
+    if library == Library::PyIceberg
+        && let Some(path) = catalog.find_null_list(served.view()).await?
+    {
+        return Err(unsupported(format!(
+            "PyIceberg would read the nulls in {path:?} as empty: use Ledgerline's own Python \
+             package for this table, or DuckDB, Spark or Trino"
+        )));
+    }
     let mut response = match when {
         When::At(Target::Latest) => served.response_to_follow(library).await?,
         _ => served.response(library),
@@ -249,9 +254,24 @@ async fn load_table(
             When::At(Target::Latest) => catalog.mirrors.twins(&served, asked).await?,
             _ => vec![served.only_twin()],
         };
-        backdate(&mut response["metadata"], lake, &twins);
+        backdate(&mut response["metadata"], lake, &twins, closed);
     }
     Ok(Json(response))
+}
+
+async fn check_names_for_duckdb(
+    catalog: &Catalog,
+    view: &TableView,
+    name: &str,
+    when: &When,
+) -> Result<()> {
+    check_for_duckdb(&view.definition().fields)?;
+    let listing = match catalog.listing(when).await {
+        // A table that has always had its name can be found at a time whose others are forgotten.
+        Err(Failure::Lake(Error::Expired(_))) => catalog.listing(&NOW).await,
+        listing => listing,
+    };
+    listing?.check_for_duckdb(name, when)
 }
 
 /// Gives a Java client the token for all its later requests through this table.
@@ -299,9 +319,18 @@ async fn commit_table(
     let name = TableName::parse(&path.0, &path.1)?.writable()?;
     let (request, library) = (read(body)?, Library::of(&headers));
     let served = catalog.commit_table(&name, request, (library, Client::of(&headers))).await?;
-    let answer = served.response_to_follow(library).await;
+    let answer = answer_to_commit(&catalog, &served, library).await;
     let answer = answer.map_err(|error| Failure::Unknown(error.to_string()))?;
     after_write(&catalog, &headers, answer).await
+}
+
+async fn answer_to_commit(catalog: &Catalog, served: &Served, library: Library) -> Result<Value> {
+    let mut answer = served.response_to_follow(library).await?;
+    // A saved commit cannot be refused, as a load of this version would be.
+    if library == Library::PyIceberg && catalog.find_null_list(served.view()).await?.is_some() {
+        withhold_null_lists(&mut answer["metadata"]);
+    }
+    Ok(answer)
 }
 
 /// The answer to a write is a load too.

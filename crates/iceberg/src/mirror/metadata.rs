@@ -12,9 +12,14 @@ use crate::schema::Schema;
 /// A list that does not exist. It is not in the bucket, since Spark leaves the name out of a 404.
 const UNKNOWN_APPENDS: &str = "/these-appends-are-unknown-so-start-from-a-later-snapshot";
 const LOST_PLACE: &str = "/this-place-is-forgotten-so-start-a-new-stream";
+const CLOCK_AHEAD: &str =
+    "/duckdb-s-clock-is-ahead-of-the-lake-s-so-set-it-or-name-a-version-after-an-at-sign";
+const NULL_LISTS: &str = "/this-table-now-has-null-lists-that-pyiceberg-would-read-as-empty";
 const SIGNPOST: i64 = i64::MAX;
 /// The id of a twin of version 0.
 const FIRST_TWIN: u64 = SIGNPOST.cast_unsigned() - 1;
+/// Between the ids of versions and those of twins, and no other snapshot's.
+const LATE_SIGNPOST: u64 = (1 << 62) - 1;
 const YEAR_9999_MS: i64 = 253_370_764_800_000;
 const UUID_PREFIX: &str = "4c44474c-0000-8000-8000-";
 
@@ -50,7 +55,40 @@ pub fn version_shown(snapshot: Version) -> Version {
 ///
 /// A twin's own time is in the far future, which makes DuckDB refuse it to a query that names a
 /// time. Other engines would not, and must not see it.
-pub fn backdate(metadata: &mut Value, lake: &Lake, twins: &[Twin]) -> Option<()> {
+///
+/// For any time after `closed`, it logs a snapshot that cannot be read.
+pub fn backdate(
+    metadata: &mut Value,
+    lake: &Lake,
+    twins: &[Twin],
+    closed: Option<Time>,
+) -> Option<()> {
+    let late = json!({
+        "snapshot-id": LATE_SIGNPOST,
+        "sequence-number": 0,
+        "timestamp-ms": 0,
+        "schema-id": metadata["current-schema-id"],
+        "manifest-list": CLOCK_AHEAD,
+        "summary": {"operation": "append"},
+    });
+    if metadata["snapshot-log"].is_null() {
+        // Version 0 has no snapshot. Its twin stands for all earlier times.
+        let (mut twin, list) = (late.clone(), format!("{}{}", lake.uri(), twins.first()?.list_key));
+        (twin["snapshot-id"], twin["manifest-list"]) = (FIRST_TWIN.into(), list.into());
+        metadata["snapshots"] = json!([twin]);
+        metadata["snapshot-log"] = json!([{"snapshot-id": FIRST_TWIN, "timestamp-ms": 0}]);
+    } else {
+        add_twins(metadata, lake, twins)?;
+    }
+    let from = closed?.0 / 1000 + 1;
+    let log = metadata["snapshot-log"].as_array_mut()?;
+    log.retain(|entry| entry["timestamp-ms"].as_i64() < Some(from));
+    log.push(json!({"snapshot-id": LATE_SIGNPOST, "timestamp-ms": from}));
+    metadata["snapshots"].as_array_mut()?.insert(0, late);
+    Some(())
+}
+
+fn add_twins(metadata: &mut Value, lake: &Lake, twins: &[Twin]) -> Option<()> {
     let current = metadata["snapshots"].as_array()?.last()?.clone();
     let mut until = metadata["snapshot-log"].as_array()?.last()?["timestamp-ms"].as_i64()?;
     for Twin { version, since, list_key } in twins {
@@ -69,6 +107,13 @@ pub fn backdate(metadata: &mut Value, lake: &Lake, twins: &[Twin]) -> Option<()>
         metadata["snapshots"].as_array_mut()?.insert(1, twin);
     }
     Some(())
+}
+
+/// Makes every snapshot unreadable, by a list whose name says that PyIceberg would misread it.
+pub fn withhold_null_lists(metadata: &mut Value) {
+    for snapshot in metadata["snapshots"].as_array_mut().into_iter().flatten() {
+        snapshot["manifest-list"] = NULL_LISTS.into();
+    }
 }
 
 /// Puts [places](super::places) after the signpost. Like that, they are nobody's ancestors.

@@ -50,7 +50,7 @@ use crate::failure::{Failure, Result};
 use crate::properties::RETRY_ISOLATIONS;
 use crate::schema::Schema;
 
-const TABLES_REMEMBERED: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+pub const TABLES_REMEMBERED: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
 /// What became of a file's dead rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,6 +157,10 @@ impl Served {
             }
         }
         json!({"metadata-location": format!("{lake_uri}{metadata_key}"), "metadata": metadata})
+    }
+
+    pub fn view(&self) -> &TableView {
+        &self.view
     }
 
     pub fn version(&self) -> Version {

@@ -4,6 +4,9 @@
 //! not say when that was. So *twins* of snapshots are logged for earlier times. A twin may be newer
 //! than its time, but never by a transaction of several tables. That has one time in all its tables,
 //! so DuckDB sees all of it or none. For a time with no twin it finds the signpost, and fails.
+//!
+//! A load answers for no time after its own, as a transaction may yet be dated then. So a DuckDB whose
+//! clock is further ahead than the load has waited finds another signpost.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,6 +30,8 @@ const RECENT: Duration = Duration::from_secs(2);
 const MOST_TWINS: usize = 64;
 /// Right clocks are never further apart.
 const SKEW: Duration = Duration::from_secs(4);
+/// Each load waits this long, so that a clock which is only so far ahead is not refused.
+const LEAD_ALLOWED: Duration = Duration::from_millis(100);
 
 /// A table's latest transactions of several tables, as far as this server has looked.
 #[derive(Clone, Debug, Default)]
@@ -43,19 +48,22 @@ pub struct Transactions {
 /// The latest version, once every transaction that has begun to commit to the table is decided.
 ///
 /// Or else one could be missing here, and yet be dated before DuckDB began in the next table. So could
-/// a later one from a slow clock, were the log not closed up to the time when DuckDB `asked` (R14).
-/// Twins are dated by the millisecond, so it is closed to the end of that.
-pub async fn decided(view: TableView, asked: Time) -> Result<TableView> {
+/// a later one from a slow clock, were the log not closed. It also gives the time up to which that is so.
+/// Twins are dated by the millisecond, so it is the end of one.
+pub async fn decided(view: TableView, asked: Time) -> Result<(TableView, Time)> {
     let (table, lake) = (view.table(), view.table().lake());
-    lake.writer().close_table(table.id(), Time(asked.0 / 1000 * 1000 + 999)).await?;
+    let spent = lake.logs().objects().now().since(asked);
+    tokio::time::sleep(LEAD_ALLOWED.saturating_sub(spent)).await;
+    let closed = Time((asked + LEAD_ALLOWED).0 / 1000 * 1000 + 999);
+    lake.writer().close_table(table.id(), closed).await?;
     let head = lake.logs().settled(&lake.logs().log(table.id())).await?;
     if !head.state.queue.is_empty() {
         // A record is answered once all that is ahead of it has a verdict (R6).
         let _ = lake.writer().record(table.id().into(), Action::Nothing).await?;
     } else if head.state.table.mark.version == view.version() {
-        return Ok(view);
+        return Ok((view, closed));
     }
-    Ok(table.view(Target::Latest).await?)
+    Ok((table.view(Target::Latest).await?, closed))
 }
 
 impl Served {

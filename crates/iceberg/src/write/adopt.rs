@@ -9,7 +9,7 @@ use std::time::Duration;
 use arrow::datatypes::{DataType, Fields};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline::{Error, Lake, LiveFile};
-use ledgerline_data::{Reader, Shape, WriteOptions, Writer, describe, key_hashes};
+use ledgerline_data::{Batches, Reader, Shape, WriteOptions, Writer, describe, key_hashes};
 use ledgerline_format::layout::{self, Load};
 use ledgerline_format::{ColumnId, DataFile, KeySet, Location};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -28,6 +28,8 @@ pub struct Upload {
     /// None if the engine did not write where it was told to.
     pub load: Option<Load>,
     pub file: DataFile,
+    /// Whether it is among [`FileEdit::appended`].
+    pub is_appended: bool,
 }
 
 /// The rows of some uploads, in our own files.
@@ -40,11 +42,20 @@ pub struct Adopted {
 impl Folder<'_> {
     /// Reads the files' footers. Only their lengths are taken from the engine, and a wrong one fails.
     pub async fn uploads(self, shape: &Shape, edit: &FileEdit) -> Result<Vec<Upload>> {
-        let files = edit.added.iter().map(|(uri, bytes)| self.upload(shape, uri, *bytes));
+        let files = edit
+            .added
+            .iter()
+            .map(|(uri, bytes)| self.upload(shape, uri, *bytes, edit.appended.contains(uri)));
         stream::iter(Vec::from_iter(files)).buffered(READS_AT_ONCE).try_collect().await
     }
 
-    async fn upload(self, shape: &Shape, uri: &str, bytes: u64) -> Result<Upload> {
+    async fn upload(
+        self,
+        shape: &Shape,
+        uri: &str,
+        bytes: u64,
+        is_appended: bool,
+    ) -> Result<Upload> {
         let path = within(uri, &(metadata::location(self.lake, self.table) + "/"))?.to_owned();
         let key = format!("{}/{}{path}", layout::home(self.table.into()), layout::FOREIGN);
         let location = Location::Foreign { path: path.clone(), modified: Default::default() };
@@ -54,18 +65,25 @@ impl Folder<'_> {
         if !are_numbered(schema.fields(), shape.definition().next_column) {
             return Err(invalid(format!("{uri} has a column with no field id of this table")));
         }
-        Ok(Upload { path, load: Load::of(&key), key, file })
+        Ok(Upload { path, load: Load::of(&key), key, file, is_appended })
+    }
+
+    pub fn read<'a>(
+        self,
+        reader: Reader,
+        uploads: impl IntoIterator<Item = &'a Upload>,
+    ) -> Batches {
+        let sources = uploads.into_iter().map(|Upload { file, .. }| {
+            let live = LiveFile { id: 0, first_row: 0, file: file.clone() };
+            Ok((live, self.lake.source(self.table, &file.location)?))
+        });
+        reader.read(stream::iter(Vec::from_iter(sources)))
     }
 
     pub async fn adopt(self, shape: &Shape, uploads: &[Upload]) -> Result<Adopted> {
         let (mut claims, options) = (Vec::new(), WriteOptions::of(shape.definition())?);
         let mut writer = Writer::new(self.lake.folder(self.table).await?, shape.clone(), options)?;
-        let sources = uploads.iter().map(|Upload { file, .. }| {
-            let live = LiveFile { id: 0, first_row: 0, file: file.clone() };
-            Ok((live, self.lake.source(self.table, &file.location)?))
-        });
-        let reader = Reader::new(shape, &shape.names(), None)?;
-        let mut batches = reader.read(stream::iter(Vec::from_iter(sources)));
+        let mut batches = self.read(Reader::new(shape, &shape.names(), None)?, uploads);
         while let Some(batch) = batches.try_next().await.map_err(refuse)? {
             writer.write(&batch).await?;
             if !shape.definition().key.is_empty() {
@@ -109,7 +127,7 @@ fn members_are_numbered(kind: &DataType, next: ColumnId) -> bool {
 }
 
 /// A file that is not committed can be bad without the lake being corrupt.
-fn refuse(error: Error) -> Failure {
+pub fn refuse(error: Error) -> Failure {
     match error {
         Error::Corrupt { .. } => invalid(error),
         error => error.into(),

@@ -53,6 +53,8 @@ struct File {
 pub struct FileEdit {
     /// With their lengths.
     pub added: BTreeMap<String, u64>,
+    /// Those that an `append` added. In PyIceberg's other snapshots, files hold copies of old rows.
+    pub appended: BTreeSet<String>,
     pub removed: BTreeSet<String>,
     /// How many data files the last snapshot lists, plus those removed, less those added.
     pub listed_before: i64,
@@ -93,6 +95,7 @@ impl Folder<'_> {
                 match (status, file.content) {
                     (ADDED, DATA) if file.record_count == 0 => empty += 1,
                     (ADDED, DATA) => {
+                        edit.appended.extend(snapshot.is_append().then(|| file.file_path.clone()));
                         edit.added.insert(file.file_path, file.file_size_in_bytes);
                     }
                     (ADDED, _) => {

@@ -2,6 +2,7 @@
 
 mod adopt;
 mod define;
+mod empty_lists;
 mod files;
 mod insert;
 mod intent;
@@ -30,6 +31,7 @@ use self::adopt::{Adopted, Upload};
 use self::files::Folder;
 use self::insert::Insert;
 use self::intent::Intent;
+use self::nulls::Deletion;
 use self::protocol::{CommitTable, CreateTable, Requirement};
 use self::repeat::Identity;
 use self::seen::Seen;
@@ -62,6 +64,22 @@ impl Prepared {
         Self { edit: Edit { table: table.id(), name, change, basis }, uploads, insert: None }
     }
 
+    /// It depends on `basis` only if it has keys, or may have read rows.
+    async fn append(
+        table: &Table,
+        change: Change,
+        basis: Basis,
+        insert: Option<Insert>,
+        uploads: Vec<Upload>,
+    ) -> Result<Self> {
+        let Some(insert) = insert else {
+            return Ok(Self::new(table, change, basis.read.is_some().then_some(basis), uploads));
+        };
+        let change = insert.claim(change).await?;
+        let insert = basis.read.is_none().then_some(insert);
+        Ok(Self { insert, ..Self::new(table, change, Some(basis), uploads) })
+    }
+
     /// Says whether it is an append that could be moved onto a later version.
     async fn rebase(&mut self) -> Result<bool> {
         let (Some(insert), Some(basis)) = (&self.insert, &mut self.edit.basis) else {
@@ -76,6 +94,14 @@ fn alter(table: &Table, definition: Option<Arc<Definition>>) -> Option<Prepared>
     alter.definition.is_some().then(|| Prepared::new(table, alter, None, Vec::new()))
 }
 
+/// The version that a request's snapshots were built on.
+async fn parent_of(now: &TableView, wish: &Wish) -> Result<TableView> {
+    match wish.parent(now.table().id())? {
+        parent if parent <= now.version() => Ok(now.table().view(Target::Version(parent)).await?),
+        parent => Err(Failure::Outdated(format!("the snapshot {parent} is no version"))),
+    }
+}
+
 impl Catalog {
     /// Creates a table, or only says what it would be like and where its files would go.
     pub async fn create(
@@ -86,6 +112,13 @@ impl Catalog {
     ) -> Result<Value> {
         if request.location.is_some() {
             return Err(unsupported("the catalog decides a table's location"));
+        }
+        // DuckDB sends the tables of a transaction one by one if it has staged any.
+        if request.stage_create && library == Library::DuckDb {
+            return Err(unsupported(
+                "DuckDB would save this transaction table by table, and so perhaps in part: attach \
+                 the lake with STAGE_CREATE_TABLES false",
+            ));
         }
         let (lake, objects) = (&self.lake, self.lake.logs().objects());
         let (spec, order) = (request.partition_spec.as_ref(), request.write_order.as_ref());
@@ -118,7 +151,7 @@ impl Catalog {
         let identity = Identity::of(&self.lake, &request);
         let commit = async {
             if request.requirements.iter().any(|r| matches!(r, Requirement::AssertCreate)) {
-                return self.finish_creating(name, Wish::new(request.updates)?).await;
+                return self.finish_creating(name, Wish::new(request.updates)?, sender.0).await;
             }
             let table = self.lake.table(name).await?;
             let edit = self.edit(&table, request, sender).await.map_err(Failure::of_commit)?;
@@ -144,7 +177,7 @@ impl Catalog {
     }
 
     /// CREATE TABLE AS.
-    async fn finish_creating(&self, name: &str, wish: Wish) -> Result<TableId> {
+    async fn finish_creating(&self, name: &str, wish: Wish, library: Library) -> Result<TableId> {
         let id = wish.uuid.as_deref().and_then(metadata::table_of_uuid);
         let (id, schema) = id.zip(wish.schema.as_ref()).ok_or_else(|| invalid("stage it first"))?;
         let definition = define::create(schema, None, wish.order.as_ref(), &wish.set)?;
@@ -157,6 +190,7 @@ impl Catalog {
         let folder = Folder { lake, table: id };
         let shape = Shape::new(Arc::new(definition.clone()));
         let uploads = folder.uploads(&shape, &folder.edit(&wish.snapshots).await?).await?;
+        empty_lists::check(folder, &shape, &wish, &uploads, library).await?;
         let rows = self.append_of(&wish, &uploads, folder.adopt(&shape, &uploads).await?.files)?;
         match self.lake.writer().create_table_at(id, name, definition, rows).await {
             Ok(_) => {
@@ -210,26 +244,27 @@ impl Catalog {
         let mut seen = Seen::of(now, wish, &uploads)?;
         let planned = plan::check_trino(now.table(), wish, &uploads, client).await?;
         self.check_order(now, wish, &uploads, client).await?;
+        empty_lists::check(folder, &shape, wish, &uploads, library).await?;
         let Adopted { files, claims } = folder.adopt(&shape, &uploads).await?;
+        if edit.takes_bait {
+            let (parent, shape) = (&parent_of(now, wish).await?, &shape);
+            Deletion { parent, shape, edit: &edit, uploads: &uploads, claims: &claims }
+                .check(wish)
+                .await?;
+        }
         let change = Change { definition, ..self.append_of(wish, &uploads, files)? };
         let insert = Insert::of(now, &change, claims.clone());
         let change = match intent {
             Intent::Append => {
-                let Some(insert) = insert else {
-                    // With no snapshot there was no bait, so this may be an overwrite. Its retry tells.
-                    let may_overwrite = library == Library::PyIceberg
-                        && wish.parent(folder.table)? == 0
-                        && properties::allows_retries(now.definition());
-                    let basis =
-                        may_overwrite.then_some(Basis { version: 0, read: Some(Filter::ALL) });
-                    return Ok(Some(Prepared::new(now.table(), change, basis, uploads)));
-                };
+                // With no snapshot there was no bait, so this may be an overwrite. Its retry tells.
+                let may_overwrite = matches!(library, Library::PyIceberg | Library::Other)
+                    && wish.parent(folder.table)? == 0;
                 // Its query may have found by either version that its keys were free.
                 let version = planned.map_or(seen.basis, |planned| planned.min(seen.basis));
-                let basis = Some(Basis { version, read: None });
-                let append =
-                    Prepared::new(now.table(), insert.claim(change).await?, basis, uploads);
-                return Ok(Some(Prepared { insert: Some(insert), ..append }));
+                let basis = Basis { version, read: may_overwrite.then_some(Filter::ALL) };
+                return Prepared::append(now.table(), change, basis, insert, uploads)
+                    .await
+                    .map(Some);
             }
             Intent::Edit if edit.matched_nothing() && uploads.is_empty() => {
                 return Ok(alter(now.table(), change.definition));
@@ -237,17 +272,9 @@ impl Catalog {
             Intent::Edit => change,
             Intent::Overwrite(range) => Change { replaces: Some(range), ..change },
         };
-        let parent = match wish.parent(folder.table)? {
-            parent if parent <= now.version() => now.table().view(Target::Version(parent)).await?,
-            parent => {
-                return Err(Failure::Outdated(format!("the snapshot {parent} is no version")));
-            }
-        };
+        let parent = parent_of(now, wish).await?;
         if self.mirrors.files_shown(&parent).await?.cast_signed() != edit.listed_before {
             return Err(invalid("the snapshot leaves out files that it does not list as deleted"));
-        }
-        if client.is_none() && wish.summaries("operation").any(|it| it == "overwrite") {
-            nulls::check_kept(&parent, &edit, &change.add).await?;
         }
         // Only PyIceberg knows its range. When it tries again, it has found that still empty.
         let is_unstated = edit.matched_nothing() && wish.summaries(REPLACES).next().is_none();

@@ -172,6 +172,10 @@ impl NewSnapshot {
         Load::of(self.manifest_list.strip_prefix(lake.uri())?)
     }
 
+    pub fn is_append(&self) -> bool {
+        self.summary.get("operation").is_some_and(|name| name == "append")
+    }
+
     /// The same for every copy of a request. An engine's next attempt has only another stamp.
     ///
     /// Its grace runs from the later of two dates, as a clock may be slow, and a load long past.

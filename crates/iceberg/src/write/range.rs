@@ -45,6 +45,19 @@ pub fn of(conditions: &[&String], shape: &Shape, now: Time) -> Result<Vec<Filter
     Ok(ranges)
 }
 
+/// The condition that any of these holds. None if one is not plain, or if no row can meet them.
+pub fn exactly(conditions: &[&String], shape: &Shape, now: Time) -> Result<Option<Predicate>> {
+    if of(conditions, shape, now)?.is_empty() {
+        return Ok(None);
+    }
+    let parts = conditions.iter().map(|condition| read(condition)).collect::<Result<Vec<_>>>()?;
+    if !parts.iter().all(is_plain) {
+        return Ok(None);
+    }
+    let any = Vec::from_iter(parts.iter().map(|part| format!("({part})"))).join(" OR ");
+    Ok(Some(Predicate::new(shape, parse(shape, &any)?, now)?))
+}
+
 fn read(condition: &str) -> Result<Expr> {
     let bad = |problem| invalid(format!("cannot read {REPLACES}: {problem}"));
     let read = |mut parser: Parser<'_>| {

@@ -111,7 +111,7 @@ pub async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<Live
 }
 
 /// The claims of a plan's keys, which keep a racing upsert of an old row from being lost.
-async fn keys(view: &TableView, plan: Plan) -> ledgerline::Result<Vec<u64>> {
+pub async fn keys(view: &TableView, plan: Plan) -> ledgerline::Result<Vec<u64>> {
     let (shape, mut claims) = (view.shape(), Vec::new());
     if !shape.definition().key.is_empty() {
         let mut batches = view.read(Reader::new(shape, &shape.key_names(), None)?, plan);

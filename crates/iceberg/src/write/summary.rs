@@ -8,6 +8,8 @@ use crate::properties::Properties;
 
 /// A job may give in this the condition that it overwrites, or `false`.
 pub const REPLACES: &str = "ledgerline.replaces";
+/// A job of PyIceberg's sets this to `true` if its [empty lists](crate::null_lists) are not nulls.
+pub const EMPTY_LISTS: &str = "ledgerline.empty-lists";
 /// The id of a Spark stream.
 pub const QUERY: &str = "spark.sql.streaming.queryId";
 /// The number of its batch.
@@ -19,7 +21,8 @@ pub const TRINO: &str = "trino_query_id";
 /// Every snapshot of Iceberg's Java library has this.
 const JAVA: &str = "iceberg-version";
 
-const ACTED_ON: [&str; 5] = ["operation", "replace-partitions", REPLACES, QUERY, BATCH];
+const ACTED_ON: [&str; 6] =
+    ["operation", "replace-partitions", REPLACES, EMPTY_LISTS, QUERY, BATCH];
 /// What engines say of themselves and of their work, unasked.
 const DESCRIPTIONS: [&str; 14] = [
     "changed-partition-count",
