@@ -23,7 +23,7 @@ use crate::client::{Client, Handle, Library};
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::loads::Occasion;
 use crate::mirror::metadata::{backdate, withhold_null_lists};
-use crate::mirror::twins;
+use crate::mirror::{Served, twins};
 use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
 use crate::properties::Properties;
 use crate::schema::check_for_duckdb;

@@ -29,10 +29,11 @@ class Catalog:
         self.uri, self.lake = uri, ll.open(uri)
         self.endpoint = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
         self.key, self.secret = os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
+        self.tokens = ["--token", TOKEN, "--read-token", READ_TOKEN]
         self.start("127.0.0.1:0")
 
     def start(self, address, *flags):
-        flags += ("--listen", address, "--token", TOKEN, "--read-token", READ_TOKEN)
+        flags += ("--listen", address, *self.tokens)
         run = [command(), "--json", "--lake", self.uri, "iceberg", *flags]
         self.process = subprocess.Popen(run, stderr=subprocess.PIPE, text=True)
         events = map(json.loads, self.process.stderr)

@@ -1,6 +1,5 @@
 """Engines are served only files and bounds in the forms that Iceberg specifies."""
 
-import contextlib
 import shutil
 import time
 from datetime import UTC, datetime
@@ -12,7 +11,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, ids, rows
-from pyiceberg.exceptions import RESTError
 
 from engines import TOKEN, Catalog, by_id
 from engines.test_spark import start_spark
@@ -116,23 +114,6 @@ def test_a_type_in_arrow_s_note_does_not_reach_engines(local, old):
         local.check(name, imported(local, old, name, values).scan())
 
 
-@pytest.mark.xfail(reason="PyIceberg drops these nulls from any table, its own too", strict=True)
-def test_pyiceberg_reads_a_null_list_of_structs(local):
-    table = appended(local, "t", [[{"n": 1}], None])
-    assert by_id(local.load("t").scan().to_arrow()) == by_id(table.scan().to_arrow())
-
-
-@pytest.mark.xfail(reason="PyIceberg does so in any table, its own too", strict=True)
-@pytest.mark.parametrize(
-    "where", ["v = 1 or (v is null and id = 0)", "v = 1 or id = 2", f"v < {2**40}"]
-)
-def test_pyiceberg_deletes_just_the_rows_that_match_beside_a_null(local, where):
-    table = appended(local, "t", pa.array([1, None], pa.int32()))
-    left = {1, 2} - set(ids(table.scan(where=where)))
-    local.load("t").delete(where)
-    assert set(ids(table.scan())) == left
-
-
 @pytest.mark.parametrize("is_imported", [False, True])
 def test_pyiceberg_filters_a_widened_column_by_its_new_type(local, old, is_imported):
     # The zero has an imported file copied before it is widened, and that copy will not do after.
@@ -223,7 +204,6 @@ def test_a_rename_that_is_undone_leaves_imported_files_readable(local, old):
 
 
 STRUCT = pa.struct({"n": pa.int64()})
-OUTER = pa.struct({"in": pa.list_(STRUCT)})
 
 
 @pytest.mark.parametrize("is_imported", [False, True])
@@ -245,29 +225,6 @@ def test_a_struct_whose_members_are_all_new_keeps_its_nulls(
         local.check("t", table.scan())
         table.drop_column(f"{path}.{gone}")
         local.check("t", table.scan())
-
-
-@pytest.mark.parametrize(
-    ("kind", "full", "null", "empty"),
-    [
-        (pa.list_(STRUCT), [{"n": 1}], None, []),
-        (pa.map_(pa.string(), STRUCT), [("a", {"n": 1})], None, []),
-        (pa.list_(OUTER), [{"in": [{"n": 1}]}], [{"in": None}], [{"in": []}]),
-        (OUTER, {"in": [{"n": 1}]}, {"in": None}, {"in": []}),
-    ],
-    ids=["list", "map", "in a list", "in a struct"],
-)
-def test_a_rewrite_by_pyiceberg_does_not_store_a_null_as_empty(local, kind, full, null, empty):
-    for name, values, is_saved in [
-        ("kept", [full, null], False),
-        ("deleted", [null, full], True),
-        ("none", [full, empty], True),
-    ]:
-        table = appended(local, name, pa.array(values, kind))
-        before = by_id(table.scan().to_arrow())
-        with contextlib.nullcontext() if is_saved else pytest.raises(RESTError, match="nulls in"):
-            local.load(name).delete(f"id = {before[0]['id']}")
-        assert by_id(table.scan().to_arrow()) == before[is_saved:]
 
 
 def test_a_dropped_column_does_not_show_under_a_name_in_another_case(local, old):

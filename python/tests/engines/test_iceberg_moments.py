@@ -17,7 +17,6 @@ from storage.test_clocks import run_ahead  # noqa: F401
 
 from engines import TOKEN, Catalog, EngineError
 from engines.test_spark import start_spark
-from engines.test_spark_races import cache_tables
 
 AHEAD = {"async-micro-batch-planning-enabled": True, "streaming-max-files-per-micro-batch": 1000}
 
@@ -132,30 +131,50 @@ def test_spark_writes_to_a_table_that_is_dated_ahead(
         assert ids(table.scan()) == [0, 2]
 
 
-@pytest.mark.xfail(reason="DuckDB's moment goes by its own clock, which it never sends")
-def test_duckdb_sees_all_or_none_though_its_clock_is_ahead_of_the_catalog_s(catalog):
-    def date_a_minute_early(method, path, forward):
+def dated_early(catalog, milliseconds):
+    """A gateway to the catalog, through which DuckDB's clock seems so far ahead."""
+
+    def shift(method, path, forward):
         status, headers, body = forward()
-        earlier = lambda it: b'-ms":%d' % (int(it[1]) - 60_000)  # noqa: E731
+        earlier = lambda it: b'-ms":%d' % (int(it[1]) - milliseconds)  # noqa: E731
         return status, headers, re.sub(rb'-ms":(\d{13})\b', earlier, body)
 
+    return gateway(catalog.url, shift)
+
+
+@pytest.mark.parametrize("before", [[], [0]], ids=["new", "filled"])
+@pytest.mark.parametrize("lead", [0, 90, 300, 1000, 60_000])
+def test_duckdb_sees_all_or_none_though_its_clock_is_ahead_of_the_catalog_s(catalog, lead, before):
     for name in "ab":
-        catalog.lake.create_table(name, SCHEMA).append(rows(0))
-    with gateway(catalog.url, date_a_minute_early) as catalog.url:
+        table = catalog.lake.create_table(name, SCHEMA)
+        for id in before:
+            table.append(rows(id))
+    with dated_early(catalog, lead) as catalog.url:
         db = catalog.duckdb()
+        assert found(db, f'"a@v{len(before)}"') == before
         begin(db)
-        first = found(db, "a")
-        both(catalog.lake, 1)
-        assert found(db, "b") == first
+        try:
+            first = found(db, "a")
+        except duckdb.Error as error:
+            assert lead > 100 and "clock-is-ahead" in str(error)
+        else:
+            both(catalog.lake, 1)
+            assert found(db, "b") == first == before
 
 
-SPLIT = pytest.mark.xfail(reason="DuckDB commits such tables one by one", raises=AssertionError)
+def test_duckdb_is_told_not_to_stage_a_table_before_anything_is_saved(catalog):
+    table, db = catalog.lake.create_table("a", SCHEMA), catalog.duckdb(TOKEN)
+    for columns in "(id long)", "AS SELECT 1 AS id":
+        db.execute("BEGIN; INSERT INTO lake.default.a VALUES (1, 'oslo', 1)")
+        with pytest.raises(duckdb.Error, match="STAGE_CREATE_TABLES false"):
+            db.execute(f"CREATE TABLE lake.default.new {columns}")
+        db.execute("ROLLBACK")
+    assert (catalog.lake.tables(), table.version()) == (["a"], 0)
 
 
-@pytest.mark.parametrize("stages", [False, pytest.param(True, marks=SPLIT)])
-def test_a_duckdb_transaction_that_creates_a_table_saves_all_its_rows_or_none(catalog, stages):
+def test_a_duckdb_transaction_that_creates_a_table_saves_all_its_rows_or_none(catalog):
     """Each table in turn refuses its row, as DuckDB sends them in no set order."""
-    lake, db = catalog.lake, catalog.duckdb(TOKEN, f", STAGE_CREATE_TABLES {stages}")
+    lake, db = catalog.lake, catalog.duckdb(TOKEN, ", STAGE_CREATE_TABLES false")
     a, b = (lake.create_table(name, SCHEMA, key=["id"]) for name in "ab")
     for id, (taken, other) in enumerate([(a, b), (b, a)]):
         db.execute(f"BEGIN; CREATE TABLE lake.default.new{id} (id long)")
@@ -412,7 +431,9 @@ def test_nor_if_its_place_was_noted_after_spark_had_loaded_the_table(
         list(append_too_many(table))
         catalog.forget("t")
         spark.call("add_catalog", "cached", catalog.url)
-        cache_tables(spark, "cached")
+        # Its header hides this cache, which keeps one handle for both streams.
+        spark.sql("SET `spark.sql.catalog.cached.cache-enabled` = true")
+        spark.sql("SET `spark.sql.catalog.cached.cache.expiration-interval-ms` = -1")
         assert follow("cached", "new") == ids(table.scan())
         for key, note in notes.items():
             with store.open_output_stream(key) as file:

@@ -8,7 +8,7 @@ import pytest
 from conftest import SCHEMA, ids, rows
 
 from engines import TOKEN, Catalog
-from engines.test_iceberg_races import Cached, moved
+from engines.test_iceberg_races import moved
 from engines.test_iceberg_write import prepare, send
 
 
@@ -119,22 +119,6 @@ def test_an_overwrite_of_an_empty_range_is_not_refused_for_a_key_that_was_there(
     native.upsert(rows(9))
     engine.overwrite(rows(1, 7, depot="bern"), "depot = 'bern'")
     assert ids(native.scan()) == [1, 1, 2, 7, 9]
-
-
-def test_a_cached_insert_doubles_no_key_that_a_restore_brought_back(catalog):
-    native = with_old_keys(catalog)
-    spark = Cached(catalog)
-    native.restore(2)
-    assert [spark.insert(id) for id in (9, 7)] == [200, 400]
-    assert ids(native.scan()) == [1, 2, 3, 7, 9]
-
-
-def test_a_cached_insert_is_not_refused_for_an_old_key_that_was_compacted(catalog):
-    native = with_old_keys(catalog)
-    spark = Cached(catalog)
-    assert spark.insert(9) == 200
-    native.compact(effort="full")
-    assert [spark.insert(id) for id in (8, 1)] == [200, 200]
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

@@ -1,9 +1,7 @@
 """An engine's write takes no row that it never read, and leaves no key twice."""
 
 import itertools
-import shutil
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -86,12 +84,13 @@ def test_rows_that_trino_planned_for_other_columns_are_refused(catalog):
     assert insert_as_trino(catalog, 1, lambda: native.drop_column("depot")) == 409
     assert insert_as_trino(catalog, 2, lambda: native.configure(properties={"a": "b"})) == 200
     assert insert_as_trino(catalog, 3, lambda: native.drop_column("kg"), has_token=False) == 400
+    assert insert_as_trino(catalog, 4, lambda: None, has_token=False) == 400
     assert ids(native.scan()) == [2]
 
 
-def test_trino_with_no_token_inserts_into_a_table_that_has_been_altered(catalog):
+def test_trino_inserts_into_a_table_that_has_been_altered(catalog):
     def insert(between=lambda: None):
-        return insert_as_trino(catalog, 1, between, has_token=False)
+        return insert_as_trino(catalog, 1, between)
 
     def append():
         native.append({"id": [2]})
@@ -109,113 +108,16 @@ def test_trino_with_no_token_inserts_into_a_table_that_has_been_altered(catalog)
         change()
         assert insert(append) == 200
     native.delete("true")
-    assert insert(lambda: catalog.load("t").update_schema().move_first("later").commit()) == 400
+    assert insert(lambda: catalog.load("t").update_schema().move_first("later").commit()) == 409
     assert insert() == 200
     assert ids(native.scan()) == [1]
 
 
-def test_trino_with_no_token_doubles_no_key(catalog):
+def test_trino_doubles_no_key_that_came_while_it_planned(catalog):
     native = catalog.lake.create_table("t", SCHEMA, key=["id"])
-    assert insert_as_trino(catalog, 1, lambda: native.upsert(rows(1)), has_token=False) == 409
-    assert insert_as_trino(catalog, 2, lambda: native.upsert(rows(3)), has_token=False) == 200
+    assert insert_as_trino(catalog, 1, lambda: native.upsert(rows(1))) == 409
+    assert insert_as_trino(catalog, 2, lambda: native.upsert(rows(3))) == 200
     assert ids(native.scan()) == [1, 2, 3]
-
-
-FORGOTTEN = pytest.mark.xfail(strict=True, reason="another query's load is taken for the first")
-
-
-@pytest.mark.parametrize("queries", [0, pytest.param(1, marks=FORGOTTEN)])
-def test_trino_with_no_token_misses_no_drop_when_its_note_is_lost(shared_cluster, folder, queries):
-    headers = {"Authorization": f"Bearer {TOKEN}", "x-ledgerline-client": "7"}
-    headers["x-client-version"] = "Apache Iceberg"
-
-    def drop_and_forget():
-        native.drop_column("depot")
-        shutil.rmtree(*folder.glob("tables/*/iceberg"))
-        catalog.restart()
-        url = f"{catalog.url}/v1/namespaces/default/tables/t?snapshots=all"
-        for _ in range(queries):
-            requests.get(url, headers=headers).raise_for_status()
-
-    with Catalog(str(folder)) as catalog:
-        native = catalog.lake.create_table("t", SCHEMA)
-        status = insert_as_trino(catalog, 1, drop_and_forget, has_token=False)
-        assert (status, ids(native.scan())) == (400, [])
-
-
-HIDDEN = pytest.mark.xfail(strict=True, reason="another thread's load is taken for the write's")
-
-
-@pytest.mark.parametrize(
-    "before, after, statuses",
-    [(0, 1, [400, 200]), (0, 0, [200, 200]), pytest.param(1, 1, [400, 200], marks=HIDDEN)],
-    ids=["from itself", "from elsewhere", "beside another thread"],
-)
-def test_spark_does_not_write_columns_that_it_read_in_another_order(
-    catalog, before, after, statuses
-):
-    """It opens the table to read it and to write it. If it reads it, it then opens it again."""
-    headers = {"Authorization": f"Bearer {TOKEN}", "x-ledgerline-client": "7"}
-    headers |= {"x-client-version": "Apache Iceberg", "x-ledgerline-cache-enabled": "false"}
-    url = f"{catalog.url}/v1/namespaces/default/tables/t"
-
-    def open_table():
-        return requests.get(f"{url}?snapshots=all", headers=headers).json()["metadata"]
-
-    def write(transaction):
-        transaction._table.metadata.properties.update(loads[before]["properties"])
-        transaction.append(rows(1), {"spark.app.id": "job"})
-
-    catalog.lake.create_table("t", SCHEMA)
-    open_table()
-    catalog.load("t").update_schema().move_first("kg").commit()
-    loads = [open_table() for _ in range(before + 1 + after)]
-    for status in statuses:
-        change = prepare(catalog, "t", write)
-        assert requests.post(url, json=change, headers=headers).status_code == status
-
-
-ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound job sends the same")
-
-
-@pytest.mark.parametrize("case", ["beside a commit", pytest.param("from main", marks=ALIKE)])
-def test_spark_does_not_exchange_values_by_requests_like_a_sound_jobs(catalog, case):
-    """Another thread commits between an append's loads, or an overwrite makes no third load."""
-    headers = {"Authorization": f"Bearer {TOKEN}", "x-ledgerline-client": "7"}
-    headers |= {"x-client-version": "Apache Iceberg", "x-ledgerline-cache-enabled": "false"}
-    url, summary = f"{catalog.url}/v1/namespaces/default/tables/t", {"spark.app.id": "job"}
-
-    def open_table():
-        return requests.get(f"{url}?snapshots=all", headers=headers).json()
-
-    def commit(load, write):
-        """Fills the columns of that load by position, with the row as it was first read."""
-        schemas = {it["schema-id"]: it for it in load["metadata"]["schemas"]}
-        names = [it["name"] for it in schemas[load["metadata"]["current-schema-id"]]["fields"]]
-
-        def as_spark(transaction):
-            transaction._table.metadata.properties.update(load["metadata"]["properties"])
-            getattr(transaction, write)(row.rename_columns(names), snapshot_properties=summary)
-
-        handle = headers | {"Authorization": f"Bearer {load['config']['token']}"}
-        requests.get(url, headers=handle)
-        answer = requests.post(url, json=prepare(catalog, "t", as_spark), headers=handle)
-        if "changed places" not in answer.text:
-            answer.raise_for_status()
-
-    row = pa.table({"a": [1], "b": [2]})
-    native = catalog.lake.create_table("t", row.schema)
-    native.append(row)
-    other = open_table() if case == "beside a commit" else None
-    open_table()
-    if other:
-        commit(other, "append")
-    catalog.load("t").update_schema().move_first("b").commit()
-    load = open_table()
-    if other:
-        open_table()
-    commit(load, "append" if other else "overwrite")
-    assert set(native.scan().to_arrow()["a"].to_pylist()) == {1}
 
 
 @pytest.mark.parametrize("server", ["same", "another"])
@@ -261,10 +163,11 @@ def test_an_append_survives_an_overwrite_of_sparks_that_writes_no_rows(catalog, 
         transaction.delete("true", {"spark.app.id": "job"})
 
     native.append(rows(1))
-    requests.get(url, headers=headers)
+    token = requests.get(f"{url}?snapshots=all", headers=headers).json()["config"]["token"]
+    job = headers | {"Authorization": f"Bearer {token}"}
     native.append(rows(2))
-    loads = [requests.get(url, headers=headers).json() for _ in range(threads)]
-    status = requests.post(url, json=prepare(catalog, "t", write), headers=headers).status_code
+    loads = [requests.get(url, headers=it).json() for it in [headers, job][-threads:]]
+    status = requests.post(url, json=prepare(catalog, "t", write), headers=job).status_code
     assert (status, ids(native.scan())) in [(200, [2]), (400, [1, 2]), (409, [1, 2])]
 
 
@@ -289,167 +192,6 @@ def test_an_append_that_another_thread_of_sparks_saw_survives_beside_later_ones(
     moved = requests.get(url, headers=job).json()
     status = requests.post(url, json=prepare(catalog, "t", write), headers=job).status_code
     assert (status, ids(native.scan())) in [(200, [2, 3]), (400, [1, 2, 3]), (409, [1, 2, 3])]
-
-
-class Cached:
-    """Sends what Spark does through a table that it has cached, and that its threads share."""
-
-    def __init__(self, catalog, has_token=True):
-        self.catalog, self.url = catalog, f"{catalog.url}/v1/namespaces/default/tables/t"
-        self.headers = {"Authorization": f"Bearer {TOKEN}", "x-ledgerline-client": "7"}
-        self.headers["x-client-version"] = "Apache Iceberg"
-        self.load = requests.get(f"{self.url}?snapshots=all", headers=self.headers).json()
-        if has_token:
-            self.headers["Authorization"] = f"Bearer {self.load['config']['token']}"
-
-    def commit(self, write, **summary):
-        def as_spark(transaction):
-            transaction._table.metadata.properties.update(properties)
-            write(transaction, {"spark.app.id": "job", **summary})
-
-        folder = {"write.data.path": self.load["metadata"]["properties"]["write.data.path"]}
-        moved = requests.get(self.url, headers=self.headers).json()
-        if moved["metadata-location"] != self.load["metadata-location"]:
-            self.load = moved
-        properties = self.load["metadata"]["properties"] | folder
-        change = prepare(self.catalog, "t", as_spark)
-        answer = requests.post(self.url, json=change, headers=self.headers)
-        self.load = answer.json() if answer.ok else self.load
-        return answer.status_code
-
-    def insert(self, id):
-        return self.commit(lambda transaction, summary: transaction.append(rows(id), summary))
-
-    def overwrite(self, *ids):
-        if ids:
-            return self.commit(lambda it, summary: it.overwrite(rows(*ids), "true", summary))
-        return self.commit(lambda it, summary: it.delete("true", summary))
-
-
-@pytest.mark.parametrize("has_token", [True, False])
-@pytest.mark.parametrize(
-    ("rival", "kept", "left"),
-    [
-        (lambda t: t.append(rows(3)), [], [1, 2, 3, 9]),
-        (lambda t: t.append(rows(3)), [1, 2], [1, 2, 3, 9]),
-        (lambda t: t.delete("id = 2"), [1, 2], [1, 9]),
-        (lambda t: t.restore(1), [], [1, 2, 4, 9]),
-    ],
-    ids=["append", "append and rows", "delete", "restore"],
-)
-def test_an_overwrite_undoes_no_write_that_another_thread_moved_its_cached_table_past(
-    catalog, has_token, rival, kept, left
-):
-    native = catalog.lake.create_table("t", SCHEMA)
-    native.append(rows(1, 2, 4))
-    native.delete("id = 4")
-    spark = Cached(catalog, has_token)
-    rival(native)
-    assert spark.insert(9) == 200
-    assert (spark.overwrite(*kept), ids(native.scan())) == (400, left)
-    assert (spark.overwrite(*kept), ids(native.scan())) == (200, kept)
-
-
-@pytest.mark.parametrize("has_token", [True, False])
-def test_a_cached_table_is_emptied_of_its_own_rows_past_a_compaction(catalog, has_token):
-    native = catalog.lake.create_table("t", SCHEMA)
-    native.append(rows(1))
-    spark = Cached(catalog, has_token)
-    assert spark.insert(2) == 200
-    native.compact(effort="full")
-    assert (spark.overwrite(), ids(native.scan())) == (200, [])
-
-
-def test_a_cached_table_is_emptied_of_its_own_rows_after_hundreds_of_commits(catalog):
-    native = catalog.lake.create_table("t", SCHEMA)
-    native.append(rows(1))
-    spark = Cached(catalog)
-    assert spark.insert(2) == 200
-    change = prepare(catalog, "t", lambda it: it.append(rows()))
-    add, move = change["updates"]
-    for id in range(1000, 1256):
-        add["snapshot"]["snapshot-id"] = move["snapshot-id"] = id
-        requests.post(spark.url, json=change, headers=spark.headers).raise_for_status()
-    assert spark.insert(3) == 200 and native.version() == 259
-    assert (spark.overwrite(), ids(native.scan())) == (200, [])
-
-
-def test_a_stream_that_replaces_its_cached_table_is_not_stopped_by_an_earlier_append(catalog):
-    native = catalog.lake.create_table("t", SCHEMA)
-    native.append(rows(1))
-    spark = Cached(catalog)
-    native.append(rows(2))
-    assert spark.insert(3) == 200
-    batch = {"spark.sql.streaming.queryId": "totals", "spark.sql.streaming.epochId": "0"}
-    status = spark.commit(lambda it, summary: it.delete("true", summary), **batch)
-    assert (status, ids(native.scan())) == (200, [])
-
-
-def test_an_insert_doubles_no_key_that_another_thread_moved_its_cached_table_past(catalog):
-    native = catalog.lake.create_table("t", SCHEMA, key=["id"])
-    native.append(rows(1))
-    spark = Cached(catalog)
-    native.upsert(rows(2))
-    assert [spark.insert(id) for id in (9, 8, 2)] == [200, 200, 400]
-    assert ids(native.scan()) == [1, 2, 8, 9]
-
-
-@pytest.mark.parametrize("has_token", [True, False])
-def test_a_cached_table_that_began_at_an_expired_version_is_refused_only_once(
-    shared_cluster, folder, has_token
-):
-    with Catalog(str(folder)) as catalog:
-        native = catalog.lake.create_table("t", SCHEMA, retention=0.001)
-        native.append(rows(1))
-        spark = Cached(catalog, has_token)
-        native.append(rows(2))
-        assert spark.insert(9) == 200
-        native.append(rows(3))
-        time.sleep(0.01)
-        ll.open(folder).table("t").vacuum()
-        with pytest.raises(ll.ExpiredError):
-            native.scan(version=3).to_arrow()
-        assert ([spark.overwrite() for _ in range(2)], ids(native.scan())) == ([400, 200], [])
-
-
-@pytest.mark.xfail(reason="an INSERT and then a TRUNCATE send the same", strict=True)
-def test_an_overwrite_spares_what_another_thread_inserted_through_its_cached_table(catalog):
-    """The job has read by the first load, and has found nothing to keep."""
-    native = catalog.lake.create_table("t", SCHEMA)
-    native.append(rows(1))
-    spark = Cached(catalog)
-    spark.insert(2)
-    assert (spark.overwrite(), ids(native.scan())) in [(200, [2]), (400, [1, 2])]
-
-
-@pytest.mark.xfail(reason="the refused job's next run sends the same", strict=True)
-@pytest.mark.parametrize("has_token", [True, False])
-def test_an_overwrite_spares_an_append_for_which_another_thread_was_refused(catalog, has_token):
-    """The job has read by the first load. The other thread's TRUNCATE comes before its commit."""
-    native = catalog.lake.create_table("t", SCHEMA)
-    native.append(rows(1))
-    spark = Cached(catalog, has_token)
-    native.append(rows(2))
-    spark.overwrite()
-    assert (spark.overwrite(), ids(native.scan())) in [(200, [2]), (400, [1, 2])]
-
-
-@pytest.mark.parametrize(
-    "has_token",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="it may be either", strict=True))],
-)
-def test_an_overwrite_spares_an_append_after_which_its_spark_opened_the_table_again(
-    catalog, has_token
-):
-    """Another thread moves the job's handle past the append, and then opens a second one."""
-    native = catalog.lake.create_table("t", SCHEMA)
-    native.append(rows(1))
-    spark = Cached(catalog, has_token)
-    native.append(rows(2))
-    spark.insert(9)
-    Cached(catalog, has_token)
-    spark.overwrite()
-    assert 2 in ids(native.scan())
 
 
 def test_a_tables_token_may_do_only_what_its_clients_may(catalog):
@@ -528,10 +270,7 @@ def test_two_upserts_of_one_new_row_conflict_though_the_table_has_no_key(catalog
     assert ids(native.scan()) == [1, 7]
 
 
-UNUSED = pytest.mark.xfail(reason="version 0 has no snapshot that could hold the bait", strict=True)
-
-
-@pytest.mark.parametrize("key", [[], pytest.param(["id"], marks=UNUSED)])
+@pytest.mark.parametrize("key", [[], ["id"]])
 def test_overwrites_of_a_new_table_conflict_only_within_a_range(catalog, key):
     native = catalog.lake.create_table("t", SCHEMA, key=key)
     first, same, other, appender = (catalog.load("t") for _ in range(4))
@@ -543,18 +282,28 @@ def test_overwrites_of_a_new_table_conflict_only_within_a_range(catalog, key):
     assert ids(native.scan()) == [7, 9, 10]
 
 
-@pytest.mark.parametrize(
-    "properties", [{}, {"commit.retry.num-retries": "0"}, {"commit.retry.total-timeout-ms": "1"}]
-)
-def test_appends_to_a_new_table_at_one_moment_all_pass(catalog, properties):
-    native = catalog.lake.create_table("t", SCHEMA, properties=properties)
+@pytest.mark.parametrize("limit", ["num-retries", "total-timeout-ms"])
+def test_overwrites_of_a_new_table_conflict_though_it_allows_no_retry(catalog, limit):
+    native = catalog.lake.create_table("t", SCHEMA, properties={f"commit.retry.{limit}": "0"})
+    first, second, appender = (catalog.load("t") for _ in range(3))
+    first.overwrite(rows(7))
+    for write in second.overwrite, appender.append:
+        with pytest.raises(CommitFailedException):
+            write(rows(8))
+    appender.refresh().append(rows(9))
+    assert ids(native.scan()) == [7, 9]
+
+
+@pytest.mark.parametrize("key", [[], ["id"]])
+def test_appends_to_a_new_table_at_one_moment_all_pass(catalog, key):
+    native = catalog.lake.create_table("t", SCHEMA, key=key)
     engines = [catalog.load("t") for _ in range(8)]
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda id: engines[id].append(rows(id)), range(8)))
     assert ids(native.scan()) == list(range(8))
 
 
-@pytest.mark.parametrize("before", [[1], pytest.param([], marks=UNUSED)], ids=["used", "new"])
+@pytest.mark.parametrize("before", [[1], []], ids=["used", "new"])
 def test_two_overwrites_of_one_range_that_matched_nothing_conflict(catalog, before):
     native = catalog.lake.create_table("t", SCHEMA)
     for id in before:

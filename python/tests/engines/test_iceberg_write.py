@@ -112,7 +112,7 @@ def test_create_with_rows(catalog):
 
 def test_duckdb_creates_and_inserts(catalog):
     catalog.lake.create_table("a", SCHEMA).append(rows(1))
-    catalog.duckdb(TOKEN).execute("""
+    catalog.duckdb(TOKEN, ", STAGE_CREATE_TABLES false").execute("""
         CREATE TABLE lake.default.b AS SELECT 2 AS id;
         BEGIN;
         INSERT INTO lake.default.a VALUES (3, 'oslo', 1);

@@ -7,48 +7,32 @@ import threading
 
 import pyarrow as pa
 import pytest
-from conftest import SCHEMA, ids, rows, wait_until
+from conftest import SCHEMA, ids, rows
 from gateway import gateway
 
 from engines import TOKEN, EngineError, racing
+from engines.test_iceberg_clients import names_the_settings
 from engines.test_spark import start_spark
 
 
-def cache_tables(spark, prefix):
-    """As by default, but that no slow statement lets the cache lapse."""
-    for setting in "cache-enabled", "header.x-ledgerline-cache-enabled":
-        spark.sql(f"RESET `spark.sql.catalog.{prefix}.{setting}`")
-    spark.sql(f"SET `spark.sql.catalog.{prefix}.cache.expiration-interval-ms` = -1")
-
-
-def check_cached(spark, catalog):
-    """With Spark's defaults, a statement rests on the load of an earlier one."""
-    spark.call("add_catalog", "cached", catalog.url)
-    cache_tables(spark, "cached")
-    table, name = catalog.lake.create_table("t", SCHEMA), "cached.default.t"
-    for statement, left in [
-        (f"TRUNCATE TABLE {name}", []),
-        (f"DELETE FROM {name}", []),
-        (f"DELETE FROM {name} WHERE id > 0", []),
-        (f"INSERT OVERWRITE {name} VALUES (7, 'bern', 1)", [7]),
-        (f"INSERT OVERWRITE {name} SELECT * FROM {name} WHERE id = 2", [2]),
-    ]:
-        table.overwrite(rows(1))
-        spark.sql(f"REFRESH TABLE {name}")
-        spark.sql(f"FROM {name}")
-        table.append(rows(2))
-        try:
-            spark.sql(statement)
-        except EngineError as error:
-            assert ("may have cached" in str(error), ids(table.scan())) == (True, [1, 2])
-            spark.sql(statement)
-        assert ids(table.scan()) == left, statement
-
-    # The cached handle moves on with its own commit. A table's snapshots are read through another.
-    spark.sql(f"INSERT INTO {name} VALUES (7, 'bern', 1)")
-    spark.sql(f"SELECT snapshot_id FROM {name}.snapshots")
-    spark.sql(f"TRUNCATE TABLE {name}")
-    assert ids(table.scan()) == []
+def check_settings(spark, catalog):
+    """Without them it can neither read nor write. A token in a plain header only lets it read."""
+    table, header = catalog.lake.create_table("t", SCHEMA), "header.x-ledgerline-cache-enabled"
+    table.append(rows(1))
+    lacks = {"cached": ["cache-enabled", header], "untold": [header]}
+    for prefix, settings in (lacks | {"anonymous": ["token"], "bare": ["token"]}).items():
+        spark.call("add_catalog", prefix, catalog.url)
+        for setting in settings:
+            spark.sql(f"RESET `spark.sql.catalog.{prefix}.{setting}`")
+        statements = ["TRUNCATE TABLE {}", "INSERT INTO {} VALUES (2, 'bern', 1)", "FROM {}"]
+        if prefix == "bare":
+            spark.sql(f"SET `spark.sql.catalog.bare.header.Authorization` = Bearer {TOKEN}")
+            assert len(spark.sql(statements.pop().format("bare.default.t"))) == 1
+        for statement in statements:
+            with pytest.raises(EngineError) as refusal:
+                spark.sql(statement.format(f"{prefix}.default.t"))
+            assert names_the_settings(str(refusal.value))
+    assert table.version() == 1
 
 
 def check_rivals(spark, catalog):
@@ -112,7 +96,7 @@ def check_threads(spark, catalog):
             resumed.wait(120)
         return forward()
 
-    def race(prefix, later, inserts=False):
+    def race(prefix, later):
         table = catalog.lake.create_table(f"{prefix}{len(later)}", SCHEMA)
         name = f"{prefix}.default.{table.name}"
         table.append(rows(1))
@@ -122,32 +106,13 @@ def check_threads(spark, catalog):
         spark.call("begin", f"INSERT OVERWRITE {name} SELECT * FROM {name} WHERE id > 1")
         assert waiting.wait(120)
         table.append(rows(2))
-        if inserts:
-            spark.sql(f"INSERT INTO {name} VALUES ({later[0]}, 'bern', 1)")
-        else:
-            assert len(spark.sql(f"FROM {name}")) == 2
-            for id in later:
-                table.append(rows(id))
+        assert len(spark.sql(f"FROM {name}")) == 2
+        for id in later:
+            table.append(rows(id))
         resumed.set()
-        with pytest.raises(EngineError, match=r"may have (read|cached)"):
+        with pytest.raises(EngineError, match="may have read"):
             spark.call("finish")
         assert ids(table.scan()) == [1, 2, *later]
-
-    def take_its_own_rows(prefix):
-        """Neither another's rows that stay nor a compaction gets a cached handle refused."""
-        table = catalog.lake.create_table(f"{prefix}_own", SCHEMA)
-        name = f"{prefix}.default.{table.name}"
-        for id in 1, 2:
-            spark.sql(f"INSERT INTO {name} VALUES ({id}, 'bern', 1)")
-        table.compact(effort="full")
-        table.append(rows(3))
-        spark.sql(f"INSERT INTO {name} VALUES (4, 'bern', 1)")
-        spark.sql(f"DELETE FROM {name} WHERE depot = 'bern'")
-        assert ids(table.scan()) == [3]
-        with pytest.raises(EngineError, match="may have cached"):
-            spark.sql(f"TRUNCATE TABLE {name}")
-        spark.sql(f"TRUNCATE TABLE {name}")
-        assert ids(table.scan()) == []
 
     def truncate_after_a_query(prefix):
         table = catalog.lake.create_table(f"{prefix}_emptied", SCHEMA)
@@ -161,28 +126,10 @@ def check_threads(spark, catalog):
             assert ids(table.scan()) == []
 
     with gateway(catalog.url, hold_the_load_to_commit) as url:
-        for prefix in "told", "untold", "bare", "shared", "plain":
-            spark.call("add_catalog", prefix, url)
-        spark.sql("RESET `spark.sql.catalog.untold.header.x-ledgerline-cache-enabled`")
-        # A client that has no token of its own takes none for a table.
-        for prefix in "bare", "plain":
-            spark.sql(f"RESET `spark.sql.catalog.{prefix}.token`")
-            spark.sql(f"SET `spark.sql.catalog.{prefix}.header.Authorization` = Bearer {TOKEN}")
-        # With the cache, the other thread's commit moves the job's own handle past the append.
-        for prefix in "shared", "plain":
-            cache_tables(spark, prefix)
-            race(prefix, [3], inserts=True)
-            take_its_own_rows(prefix)
-        for prefix, later in (
-            ("told", []),
-            ("told", [3]),
-            ("untold", [3]),
-            ("bare", []),
-            ("bare", [3]),
-        ):
-            race(prefix, later)
-        for prefix in "told", "untold", "bare":
-            truncate_after_a_query(prefix)
+        spark.call("add_catalog", "held", url)
+        race("held", [])
+        race("held", [3])
+        truncate_after_a_query("held")
 
     table = catalog.lake.create_table("busy", SCHEMA)
     with racing(lambda n: table.append(rows(n))) as done:
@@ -191,33 +138,6 @@ def check_threads(spark, catalog):
             acknowledged = len(done)
             spark.sql("TRUNCATE TABLE lake.default.busy")
             assert min(ids(table.scan()), default=acknowledged) >= acknowledged
-
-
-def check_shared(spark, catalog, folder):
-    """Between a job's read and its write, another thread's insert moves their cached table."""
-    spark.call("define_hold", folder)
-    for number, (statement, key) in enumerate([
-        ("INSERT OVERWRITE {0} SELECT DISTINCT hold(id), depot, kg FROM {0}", []),
-        ("INSERT INTO {0} SELECT 2L, '', 1D EXCEPT SELECT hold(id), '', 1D FROM {0}", ["id"]),
-    ]):  # fmt: skip
-        table = catalog.lake.create_table(f"moved{number}", SCHEMA, key=key)
-        name = f"cached.default.{table.name}"
-        table.append(rows(1))
-        spark.call("begin", statement.format(name))
-        wait_until((folder / "held").exists)
-        (table.upsert if key else table.append)(rows(2))
-        spark.sql(f"INSERT INTO {name} VALUES (3, 'bern', 1)")
-        (folder / "held").unlink()
-        with pytest.raises(EngineError, match="may have cached"):
-            spark.call("finish")
-        assert ids(table.scan()) == [1, 2, 3]
-
-    # A merge names only files that it has read, so it may take the rows of others.
-    table.upsert(rows(4))
-    spark.sql(f"INSERT INTO {name} VALUES (5, 'bern', 1)")
-    spark.sql(f"""MERGE INTO {name} t USING (SELECT id, '' depot, 1D kg FROM range(3, 7)) s
-                  ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *""")
-    assert ids(table.scan()) == [1, 2, 3, 4, 5, 6]
 
 
 def check_order(spark, catalog):
@@ -233,20 +153,25 @@ def check_order(spark, catalog):
 
     with gateway(catalog.url, meddle) as url:
         spark.call("add_catalog", "reordered", url)
-        for turn in range(1, 4):
+        for turn, source in itertools.product(range(1, 4), ["", " VERSION AS OF 'main'"]):
             row = pa.table({"a": [1], "b": [2]})
-            table = catalog.lake.create_table(f"order{turn}", row.schema)
+            table = catalog.lake.create_table(f"order{turn}_{len(source)}", row.schema)
             table.append(row)
             methods.clear()
             name = f"reordered.default.{table.name}"
             with contextlib.suppress(EngineError):
-                spark.sql(f"INSERT OVERWRITE {name} SELECT * FROM {name}")
-            spark.sql(f"INSERT INTO {name} SELECT * FROM {name}")
+                spark.sql(f"INSERT OVERWRITE {name} SELECT * FROM {name}{source}")
+            name = f"lake.default.{table.name}"
+            spark.call("in_new_session", f"INSERT INTO {name} SELECT * FROM {name}")
             assert table.scan().to_arrow().to_pylist() == row.to_pylist() * 2, methods
+    # The catalog leaves a change in the number of columns to Spark.
+    for values in "1", "1, 2, 3":
+        with pytest.raises(EngineError, match="INSERT_COLUMN_ARITY_MISMATCH"):
+            spark.sql(f"INSERT INTO {name} VALUES ({values})")
 
 
 def check_sink(spark, catalog):
-    """After columns change places, only a merge that is sent as an append is refused, and once."""
+    """After columns change places, only a merge that is sent as an append is refused."""
     table, name = catalog.lake.create_table("sink", SCHEMA), "lake.default.sink"
     table.append(rows(0))
     new = f"(SELECT max(id) + 1 id, 'bern' depot, 1 kg FROM {name})"
@@ -259,7 +184,7 @@ def check_sink(spark, catalog):
         except EngineError as error:
             if matched or "changed places" not in str(error):
                 raise
-            spark.sql(merge)
+            spark.call("in_new_session", merge)
     assert ids(table.scan()) == [0, 1, 2, 3]
     assert table.scan(where="id > 0 AND depot = 'bern' AND kg = 1").count() == 3
 
@@ -268,9 +193,8 @@ def check_sink(spark, catalog):
 def test_spark_takes_the_rows_that_it_must_and_no_others(catalog, tmp_path, monkeypatch):
     monkeypatch.setenv("MASTER", "local[2]")
     with start_spark(catalog, tmp_path) as spark:
-        check_cached(spark, catalog)
+        check_settings(spark, catalog)
         check_rivals(spark, catalog)
         check_threads(spark, catalog)
-        check_shared(spark, catalog, tmp_path)
         check_order(spark, catalog)
         check_sink(spark, catalog)

@@ -68,6 +68,30 @@ def test_trino(catalog, tmp_path):
         assert trino.sql("SELECT * FROM scans ORDER BY id") == values(scans.scan())
 
 
+def test_trino_creates_tables(catalog, tmp_path):
+    lake = catalog.lake
+    lake.create_table("first", SCHEMA).append(rows(1, 2))
+    with start_trino(catalog, tmp_path) as trino:
+        trino.sql("CREATE TABLE plain (id bigint NOT NULL COMMENT 'a', n array(int)) COMMENT 'b'")
+        trino.sql("INSERT INTO plain VALUES (1, ARRAY[2])")
+        assert values(lake.table("plain").scan()) == [[1, [2]]]
+        trino.sql("CREATE TABLE copy AS SELECT * FROM first")
+        trino.sql("CREATE SCHEMA sales")
+        trino.sql("""CREATE TABLE sales.parts WITH (partitioning = ARRAY['depot', 'bucket(id, 4)'],
+                     sorted_by = ARRAY['id'], format = 'PARQUET') AS SELECT * FROM first""")
+        for name in "copy", "sales.parts":
+            assert values(lake.table(name).scan()) == values(lake.table("first").scan())
+            assert trino.sql(f"SELECT id FROM {name} ORDER BY id") == [[1], [2]]
+        assert lake.table("sales.parts").settings().partition_by == ["depot", "bucket(4, id)"]
+        trino.sql("CREATE TABLE nested AS SELECT CAST(ROW(1) AS ROW(x int)) s, 2 id")
+        assert values(lake.table("nested").scan()) == [[{"x": 1}, 2]]
+        trino.sql("CREATE TABLE blank AS SELECT * FROM first WITH NO DATA")
+        assert ids(lake.table("blank").scan()) == []
+        with pytest.raises(EngineError, match="Division by zero"):
+            trino.sql("CREATE TABLE failed AS SELECT 1 / (id - 2) AS id FROM first")
+        assert "failed" not in lake.tables()
+
+
 def test_an_insert_of_a_key_that_it_found_free_does_not_double_it(catalog, tmp_path):
     """An upsert of the key comes before the insert's first request, then its second, and so on."""
     requests, turn = [], 0

@@ -35,6 +35,20 @@
       </dependencies>
     </profile>
     <profile>
+      <id>connect</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.apache.iceberg</groupId><artifactId>iceberg-kafka-connect</artifactId><version>1.12.0</version>
+        </dependency>
+        <dependency>
+          <groupId>org.apache.kafka</groupId><artifactId>connect-api</artifactId><version>4.1.2</version>
+        </dependency>
+        <dependency>
+          <groupId>org.apache.kafka</groupId><artifactId>connect-json</artifactId><version>4.1.2</version>
+        </dependency>
+      </dependencies>
+    </profile>
+    <profile>
       <id>kit</id>
       <dependencies>
         <dependency>

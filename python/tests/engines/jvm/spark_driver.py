@@ -2,9 +2,7 @@
 
 import json
 import runpy
-import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from pyspark.sql import SparkSession
 from pyspark.sql.functions import expr
@@ -27,17 +25,8 @@ def finish():
     return begun.pop().result()
 
 
-def define_hold(folder):
-    """`hold(id)` makes the file `held`, and waits until that is deleted."""
-
-    def hold(id):
-        held = Path(folder, "held")
-        held.touch()
-        while held.exists():
-            time.sleep(0.02)
-        return id
-
-    spark.udf.register("hold", hold, "long")
+def in_new_session(text):
+    spark.newSession().sql(text)
 
 
 def add_catalog(name, url):
