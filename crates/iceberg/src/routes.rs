@@ -22,7 +22,7 @@ use crate::access::Tokens;
 use crate::client::{Client, Handle, Library};
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::loads::Occasion;
-use crate::mirror::metadata::{backdate, withhold_null_lists};
+use crate::mirror::metadata::{any_location, backdate, withhold_null_lists};
 use crate::mirror::{Served, twins};
 use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
 use crate::properties::Properties;
@@ -149,8 +149,15 @@ async fn create_namespace(State(catalog): Shared, body: Body<NewNamespace>) -> R
     Ok(Json(json!({"namespace": namespace, "properties": properties})))
 }
 
-async fn load_namespace(State(catalog): Shared, Path(name): Path<String>) -> Result<Json<Value>> {
-    let properties = catalog.namespace(&Namespace::parse(&name)?).await?;
+async fn load_namespace(
+    State(catalog): Shared,
+    Path(name): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<Value>> {
+    let mut properties = catalog.namespace(&Namespace::parse(&name)?).await?;
+    if Library::of(&headers) == Library::Java {
+        properties.entry("location".to_owned()).or_insert_with(|| any_location(&catalog.lake));
+    }
     Ok(Json(json!({"namespace": Vec::from_iter(name.split(SEPARATOR)), "properties": properties})))
 }
 

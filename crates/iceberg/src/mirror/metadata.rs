@@ -39,6 +39,13 @@ pub fn location(lake: &Lake, table: TableId) -> String {
     format!("{}{}/foreign", lake.uri(), layout::home(table.into()))
 }
 
+/// What Java clients are shown as a namespace's location. To ask for a table there is to ask for none.
+///
+/// Trino stages a table only if it has a location. Otherwise a failed CREATE TABLE AS leaves it, empty.
+pub fn any_location(lake: &Lake) -> String {
+    format!("{}chosen-by-the-catalog", lake.uri())
+}
+
 /// A version that DuckDB is to read if its transaction began at this time, or before a later twin's.
 pub struct Twin {
     pub version: Version,

@@ -110,7 +110,7 @@ impl Catalog {
         request: CreateTable,
         library: Library,
     ) -> Result<Value> {
-        if request.location.is_some() {
+        if request.location.is_some_and(|at| !at.starts_with(&metadata::any_location(&self.lake))) {
             return Err(unsupported("the catalog decides a table's location"));
         }
         // DuckDB sends the tables of a transaction one by one if it has staged any.
@@ -257,8 +257,8 @@ impl Catalog {
         let change = match intent {
             Intent::Append => {
                 // With no snapshot there was no bait, so this may be an overwrite. Its retry tells.
-                let may_overwrite = matches!(library, Library::PyIceberg | Library::Other)
-                    && wish.parent(folder.table)? == 0;
+                let may_overwrite =
+                    library == Library::PyIceberg && wish.parent(folder.table)? == 0;
                 // Its query may have found by either version that its keys were free.
                 let version = planned.map_or(seen.basis, |planned| planned.min(seen.basis));
                 let basis = Basis { version, read: may_overwrite.then_some(Filter::ALL) };
