@@ -103,7 +103,7 @@ def test_engines_read_and_rewrite_files_in_other_forms(local, old):
         found = db.sql(f"FROM lake.default.{name} WHERE {where}").to_arrow_table()
         assert by_id(found) == rows[1:], name
         if not name.startswith(("in_", "small_")):
-            engine.delete("id = 1")
+            engine.delete("id = 1", {"ledgerline.replaces": "id = 1"})
             assert by_id(table.scan().to_arrow()) == rows[1:], name
 
 
@@ -134,7 +134,7 @@ def test_pyiceberg_filters_a_widened_column_by_its_new_type(local, old, is_impor
     local.load("t")
     table.widen_column("later", pa.int64())
     assert [task.file.file_path for task in local.load("t").scan().plan_files()] == shown
-    local.load("t").delete("id = 1")
+    local.load("t").delete("id = 1", {"ledgerline.replaces": "id = 1"})
     assert ids(table.scan()) == [2]
 
 

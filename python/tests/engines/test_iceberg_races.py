@@ -311,8 +311,9 @@ def test_two_overwrites_of_one_range_that_matched_nothing_conflict(catalog, befo
     first, second = (
         prepare(catalog, "t", lambda t: t.overwrite(rows(7), "id = 7")) for _ in range(2)
     )
-    send(catalog, first)
-    send(catalog, second)
+    for change in first, second:
+        url = f"{catalog.url}/v1/namespaces/default/tables/t"
+        catalog.pyiceberg()._session.post(url, json=change)
     assert ids(native.scan()) == [*before, 7]
 
 
@@ -386,13 +387,14 @@ def test_an_append_that_lost_a_key_is_not_retried_for_long(
 ):
     """By the engine's clock, each attempt takes `seconds`."""
     native = catalog.lake.create_table("t", SCHEMA, key=["id"], properties=properties)
+    native.append(rows(1))
     stale, waits = catalog.load("t"), []
     native.upsert(rows(7))
     clock = SimpleNamespace(monotonic=itertools.count(0, seconds).__next__, sleep=waits.append)
     monkeypatch.setattr("pyiceberg.table.time", clock)
     with pytest.raises(CommitFailedException, match="same key"):
         stale.append(rows(7))
-    assert (len(waits) + 1, ids(native.scan())) == (attempts, [7])
+    assert (len(waits) + 1, ids(native.scan())) == (attempts, [1, 7])
 
 
 def test_a_staged_table_does_not_keep_the_limit_on_retries_as_its_own(catalog):

@@ -73,7 +73,8 @@ def test_every_kind_of_request_twice(catalog):
         transaction.update_schema().add_column("note", StringType()).commit()
         transaction.append(rows(8).append_column("note", pa.array(["x"])))
     table.transaction().set_properties(team="north").commit_transaction()
-    changes = [prepare(catalog, "t", lambda transaction: transaction.delete("id = 7"))]
+    given = {"ledgerline.replaces": "id = 7"}
+    changes = [prepare(catalog, "t", lambda transaction: transaction.delete("id = 7", given))]
     url = f"{catalog.url}/v1/transactions/commit"
     assert client._session.post(url, json={"table-changes": changes}).status_code == 204
     client.rename_table("default.t", "default.u")

@@ -92,7 +92,7 @@ def test_a_scan_by_pyiceberg_gives_no_null_that_its_filter_leaves_out(catalog, w
 
 def test_an_upsert_by_key_needs_no_filter_beside_a_null(catalog):
     table = filled(catalog, NUMBERS, key=["id"])
-    catalog.load("t").upsert(pa.table({"id": [1, 4], "v": [7, None]}, table.schema))
+    catalog.load("t").upsert(pa.table({"id": [1, 4], "v": [7, None]}, table.schema), ["id"])
     assert [row["v"] for row in by_id(table.scan().to_arrow())] == [7, None, 3, None]
     with pytest.raises(BadRequestError, match="Repeat the filter"):
         catalog.load("t").delete("id = 2")
