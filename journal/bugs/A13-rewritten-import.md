@@ -1,6 +1,6 @@
 # An imported file that was rewritten at the same length changed the past
 
-**Open.** Only for an engine, if the file is rewritten after its load.
+**Cannot be fixed here.** Only for an engine, if the file is rewritten after its load.
 `test_an_engine_does_not_read_an_imported_file_that_was_rewritten_since_its_load` is expected to fail.
 
 **Showed.** An export ran again over its own files. Old versions then gave the new rows, and `verify` passed.

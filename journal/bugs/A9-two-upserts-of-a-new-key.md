@@ -1,7 +1,7 @@
 # Two engines' upserts of one new key were both saved
 
-**Open.** In two cases, both of which arrive as plain appends. On a table with no key, two upserts by PyIceberg, or two of Spark's merges that only insert, are both saved if neither found a row. So are two overwrites by PyIceberg of a table that has never had a commit, if it allows no retries or limits their time, or has a key and their keys differ.
-`test_two_upserts_of_one_new_row_conflict_though_the_table_has_no_key`, `test_two_overwrites_of_one_range_that_matched_nothing_conflict[new]` and `test_overwrites_of_a_new_table_conflict_only_within_a_range[key1]` are expected to fail.
+**Cannot be fixed here.** On a table with no key, two upserts by PyIceberg, or two of Spark's merges that only insert, are both saved if neither found a row. They arrive as plain appends.
+`test_two_upserts_of_one_new_row_conflict_though_the_table_has_no_key` is expected to fail.
 
 **Showed.** The key was then in two rows.
 
@@ -29,7 +29,7 @@ A transaction that deleted an empty range and then appended to it was still save
 We tried to let such an overwrite pass racing changes of other rows at once. Only PyIceberg knows its range, so it would then pass an update into that range too.
 
 A new table has no snapshot to hold the bait. So what PyIceberg sends as a first append conflicts with any racing write. Its own retry then finds the bait, and an append passes, as does an overwrite whose range is still empty (`test_overwrites_of_a_new_table_conflict_only_within_a_range`).
-That costs such an append a second attempt. It is not done where PyIceberg may not try again, since a true append would fail: if the table allows no retries, or limits their time, as one with a key does [to 20 seconds](vain-retries-of-an-append.md). At first a table's own limit counted only if it was 0, and an append that outlasted another was refused (`test_appends_to_a_new_table_at_one_moment_all_pass`).
+That costs such an append a second attempt. Tables with a key, or with a limit on retries, were at first spared that, and so saved both overwrites. Now a raced first append fails where no retry is allowed (`test_overwrites_of_a_new_table_conflict_though_it_allows_no_retry`).
 
 **No fix is possible** for the upserts and merges. They scan, and then call the very code of an append, so nothing that is served can make their request differ from that of a job which reads and then appends, and which must pass. PyIceberg's own SQLite catalog saves both too. A key is how a table asks for more.
 

@@ -1,6 +1,6 @@
 # An engine's append is refused if another write brought one of its keys meanwhile
 
-**Open.** It is an error, and nothing is lost. The append passes when it is run again. `test_an_engines_append_is_not_refused_for_a_racing_write_of_its_key` is expected to fail.
+**Cannot be fixed here.** It is an error, and nothing is lost. The append passes when it is run again. `test_an_engines_append_is_not_refused_for_a_racing_write_of_its_key` is expected to fail.
 
 **Showed.** [The checks under faults](../reviews/promises.md) meet it in most runs. It breaks [promise 79](../../testing/checks/PROMISES.md), by which such an append is never refused for other writes of rows.
 

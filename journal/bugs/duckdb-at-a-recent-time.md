@@ -1,6 +1,6 @@
 # DuckDB says that a table does not exist, if asked for a recent time
 
-**Open.** The query fails, as it does for any earlier time, but with misleading words. `test_duckdb_at_a_recent_time_gets_its_rows_or_is_told_how_to` is expected to fail.
+**Cannot be fixed here.** The query fails, as it does for any earlier time, but with misleading words. `test_duckdb_at_a_recent_time_gets_its_rows_or_is_told_how_to` is expected to fail.
 
 **Showed.** `AT (TIMESTAMP => ...)` with a time in the hour before the last commit. For an older time the error says to put the time in the name, which works for both.
 

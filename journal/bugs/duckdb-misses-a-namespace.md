@@ -1,6 +1,6 @@
 # DuckDB finds no table in the second of two namespaces whose names differ only in case
 
-**Open.** It is an error, and a new connection finds them. `test_duckdb_reads_two_namespaces_whose_names_differ_in_case` is expected to fail.
+**Cannot be fixed here.** It is an error, and a new connection finds them. `test_duckdb_reads_two_namespaces_whose_names_differ_in_case` is expected to fail.
 
 **Showed.** After a query of `S.a`, one of `s.b` was told that `b` does not exist.
 

@@ -1,6 +1,6 @@
 # PyIceberg's listings of what all snapshots hold raise
 
-**Open.** The documents do not offer them. `test_pyiceberg_lists_what_all_snapshots_hold` is expected to fail.
+**Cannot be fixed here.** The documents do not offer them. `test_pyiceberg_lists_what_all_snapshots_hold` is expected to fail.
 
 **Showed.** A `FileNotFoundError` that names `put-the-time-in-the-name`, from `inspect.all_files()`, `all_data_files()`, `all_delete_files()` and `all_manifests()`, on any table with a commit. The other listings work.
 

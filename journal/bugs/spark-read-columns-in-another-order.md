@@ -1,21 +1,17 @@
 # Spark's write from the same table put values in other columns
 
-**Open.** Only if another thread of that Spark opens the table in the moment between the change and the write's own load.
-Also if it reads `VERSION AS OF 'main'`, for which Spark makes no third load.
-`test_spark_does_not_write_columns_that_it_read_in_another_order[beside another thread]` is expected to fail, and so is `test_spark_does_not_exchange_values_by_requests_like_a_sound_jobs[from main]`.
-
 **Showed.** While Spark planned `INSERT OVERWRITE t SELECT * FROM t`, `b` was moved before `a`. The rows were saved with the two exchanged. So they were after two names were swapped, and after a column was dropped and added again.
 
 **Cause.** With its cache off, Spark opens the table once for `*` and again for the write, and matches the two by position. A third load checks the names, and not their order.
 
-**Fix.** The catalog notes the load at which a client is first shown the same names in another order. A write by that load is refused with a 400, if the client has opened the table again since. It passes when it is run again.
-A `MERGE` that is not sent as an append is [not refused](refusals-after-a-change-of-columns.md).
+**Fix.** A client is given the time at which it connects, and sends it back. Its write by position is refused if any definition since then has as many columns as the write's, with another in some place (`crates/iceberg/src/order.rs`).
+Spark itself refuses another number of columns. The client's note also has the first version that it was shown, so neither a wrong clock nor a lost note alone hides a move.
+A stream's batch, and a `MERGE` that is not sent as an append, are [not refused](refusals-after-a-change-of-columns.md).
 
-**Test.** The other cases of those tests, and `check_order` with Spark.
+**Test.** `test_spark_cannot_write_by_position_once_columns_have_changed_places`, `test_a_move_of_columns_is_not_forgotten`, and `check_order` with Spark.
 
-**Cost.** Spark's write to a table that has been altered reads its note of loads once more. Its first after such a change can be refused needlessly, if another thread opens the table meanwhile, or if a subquery or a `MERGE` that only inserts reads the table.
+**Cost.** After such a change, even its own, a session must be replaced before it writes to that table. So must one that first saw an altered table at a version that has since expired, if the server has not checked it before.
+A write to an altered table reads the client's note, and the version at which it connected. A server finds each later revision once for each client.
 
-**Tried.** Nothing ties a statement's loads together. An earlier query, the change, and then a sound statement make the same requests as the cases that are left.
-To refuse it, every write from the same table would have to be refused after each such change, for as long as planning may take.
-The write from `main` sends: open, the move, open, commit. So does any plain insert by a Spark that has used the table before the move, which would then be refused though nothing raced it.
-A build that refused every write by the first load in a new order closed that case, and failed the case `from elsewhere`, which is that plain insert. It was not kept.
+**Tried.** The first fix refused only the write by the first load in a new order, if another load followed. Another thread's load hid that, and a read `VERSION AS OF 'main'` makes no later load.
+Nothing ties a statement's loads together, so only the whole connection can be judged.

@@ -1,6 +1,6 @@
 # A Spark stream with the trigger `availableNow` fails once its first snapshot is forgotten
 
-**Open.** It fails, and gives no wrong row. The same checkpoint goes on under another trigger, such as `once`. `test_a_stream_of_what_is_available_keeps_its_place` is expected to fail.
+**Cannot be fixed here.** It fails, and gives no wrong row. The same checkpoint goes on under another trigger, such as `once`. `test_a_stream_of_what_is_available_keeps_its_place` is expected to fail.
 
 **Showed.** "Cannot load current offset", or `this-place-is-forgotten`, of a stream that had caught up. Snapshots are forgotten after two days, so a nightly job can meet it on its third run.
 

@@ -1,6 +1,6 @@
 # A Spark stream that plans ahead hangs unless it has a limit
 
-**Open.** Only with `async-micro-batch-planning-enabled`, which is off by default, and no `streaming-max-files-per-micro-batch`. `test_a_stream_that_plans_ahead_needs_no_limit` is expected to fail.
+**Cannot be fixed here.** Only with `async-micro-batch-planning-enabled`, which is off by default, and no `streaming-max-files-per-micro-batch`. `test_a_stream_that_plans_ahead_needs_no_limit` is expected to fail.
 
 **Showed.** The first batch never ended.
 

@@ -5,12 +5,12 @@ That fix also missed an overwrite of part of a table that wrote no rows, which s
 
 **Cause.** Rows newer than the engine's load were taken to have raced its job. A cached load is older than the job.
 
-**Fix.** A commit of Spark's that would leave such rows is refused, unless its client says in a header that it caches nothing. The refusal is a 400, which Spark does not retry by itself. By then it has the newest version, so the statement passes when it is run again.
+**Fix.** A Spark that may cache is [refused as it connects](D1-overwrite-erases-appends.md#a-handle-that-threads-share).
 Every commit of Spark's that adds no file is now dated by its client's loads, and conflicts as an overwrite does if it has missed rows. The load for its next attempt no longer passes for a read when it finds the same version.
 
 **Test.** `test_spark_races.py`, with Spark.
 
-**Cost.** Without that header, an append in its range refuses such a statement, so it cannot pass while appends never pause. `examples/spark-submit` sets it.
+**Cost.** Spark needs a header that says that its cache is off. `examples/spark-submit` sets it.
 
 **Tried.** Telling the cases apart. A `TRUNCATE` and an overwrite from the table's own rows that writes none send the same requests, and one must take the rows that the other must leave.
 Then taking a client that opens a table twice in 30 s for one with no cache. That worked, but `REFRESH TABLE` makes a client with one do the same.
