@@ -1,7 +1,7 @@
 # An engine's cache, a network file system or a lagging listing can hide what is new
 
 **An engine's cache** is a setting of the engine's. While Spark has a table cached it sends the catalog nothing, so no answer can reach it. `cache-enabled` is read before the catalog is asked for its settings, so the catalog cannot turn it off.
-`examples/spark-submit` does. A write that rests on a cached load [is refused where it would go wrong](../bugs/truncate-from-a-cached-table.md), unless [threads share it](../bugs/D1-overwrite-erases-appends.md). `check_cached` in `test_spark_races.py` runs that.
+It [refuses a Spark that does not say that it is off](../engine-refusals.md). `check_settings` in `test_spark_races.py` runs that.
 
 **A network file system's cache** is a setting of the mount's, and breaks the assumption that a get is never stale. A client that has cached "no such file" answers exactly as if the log ended there, and any key that we could add would be read through the same cache.
 To refuse such file systems would also refuse one machine that uses one alone, which is sound. None was at hand, so one remedy is untried: Linux's NFS should look again if the folder is opened for reading before a miss is believed. Other file systems need not.

@@ -14,6 +14,7 @@ pytestmark = [pytest.mark.engines, pytest.mark.timeout(900)]
 def test_only_the_listed_cases_fail(catalog, tmp_path):
     settings = {"CATALOG_URI": catalog.url, "CATALOG_TOKEN": TOKEN, "AWS_REGION": "us-east-1"}
     settings |= {"CATALOG_S3_ENDPOINT": catalog.endpoint, "CATALOG_S3_PATH__STYLE__ACCESS": "true"}
+    settings["CATALOG_HEADER_X__LEDGERLINE__CACHE__ENABLED"] = "false"
     flags = ["local=false", "requires-namespace-create=true", "supports-serverside-retry=true"]
     flags += ["overrides-requested-location=true", "supports-names-with-dot=false"]
     java = ["java", *(f"-Drck.{flag}" for flag in flags), "-cp", ROOT / ".tools/jars/kit/*"]
