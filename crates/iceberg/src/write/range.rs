@@ -5,7 +5,7 @@
 //! comparisons anyway. So no other part is planned, and each stands for every row.
 
 use ledgerline::Time;
-use ledgerline_data::Shape;
+use ledgerline_data::{Predicate, Shape};
 use ledgerline_expr::datafusion::sql::sqlparser::ast::{
     BinaryOperator as Operator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
 };
@@ -55,7 +55,7 @@ pub fn exactly(conditions: &[&String], shape: &Shape, now: Time) -> Result<Optio
         return Ok(None);
     }
     let any = Vec::from_iter(parts.iter().map(|part| format!("({part})"))).join(" OR ");
-    Ok(Some(Predicate::new(shape, parse(shape, &any)?, now)?))
+    Ok(Some(sql(any).condition(shape, now)?))
 }
 
 fn read(condition: &str) -> Result<Expr> {
