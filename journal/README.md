@@ -52,6 +52,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [python.md](python.md): a package for many small processes, and for code that forks, threads and presses Ctrl-C.
 - [sql.md](sql.md): one way to change rows from SQL, numbers that are safe to store, and where TPC-H's time went.
 - [one-planner.md](one-planner.md): one meaning for SQL in statements, conditions and updates, and the fuzzer that holds it to DuckDB's.
+- [engine-refusals.md](engine-refusals.md): refusing Spark's defaults as it connects, though it does not name itself.
 - [iceberg.md](iceberg.md): serving engines through Iceberg's REST protocol, with its metadata as a cache.
 - [incremental-reads.md](incremental-reads.md): three snapshots for each load, so that an engine's stream misses no append.
 - [console.md](console.md): a page about a lake that opens only the tables on screen.

@@ -5,7 +5,7 @@ One that is marked open may be so only in part, and its file says which.
 
 ## Lost data
 
-- D1: [Spark's overwrite erased appends that it never read](D1-overwrite-erases-appends.md) **Open**
+- D1: [Spark's overwrite erased appends that it never read](D1-overwrite-erases-appends.md)
 - D2: [Spark read timestamps in seconds or milliseconds as 1970](D2-timestamps-read-as-1970.md)
 - D3: [DuckDB deleted files that were committed](D3-engine-deletes-its-files.md)
 - D4: [A commit is saved that nobody can read](D4-unreadable-commits.md)
@@ -50,15 +50,15 @@ One that is marked open may be so only in part, and its file says which.
 - A2: [A script raises "nothing was saved" after saving a statement](A2-script-errors.md)
 - A3: [Python runs only a script's last query](A3-earlier-queries.md)
 - A4: [A snapshot held half of a transaction if one of its tables was new](A4-half-a-transaction-in-a-new-table.md)
-- A5: [A DuckDB transaction saw half of a transaction](A5-duckdb-saw-half-a-transaction.md) **Open**
+- A5: [A DuckDB transaction saw half of a transaction](A5-duckdb-saw-half-a-transaction.md)
 - A6: [A read at a past time changed when a stalled commit landed](A6-past-time-changes.md) **Open**
 - A7: [A delete that names a key is saved over an upsert that it missed](A7-keys-spelt-otherwise.md)
 - A8: [`since=` misses an overwrite once the transaction has read](A8-since-after-a-read.md)
-- A9: [Two engines' upserts of one new key were both saved](A9-two-upserts-of-a-new-key.md) **Open**
+- A9: [Two engines' upserts of one new key were both saved](A9-two-upserts-of-a-new-key.md)
 - A10: [Snapshot properties were accepted and dropped](A10-snapshot-properties.md)
 - A11: [`verify` passed a backup that lacked a table, or the lake's log](A11-verify-missed-a-whole-log.md)
 - A12: [`verify` passed over dropped tables, a dead writer's transaction, a lost floor, lost segments and imported rows](A12-verify-passed-over-things.md)
-- A13: [An imported file that was rewritten at the same length changed the past](A13-rewritten-import.md) **Open**
+- A13: [An imported file that was rewritten at the same length changed the past](A13-rewritten-import.md)
 - A14: [An import that could not list above its folder revived another table's rows](A14-import-that-cannot-look-above.md)
 - A15: [A reply that was no listing ended an import early, with success](A15-no-listing.md)
 - A16: [`create --from` merged long ids, and dropped digits and leading zeros](A16-guessed-types-lost-digits.md)
@@ -87,7 +87,7 @@ One that is marked open may be so only in part, and its file says which.
 - A39: [A streamed body that stopped short replaced the object](A39-streamed-body-cut-short.md)
 - A40: [Filters through Spark and DuckDB's Iceberg reader missed NaN and -0.0](A40-nan-through-engines.md)
 - A40: [Filters through `to_duckdb` missed NaN and -0.0](A40-nan-through-to-duckdb.md)
-- A41: [Spark's changelog repeated an earlier delete, and a stream from a time gave earlier appends](A41-changelog-and-streams-from-a-time.md) **Open**
+- A41: [Spark's changelog repeated an earlier delete, and a stream from a time gave earlier appends](A41-changelog-and-streams-from-a-time.md)
 - A42: [While the store was ahead, a read at the present time missed saved commits](A42-present-misses-commits.md)
 - A43: [An overwrite with a spent reader emptied the table](A43-spent-reader.md) **Open**
 
@@ -157,7 +157,7 @@ One that is marked open may be so only in part, and its file says which.
 ## Found along the way
 
 - [An engine's append was refused for a key that was there all along](append-refused-for-an-old-key.md)
-- [An engine's append is refused if another write brought one of its keys meanwhile](append-refused-for-a-new-key.md) **Open**
+- [An engine's append is refused if another write brought one of its keys meanwhile](append-refused-for-a-new-key.md)
 - [`regexp_like(path, '\\')` deleted the wrong rows, and `regexp_replace` dropped `$5`](backslash-and-dollar-in-regular-expressions.md)
 - [A store node with a bad sector restarted for ever, and was not repaired](bad-sector-never-repaired.md)
 - [A writer that had been held up hid the loss of a log's last segment](bookmark-of-a-slow-writer.md)
@@ -197,9 +197,9 @@ One that is marked open may be so only in part, and its file says which.
 - [`SELECT DISTINCT upper(s) ... ORDER BY upper(s)` was refused, and some sorts went by the wrong column](distinct-sorted-by-an-expression.md)
 - [A gateway's empty page passed for a saved put](empty-page-for-a-saved-put.md)
 - [A gateway's 416 passed for an empty object](stray-416.md)
-- [DuckDB says that a table does not exist, if asked for a recent time](duckdb-at-a-recent-time.md) **Open**
-- [DuckDB finds no table in the second of two namespaces whose names differ only in case](duckdb-misses-a-namespace.md) **Open**
-- [A DuckDB transaction that creates a table is saved table by table](duckdb-splits-a-transaction.md) **Open**
+- [DuckDB says that a table does not exist, if asked for a recent time](duckdb-at-a-recent-time.md)
+- [DuckDB finds no table in the second of two namespaces whose names differ only in case](duckdb-misses-a-namespace.md)
+- [A DuckDB transaction that creates a table is saved table by table](duckdb-splits-a-transaction.md)
 - [DuckDB could see half of a transaction of its own millisecond](duckdb-and-its-own-millisecond.md)
 - [DuckDB doubled a key of a transaction that it had stopped short of](duckdb-judged-by-its-load.md)
 - [DuckDB missed a transaction that was dated ahead, and Spark could not write to such a table](engines-and-dates-ahead.md)
@@ -265,11 +265,11 @@ One that is marked open may be so only in part, and its file says which.
 - [A column's name with a zero byte made a table that Python could not read](zero-byte-in-a-name.md)
 - [A transaction gave one version for two tables that were opened by one name](two-tables-of-one-name.md)
 - [A transaction deleted a row that its earlier write had passed over](passed-over-rows-taken-away.md)
-- [PyIceberg's listings of what all snapshots hold raise](pyiceberg-cannot-list-all-snapshots.md) **Open**
+- [PyIceberg's listings of what all snapshots hold raise](pyiceberg-cannot-list-all-snapshots.md)
 - [PyIceberg's `inspect.entries()` raised](pyiceberg-could-not-list-entries.md)
-- [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
-- [PyIceberg's deletes take or leave the wrong rows beside a null](pyiceberg-nulls-in-filters.md) **Open**
-- [PyIceberg raises at a long number in a filter of a widened decimal](pyiceberg-widened-decimal.md) **Open**
+- [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md)
+- [PyIceberg's deletes take or leave the wrong rows beside a null](pyiceberg-nulls-in-filters.md)
+- [PyIceberg raises at a long number in a filter of a widened decimal](pyiceberg-widened-decimal.md)
 - [Engines misread files from before a widening, or from before all of a struct's members](files-from-before-a-change-of-columns.md)
 - [A rename that was undone shut engines out of a table with imported files](undone-rename-and-imports.md)
 - [A program hung at its end if a library was reading ahead, and Ctrl-C did not stop DuckDB over `to_batches()`](read-ahead-at-exit.md)
@@ -321,15 +321,17 @@ One that is marked open may be so only in part, and its file says which.
 - [SQL stored text with an offset in a `DATE` as its day in UTC](text-with-an-offset-in-a-date.md)
 - [A Spark stream went on from its place in another table](stream-in-another-table.md)
 - [A Spark stream that plans ahead started again if its place was forgotten](stream-that-plans-ahead-repeats.md)
-- [A Spark stream with the trigger `availableNow` fails once its first snapshot is forgotten](stream-of-what-is-available.md) **Open**
-- [A Spark stream that plans ahead hangs unless it has a limit](stream-that-plans-ahead-hangs.md) **Open**
+- [A Spark stream with the trigger `availableNow` fails once its first snapshot is forgotten](stream-of-what-is-available.md)
+- [A Spark stream that plans ahead hangs unless it has a limit](stream-that-plans-ahead-hangs.md)
 - [DuckDB read and wrote the wrong one of two tables whose names differ only in case](tables-that-differ-in-case.md)
 - [Ordinary changes of columns by an engine were refused](engines-changes-of-columns.md)
 - [Spark could not read an imported file of pyarrow's that has booleans](imported-booleans.md)
 - [`to_pandas` rounded long integers beside a null](to-pandas-rounded-long-integers.md)
+- N12: [Trino could not create a table](N12-trino-could-not-create-a-table.md)
+- N13: [Kafka Connect's sink was refused only after it had moved past its records](N13-kafka-connect-skipped-records.md)
 - [Trino's insert doubled a key that it had found free](trino-doubled-a-key.md)
-- [Trino saved values in the wrong columns](trino-wrote-by-position.md) **Open**
-- [Spark's write from the same table put values in other columns](spark-read-columns-in-another-order.md) **Open**
+- [Trino saved values in the wrong columns](trino-wrote-by-position.md)
+- [Spark's write from the same table put values in other columns](spark-read-columns-in-another-order.md)
 - [Trino could not insert into an altered table, and a move of columns stopped a Spark sink](refusals-after-a-change-of-columns.md)
 - [Trino read one column for another whose name differed only in case](trino-and-names-in-another-case.md)
 - [PyIceberg's incremental read misjudged appends from before a widening](incremental-read-across-a-widening.md)
