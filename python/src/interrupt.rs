@@ -24,7 +24,7 @@ use pyo3::ffi;
 use pyo3::prelude::*;
 use tokio::runtime::Runtime;
 
-use crate::runtime::SIGNAL_INTERVAL;
+use crate::runtime::{SIGNAL_INTERVAL, keep_going};
 
 /// A press while the stream lay unread for this long was meant for something else.
 const IDLE: Duration = Duration::from_secs(1);
@@ -70,17 +70,30 @@ impl Interrupts {
     }
 
     /// Waits for `work`, on any thread, which may be a library's own.
-    pub fn wait<T>(
+    pub fn wait<T: Send>(
         &mut self,
         runtime: &Runtime,
         is_librarys: bool,
-        work: impl Future<Output = Result<T>>,
+        work: impl Future<Output = Result<T>> + Send,
     ) -> Result<T> {
         if self.rested.is_none_or(|since| since.elapsed() > IDLE) {
             self.presses = PRESSES.load(SeqCst);
         }
         let mut work = pin!(work);
-        while !self.is_interrupted(is_librarys) {
+        while !(is_librarys && self.is_ended()) {
+            if self.checked.elapsed() >= SIGNAL_INTERVAL {
+                self.checked = Instant::now();
+                // SAFETY: any thread may call it.
+                if unsafe { libc::pthread_self() } as usize == self.main_thread {
+                    match keep_going(runtime, work.as_mut(), run_handlers) {
+                        Ok(Some(result)) => return result,
+                        Ok(None) => {}
+                        Err(()) => break,
+                    }
+                } else if is_librarys && self.is_pressed() {
+                    break;
+                }
+            }
             let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
             if let Ok(result) = runtime.block_on(slice) {
                 self.rested = is_librarys.then(Instant::now);
@@ -90,26 +103,15 @@ impl Interrupts {
         Err(Error::Unavailable("the read was interrupted".to_owned()))
     }
 
-    fn is_interrupted(&mut self, is_librarys: bool) -> bool {
-        if is_librarys {
-            LENT.fetch_add(usize::from(!mem::replace(&mut self.is_lent, true)), SeqCst);
-            TURNS.fetch_add(1, SeqCst);
-            if self.endings != ENDINGS.load(SeqCst) {
-                return true;
-            }
-        }
-        if self.checked.elapsed() < SIGNAL_INTERVAL {
-            return false;
-        }
-        self.checked = Instant::now();
-        // SAFETY: any thread may call it.
-        if unsafe { libc::pthread_self() } as usize == self.main_thread {
-            let check = |py: Python<'_>| py.check_signals().map_err(|it| raise_later(py, it));
-            return Python::try_attach(check).is_some_and(|checked| checked.is_err());
-        }
-        if !is_librarys {
-            return false;
-        }
+    /// For a library's own thread: whether the program's end has stopped the read.
+    fn is_ended(&mut self) -> bool {
+        LENT.fetch_add(usize::from(!mem::replace(&mut self.is_lent, true)), SeqCst);
+        TURNS.fetch_add(1, SeqCst);
+        self.endings != ENDINGS.load(SeqCst)
+    }
+
+    /// Likewise, whether Ctrl-C has.
+    fn is_pressed(&mut self) -> bool {
         // Some handler has been set since the stream was made, and only Python knows which.
         if count_presses() {
             self.needed = 2;
@@ -148,6 +150,11 @@ fn has_usual_handler(py: Python<'_>) -> PyResult<bool> {
     let signal = py.import("signal")?;
     let handler = signal.call_method1("getsignal", (libc::SIGINT,))?;
     Ok(handler.is(signal.getattr("default_int_handler")?))
+}
+
+fn run_handlers() -> Result<(), ()> {
+    let check = |py: Python<'_>| py.check_signals().map_err(|it| raise_later(py, it));
+    Python::try_attach(check).unwrap_or(Ok(()))
 }
 
 /// A stream's error is only text, so the exception is raised anew once Python runs again.

@@ -1,11 +1,13 @@
 //! Runs the async API for a Python thread: without the GIL, open to Ctrl-C, and safe across a fork.
 
 use std::mem::ManuallyDrop;
-use std::pin::pin;
-use std::process;
+use std::panic::resume_unwind;
+use std::pin::{Pin, pin};
 use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
+use std::{process, thread};
 
+use futures::future;
 use ledgerline::{Error, Sent};
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -16,6 +18,8 @@ use crate::errors::{interrupted, note_sent, raise};
 /// Workers only wait on the network: encoding and decoding get threads of their own, as needed.
 const DEFAULT_WORKERS: usize = 2;
 pub const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
+/// As much as one of Python's own threads has.
+const STACK_BYTES: usize = 8 << 20;
 
 /// The threads of one process. A forked child has none of its parent's, so it makes its own.
 pub struct Threads {
@@ -64,16 +68,44 @@ pub fn wait<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> Py
     let _for_destructors = runtime.enter();
     let sent = Sent::default();
     let mut work = pin!(sent.watch(work));
-    loop {
-        let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
-        let ended = py.detach(|| runtime.block_on(slice));
-        // Also when it has ended, as a program's own handler may raise what `names_commits` lets by.
-        py.check_signals().map_err(|error| interrupted(py, error, &sent))?;
-        if let Ok(result) = ended {
-            note_sent(py, &sent);
-            return Ok(result);
+    let ended: PyResult<T> = py.detach(|| {
+        loop {
+            let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
+            if let Ok(result) = runtime.block_on(slice) {
+                return Ok(result);
+            }
+            let check = || Python::try_attach(|py| py.check_signals()).unwrap_or(Ok(()));
+            if let Some(result) = keep_going(runtime, work.as_mut(), check)? {
+                return Ok(result);
+            }
         }
-    }
+    });
+    // Also when it has ended, as a program's own handler may raise what `names_commits` lets by.
+    let result = ended.and_then(|result| py.check_signals().map(|()| result));
+    result.inspect(|_| note_sent(py, &sent)).map_err(|error| interrupted(py, error, &sent))
+}
+
+/// Has another thread go on with `work` while this one runs Python's signal handlers and
+/// finalizers. Gives the work's result, if it ended meanwhile. Call it without the GIL.
+///
+/// Work that stood still would keep its locks and its places in queues, and such code may call us,
+/// or wait for a thread that does.
+pub fn keep_going<T: Send, E>(
+    runtime: &Runtime,
+    work: Pin<&mut (impl Future<Output = T> + Send)>,
+    python: impl FnOnce() -> Result<(), E>,
+) -> Result<Option<T>, E> {
+    let (work, stop) = future::abortable(work);
+    thread::scope(|scope| {
+        let builder = thread::Builder::new().name("ledgerline".to_owned()).stack_size(STACK_BYTES);
+        let other = builder.spawn_scoped(scope, || runtime.block_on(work).ok());
+        let outcome = python();
+        stop.abort();
+        // A commit may be on its way, so the lack of a thread must not fail the call.
+        let ended =
+            other.ok().and_then(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)));
+        outcome.map(|()| ended)
+    })
 }
 
 /// A child inherits the locks of threads that it lacks. So whatever one of them may be making for
