@@ -1,17 +1,12 @@
 # A `map` over a queue is refused once it is staged while the queue is empty
 
-**Open.** In part: it is still refused if rows that it gave earlier are not yet committed, or were committed by another process. It is an error, and nothing is lost. A new `map` works.
-`test_a_map_over_an_empty_queue_may_be_staged_before_its_last_rows_are_committed` is expected to fail.
+**Showed.** One `map` over an iterator of the caller's own was given to `stage` again while it had nothing to give. That was refused, and so was every later use. A transaction did the same.
 
-**Showed.** One `map` over an iterator of the caller's own was staged and committed, and then given to `stage` again while it had nothing to give. That was refused, and so was every later use. A transaction did the same.
+**Cause.** [The fix for retries](spent-columns-and-retried-transactions.md) guessed from "no rows" that an earlier try had lost them.
 
-**Cause.** [The fix for retries](spent-columns-and-retried-transactions.md) takes such an iterator for one whose rows went into a try that was never saved. It was not told of commits.
+**Fix.** What a source gives no longer decides. An iterator is read once. One of the caller's own class, or a `map` or `filter` over one, may be given again until a write or a transaction that took it fails.
+Rows that `stage` has returned are the caller's to commit.
 
-**Fix.** It is told of this process's commits. A `map` or `filter` over the caller's own iterator may give nothing once all its tries are saved, except to an overwrite.
-At first that excused too much, so that rows were left out in silence: a `map` over a reader or a file, and one whose commit was only replayed. Both are refused again.
+**Test.** `test_a_map_over_an_empty_queue_may_be_staged_before_its_last_rows_are_committed`, `test_a_queue_is_refused_after_a_transaction_lost_its_rows`.
 
-**Test.** `test_a_map_over_a_queue_may_be_staged_while_that_is_empty`, and the four after it.
-
-**Cost.** A number is held for each try that is not seen saved, for as long as the iterator is.
-
-**No fix is possible** for the rest. `a = stage(rows); b = stage(rows)` is harmless if `a` is committed later or elsewhere, and a retry that has lost its rows if it never is. The second call cannot know which.
+**Cost.** A caller who drops a queue's staged rows, or leaves their transaction open, is not told so by the next write.

@@ -9,7 +9,7 @@ from __future__ import annotations
 import numbers
 import re
 import sys
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
 from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
@@ -24,6 +24,7 @@ _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 _LAST = datetime.max.replace(tzinfo=timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
 _PLAIN = {bool, int, float, str, bytes, Decimal}
+_IN_MEMORY = "pyarrow.Table", "pyarrow.RecordBatch", "pandas.DataFrame", "polars.DataFrame"
 _NANOSECONDS = re.compile(r"time_unit='ns'|\bTime\b")
 """In the name of a type of Polars', at any depth."""
 
@@ -73,6 +74,16 @@ def has_parts(rows: object) -> bool:
     return isinstance(rows, Iterable) and not is_whole
 
 
+def is_rereadable(rows: Any) -> bool:
+    """Whether it gives all its rows each time. A DuckDB relation may draw on a spent reader."""
+    if isinstance(rows, Mapping):
+        return all(isinstance(values, Sized) for values in rows.values())
+    if isinstance(rows, list | tuple):
+        return _is_row_list(rows) or all(map(is_rereadable, rows))
+    is_ours = isinstance(getattr(rows, "_source", None), _native.Source)
+    return is_ours or any(is_a(rows, *kind.split(".")) for kind in _IN_MEMORY)
+
+
 def is_reader(rows: object) -> bool:
     return is_a(rows, "pyarrow", "RecordBatchReader")
 
@@ -113,7 +124,8 @@ def _to_arrow(rows: Any) -> Any:
     import pyarrow as pa
 
     if is_a(rows, "pandas", "DataFrame"):
-        table = pa.Table.from_pandas(rows, preserve_index=_is_index_data(rows))
+        keeps_index = _is_index_data(rows)
+        table, rows = _with_uuids(lambda it: pa.Table.from_pandas(it, None, keeps_index), rows)
         levels = map(rows.index.get_level_values, range(rows.index.nlevels))
         return _checked(table, [*(values for _, values in rows.items()), *levels])
     if isinstance(rows, Mapping):
@@ -124,13 +136,44 @@ def _to_arrow(rows: Any) -> Any:
                     f"the column {name!r} must be a list of values: put a single row in a list"
                 )
         given = {name: _column(name, values) for name, values in rows.items()}
-        return _checked(pa.table(given), given.values())
+        table, given = _with_uuids(pa.table, given)
+        return _checked(table, given.values())
     if _is_row_list(rows):
         columns = dict.fromkeys(name for row in rows for name in row)
         if not columns:  # Rows that leave out every column are rows all the same.
             return pa.table({"": pa.nulls(len(rows))}).select([]) if rows else pa.table({})
         return _to_arrow({name: [row.get(name) for row in rows] for name in columns})
     raise _not_rows(rows)
+
+
+def _with_uuids(to_table: Callable[[Any], Any], columns: Any) -> tuple[Any, Any]:
+    """A table, and the columns that it was made of.
+
+    pyarrow takes no `UUID` that is nested or beside text. A column of UUIDs takes their text too.
+    """
+    import pyarrow as pa
+
+    try:
+        return to_table(columns), columns
+    except pa.ArrowException:
+        columns = _uuids_as_text(columns)
+    return to_table(columns), columns
+
+
+def _uuids_as_text(value: Any) -> Any:
+    if is_a(value, "uuid", "UUID"):
+        return str(value)
+    if isinstance(value, dict):
+        return {name: _uuids_as_text(member) for name, member in value.items()}
+    if type(value) in (list, tuple):
+        return type(value)(map(_uuids_as_text, value))
+    if is_a(value, "pandas", "DataFrame"):
+        return value.apply(_uuids_as_text)
+    if is_a(value, "pandas", "Series") and value.dtype == object:
+        return type(value)(_uuids_as_text(value.tolist()), value.index, dtype=object)
+    if is_a(value, "numpy", "ndarray") and value.dtype == object and value.ndim == 1:
+        return _uuids_as_text(value.tolist())
+    return value
 
 
 def _is_index_data(frame: Any) -> bool:
@@ -182,6 +225,9 @@ def _check_values(name: str, array: Any, values: list[Any]) -> None:
     kinds = set(map(type, values)) - {type(None)}
     if len(kinds) < 2 and kinds <= _PLAIN:
         return
+    if str in kinds and is_uuid(array.type):
+        # pyarrow takes any 16 letters for the bytes of one.
+        raise InvalidInputError(f"the column {name!r} has text that is no UUID")
     array = array.combine_chunks() if isinstance(array, pa.ChunkedArray) else array
     if array.null_count:
         values, array = list(compress(values, array.is_valid().to_pylist())), array.drop_null()
@@ -239,6 +285,10 @@ def _check_times(name: str, kind: Any, times: list[Any]) -> None:
         getattr(it, "nanosecond", 0) or getattr(it, "nanoseconds", 0) for it in times
     ):
         raise InvalidInputError(f"the column {name!r} has nanoseconds: give it a type that has too")
+
+
+def is_uuid(kind: object) -> bool:
+    return getattr(kind, "extension_name", None) == "arrow.uuid"
 
 
 def is_a(value: object, module: str, kind: str) -> bool:

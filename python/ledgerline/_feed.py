@@ -14,6 +14,7 @@ def feed(call: _native.Feed, rows: Any, *, needs_all: bool = False) -> Any:
 
     What is left of a reader may be appended. It cannot stand for all of a table, as `needs_all`.
     """
+    _spent.let_go()
     # The code that makes one part may overwrite the memory of the last.
     may_change = _convert.has_parts(rows) or not isinstance(rows, Sized)
     try:
@@ -28,7 +29,7 @@ def feed(call: _native.Feed, rows: Any, *, needs_all: bool = False) -> Any:
             ) from error
         return call.finish()
     except BaseException:
-        _spent.note_failure(rows)
+        _spent.note_unsaved(rows)
         raise
     finally:
         call.abandon()
@@ -36,15 +37,11 @@ def feed(call: _native.Feed, rows: Any, *, needs_all: bool = False) -> Any:
 
 def _streams(rows: Any, needs_all: bool, is_part: bool = False) -> Iterator[object]:
     """Whatever is lazy is iterated here, so that its exceptions reach the caller as they are."""
-    suspects = _spent.suspects(rows, needs_all)
     _spent.claim(rows, needs_all)
     if isinstance(rows, Mapping) and not hasattr(rows, "__arrow_c_stream__"):
-        rows = {name: _spent.listed(values, needs_all) for name, values in rows.items()}
+        rows = {name: _spent.listed(values) for name, values in rows.items()}
     if not (_convert.is_reader(rows) if is_part else _convert.has_parts(rows)):
         yield _convert.stream(rows)
         return
     for part in rows:
-        suspects = []
         yield from _streams(part, needs_all, is_part=True)
-    if any(map(_spent.is_at_end, suspects)):
-        raise _spent.refusal()

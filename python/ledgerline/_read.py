@@ -56,9 +56,9 @@ class Result:
         """An iterator of batches, which needs little memory however many there are."""
         import pyarrow
 
-        def note(readers: weakref.WeakSet[Any]) -> None:
+        def note(readers: weakref.WeakValueDictionary[int, Any]) -> None:
             if (it := itself()) is not None:
-                readers.add(it)
+                readers[id(it)] = it
 
         def batches() -> Iterator[pyarrow.RecordBatch]:
             note(begun)
@@ -88,10 +88,20 @@ class Result:
 
         Integers with nulls become floats, or Python's own if a float would round any of them.
         """
-        rows = self.to_arrow()
+        import pandas
+        import pyarrow
+
+        rows, objects = self.to_arrow(), {}
+        for at, field in enumerate(rows.schema):
+            if _has_uuids_within(field.type):  # pyarrow cannot convert these.
+                objects[at] = pandas.Series(rows.column(at).to_pylist(), dtype=object)
+                rows = rows.set_column(at, field.name, pyarrow.nulls(len(rows)))
         if any(_would_be_rounded(column) for column in rows.columns):
             options.setdefault("integer_object_nulls", True)
-        return cast("pandas.DataFrame", rows.to_pandas(**options))
+        frame = rows.to_pandas(**options)
+        for at, values in objects.items():
+            frame.isetitem(at, values)
+        return cast("pandas.DataFrame", frame)
 
     def to_polars(self) -> polars.DataFrame:
         """All the rows, as a Polars frame."""
@@ -232,6 +242,11 @@ class _Stream:
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         return self._capsule
+
+
+def _has_uuids_within(kind: pyarrow.DataType) -> bool:
+    parts = (kind.field(at).type for at in range(kind.num_fields))
+    return any(_convert.is_uuid(part) or _has_uuids_within(part) for part in parts)
 
 
 def _would_be_rounded(values: Any) -> bool:

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
 from typing import TYPE_CHECKING, Any, Literal
 
-from . import _convert, _native, _spent
+from . import _convert, _native
 from ._convert import ArrowSchema, Rows
 from ._feed import feed
 from ._interrupts import names_commits
@@ -97,9 +97,7 @@ class Table(RowWrites[Commit]):
 
     def stage(self, rows: Rows) -> Staged:
         """Uploads rows without adding them. `commit` them within the table's grace period."""
-        staged = Staged(*feed(self._handle.stage(), rows))
-        _spent.note_unsaved(rows, [hash(staged._encoded)] if staged.rows else [])
-        return staged
+        return Staged(*feed(self._handle.stage(), rows))
 
     def restore(self, version: int | TableView) -> Commit:
         """Makes a new version with the rows and columns of an old one.

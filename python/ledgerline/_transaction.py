@@ -31,7 +31,7 @@ class Transaction:
         self._lake = lake
         self._handle = transaction
         self._has_ended = False
-        self._tries: list[object] = []
+        self._sources: list[object] = []
         self.commits: dict[str, Commit] = {}
         """The commit of each table that was written to. Empty until it has committed."""
 
@@ -46,7 +46,8 @@ class Transaction:
             table = Table(self._lake, self._handle.table_id(table), table)
         elif table._lake._handle.address() != self._lake._handle.address():
             raise InvalidInputError("a transaction cannot span two lakes")
-        return TransactionTable(self._handle, Table(self._lake, table._id, table.name), self._tries)
+        table = Table(self._lake, table._id, table.name)
+        return TransactionTable(self._handle, table, self._sources)
 
     def sql(self, statements: str) -> Result:
         """Runs SQL as part of the transaction. A statement that fails has no effect."""
@@ -60,6 +61,7 @@ class Transaction:
     def abort(self) -> None:
         """Ends the transaction and saves nothing. Cleanup removes what it uploaded."""
         self._has_ended = True
+        self._spend_sources()
         self._handle.abort()
 
     def __enter__(self) -> Transaction:
@@ -73,9 +75,15 @@ class Transaction:
 
     def _commit(self) -> None:
         self._has_ended = True
-        self.commits = {name: Commit._of(saved) for name, saved in self._handle.commit().items()}
-        if not any(commit.replayed for commit in self.commits.values()):
-            _spent.note_saved(self._tries)
+        try:
+            self.commits = {name: Commit._of(it) for name, it in self._handle.commit().items()}
+            self._sources.clear()
+        finally:
+            self._spend_sources()
+
+    def _spend_sources(self) -> None:
+        while self._sources:
+            _spent.note_unsaved(self._sources.pop())
 
 
 class TransactionTable(RowWrites[None]):
@@ -86,9 +94,11 @@ class TransactionTable(RowWrites[None]):
     them, they must all be new or all be repeats.
     """
 
-    def __init__(self, transaction: _native.Transaction, table: Table, tries: list[object]) -> None:
+    def __init__(
+        self, transaction: _native.Transaction, table: Table, sources: list[object]
+    ) -> None:
         self._transaction = transaction
-        self._tries = tries
+        self._sources = sources
         self._table = table
         self.name = table.name
 
@@ -111,15 +121,15 @@ class TransactionTable(RowWrites[None]):
 
     def stage(self, rows: Rows) -> Staged:
         """Uploads rows without adding them."""
-        return self._table.stage(rows)
+        return self._table.stage(self._taken(rows))
 
     def _write(self, call: _native.Feed, rows: Rows, *, needs_all: bool = False) -> None:
-        super()._write(call, rows, needs_all=needs_all)
-        _spent.note_unsaved(rows, tries := [object()])
-        self._took(tries)
+        super()._write(call, self._taken(rows), needs_all=needs_all)
 
-    def _took(self, tries: list[object]) -> None:
-        self._tries += tries
+    def _taken(self, rows: Rows) -> Rows:
+        if _spent.is_read_once(rows):
+            self._sources.append(rows)
+        return rows
 
     def _view(self) -> TableView:
         return TableView(self._table._lake, self.name, self._transaction.view(self._table._handle))

@@ -36,11 +36,7 @@ class RowWrites(ABC, Generic[Outcome]):
     ) -> Outcome:
         """Adds one staged write or many, as one commit."""
         to = self._writer(writer, sequence, epoch)
-        encoded = encode_staged(_spent.listed(staged))
-        outcome = self._outcome(to.commit(encoded))
-        if not getattr(outcome, "replayed", False):
-            self._took([hash(it) for it in encoded])
-        return outcome
+        return self._outcome(to.commit(encode_staged(_spent.listed(staged))))
 
     def upsert(
         self,
@@ -123,20 +119,23 @@ class RowWrites(ABC, Generic[Outcome]):
         rows: Rows,
         where: str | None = None,
         *,
+        allow_empty: bool = False,
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
     ) -> Outcome:
-        """Replaces the rows that meet a SQL condition, or all. The new rows must meet it too."""
+        """Replaces the rows that meet a SQL condition, or all. The new rows must meet it too.
+
+        A stream or an iterator that gives no rows is refused without `allow_empty`, because one
+        that was read already gives none either.
+        """
         to = self._writer(writer, sequence, epoch)
-        call = to.overwrite(_convert.optional_condition(where))
+        allow_empty = allow_empty or _convert.is_rereadable(rows)
+        call = to.overwrite(_convert.optional_condition(where), allow_empty)
         return self._write(call, rows, needs_all=True)
 
     def _write(self, call: _native.Feed, rows: Rows, *, needs_all: bool = False) -> Outcome:
         return self._outcome(feed(call, rows, needs_all=needs_all))
-
-    def _took(self, tries: list[object]) -> None:
-        _spent.note_saved(tries)
 
     @abstractmethod
     def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer: ...

@@ -98,9 +98,9 @@ impl Writer {
         run(py, either!(to.update(values, filter)))
     }
 
-    fn overwrite(&self, filter: Option<String>) -> PyResult<Feed> {
+    fn overwrite(&self, filter: Option<String>, allow_empty: bool) -> PyResult<Feed> {
         let (to, filter) = (self.0.get()?.clone(), filter.map(sql));
-        Ok(Feed::new(|rows| either!(to.overwrite(rows, filter))))
+        Ok(Feed::new(|rows| either!(to.overwrite(rows.allow_empty(allow_empty), filter))))
     }
 }
 

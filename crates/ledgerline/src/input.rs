@@ -3,26 +3,48 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
+use std::task::{Poll, ready};
 
 use arrow::array::RecordBatch;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline_data::Batches;
 use parking_lot::Mutex;
 
-use crate::Result;
 use crate::alter::is_out_of_date;
+use crate::{Result, invalid};
 
 /// The most that is kept of a write's rows, in case it must be made again.
 const KEPT_BYTES: usize = 64 << 20;
+const NO_ROWS: &str = "this stream or iterator gave no rows, perhaps because it has been read \
+                       already: make it again, or pass allow_empty=True to overwrite with none";
 
 /// Rows to write. They are taken a batch at a time, so there may be more than fit in memory.
-pub struct Rows(pub(crate) Batches);
+pub struct Rows {
+    pub(crate) batches: Batches,
+    may_be_empty: bool,
+}
 
 impl Rows {
     /// Rows that arrive over time. An error in the stream ends the write, with nothing saved.
     pub fn stream(batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static) -> Self {
-        Self(batches.boxed())
+        Self { batches: batches.boxed(), may_be_empty: false }
+    }
+
+    /// Whether they may overwrite others if they are none. By default a stream may not, because
+    /// one that was read already gives none either.
+    pub fn allow_empty(self, may_be_empty: bool) -> Self {
+        Self { may_be_empty, ..self }
+    }
+
+    /// The same rows, which end in an error if they are none and must not be.
+    pub(crate) fn for_overwrite(self) -> Self {
+        let Self { mut batches, may_be_empty: mut may_end } = self;
+        Self::stream(stream::poll_fn(move |context| {
+            let next = ready!(batches.poll_next_unpin(context));
+            may_end |= matches!(&next, Some(Ok(batch)) if batch.num_rows() > 0);
+            let is_refused = next.is_none() && !std::mem::replace(&mut may_end, true);
+            Poll::Ready(if is_refused { Some(Err(invalid(NO_ROWS))) } else { next })
+        }))
     }
 
     /// Makes a write, and makes it again if it went by a definition that was out of date.
@@ -34,7 +56,7 @@ impl Rows {
     {
         let kept = Arc::new(Mutex::new(Some(Vec::new())));
         let (keeping, mut bytes) = (kept.clone(), 0);
-        let mut batches = self.0.inspect_ok(move |batch| {
+        let mut batches = self.batches.inspect_ok(move |batch| {
             bytes += batch.get_array_memory_size();
             match &mut *keeping.lock() {
                 Some(kept) if bytes <= KEPT_BYTES => kept.push(batch.clone()),
@@ -59,7 +81,7 @@ impl Rows {
 
 impl From<Batches> for Rows {
     fn from(batches: Batches) -> Self {
-        Self(batches)
+        Self { batches, may_be_empty: false }
     }
 }
 
@@ -71,6 +93,6 @@ impl From<RecordBatch> for Rows {
 
 impl From<Vec<RecordBatch>> for Rows {
     fn from(batches: Vec<RecordBatch>) -> Self {
-        Self::stream(stream::iter(batches).map(Ok))
+        Self::stream(stream::iter(batches).map(Ok)).allow_empty(true)
     }
 }

@@ -56,7 +56,7 @@ impl TableView {
     /// `keys` must have the key's columns, and may have others. A key with no row gives none, and a
     /// key that is given twice counts once. Rows come in the table's order.
     pub async fn get(&self, keys: impl Into<Rows>, columns: Option<Vec<String>>) -> Result<Scan> {
-        let (shape, Rows(mut batches)) = (self.shape(), keys.into());
+        let (shape, Rows { mut batches, .. }) = (self.shape(), keys.into());
         if shape.definition().key.is_empty() {
             return Err(invalid("get needs a table that was created with a key"));
         }

@@ -106,7 +106,7 @@ impl Stager {
     /// `inspect` sees every row, in the table's shape, before it is written.
     pub async fn stage(
         mut self,
-        Rows(mut batches): Rows,
+        Rows { mut batches, .. }: Rows,
         mut inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
     ) -> Result<Staged> {
         let (mut writer, mut files) = (self.writer()?, Vec::new());

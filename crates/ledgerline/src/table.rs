@@ -190,7 +190,7 @@ impl Table {
         filter: Option<Expression>,
     ) -> Result<Commit> {
         let mut draft = Draft::alone(self);
-        let made = draft.overwrite(rows.into(), filter).await;
+        let made = draft.overwrite(rows.into().for_overwrite(), filter).await;
         self.save(made.map(|()| draft)).await
     }
 

@@ -305,7 +305,7 @@ impl TransactionTable {
 
     /// Replaces the rows for which `filter` is true, or else all.
     pub async fn overwrite(&self, rows: impl Into<Rows>, filter: Option<Expression>) -> Result<()> {
-        let rows = rows.into();
+        let rows = rows.into().for_overwrite();
         let write = async {
             let range = self.draft_to_write().await?.view().await?.predicate(filter)?;
             let staged = self.stager().await?.stage_within(range.as_ref(), rows).await?;

@@ -202,7 +202,7 @@ async fn insert(
     }));
     match how {
         InsertOp::Append => table.append(rows).await?,
-        InsertOp::Overwrite => table.overwrite(rows, None).await?,
+        InsertOp::Overwrite => table.overwrite(rows.allow_empty(true), None).await?,
         InsertOp::Replace => table.upsert(rows).await?,
     }
     Ok(count.load(Ordering::Relaxed))

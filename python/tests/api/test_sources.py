@@ -15,6 +15,7 @@ import time
 import weakref
 from csv import DictReader
 
+import duckdb
 import ledgerline as ll
 import numpy
 import pandas
@@ -268,14 +269,12 @@ def test_a_source_that_was_spent_elsewhere_empties_no_table_and_an_empty_one_doe
     table.append(rows(1))
     make, wrap = READ_ONCE[kind], WRAPPERS[wrapper]
     list(source := make(rows(2)))
-    # Such a wrapper holds only a new iterator over the reader.
-    if kind != "ipc" or wrapper == "bare":
-        with pytest.raises(ll.InvalidInputError, match="read already"):
-            table.overwrite(wrap(source))
+    with pytest.raises(ll.InvalidInputError, match="read already"):
+        table.overwrite(wrap(source))
     assert table.version() == 1
     table.overwrite(wrap(make(rows(2, 3))))
     assert ids(table.scan()) == [2, 3]
-    table.overwrite(wrap(make(rows())))
+    table.overwrite(wrap(make(rows())), allow_empty=True)
     assert ids(table.scan()) == []
 
 
@@ -296,7 +295,7 @@ def test_an_empty_source_empties_a_table_though_it_holds_a_generator_that_has_be
 
     numbers = (number for number in itertools.count())
     for parts, left in [("ab", [0, 1]), ("", [])]:
-        table.overwrite(numbered(parts, numbers))
+        table.overwrite(numbered(parts, numbers), allow_empty=True)
         assert ids(table.scan()) == left
 
 
@@ -336,12 +335,54 @@ def test_a_stream_that_one_overwrite_took_does_not_empty_the_table_in_the_next(t
     assert ids(table.scan()) == [1, 2]
 
 
-@pytest.mark.xfail(reason="Arrow's readers do not say whether they were read", strict=True)
-def test_a_reader_that_was_spent_elsewhere_empties_no_table(table):
+class Stream:
+    def __init__(self, rows):
+        self.reader = rows.to_reader()
+
+    def __arrow_c_stream__(self, requested_schema=None):
+        return self.reader.__arrow_c_stream__()
+
+
+def read_elsewhere():
+    list(reader := rows(2).to_reader())
+    return reader
+
+
+NO_ROWS = {
+    "reader": read_elsewhere,
+    "readers": lambda: [read_elsewhere(), rows()],
+    "relation": lambda: duckdb.from_arrow(read_elsewhere()),
+    "stream": lambda: Stream(rows()),
+    "own iterator": lambda: Queue(),
+    "empty frames": lambda: iter([rows(), rows()]),
+    "column": lambda: {"id": iter([])},
+}
+
+
+@pytest.mark.parametrize("where", [None, "id = 1"])
+@pytest.mark.parametrize("is_within", [False, True])
+@pytest.mark.parametrize("kind", NO_ROWS)
+def test_a_stream_with_no_rows_overwrites_only_with_allow_empty(
+    lake, table, kind, is_within, where
+):
+    def overwrite(**options):
+        with lake.transaction() if is_within else contextlib.nullcontext() as tx:
+            (tx.table(table) if tx else table).overwrite(NO_ROWS[kind](), where, **options)
+
     table.append(rows(1))
-    list(source := rows(2).to_reader())
-    with pytest.raises(ll.InvalidInputError):
-        table.overwrite(source)
+    with pytest.raises(ll.InvalidInputError, match="allow_empty"):
+        overwrite()
+    assert table.version() == 1
+    overwrite(allow_empty=True)
+    assert ids(table.scan()) == []
+
+
+def test_rows_that_cannot_be_spent_empty_a_table_without_allow_empty(table):
+    none = rows()
+    frames = [none, [none], none.to_pandas(), polars.from_arrow(none), table.scan(where="id > 5")]
+    for empty in [*frames, [], {"id": []}]:
+        table.append(rows(1))
+        assert table.overwrite(empty).rows_removed == 1
 
 
 def test_a_reader_among_other_rows_is_refused_too_if_it_is_spent(table):
@@ -389,7 +430,7 @@ def test_a_write_that_failed_is_not_made_again_with_what_is_left_of_its_source(t
 
 def test_a_source_with_no_rows_still_empties_a_table(table):
     table.append(rows(1))
-    table.overwrite(table.scan(where="id > 5").to_batches())
+    table.overwrite(table.scan(where="id > 5").to_batches(), allow_empty=True)
     assert ids(table.scan()) == []
 
 
@@ -626,7 +667,7 @@ def test_a_column_that_was_spent_elsewhere_empties_no_table_and_an_empty_one_doe
     assert sum(column) == 5
     with pytest.raises(ll.InvalidInputError, match="read already"):
         table.overwrite({"id": column})
-    assert table.overwrite({"id": ITERATORS[kind]([])}).rows_removed == 1
+    assert table.overwrite({"id": ITERATORS[kind]([])}, allow_empty=True).rows_removed == 1
 
 
 @pytest.mark.parametrize("ending", ["conflict", "abort"])
@@ -780,12 +821,20 @@ def test_a_map_over_a_queue_may_be_staged_while_that_is_empty(lake, table, way):
 
 
 @WAYS
-@pytest.mark.parametrize("left", ["stage", "append", "commit"])
-def test_one_saved_try_of_a_queue_does_not_excuse_another_that_was_left(lake, table, left, way):
-    source, within = map(rows, queue := Queue(1)), lake.transaction().table(table)
-    getattr(within, left)(table.stage(source) if left == "commit" else source)
-    queue.waiting.append(2)
-    save(lake, table, source, way)
+@pytest.mark.parametrize("ending", ["conflict", "abort"])
+@pytest.mark.parametrize("write", ["stage", "append"])
+@pytest.mark.parametrize("make", [lambda: map(rows, Queue(2)), lambda: Queue(rows(2))])
+def test_a_queue_is_refused_after_a_transaction_lost_its_rows(
+    lake, table, make, write, ending, way
+):
+    table.append(rows(1))
+    source, error = make(), ll.ConflictError if ending == "conflict" else ZeroDivisionError
+    with pytest.raises(error), lake.transaction() as tx:
+        getattr(tx.table(table), write)(source)
+        tx.table(table).delete("id = 1")
+        table.delete("id = 1")
+        if ending == "abort":
+            raise error
     with pytest.raises(ll.InvalidInputError, match="read already"):
         save(lake, table, source, way)
 
@@ -814,18 +863,7 @@ def test_a_map_over_a_reader_or_a_file_is_no_queue(lake, table, make, way):
         save(lake, table, source, way)
 
 
-@pytest.mark.parametrize("is_within", [False, True])
-def test_a_replayed_commit_has_saved_none_of_a_queues_rows(lake, table, is_within):
-    table.append(rows(1), writer="w", sequence=1)
-    source = map(rows, Queue(2))
-    with lake.transaction() if is_within else contextlib.nullcontext() as tx:
-        (tx.table(table) if tx else table).commit(table.stage(source), writer="w", sequence=1)
-    assert ids(table.scan()) == [1]
-    with pytest.raises(ll.InvalidInputError, match="read already"):
-        table.stage(source)
-
-
-@pytest.mark.xfail(raises=ll.InvalidInputError, reason="it looks like a retry", strict=True)
 def test_a_map_over_an_empty_queue_may_be_staged_before_its_last_rows_are_committed(table):
     source = map(rows, Queue(1))
     table.commit([table.stage(source), table.stage(source)])
+    assert ids(table.scan()) == [1]

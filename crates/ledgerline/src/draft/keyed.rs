@@ -54,7 +54,7 @@ impl Keyed<'_> {
             Self::Apply { deleted } => {
                 let mut chunks = Vec::new();
                 loop {
-                    let (chunk, is_last) = next_chunk(&mut rows.0).await?;
+                    let (chunk, is_last) = next_chunk(&mut rows.batches).await?;
                     chunks.push(last_rows(stager.clone(), &chunk, deleted).await?);
                     if is_last {
                         break (Operation::Merge, chunks);
@@ -153,7 +153,7 @@ async fn upserts(stager: Stager, rows: Rows) -> Result<Written> {
     Ok(Written { keys: Arc::new(collector.finish()?), files: staged.files, revision })
 }
 
-async fn deletes(mut stager: Stager, Rows(mut batches): Rows) -> Result<Written> {
+async fn deletes(mut stager: Stager, Rows { mut batches, .. }: Rows) -> Result<Written> {
     let mut collector = KeyCollector::new(&stager.shape)?;
     while let Some(batch) = batches.try_next().await? {
         for slice in slices(&batch) {
