@@ -47,7 +47,8 @@ def lazy_frame(scan: Scan) -> polars.LazyFrame:
             if limit is not None and (limit := limit - batch.num_rows) <= 0:
                 return
 
-    return register_io_source(read, schema=polars.DataFrame(schema.empty_table()).schema)
+    no_rows = pyarrow.Table.from_batches([], schema)
+    return register_io_source(read, schema=polars.DataFrame(no_rows).schema)
 
 
 def relation(scan: Scan, connection: duckdb.DuckDBPyConnection) -> duckdb.DuckDBPyRelation:

@@ -108,7 +108,9 @@ impl Table {
     }
 
     fn widen_column(&self, name: &str, to: &Capsule<'_>) -> PyResult<Commit> {
-        run(to.py(), self.0.get()?.widen_column(name, &import_schema(to)?)).map(commit)
+        let (py, table, to) = (to.py(), self.0.get()?, import_schema(to)?);
+        run(py, table.alter(|next| ledgerline_data::evolve::widen_like(next, name, &to)))
+            .map(commit)
     }
 
     fn configure(

@@ -11,7 +11,8 @@ use arrow::error::ArrowError;
 use arrow::{ipc, json};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Error, Result, Rows};
-use ledgerline_data::{Guess, as_text, decode, from_text, loosened, read_local};
+use ledgerline_data::extension::json_as_text;
+use ledgerline_data::{Guess, as_text, decode, from_text, loosened, read_local, uuids};
 
 use crate::brackets::CheckedBrackets;
 use crate::{Progress, csv};
@@ -84,7 +85,9 @@ fn check_rereadable(path: &Path) -> Result<(), ArrowError> {
 fn columns(path: &Path, dialect: Dialect) -> Result<SchemaRef, ArrowError> {
     check_rereadable(path)?;
     let looks = match kind(path, dialect)? {
-        Kind::Parquet | Kind::Arrow => return Ok(open(path, dialect, &Schema::empty())?.schema()),
+        Kind::Parquet | Kind::Arrow => {
+            return Ok(json_as_text(&open(path, dialect, &Schema::empty())?.schema()).into());
+        }
         Kind::Csv(separator) => {
             let named = csv_columns(path, separator, dialect, &Schema::empty())?;
             // Read through first, since Arrow would take in all that follows an open quote.
@@ -110,7 +113,9 @@ fn open(path: &Path, dialect: Dialect, table: &Schema) -> Result<Reader, ArrowEr
     };
     // The table itself refuses a column that it lacks, and a null where a value is required.
     let kinds = named.fields().iter().map(|field| {
-        table.field_with_name(field.name()).map_or(DataType::Utf8, |it| loosened(it.data_type()))
+        table
+            .field_with_name(field.name())
+            .map_or(DataType::Utf8, |it| loosened(uuids::as_text(it).data_type()))
     });
     let schema = retyped(&named, kinds);
     let (batches, typed) = (texts(path, dialect, &schema)?, schema.clone());

@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::context::Context;
-use crate::export::{NamedFloats, check_times};
+use crate::export::{NamedFloats, check_times, with_uuids_spelt};
 use crate::failure::{Failure, Result};
 use crate::{csv, time};
 
@@ -115,7 +115,7 @@ async fn each(
 ) -> Result<()> {
     while let Some(batch) = batches.try_next().await? {
         batch.columns().iter().try_for_each(check_times)?;
-        print(&batch)?;
+        print(&with_uuids_spelt(&batch)?)?;
     }
     Ok(())
 }
@@ -124,6 +124,7 @@ async fn print_pages(schema: &SchemaRef, mut batches: Batches) -> Result<()> {
     let header: Vec<_> = schema.fields().iter().map(|field| field.name().as_str()).collect();
     let (mut page, options) = (Vec::new(), FormatOptions::new().with_null("NULL"));
     while let Some(batch) = batches.try_next().await? {
+        let batch = with_uuids_spelt(&batch)?;
         let columns = batch.columns().iter().map(|cells| ArrayFormatter::try_new(cells, &options));
         let columns = columns.collect::<Result<Vec<_>, _>>()?;
         for row in 0..batch.num_rows() {

@@ -35,11 +35,15 @@ function span(seconds) {
   return `${Math.round(seconds / size)} ${unit}`;
 }
 
+function typeOf(field) {
+  return field.uuid ? "uuid" : spell(field.type);
+}
+
 /** A type, an operation or a transform, which is a word or `{word: details}`. */
 function spell(value) {
   if (value?.constructor !== Object) return String(value);
   const inside = (details) => {
-    if (details?.name !== undefined) return `${details.name}: ${spell(details.type)}`;
+    if (details?.name !== undefined) return `${details.name}: ${typeOf(details)}`;
     if (details === null || typeof details !== "object") return details;
     return Object.values(details).map(inside).filter((part) => part !== null).join(", ");
   };
@@ -151,7 +155,7 @@ function drawDefinition({ definition, pins, now }) {
     ...definition.partition_by.filter((by) => by.source === id).map(partition),
   ].map((text) => h("span.tag", text));
   const column = (field) => {
-    const type = spell(field.type) + (field.nullable ? "" : " not null");
+    const type = typeOf(field) + (field.nullable ? "" : " not null");
     return [[field.name, " ", ...tags(field)], h("span.faint", { title: type }, type)];
   };
   const pin = ({ name, version, expires }) =>

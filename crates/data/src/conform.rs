@@ -19,7 +19,7 @@ use ledgerline_format::{
 
 use crate::text::Number;
 use crate::types::{Form, leaf_type, stored_id};
-use crate::{define, invalid, widens};
+use crate::{define, extension, invalid, uuids, widens};
 
 /// Where arrays come from, which decides how fields are matched and how far values are trusted.
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +75,9 @@ impl Conform<'_> {
         schema: &SchemaRef,
     ) -> Result<RecordBatch> {
         let rows = batch.num_rows();
+        if matches!(self.origin, Origin::User) {
+            batch.schema_ref().fields().iter().try_for_each(|it| extension::check_values(it))?;
+        }
         let columns =
             self.members(batch.schema_ref().fields(), batch.columns(), (rows, None), 0, fields)?;
         if let Some((field, _)) = fields.iter().zip(&columns).find(|pair| lacks_values(*pair)) {
@@ -173,6 +176,9 @@ impl Conform<'_> {
                     MapArray::try_new(entries, offsets, pairs, nulls, false).map_err(misfit)?,
                 ))
             }
+            (given, _) if field.uuid && given.is_string() => masked(array, hidden)
+                .and_then(|texts| uuids::from_texts(&texts, |text| uuids::parse(text).map(Some)))
+                .map_err(misfit),
             _ => self.leaf(array, field),
         }
     }
@@ -255,6 +261,7 @@ impl Conform<'_> {
 
     fn mismatch(self, array: &ArrayRef, field: &Field) -> ledgerline_format::Error {
         let (name, wanted) = (&field.name, self.form.data_type(&field.kind));
+        let wanted = if field.uuid { "UUID".to_owned() } else { wanted.to_string() };
         invalid(format!("{name:?} must be {wanted}, not {}: cast it first", array.data_type()))
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
+use ledgerline_format::feature::UUID;
 use ledgerline_format::{DEEPEST_NESTING, Definition, Field, Isolation, Result, Type};
 
 use crate::evolve::children;
@@ -42,7 +43,7 @@ pub fn define(schema: &Schema, options: &TableOptions) -> Result<Definition> {
     let partition = |text: &String| partition::parse(text, &fields, numbering.next());
     let partition_by = options.partition_by.iter().map(partition).collect::<Result<_>>()?;
     let key = options.key.iter().map(|name| Ok(comparable(&fields, name, "a key")?.id));
-    let definition = Definition {
+    let mut definition = Definition {
         key: key.collect::<Result<_>>()?,
         fields,
         next_column,
@@ -53,8 +54,16 @@ pub fn define(schema: &Schema, options: &TableOptions) -> Result<Definition> {
         properties: options.properties.clone(),
         ..Definition::default()
     };
+    take_up_uuids(&mut definition);
     check(&definition)?;
     Ok(definition)
+}
+
+/// Keeps out the releases that would take a table's UUIDs for plain bytes.
+pub fn take_up_uuids(definition: &mut Definition) {
+    if definition.fields.iter().any(Field::has_uuids) && !definition.has_feature(UUID) {
+        definition.reader_features.push(UUID.to_owned());
+    }
 }
 
 /// What every definition must meet, new or altered.

@@ -22,6 +22,7 @@ use crate::odd_floats::{has_odd_floats, without_false_ends};
 use crate::pages::Outline;
 use crate::shape::ROW_ID_FIELD;
 use crate::types::Form;
+use crate::uuid_order::{has_uuids, take_bounds};
 use crate::{ROW_ID_COLUMN, Shape, WriteOptions, checksums, invalid, stats};
 
 /// In a table with a key, one row can be read for about this much of each column, and for a
@@ -80,6 +81,9 @@ impl Encoder {
                     properties.set_column_encoding(path.clone(), Encoding::DELTA_BINARY_PACKED);
             }
         }
+        for column in parquet.columns().iter().filter(|column| has_uuids(column)) {
+            properties = properties.set_column_dictionary_enabled(column.path().clone(), false);
+        }
         let mut plain = properties.clone();
         for column in parquet.columns() {
             if matches!(column.physical_type(), Type::FLOAT | Type::DOUBLE) {
@@ -134,14 +138,19 @@ impl Encoder {
     /// Puts row groups together, and describes the file as lying at `location`.
     pub fn assemble(
         &self,
-        groups: Vec<Group>,
+        mut groups: Vec<Group>,
         partition: Vec<ColumnBounds>,
         location: Location,
     ) -> Result<(Bytes, DataFile)> {
+        let uuids = groups.iter_mut().flatten().filter_map(|it| take_bounds(it).transpose());
+        let uuids = uuids.collect::<Result<Vec<_>, _>>().map_err(invalid)?;
         let (bytes, metadata) = self.concatenate(groups, &location).map_err(invalid)?;
         let of = |field: &Field| {
             let root = self.fields.iter().position(|other| other.id == field.id)?;
-            let groups = stats::by_row_group(&metadata, root, self.schema.field(root), field)?;
+            let groups = match field.uuid {
+                true => uuids.iter().filter(|it| it.column == field.id).cloned().collect(),
+                false => stats::by_row_group(&metadata, root, self.schema.field(root), field)?,
+            };
             stats::summarise(&self.shape, field, groups)
         };
         let columns = stats::recorded(&self.shape, self.options.bounds_columns).filter_map(of);

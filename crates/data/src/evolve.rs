@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Field as ArrowField};
 use ledgerline_format::{ColumnId, Definition, Error, Field, FormerName, Result, Type};
 
 use crate::types::{Numbering, is_nested, leaf_type};
-use crate::{arrow_type, define, invalid, widens};
+use crate::{arrow_type, define, extension, invalid, uuids, widens};
 
 /// The next revision, after `edit`.
 pub fn revise(
@@ -19,6 +19,7 @@ pub fn revise(
 ) -> Result<Definition> {
     let mut next = Definition { revision: definition.revision + 1, ..definition.clone() };
     edit(&mut next)?;
+    define::take_up_uuids(&mut next);
     define::check(&next)?;
     Ok(next)
 }
@@ -79,6 +80,17 @@ pub fn widen(next: &mut Definition, path: &str, to: &DataType) -> Result<()> {
         ))
     })?;
     Ok(())
+}
+
+/// The same for the type of an Arrow field, which may be an extension type.
+pub fn widen_like(next: &mut Definition, path: &str, to: &ArrowField) -> Result<()> {
+    extension::check_type(&to.clone().with_name(path))?;
+    if find(&mut next.fields, path)?.uuid != uuids::is_uuid(to) {
+        return Err(invalid(format!(
+            "{path:?} cannot change to or from UUID in place: cast it into a new column or table"
+        )));
+    }
+    widen(next, path, to.data_type())
 }
 
 /// Brings back the columns of an earlier revision. Only that revision's files may stay.

@@ -23,6 +23,7 @@ use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 
 use crate::conform::{Conform, Origin};
+use crate::extension::json_as_text;
 use crate::int96::{Fit, int96_as_microseconds, rounded_leaves};
 use crate::nesting::decode_metadata;
 use crate::pages::Pages;
@@ -489,7 +490,8 @@ pub async fn check_file(source: Source, file: &DataFile) -> Result<u64> {
 /// The columns of a file of this length that is to be imported.
 pub async fn file_schema(source: Source, length: u64) -> Result<SchemaRef> {
     let location = Location::Imported(source.key.clone());
-    Ok(Footer::read(source, &location, length).await?.metadata.schema().clone())
+    let footer = Footer::read(source, &location, length).await?;
+    Ok(json_as_text(footer.metadata.schema()).into())
 }
 
 /// Whether any column of a file of this length has a field id.

@@ -5,11 +5,11 @@
 use std::collections::BTreeSet;
 use std::slice::from_ref;
 
-use arrow::datatypes::{DataType, Fields};
+use arrow::datatypes::{DataType, Field as ArrowField, Fields};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use ledgerline_format::{ColumnId, DataFile, Definition, Field, LiveFile, Result, Type, Value};
-use parquet::basic::{ConvertedType, Encoding, Repetition, Type as Physical};
+use parquet::basic::{ConvertedType, Encoding, LogicalType, Repetition, Type as Physical};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::schema::types::Type as Node;
 
@@ -19,6 +19,8 @@ use crate::evolve::{any_alike, named_apart};
 use crate::footer::{Footer, Source};
 use crate::odd_floats::{has_floats, has_odd_floats};
 use crate::types::stored_id;
+use crate::uuid_order::would_mislead;
+use crate::uuids::is_uuid;
 use crate::work::compute;
 use crate::write::{GROUP_BYTES, weight};
 use crate::{Reader, Shape, WriteOptions};
@@ -46,12 +48,12 @@ pub async fn file_form(table: &Definition, file: &DataFile, source: Source) -> R
     let has_field_ids = fields.iter().any(|field| stored_id(field).is_some());
     let chunks = footer.metadata.metadata().row_groups().iter();
     let chunks = chunks.flat_map(|group| group.columns().iter().enumerate());
-    let undecodable = chunks.filter(|(_, chunk)| !is_decodable(chunk));
+    let misread = chunks.filter(|(_, chunk)| !is_decodable(chunk) || would_mislead(chunk));
     let root_of = |(leaf, _)| footer.metadata.parquet_schema().get_column_root_idx(leaf);
-    let undecodable = BTreeSet::from_iter(undecodable.map(root_of));
+    let misread = BTreeSet::from_iter(misread.map(root_of));
     let is_sound = |root: usize| {
         let is_stored_so = nodes.get(root).is_some_and(|it| is_portable(it, has_field_ids));
-        is_stored_so && !has_odd_note(fields[root].data_type()) && !undecodable.contains(&root)
+        is_stored_so && !has_odd_note(fields[root].data_type()) && !misread.contains(&root)
     };
     let roots = || table.fields.iter().filter_map(|field| origin.find(fields, 0, field));
     let has_floats = roots().any(|root| has_floats(fields[root].data_type()));
@@ -110,15 +112,18 @@ fn members_fit(origin: Origin, stored: &Fields, parent: ColumnId, members: &[Fie
     let pair = |member| Some((origin.find(stored, parent, member)?, member));
     let mut found = members.iter().filter_map(pair).peekable();
     (parent == 0 || found.peek().is_some())
-        && found.all(|(index, member)| fits(origin, stored[index].data_type(), member))
+        && found.all(|(index, member)| fits(origin, &stored[index], member))
 }
 
 /// PyIceberg rounds a filter's number to the file's type, so that must be as wide as the table's.
-fn fits(origin: Origin, stored: &DataType, field: &Field) -> bool {
-    match (stored, &field.kind) {
-        (DataType::Dictionary(_, values), _) => fits(origin, values, field),
-        (_, Type::Int64) => *stored == DataType::Int64,
-        (_, Type::Float64) => *stored == DataType::Float64,
+fn fits(origin: Origin, stored: &ArrowField, field: &Field) -> bool {
+    match (stored.data_type(), &field.kind) {
+        (DataType::Dictionary(_, values), _) => {
+            fits(origin, &stored.clone().with_data_type(*values.clone()), field)
+        }
+        (_, Type::FixedBinary(_)) => is_uuid(stored) == field.uuid,
+        (stored, Type::Int64) => *stored == DataType::Int64,
+        (stored, Type::Float64) => *stored == DataType::Float64,
         (DataType::Struct(stored), Type::Struct(members)) => {
             members_fit(origin, stored, field.id, members)
         }
@@ -126,10 +131,10 @@ fn fits(origin: Origin, stored: &DataType, field: &Field) -> bool {
             matches!(entries.data_type(), DataType::Struct(pair) if pair
                 .iter()
                 .zip([key, value])
-                .all(|(stored, part)| fits(origin, stored.data_type(), part)))
+                .all(|(stored, part)| fits(origin, stored, part)))
         }
-        (_, Type::List(item) | Type::FixedList(item, _)) => {
-            item_of(stored).is_none_or(|stored| fits(origin, stored.data_type(), item))
+        (stored, Type::List(item) | Type::FixedList(item, _)) => {
+            item_of(stored).is_none_or(|stored| fits(origin, &stored, item))
         }
         _ => true,
     }
@@ -168,7 +173,8 @@ fn is_portable(node: &Node, has_ids: bool) -> bool {
         info.has_repetition() && info.repetition() == Repetition::REPEATED
     };
     // Nanoseconds, half floats and other newer types have no converted type.
-    let is_newer = info.converted_type() == Is::NONE && info.logical_type_ref().is_some();
+    let is_newer = info.converted_type() == Is::NONE
+        && info.logical_type_ref().is_some_and(|it| *it != LogicalType::Uuid);
     if is_repeated(node) || is_newer || info.has_id() != has_ids {
         return false;
     }

@@ -20,6 +20,7 @@ pub static ROW_ID_FIELD: LazyLock<Field> = LazyLock::new(|| Field {
     name: ROW_ID_COLUMN.to_owned(),
     kind: Type::Int64,
     nullable: false,
+    uuid: false,
 });
 
 /// One revision of a table's columns. Cheap to clone.

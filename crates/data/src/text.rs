@@ -184,7 +184,7 @@ fn keeps_time(text: &str, to: &DataType) -> bool {
     }
 }
 
-fn parts_of(kind: &DataType) -> &[FieldRef] {
+pub(crate) fn parts_of(kind: &DataType) -> &[FieldRef] {
     match kind {
         DataType::Struct(fields) => fields,
         DataType::List(part) | DataType::FixedSizeList(part, _) | DataType::Map(part, _) => {

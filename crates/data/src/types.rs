@@ -8,7 +8,7 @@ use arrow::datatypes::{self as arrow_types, DataType, Field as ArrowField, Field
 use ledgerline_format::{ColumnId, DEEPEST_NESTING, Field, Result, TimeUnit, Type};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
-use crate::invalid;
+use crate::{extension, invalid, uuids};
 
 /// Which Arrow type stands for a field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,13 +28,14 @@ pub fn arrow_type(kind: &Type) -> DataType {
 impl Form {
     pub fn field(self, field: &Field) -> ArrowField {
         let plain = ArrowField::new(&field.name, self.data_type(&field.kind), field.nullable);
-        match self {
+        let formed = match self {
             Self::Plain => plain,
             Self::Stored => plain.with_metadata(HashMap::from([(
                 PARQUET_FIELD_ID_META_KEY.to_owned(),
                 field.id.to_string(),
             )])),
-        }
+        };
+        if field.uuid { uuids::marked(&formed) } else { formed }
     }
 
     pub fn fields(self, fields: &[Field]) -> Fields {
@@ -198,8 +199,13 @@ impl Numbering<'_> {
         }
         let ids: Vec<_> = fields.iter().map(|_| self.next()).collect();
         let convert = |(field, id): (&Arc<ArrowField>, _)| {
-            let kind = self.kind(field, depth + 1)?;
-            Ok(Field { id, name: field.name().clone(), kind, nullable: field.is_nullable() })
+            let values = match field.data_type() {
+                DataType::RunEndEncoded(_, values) => values,
+                _ => field,
+            };
+            extension::check_type(values)?;
+            let (kind, uuid) = (self.kind(field, depth + 1)?, uuids::is_uuid(values));
+            Ok(Field { id, name: field.name().clone(), kind, nullable: field.is_nullable(), uuid })
         };
         fields.iter().zip(ids).map(convert).collect()
     }

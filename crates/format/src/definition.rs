@@ -154,6 +154,22 @@ pub struct Field {
     pub kind: Type,
     /// Whether it may be null.
     pub nullable: bool,
+    /// Whether its 16 bytes are a UUID. A new [`Type`] would keep older releases from decoding the
+    /// definition, and so from seeing which feature they lack.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uuid: bool,
+}
+
+impl Field {
+    /// Whether it, or any field within it, holds UUIDs.
+    pub fn has_uuids(&self) -> bool {
+        match &self.kind {
+            Type::Struct(members) => members.iter().any(Self::has_uuids),
+            Type::List(item) | Type::FixedList(item, _) => item.has_uuids(),
+            Type::Map { key, value } => key.has_uuids() || value.has_uuids(),
+            _ => self.uuid,
+        }
+    }
 }
 
 /// A name that a field had until it was renamed or dropped. Imported files still use it.

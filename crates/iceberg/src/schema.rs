@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field as ArrowField, TimeUnit as ArrowUnit};
 use itertools::Itertools;
+use ledgerline_data::uuids;
 use ledgerline_format::{ColumnId, Definition, Field, TimeUnit, Type, Value};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -123,7 +124,7 @@ impl Column {
         if self.initial_default.is_some() || self.write_default.is_some() {
             return Err(unsupported(format!("{:?} cannot have a default but null", self.name)));
         }
-        Ok(ArrowField::new(&self.name, self.kind.to_arrow()?, !self.required))
+        self.kind.to_field(&self.name, self.required)
     }
 }
 
@@ -155,6 +156,7 @@ impl Kind {
             Type::Decimal { precision, scale } => &format!("decimal({precision}, {scale})"),
             Type::String => "string",
             Type::Binary => "binary",
+            Type::FixedBinary(_) if field.uuid => "uuid",
             Type::FixedBinary(length) => &format!("fixed[{length}]"),
             Type::Date => "date",
             Type::Time(TimeUnit::Microsecond) => "time",
@@ -169,10 +171,14 @@ impl Kind {
         Ok(Self::Primitive(name.to_owned()))
     }
 
+    fn to_field(&self, name: &str, required: bool) -> Result<ArrowField> {
+        let field = ArrowField::new(name, self.to_arrow()?, !required);
+        let is_uuid = matches!(self, Self::Primitive(name) if name == "uuid");
+        Ok(if is_uuid { uuids::marked(&field) } else { field })
+    }
+
     pub fn to_arrow(&self) -> Result<DataType> {
-        let part = |name, kind: &Self, required: bool| -> Result<_> {
-            Ok(ArrowField::new(name, kind.to_arrow()?, !required))
-        };
+        let part = |name, kind: &Self, required| kind.to_field(name, required);
         Ok(match self {
             Self::Struct { fields } => {
                 DataType::Struct(fields.iter().map(Column::to_arrow).collect::<Result<_>>()?)
@@ -205,6 +211,7 @@ fn primitive(name: &str) -> Option<DataType> {
         "double" => DataType::Float64,
         "string" => DataType::Utf8,
         "binary" => DataType::Binary,
+        "uuid" => uuids::BYTES,
         "date" => DataType::Date32,
         "time" => DataType::Time64(ArrowUnit::Microsecond),
         "timestamp" => DataType::Timestamp(ArrowUnit::Microsecond, None),
@@ -231,6 +238,8 @@ pub fn bound(kind: &Type, value: &Value) -> Option<Vec<u8>> {
         (Type::FixedBinary(length), Value::Bytes(bytes)) if bytes.len() != *length as usize => {
             return None;
         }
+        // These may be UUIDs, which Iceberg's Java library orders as signed numbers.
+        (Type::FixedBinary(16), _) => return None,
         (_, Value::Bytes(bytes)) => bytes.to_vec(),
         // Iceberg tells the two zeros apart where SQL does not, and would skip the file for the other.
         (_, Value::Float(0.0)) => return None,

@@ -6,6 +6,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use ledgerline::{Definition, Error, Lake, Result};
 use ledgerline_data::evolve;
+use ledgerline_data::uuids::marked;
 
 use crate::create::{Setting, stored_type};
 use crate::engine::Engine;
@@ -113,7 +114,7 @@ impl Step {
                 let is_there = next.fields.iter().any(|field| field.name == column);
                 match is_there && if_absent {
                     true => Ok(()),
-                    false => evolve::add(next, None, &Field::new(column, kind, true)),
+                    false => evolve::add(next, None, &marked(&Field::new(column, kind, true))),
                 }
             }
             Self::Drop { columns, if_present } => {
@@ -123,7 +124,9 @@ impl Step {
                 })
             }
             Self::Rename { column, to } => evolve::rename(next, &column, &to),
-            Self::Widen { column, .. } => evolve::widen(next, &column, &kind),
+            Self::Widen { column, .. } => {
+                evolve::widen_like(next, &column, &marked(&Field::new(&column, kind, true)))
+            }
             Self::Set(settings) => {
                 for setting in settings {
                     match setting {

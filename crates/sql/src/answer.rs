@@ -8,6 +8,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::prelude::DataFrame;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Result};
+use ledgerline_data::uuids::marked;
 use ledgerline_expr::language::unwound;
 
 use crate::running::{aside, run};
@@ -28,10 +29,12 @@ pub struct Answer {
 }
 
 impl Answer {
-    pub(crate) fn query(frame: DataFrame) -> Self {
+    /// `uuids` says of each column whether its 16-byte parts are UUIDs.
+    pub(crate) fn query(frame: DataFrame, uuids: &[bool]) -> Self {
         // DataFusion's plans do not always agree with their batches on what may be null.
-        let fields = frame.schema().fields().iter();
-        let fields: Vec<_> = fields.map(|field| (**field).clone().with_nullable(true)).collect();
+        let fields = frame.schema().fields().iter().zip(uuids);
+        let fields = fields.map(|(it, is_uuid)| if *is_uuid { marked(it) } else { (**it).clone() });
+        let fields: Vec<_> = fields.map(|field| field.with_nullable(true)).collect();
         Self { schema: Schema::new(fields).into(), query: Some(frame.into()), ..Self::nothing() }
     }
 

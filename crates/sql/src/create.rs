@@ -9,6 +9,8 @@ use datafusion::sql::sqlparser::ast::{
     TableConstraint,
 };
 use ledgerline::{Error, Isolation, Lake, Result, TableOptions};
+use ledgerline_data::extension::json_as_text;
+use ledgerline_data::uuids::marked;
 
 use crate::engine::{Engine, select};
 use crate::insert::fitted;
@@ -66,11 +68,8 @@ impl Create {
         let mut fields = Vec::new();
         for ColumnDef { name, data_type, options } in &self.columns {
             let is_required = options.iter().any(|option| option.option == ColumnOption::NotNull);
-            fields.push(Field::new(
-                &name.value,
-                stored_type(data_type, engine).await?,
-                !is_required,
-            ));
+            let kind = stored_type(data_type, engine).await?;
+            fields.push(marked(&Field::new(&name.value, kind, !is_required)));
         }
         let created = match self.query.take() {
             None => {
@@ -100,7 +99,7 @@ impl Create {
     fn schema(&self, mut fields: Vec<Field>) -> Schema {
         let key = fields.iter_mut().filter(|field| self.options.key.contains(field.name()));
         key.for_each(|field| field.set_nullable(false));
-        Schema::new(fields)
+        json_as_text(&Schema::new(fields))
     }
 }
 
@@ -113,7 +112,7 @@ pub async fn stored_type(kind: &ast::DataType, engine: &Engine) -> Result<DataTy
         format: None,
     };
     let plan = engine.plan(select(vec![null], Vec::new(), None)?).await?;
-    Ok(plan.schema().field(0).data_type().clone())
+    Ok(json_as_text(plan.schema().as_arrow()).field(0).data_type().clone())
 }
 
 fn key(create: &CreateTable) -> Result<Vec<String>> {

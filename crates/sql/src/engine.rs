@@ -108,8 +108,9 @@ impl Engine {
     pub fn answer(&self, plan: LogicalPlan) -> Result<Answer> {
         let reading = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false);
         reading.with_allow_statements(false).verify_plan(&plan).map_err(failed)?;
+        let uuids = crate::uuids::columns(&plan);
         let plan = catch_unwind(AssertUnwindSafe(|| settle(plan))).map_err(unwound).flatten();
-        Ok(Answer::query(DataFrame::new(self.state(), plan.map_err(failed)?)))
+        Ok(Answer::query(DataFrame::new(self.state(), plan.map_err(failed)?), &uuids))
     }
 
     /// A plan as it will be run.

@@ -46,6 +46,7 @@ mod twins;
 mod unique;
 mod unnested;
 mod using;
+mod uuids;
 mod values;
 mod wildcards;
 

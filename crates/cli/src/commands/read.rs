@@ -1,10 +1,12 @@
 //! Commands that only read.
 
+use arrow::datatypes::Field;
 use futures::{StreamExt, TryStreamExt, future};
 use indicatif::{HumanBytes, HumanCount};
 use ledgerline::{
     Batches, Error, HistoryEntry, Operation, Settings, TableView, Target, Time, Version,
 };
+use ledgerline_data::uuids::is_uuid;
 use serde_json::json;
 
 use crate::context::Context;
@@ -85,15 +87,19 @@ impl Describe {
         let properties = settings.properties.iter().map(|(k, v)| (k.as_str(), v.clone()));
         let facts = facts.into_iter().chain(properties).filter(|(_, value)| !value.is_empty());
         let facts = grid(&["table", &self.table], facts.map(|(k, v)| vec![k.to_owned(), v]));
+        let kind = |field: &Field| match is_uuid(field) {
+            true => "UUID".to_owned(),
+            false => field.data_type().to_string(),
+        };
         let columns = fields.iter().map(|field| {
             let nulls = if field.is_nullable() { "" } else { " not null" };
-            vec![field.name().clone(), format!("{}{nulls}", field.data_type())]
+            vec![field.name().clone(), format!("{}{nulls}", kind(field))]
         });
         let text = format!("{facts}\n\n{}", grid(&["column", "type"], columns));
 
-        let columns = fields.iter().map(|f| {
-            json!({ "name": f.name(), "type": f.data_type().to_string(), "nullable": f.is_nullable() })
-        });
+        let columns = fields
+            .iter()
+            .map(|f| json!({ "name": f.name(), "type": kind(f), "nullable": f.is_nullable() }));
         let value = json!({
             "name": self.table, "id": view.table().id().to_string(),
             "version": view.version(), "timestamp": timestamp,

@@ -7,6 +7,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use ledgerline_data::conform::cast;
+use ledgerline_data::uuids;
 
 use super::casts::{change_within, within};
 use super::kernel::Kernel;
@@ -39,11 +40,11 @@ fn is_bytes(kind: &DataType, _: &DataType) -> bool {
 }
 
 fn reads(from: &DataType, to: &DataType) -> bool {
-    from.is_string() && to.is_binary()
+    from.is_string() && to.is_binary() && *to != uuids::BYTES
 }
 
 fn spells(from: &DataType, to: &DataType) -> bool {
-    reads(to, from)
+    from.is_binary() && to.is_string()
 }
 
 /// A type is the one that the whole value is cast to.
@@ -80,12 +81,15 @@ pub fn all_spelt(values: &ArrayRef) -> Result<ArrayRef> {
 }
 
 fn spelt(bytes: &ArrayRef) -> Result<ArrayRef> {
+    if *bytes.data_type() == uuids::BYTES {
+        return Ok(uuids::to_texts(bytes)?);
+    }
     let bytes = cast(bytes, &DataType::Binary)?;
     Ok(Arc::new(StringArray::from_iter(bytes.as_binary::<i32>().iter().map(|it| it.map(text)))))
 }
 
 /// What is no escape stands for its UTF-8.
-fn bytes(mut text: &[u8]) -> Vec<u8> {
+pub fn bytes(mut text: &[u8]) -> Vec<u8> {
     let (digit, mut bytes) = (|it: &u8| char::from(*it).to_digit(16), Vec::new());
     loop {
         let (byte, rest) = match text {

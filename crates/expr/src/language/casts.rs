@@ -14,6 +14,7 @@ use super::floats::{ToFloat, may_overflow};
 use super::kernel::Kernel;
 use super::lists::Spelt;
 use super::spans::{Months, WithUnits, to_duration};
+use super::uuids::{self, Otherwise};
 use super::{bytes, days, zones};
 
 /// A timestamp in UTC, or in no zone.
@@ -107,6 +108,7 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         return plan_err!("{from} cannot become {to}: cast its times to TIMESTAMPTZ");
     }
     read_times(value, &from, to);
+    uuids::read(value, &from, to, if is_lenient { Otherwise::Null } else { Otherwise::Fail })?;
     bytes::read(value, &from, to);
     bytes::spell(value, &from, to);
     if within(&from, to, &makes_decimal) {

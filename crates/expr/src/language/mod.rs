@@ -38,6 +38,7 @@ mod stored;
 mod times;
 mod unique;
 mod unsorted;
+mod uuids;
 mod zeros;
 mod zones;
 
@@ -65,6 +66,7 @@ pub use repeated::{may_vary, values_may_vary};
 pub use spans::check_key;
 pub use stored::assigned;
 pub use unique::{has_false_key, has_window_on_a_lost_key, without_false_keys, without_keys};
+pub use uuids::may_hold_uuids;
 
 use self::kernel::Kernel;
 
@@ -126,6 +128,7 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let expr = coerce(expr, schema)?;
     for (from, to) in given.iter().zip(operand_types(&expr, schema)?) {
         check_unasked(from, &to)?;
+        uuids::check_unasked(from, &to, &given)?;
         // Such text would be read for escapes if it became bytes again.
         if from.is_binary() && to.is_string() && expr.get_type(schema)?.is_string() {
             return plan_err!("this takes text and not bytes: cast them");

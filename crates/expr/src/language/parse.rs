@@ -11,7 +11,9 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use ledgerline_data::Shape;
 use ledgerline_format::Result;
 
-use super::{clauses, doubling, patterns, quantified, session, spans, unwound, with_parser};
+use super::{
+    clauses, doubling, patterns, planner, quantified, session, spans, unwound, with_parser,
+};
 use crate::invalid;
 
 const DEEPEST: usize = 128;
@@ -122,6 +124,7 @@ impl VisitorMut for Tidy {
         spans::reparse(expr);
         reattach_null_treatment(expr);
         respell_compared_tuples(expr);
+        planner::reparse(expr);
         if let ast::Expr::Value(literal) = expr
             && let ast::Value::Number(text, _) = &mut literal.value
         {

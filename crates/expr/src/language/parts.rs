@@ -12,9 +12,11 @@ use datafusion::logical_expr::{Cast, Expr, ExprSchemable};
 use itertools::Itertools;
 use ledgerline_data::conform::{self, item_of};
 use ledgerline_data::loosened;
+use ledgerline_data::uuids::BYTES;
 
 use super::casts::{self, convert, in_utc, move_to_utc, within};
 use super::kernel::Kernel;
+use super::uuids::{self, Otherwise};
 use super::{is_cast, stored};
 
 /// For a call whose arguments have yet to come to one type.
@@ -45,6 +47,8 @@ pub fn require(value: &mut Expr, to: &DataType, schema: &DFSchema) -> Result<()>
     if kind != *to && loosened(&kind) == loosened(to) {
         loosen(value, schema)?;
         *value = stored::settle(std::mem::take(value), to.clone(), schema)?;
+    } else if kind == BYTES {
+        *value = uuids::Unmarked.of([std::mem::take(value)]);
     }
     Ok(())
 }
@@ -98,7 +102,9 @@ fn seek(map: &mut Expr, sought: &mut Expr, schema: &DFSchema) -> Result<()> {
     let is_alike = from.is_nested() && from.equals_datatype(to) && !within(&from, to, &reorders);
     let is_same = from == *to || is_alike;
     let is_parsed = from.is_string() && !to.is_nested();
-    if is_same || from.is_null() || is_parsed || from.is_binary() && to.is_binary() {
+    if from.is_string() && *to == BYTES {
+        uuids::read(sought, &from, to, Otherwise::Fail)
+    } else if is_same || from.is_null() || is_parsed || from.is_binary() && to.is_binary() {
         Ok(())
     } else if from.is_nested() && !within(&from, to, &may_change) {
         loosen(sought, schema)?;

@@ -6,10 +6,12 @@ use arrow::datatypes::DataType::{Date32, Duration, Interval, Time32, Time64, Tim
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::binary::comparison_coercion;
-use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, ExprSchemable, cast};
+use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, ExprSchemable, Operator, cast};
+use ledgerline_data::uuids::BYTES;
 
 use super::casts::{self, convert, timestamp};
 use super::spans::{Months, check_key, to_duration};
+use super::uuids::{self, Otherwise};
 use super::{bytes, parts};
 
 /// Why values are brought to one type.
@@ -23,7 +25,15 @@ pub enum Purpose {
 
 /// Unifies the operands of one operation.
 pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    use Operator::{Eq, IsDistinctFrom, IsNotDistinctFrom, NotEq};
+    let tests_equality = match &expr {
+        Expr::BinaryExpr(it) => matches!(it.op, Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom),
+        other => !matches!(other, Expr::Between(_)),
+    };
     for (peers, purpose) in groups(&mut expr) {
+        if tests_equality && purpose == Purpose::Compare {
+            uuids::check_lengths(&peers, schema)?;
+        }
         unify(Vec::from_iter(peers.into_iter().map(|peer| (peer, schema))), purpose)?;
     }
     Ok(expr)
@@ -39,6 +49,10 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
     let number = numbers.cloned().reduce(|a, b| comparison_coercion(&a, &b).unwrap_or(a));
     let day = kinds.iter().find(|kind| **kind == Date32);
     let bytes = kinds.iter().any(DataType::is_binary).then_some(&DataType::Binary);
+    let uuid = kinds.contains(&BYTES).then(|| match purpose {
+        Purpose::Compare => uuids::beside(&peers),
+        Purpose::Compute => Otherwise::Fail,
+    });
     let has_duration = kinds.iter().any(|kind| matches!(kind, Duration(_)));
     let clock = finest_clock(&kinds);
     let nested = BTreeSet::from_iter(kinds.iter().filter(|kind| kind.is_nested()));
@@ -53,10 +67,13 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
             (Time32(_) | Time64(_), ..) => convert(peer, kind, clock.as_ref().unwrap_or(kind))?,
             (Duration(_), ..) => convert(peer, kind, &Duration(span))?,
             _ if purpose == Purpose::Compare && check_key(kind).is_err() => {
-                nested.iter().for_each(|to| read_texts(peer, kind, to));
+                nested.iter().try_for_each(|to| read_texts(peer, kind, to))?;
                 **peer = to_duration(peer, span, Months::ThirtyDays);
             }
             (Interval(_), ..) if has_duration => **peer = to_duration(peer, span, Months::Refused),
+            _ if let Some(otherwise) = uuid.filter(|_| kind.is_string()) => {
+                uuids::read(peer, kind, &BYTES, otherwise)?;
+            }
             // `coalesce(zip, 0)` would drop the zeros of every '00456'.
             _ if kind.is_string() && number.is_some() && peer.as_literal().is_none() => {
                 return plan_err!("text and a number have no common type: cast one of them");
@@ -68,7 +85,7 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
                 }
             }
             _ if kind.is_nested() => {
-                nested.iter().for_each(|to| read_texts(peer, kind, to));
+                nested.iter().try_for_each(|to| read_texts(peer, kind, to))?;
                 if nested.len() > 1 {
                     casts::move_to_utc(peer, kind);
                     parts::loosen(peer, schema)?;
@@ -81,9 +98,10 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
 }
 
 /// Readies the texts within a value for the times and the bytes that they meet.
-fn read_texts(value: &mut Expr, from: &DataType, to: &DataType) {
+fn read_texts(value: &mut Expr, from: &DataType, to: &DataType) -> Result<()> {
     casts::read_times(value, from, to);
     bytes::read(value, from, to);
+    uuids::read(value, from, to, Otherwise::Fail)
 }
 
 /// DataFusion would cast a float to a decimal of 15 places, so that `f IN (0.0)` matches 1e-20.

@@ -12,7 +12,7 @@ use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawDictionaryExpr, RawScalarExpr,
     RawWindowExpr, TypePlanner,
 };
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, binary_expr, cast};
 use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -22,6 +22,7 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 use ledgerline_data::conform::item_of;
+use ledgerline_data::uuids::BYTES;
 
 use super::casts::timestamp;
 use super::kernel::Kernel;
@@ -32,7 +33,7 @@ use super::pushdown::careful;
 use super::quantified::Unsettled;
 use super::unique::TrueKeys;
 use super::unsorted::{HideHeldOrder, HideKeysOfGroups};
-use super::{arithmetic, depth, lists};
+use super::{arithmetic, depth, lists, uuids};
 
 /// Functions, rules and settings, without any table. A process that uses no SQL never makes it.
 pub fn session() -> &'static SessionState {
@@ -114,6 +115,8 @@ impl TypePlanner for Hooks {
             ast::DataType::Time(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
                 return planned(DataType::Time64(TimeUnit::Microsecond));
             }
+            // Without the mark, which would keep it from sharing a column with other values.
+            ast::DataType::Uuid => return planned(BYTES),
             // DataFusion's has 24 bits, however many are asked for.
             ast::DataType::Float(bits) => {
                 return match bits {
@@ -149,6 +152,9 @@ impl ExprPlanner for Hooks {
         if matches!(call.func.name(), "concat" | "concat_ws") {
             spell_beside_text(call.args.iter_mut().collect(), schema);
         }
+        if uuids::unites_arguments(call.func.name()) {
+            uuids::cast_texts(&mut call.args, schema);
+        }
         Ok(PlannerResult::Planned(match (call.func.name(), &call.args[..]) {
             ("now", _) => cast(call.func.call(call.args), timestamp(TimeUnit::Microsecond, true)),
             // DataFusion's takes two nulls for booleans, and makes text or floats of integers.
@@ -177,9 +183,10 @@ impl ExprPlanner for Hooks {
 
     fn plan_array_literal(
         &self,
-        items: Vec<Expr>,
+        mut items: Vec<Expr>,
         schema: &DFSchema,
     ) -> Result<PlannerResult<Vec<Expr>>> {
+        uuids::cast_texts(&mut items, schema);
         depth::check_columns(schema).map(|()| PlannerResult::Original(items))
     }
 
@@ -193,14 +200,25 @@ impl ExprPlanner for Hooks {
 
     fn plan_binary_op(
         &self,
-        raw: RawBinaryExpr,
+        mut raw: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{Custom, Eq, Gt, GtEq, Lt, LtEq, NotEq, Spaceship};
         // A type that is not known yet is left to `settle`.
         let kind = |side: &Expr| side.get_type(schema).unwrap_or(DataType::Null);
         let op = match raw.op {
             BinaryOperator::StringConcat => {
                 return Ok(joined(raw, schema));
+            }
+            Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship => {
+                uuids::read_sides(&mut raw.left, &mut raw.right, schema)?;
+                return Ok(PlannerResult::Original(raw));
+            }
+            Custom(ref name)
+                if let Some(op) = DISTINCTIONS.iter().find(|it| it.to_string() == *name) =>
+            {
+                uuids::read_sides(&mut raw.left, &mut raw.right, schema)?;
+                return Ok(PlannerResult::Planned(binary_expr(raw.left, *op, raw.right)));
             }
             BinaryOperator::Plus => Operator::Plus,
             BinaryOperator::Minus => Operator::Minus,
@@ -214,11 +232,27 @@ impl ExprPlanner for Hooks {
     }
 }
 
+const DISTINCTIONS: [Operator; 2] = [Operator::IsDistinctFrom, Operator::IsNotDistinctFrom];
+
+/// Makes an operator of `IS [NOT] DISTINCT FROM`, which no hook is shown as it is parsed.
+pub fn reparse(expr: &mut ast::Expr) {
+    let (left, op, right) = match expr {
+        ast::Expr::IsDistinctFrom(left, right) => (left, DISTINCTIONS[0], right),
+        ast::Expr::IsNotDistinctFrom(left, right) => (left, DISTINCTIONS[1], right),
+        _ => return,
+    };
+    let [left, right] =
+        [left, right].map(|it| std::mem::replace(it, ast::Expr::value(ast::Value::Null).into()));
+    *expr = ast::Expr::BinaryOp { left, op: BinaryOperator::Custom(op.to_string()), right };
+}
+
 /// Bytes that are joined to text, a number or a time are cast to text first, with their escapes.
+/// So are UUIDs that are joined only to each other.
 fn spell_beside_text(values: Vec<&mut Expr>, schema: &DFSchema) {
     let kind = |value: &Expr| value.get_type(schema).unwrap_or(DataType::Null);
     let is_other = |kind: DataType| !kind.is_binary() && !kind.is_null() && !kind.is_nested();
-    if values.iter().map(|it| kind(it)).any(is_other) {
+    let kinds = || values.iter().map(|it| kind(it));
+    if kinds().any(is_other) || kinds().all(|it| it == BYTES) {
         for value in values.into_iter().filter(|it| kind(it).is_binary()) {
             *value = cast(std::mem::take(value), DataType::Utf8);
         }
