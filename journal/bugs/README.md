@@ -42,6 +42,7 @@ One that is marked open may be so only in part, and its file says which.
 - D34: [A purge deleted files that another table had imported from its folder](D34-import-from-a-tables-folder.md)
 - D35: [The test of put-if-absent took a 409 for proof](D35-409-is-no-proof.md)
 - D36: [In a folder, one vacuum under a fast clock expired history and pins](D36-fast-clock-in-a-folder.md)
+- N1: [A UUID column never matched its text](N1-uuid-never-matched-its-text.md)
 - N5: [On MinIO, a writer could overwrite a saved commit](N5-minio-skips-put-if-absent.md)
 
 ## Wrong answers
@@ -89,7 +90,7 @@ One that is marked open may be so only in part, and its file says which.
 - A40: [Filters through `to_duckdb` missed NaN and -0.0](A40-nan-through-to-duckdb.md)
 - A41: [Spark's changelog repeated an earlier delete, and a stream from a time gave earlier appends](A41-changelog-and-streams-from-a-time.md)
 - A42: [While the store was ahead, a read at the present time missed saved commits](A42-present-misses-commits.md)
-- A43: [An overwrite with a spent reader emptied the table](A43-spent-reader.md) **Open**
+- A43: [An overwrite with a spent reader emptied the table](A43-spent-reader.md)
 
 ## Security
 
@@ -129,6 +130,7 @@ One that is marked open may be so only in part, and its file says which.
 - H17: [Deep types, names and Parquet schemas overflow the stack, and damaged Arrow files panic the command](H17-deep-types-and-schemas.md)
 - H18: [A program aborted at its end if a daemon thread was writing](H18-daemon-thread-at-exit.md)
 - H19: [Deletes freed nothing on a full disk](H19-deletes-on-a-full-disk.md) **Open**
+- N11: [A write from a signal handler hung for ever](N11-write-from-a-signal-handler.md)
 - N12: [Without the right to delete, a lake's first `create_table` took 97 s](N12-refusal-inside-a-batch-delete.md)
 
 ## Other broken promises
@@ -252,7 +254,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A source that filled one array again for each part had its last part saved for all](buffer-filled-again.md)
 - [The command's `restore` took rows from a table that it was not given](restore-of-another-table.md)
 - [A spent iterator passed for no rows as a column, as staged rows, and in a retried transaction](spent-columns-and-retried-transactions.md)
-- [A `map` over a queue is refused once it is staged while the queue is empty](empty-queue-taken-for-spent.md) **Open**
+- [A `map` over a queue is refused once it is staged while the queue is empty](empty-queue-taken-for-spent.md)
 - [A malformed array raised a panic, ended the process, or had other memory saved](panic-at-a-malformed-dictionary.md)
 - [A Polars series in a dict lost its nanoseconds](polars-series-lost-nanoseconds.md)
 - [A pandas index named 0 was not saved](index-named-zero.md)

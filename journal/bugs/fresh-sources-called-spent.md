@@ -4,9 +4,8 @@
 
 **Cause.** Both came with the fix of [A43](A43-spent-reader.md). It took a generator with no frame for one that has ended, and older Cython gives none to some that have not begun. And it took any begun generator for the reason that nothing came.
 
-**Fix.** A missing frame counts only if the source then gives nothing. A begun generator counts only if it is then at its end.
+**Fix.** Neither is looked at any more.
 
 **Test.** `test_sources.py`: `test_a_generator_that_never_shows_a_frame_is_not_taken_for_one_that_has_ended`, `test_an_empty_source_empties_a_table_though_it_holds_a_generator_that_has_begun`.
-It was also run with pyarrow 16.0.0, where spent generators are still refused.
 
-**Cost.** With that pyarrow, a dataset's `to_batches()` that has no batch at all is still refused. So is an overwrite from a recursive `glob.iglob` that finds nothing, which Python hands over begun.
+**Cost.** None.
