@@ -8,10 +8,17 @@ PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/b
 WORKLOAD ?= storm
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: build wheel check-wheel demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines browser faketime develop format clean
+SHELL := bash
+export TIMEFORMAT = $@ took %0R s, and %0U s of processor time
+CORES := $(shell nproc)
+# The integration tests of Rust, by the names that `cargo test --test` takes.
+SUITES := $(wildcard $(foreach crate,bench crates/* testing/*,$(crate)/tests/*.rs $(crate)/tests/*/main.rs))
+SUITES := $(sort $(basename $(notdir $(SUITES:/main.rs=))))
+
+.PHONY: build wheel check-wheel demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway
-.NOTPARALLEL:
+.PHONY: small-core compile packages test-units test-docs test-buckets
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
 build:
@@ -65,32 +72,58 @@ bench/peers/.venv/ready: bench/peers/requirements.txt
 	$(@D)/bin/pip install --quiet --requirement $<
 	touch $@
 
-test: lint test-rust test-python test-checks
+## Runs one stage for each four cores, and prints the output of each when it ends.
+test:
+	$(MAKE) --jobs $$((($(CORES) + 3) / 4)) --output-sync --keep-going --no-print-directory \
+		test-python test-checks lint test-rust
 
-lint: .tools/ready
+# Clippy has a folder of its own, so that it does not wait for the build.
+lint: .tools/ready small-core
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	time cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
+	for mutant in testing/sim/mutants/*.patch; do patch --dry-run -s -f -F0 -p1 < $$mutant || exit; done
 	.tools/bin/ruff format --check
 	.tools/bin/ruff check
 	.tools/bin/mypy
 
-test-rust: develop
-	cargo test --locked --workspace --no-fail-fast
-	scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored
-	scripts/with-cluster cargo test --locked --workspace --test contract -- --ignored
+## Neither the library nor the benchmark may link a SQL planner.
+small-core:
+	crates=$$(cargo tree --locked -p ledgerline -p ledgerline-bench --all-features --edges no-dev --prefix none) \
+		&& ! grep -E '^(datafusion|sqlparser)' <<<"$$crates"
 
-test-python: develop engines browser faketime
+test-rust: $(SUITES:%=suite-%) test-units test-docs test-buckets
+
+suite-%: compile
+	time cargo test --locked --workspace --no-fail-fast --test $*
+
+test-units: compile
+	time cargo test --locked --workspace --no-fail-fast --lib --bins
+
+test-docs: compile
+	time cargo test --locked --workspace --no-fail-fast --doc
+
+test-buckets: develop packages
+	time scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored
+	time scripts/with-cluster cargo test --locked --workspace --test contract -- --ignored
+
+# NumPy would start a spinning thread for each core, in each of hundreds of processes.
+test-python test-checks: export OPENBLAS_NUM_THREADS := 1
+
+test-python: develop engines packages
 	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native
-	.tools/bin/pytest --numprocesses auto --maxprocesses 8
+	time .tools/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal --durations 10
 
 ## Trino and Iceberg's compatibility kit. Trino needs Java 25.
 test-engines: export JAVA25_HOME ?= $(firstword $(wildcard /usr/lib/jvm/*-25-*))
 test-engines: develop .tools/jars/trino/ready .tools/jars/kit/ready
 	.tools/bin/pytest -m engines
 
-## Chromium, for the console's tests. Without it they fail in CI, and are skipped elsewhere.
-browser:
+## Chromium for the console, Ceph for the bucket contract, and libfaketime for wrong clocks.
+## Without one of them its tests fail in CI, and are skipped elsewhere.
+packages:
 	-command -v chromium || command -v chromium-browser || scripts/install-packages chromium
+	-hash radosgw ceph-mon ceph-osd curl || scripts/install-packages radosgw ceph-mon ceph-osd curl
+	-ls /usr/lib/*/faketime/libfaketimeMT.so.1 || scripts/install-packages libfaketime
 
 ## Spark, for examples/spark-submit.
 engines: .tools/ready .tools/jars/spark/ready
@@ -100,13 +133,9 @@ engines: .tools/ready .tools/jars/spark/ready
 	mvn --quiet --batch-mode --file $< -P$* dependency:copy-dependencies -DoutputDirectory=$(abspath $(@D))
 	touch $@
 
-## libfaketime, for wrong clocks. Without it the checks fail in CI, and leave those faults out elsewhere.
-faketime:
-	-ls /usr/lib/*/faketime/libfaketimeMT.so.1 || scripts/install-packages libfaketime
-
-test-checks: develop faketime
+test-checks: develop packages
 	cd testing/checks/go && go vet ./... && go test ./... && test -z "$$(gofmt -l .)"
-	.tools/bin/pytest testing/checks/tests
+	time .tools/bin/pytest --numprocesses $$((($(CORES) + 15) / 16)) --dist worksteal testing/checks/tests
 
 ## The black-box fault checks in full: see testing/checks/README.md.
 check-store check-lake check-sequences: check-%: build
@@ -156,10 +185,13 @@ check-bundle:
 	$(PYTHON) -m pip install --constraint python/requirements-dev.txt --target dist/checks . numpy pyiceberg
 	-cp /usr/lib/*/faketime/libfaketimeMT.so.1 dist/checks
 
-## A debug build in .tools, apart from .venv. Building the tests too gives every crate the features
-## that `cargo test` asks for, so that DataFusion is compiled once.
-develop: .tools/ready
-	cargo build --locked --workspace --all-targets
+# Building the tests too gives every crate the features that `cargo test` asks for, so that
+# DataFusion is compiled once. Clippy checks the examples, which need not be linked.
+compile:
+	time cargo build --locked --workspace --lib --bins --tests
+
+## A debug build in .tools, apart from .venv.
+develop: compile .tools/ready
 	rm -f .tools/bin/ledgerline
 	printf '#!$(CURDIR)/.tools/bin/python\nfrom ledgerline_command import main\nmain()\n' > .tools/bin/ledgerline
 	chmod +x .tools/bin/ledgerline
