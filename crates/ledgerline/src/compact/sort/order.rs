@@ -180,14 +180,14 @@ fn gather<'a>(
 
 /// The batches that `fill` makes until it gives none.
 ///
-/// It runs in the caller's task. On a pool of threads, the allocator would keep a heap of freed
-/// batches for each thread, and the sort would take half as much memory again.
+/// It runs in the caller's task and seldom yields. Sorts that gave their rows side by side would
+/// fill all their writers at once, which takes half as much memory again.
 fn stream_of(
     batch_bytes: usize,
     fill: impl FnMut(&mut Room) -> Result<Option<RecordBatch>> + Send + 'static,
 ) -> Sorted {
     let batches = stream::try_unfold(fill, move |mut fill| async move {
-        tokio::task::yield_now().await;
+        tokio::task::coop::consume_budget().await;
         let mut room = Room::new(batch_bytes);
         Ok(fill(&mut room)?.map(|batch| ((batch, room.used), fill)))
     });
