@@ -37,6 +37,11 @@ thread_local! {
 pub trait Framed: Serialize + DeserializeOwned {
     /// Tells it from the other kinds.
     const KIND: u8;
+
+    /// Reads a body that has been unpacked.
+    fn from_body(body: &[u8]) -> Result<Self, DecodeError> {
+        rmp_serde::from_slice(body).map_err(malformed)
+    }
 }
 
 /// Why an object could not be read.
@@ -141,7 +146,7 @@ fn parse<T: Framed>(body: &[u8]) -> Result<T, DecodeError> {
     if ALLOWANCE.get() == Some(0) {
         return Err(DecodeError::TooLarge);
     }
-    rmp_serde::from_slice(body).map_err(malformed)
+    T::from_body(body)
 }
 
 fn unpack(packed: &[u8]) -> Result<Vec<u8>, DecodeError> {
@@ -168,6 +173,12 @@ macro_rules! kinds {
     ($($kind:literal => $type:ty,)*) => {
         $(impl Framed for $type {
             const KIND: u8 = $kind;
+
+            // So it is compiled here, and not again in each crate that reads this kind.
+            #[inline(never)]
+            fn from_body(body: &[u8]) -> Result<Self, DecodeError> {
+                rmp_serde::from_slice(body).map_err(malformed)
+            }
         })*
     };
 }
