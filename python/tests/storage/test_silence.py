@@ -170,6 +170,24 @@ def test_a_first_table_needs_no_right_to_delete(uri):
         assert lake.create_table("t", SCHEMA).append(rows(1)).version == 1
 
 
+def test_neither_a_first_table_nor_unpin_waits_for_deletes_that_keep_failing(uri):
+    deletes = []
+
+    def hook(method, path, forward):
+        if "?delete" not in path:
+            return forward()
+        deletes.append(path)
+        return s3_error(503, "SlowDown")
+
+    with behind(hook) as url, ll.open(uri, {"endpoint": url}) as lake:
+        lake.create_table("t", SCHEMA)
+        lake.snapshot().pin("audit", ttl=86400)
+        lake.unpin("audit")
+    with pytest.raises(ll.NotFoundError):
+        ll.open(uri).snapshot(pin="audit")
+    assert 0 < len(deletes) < 40
+
+
 def test_a_table_that_is_kept_for_ever_has_settings(lake):
     table = lake.create_table("t", SCHEMA, retention=timedelta.max)
     assert table.settings().retention == timedelta.max
