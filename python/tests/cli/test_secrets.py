@@ -90,7 +90,8 @@ def test_in_help(name):
 
 def test_in_reprs(shared_cluster):
     key = os.environ["AWS_SECRET_ACCESS_KEY"]
-    lake = ll.open("s3://corvid/reprs", {"secret_access_key": key})
+    keys = {"access_key_id": os.environ["AWS_ACCESS_KEY_ID"], "secret_access_key": key}
+    lake = ll.open("s3://corvid/reprs", keys)
     table, tx = lake.create_table("t", SCHEMA), lake.transaction()
     handles = [lake, table, tx, tx.table("t"), table.stage(rows(1)), table.append(rows(2))]
     handles += [table.scan(), table.at(), table.changes(0), lake.snapshot()]

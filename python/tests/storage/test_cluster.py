@@ -1,6 +1,7 @@
 """Tables on the store cluster, with its faults turned on."""
 
 import json
+import os
 import random
 import subprocess
 import sys
@@ -85,7 +86,8 @@ def test_racing_writers_with_kills_lagging_listings_and_lost_replies(cluster):
 
 
 def test_wrong_credentials_and_a_missing_bucket_are_refused(cluster):
-    wrong = ll.open(LAKE, storage_options={"aws_secret_access_key": "hunter2"})
+    keys = {"access_key_id": os.environ["AWS_ACCESS_KEY_ID"], "aws_secret_access_key": "hunter2"}
+    wrong = ll.open(LAKE, storage_options=keys)
     for lake, hint in (wrong, "403"), (ll.open("s3://no-such-bucket/lake"), "NoSuchBucket"):
         with pytest.raises(ll.InvalidInputError, match=hint):
             lake.tables()
