@@ -9,7 +9,7 @@ use ledgerline_format::{DEEPEST_NESTING, Definition, Field, Isolation, Result, T
 
 use crate::evolve::children;
 use crate::types::{Numbering, is_nested};
-use crate::{ROW_ID_COLUMN, WriteOptions, invalid, partition};
+use crate::{ROW_ID_COLUMN, WriteOptions, invalid, partition, properties};
 
 /// Everything about a new table but its name and schema.
 #[derive(Clone, Debug)]
@@ -56,6 +56,7 @@ pub fn define(schema: &Schema, options: &TableOptions) -> Result<Definition> {
     };
     take_up_uuids(&mut definition);
     check(&definition)?;
+    properties::check(&BTreeMap::new(), &definition)?;
     Ok(definition)
 }
 

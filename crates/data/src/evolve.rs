@@ -21,6 +21,7 @@ pub fn revise(
     edit(&mut next)?;
     define::take_up_uuids(&mut next);
     define::check(&next)?;
+    crate::properties::check(&definition.properties, &next)?;
     Ok(next)
 }
 

@@ -28,6 +28,7 @@ mod odd_floats;
 mod pages;
 mod partition;
 mod portable;
+mod properties;
 mod read;
 mod seal;
 mod shape;
@@ -53,6 +54,7 @@ pub use partition::{apply as apply_transform, partition_text};
 pub use portable::{
     FileForm, copy_fits, file_form, holds_odd_floats, is_inside_int32, portable_copy,
 };
+pub use properties::check_property_name;
 pub use read::{Batches, FileBatches, Positions, Reader};
 pub use seal::{check_seal, seal};
 pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};

@@ -1,0 +1,87 @@
+//! Properties are free-form, so one that was meant as a setting would be stored and do nothing.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+
+use ledgerline_format::{Definition, Result};
+
+use crate::define::column;
+use crate::invalid;
+
+/// The properties that Ledgerline acts on.
+const KNOWN: [&str; 6] =
+    ["auto-compact", "bounds-columns", "compression", "key-index", "sort-by", "target-bytes"];
+const PARTITIONS: &str =
+    "partitions are fixed when a table is created, by partition_by or PARTITION BY";
+const KEY: &str = "a key is fixed when a table is created, by key or PRIMARY KEY";
+/// The names of what is no property, and how to set each.
+const SETTINGS: [(&str, &str); 7] = [
+    ("retention", "set the option `retention`, which is no property"),
+    ("grace", "set the option `grace`, which is no property"),
+    ("isolation", "set the option `isolation`, which is no property"),
+    ("partition-by", PARTITIONS),
+    ("partition", PARTITIONS),
+    ("partitioning", PARTITIONS),
+    ("primary-key", KEY),
+];
+/// What people add to a setting's name, as in `retention_days`.
+const ENDINGS: [&str; 8] = ["days", "hours", "minutes", "seconds", "ms", "period", "time", "level"];
+
+/// Checks the properties that differ from `before`. Those that a table has already may stay.
+pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()> {
+    let are_columns =
+        |names: &str| names.split(',').all(|it| column(&next.fields, it.trim()).is_ok());
+    for (name, value) in next.properties.iter().filter(|(name, it)| before.get(*name) != Some(it)) {
+        check_property_name(name)?;
+        let wanted = match name.as_str() {
+            "auto-compact" | "key-index" if value.to_lowercase().parse::<bool>().is_err() => {
+                "true or false"
+            }
+            "target-bytes" if value.parse::<NonZeroU64>().is_err() => "a positive number",
+            "ledgerline.incremental-commits" if value.parse::<u64>().is_err() => "a count",
+            "sort-by" if !value.is_empty() && !are_columns(value) => {
+                "the table's columns, with commas"
+            }
+            _ if name.eq_ignore_ascii_case("key") && are_columns(value) => {
+                return refuse(name, KEY);
+            }
+            _ => continue,
+        };
+        return Err(invalid(format!("`{name}` must be {wanted}, and not {value:?}")));
+    }
+    Ok(())
+}
+
+/// Refuses a setting's name, and a name that is close to a setting's or to a known property's.
+pub fn check_property_name(name: &str) -> Result<()> {
+    let given = letters(name);
+    // The one common word that is as close to a setting as a slip is.
+    if name.contains('.') || KNOWN.contains(&name) || given == "grade" {
+        return Ok(());
+    }
+    let given = ENDINGS.iter().find_map(|it| given.strip_suffix(it)).unwrap_or(&given);
+    if let Some((_, advice)) = SETTINGS.iter().find(|(it, _)| is_close(given, &letters(it))) {
+        return refuse(name, advice);
+    }
+    match KNOWN.iter().find(|it| is_close(given, &letters(it))) {
+        Some(known) => refuse(name, &format!("write {known:?}")),
+        None => Ok(()),
+    }
+}
+
+fn letters(name: &str) -> String {
+    name.to_lowercase().replace(['-', '_', ' '], "")
+}
+
+/// Allows one slip in four letters. A wrong first letter counts twice, so `trace` is not `grace`.
+fn is_close(given: &str, meant: &str) -> bool {
+    let (most, first) = (meant.len() / 4, usize::from(given.get(..1) != meant.get(..1)));
+    given.len().abs_diff(meant.len()) <= most && strsim::osa_distance(given, meant) + first <= most
+}
+
+fn refuse(name: &str, advice: &str) -> Result<()> {
+    Err(invalid(format!(
+        "the property {name:?} would have no effect: {advice}. For a note of your own, use a name \
+         with a dot, such as \"my.{name}\""
+    )))
+}
