@@ -19,6 +19,7 @@ mod names;
 mod namespaces;
 mod notes;
 mod null_lists;
+mod old_spark;
 mod order;
 mod properties;
 mod routes;

@@ -25,6 +25,7 @@ use crate::loads::Occasion;
 use crate::mirror::metadata::{any_location, backdate, withhold_null_lists};
 use crate::mirror::{Served, twins};
 use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
+use crate::old_spark::steer;
 use crate::properties::Properties;
 use crate::schema::check_for_duckdb;
 use crate::write::protocol::{CommitTable, CreateTable, Identifier};
@@ -250,6 +251,7 @@ async fn load_table(
         When::At(Target::Latest) => served.response_to_follow(library).await?,
         _ => served.response(library),
     };
+    steer(&mut response, &headers, served.view().definition());
     let (opens, is_latest) =
         (options.snapshots.is_some(), matches!(when, When::At(Target::Latest)));
     catalog.note_load(client, &response, Occasion { opens, is_latest }).await?;
@@ -327,7 +329,8 @@ async fn commit_table(
     let (request, library) = (read(body)?, Library::of(&headers));
     let served = catalog.commit_table(&name, request, (library, Client::of(&headers))).await?;
     let answer = answer_to_commit(&catalog, &served, library).await;
-    let answer = answer.map_err(|error| Failure::Unknown(error.to_string()))?;
+    let mut answer = answer.map_err(|error| Failure::Unknown(error.to_string()))?;
+    steer(&mut answer, &headers, served.view().definition());
     after_write(&catalog, &headers, answer).await
 }
 

@@ -3,10 +3,12 @@
 from pathlib import Path
 
 import pytest
+import requests
 from conftest import SCHEMA, ids, rows
 from pyiceberg.exceptions import RESTError
 from pyiceberg.types import LongType
 
+from engines import TOKEN
 from engines.test_iceberg_write import prepare, send
 
 COLUMN = {"id": 1, "name": "id", "required": False, "type": "long"}
@@ -106,3 +108,19 @@ def test_an_engine_may_send_back_all_the_properties_that_it_was_shown(catalog):
     with engine.transaction() as transaction:
         transaction.set_properties(engine.properties | {"team": "north"})
     assert catalog.lake.table("t").settings().properties == {"team": "north"}
+
+
+def test_java_before_iceberg_1_10_is_told_to_read_a_lone_long_key_row_by_row(catalog):
+    def is_vectorized(table, release):
+        headers = {
+            "Authorization": f"Bearer {TOKEN}",
+            "X-Client-Version": f"Apache Iceberg {release} (commit 0)",
+        }
+        url = f"{catalog.url}/v1/namespaces/default/tables/{table}"
+        properties = requests.get(url, headers=headers).json()["metadata"]["properties"]
+        return properties.get("read.parquet.vectorization.enabled") != "false"
+
+    for key in "id", "depot":
+        catalog.lake.create_table(key, SCHEMA, key=[key]).append(rows(1))
+    assert not is_vectorized("id", "1.9.2") and not is_vectorized("id", "unspecified")
+    assert is_vectorized("id", "1.10.0") and is_vectorized("depot", "1.9.2")
