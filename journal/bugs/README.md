@@ -330,6 +330,7 @@ One that is marked open may be so only in part, and its file says which.
 - [Ordinary changes of columns by an engine were refused](engines-changes-of-columns.md)
 - [Spark could not read an imported file of pyarrow's that has booleans](imported-booleans.md)
 - [`to_pandas` rounded long integers beside a null](to-pandas-rounded-long-integers.md)
+- N12: [Spark with Iceberg before 1.10 could not read a lone `int64` key](N12-old-spark-and-delta-keys.md)
 - N12: [Trino could not create a table](N12-trino-could-not-create-a-table.md)
 - N13: [Kafka Connect's sink was refused only after it had moved past its records](N13-kafka-connect-skipped-records.md)
 - [Trino's insert doubled a key that it had found free](trino-doubled-a-key.md)
