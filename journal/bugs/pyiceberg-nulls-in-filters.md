@@ -14,6 +14,7 @@ Every file counts, and not only those that it rewrote, since a row that it wrong
 **Test.** `python/tests/engines/test_pyiceberg_nulls.py`.
 
 **Cost.** Each delete reads the columns whose bounds allow a null, until it finds one. The check then reads the filter's columns. An upsert into a table with nulls and no key has to be written as an overwrite with its filter.
+In a debug build, one run each, a whole delete of one row took 0.5, 1.2 and 4.4 s from a file of 10,000, 100,000 and a million rows.
 
 **Tried.** In PyIceberg's own SQLite catalog, eight filters matched and left the very same rows as in ours. The filter is applied to rows in memory, which no form of file or of statistics steers.
 Only where the file's type was the cause could we help: [a widened column](files-from-before-a-change-of-columns.md).

@@ -316,7 +316,8 @@ class PyIcebergDelete(PyIceberg):
         version = table.version()
         try:
             with warnings.catch_warnings(action="ignore"):  # It warns if nothing matches.
-                self.table.refresh().delete(case.build(self.comparison))
+                given = {"ledgerline.replaces": case.sql()}
+                self.table.refresh().delete(case.build(self.comparison), given)
             return table.scan().to_arrow()
         finally:
             table.restore(version)
