@@ -74,7 +74,10 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
         },
         Request::Write(write) => match check(state, tail, write) {
             Ok(()) => {
-                let Write { id, action, part, after, .. } = write.clone();
+                let Write { id, mut action, part, after, .. } = write.clone();
+                if let Action::Change(change) = &mut action {
+                    *change = change.accepted();
+                }
                 let is_ahead = (state.time..state.time + ORDER_LEAD).contains(&after);
                 let time = is_ahead.then(|| after.next());
                 Admission::Append(Record::Accepted { id, action, part, time })
@@ -106,10 +109,25 @@ fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
     check_queue(state, change, write.basis.as_ref())?;
     let basis = write.basis.as_ref();
     let suspects = check_write(state, change.map(Arc::as_ref), basis)?;
-    match basis.filter(|_| !suspects.is_empty()) {
-        Some(basis) => check_commits(tail, change, basis),
-        None => Ok(()),
+    if let Some(basis) = basis.filter(|_| !suspects.is_empty()) {
+        check_commits(tail, change, basis)?;
     }
+    change.map_or(Ok(()), |change| check_left_out(state, change))
+}
+
+/// A change by key must not put nulls in place of values that it leaves out (R15).
+fn check_left_out(state: &State, change: &Change) -> Result<(), Obstacle> {
+    let table = &state.table;
+    let Some((left_out, definition)) = change.left_out.as_ref().zip(table.definition.as_ref())
+    else {
+        return Ok(());
+    };
+    let must_read = Refusal::Conflict(table.mark.version, Reason::ReadChanged);
+    require(!table.may_have_values_in(left_out), must_read)?;
+    let ids = BTreeSet::from_iter(left_out.among(definition).iter().map(|field| field.id));
+    let mut ahead = queued_changes(state).filter(|_| !ids.is_empty());
+    let filler = ahead.find(|(_, theirs)| theirs.fills(definition).any(|id| ids.contains(&id)));
+    filler.map_or(Ok(()), |(entry, _)| Err(Obstacle::Blocked(entry.undecided())))
 }
 
 /// A request that does not name a feature comes from a writer that would misuse the table, or has

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{self, Area};
 use crate::{
-    Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, List,
+    Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut, List,
     Position, RequestId, RowId, SetEdit, Table, TableId, Time, Version,
 };
 
@@ -212,7 +212,10 @@ pub struct Change {
     /// Makes it a change by key, which takes rows away in no other way. It claims these keys.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub by_key: Option<ByKey>,
-    /// Present if its writer gave `since`.
+    /// In a request for a change by key: it is refused if any of these fields may hold a value.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub left_out: Option<LeftOut>,
+    /// Present if its writer gave `since`, or copied values from the rows that it replaces.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub guard: Option<Guard>,
     /// The keys of all the new rows that it does not claim, if they are few. They claim nothing, and
@@ -265,7 +268,7 @@ impl Change {
             && self.revive.is_empty()
             && self.kill.is_none()
             && self.retire.is_none()
-            && self.keys.is_none()
+            && (self.keys.is_none() || self.left_out.is_some())
             && self.resolves.is_none()
             && self.replaces.is_none())
     }
@@ -346,6 +349,7 @@ impl Change {
             && self.resolves.is_some() == (self.operation == Operation::Resolve)
             && (self.resolves.is_none() || self.add.is_empty() && self.remove.is_empty())
             && (self.by_key.is_none() || !self.needs_basis() && !self.operation.keeps_rows())
+            && (self.left_out.is_none() || self.by_key.is_some())
             && !self.nests_too_deep()
     }
 

@@ -24,6 +24,7 @@ pub mod feature;
 mod ids;
 mod inbox;
 pub mod layout;
+mod left_out;
 mod limits;
 mod list;
 mod manifest;
@@ -62,6 +63,7 @@ pub use ids::{
     Version,
 };
 pub use inbox::{Board, PROMISE, Post};
+pub use left_out::LeftOut;
 pub use limits::{DEEPEST_NESTING, check_limits};
 pub use list::List;
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};

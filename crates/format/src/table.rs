@@ -8,7 +8,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Commit, Definition, FileId, FileName, Mark, Operation, Pin, Position, RequestId,
+    Change, ColumnId, Commit, Definition, FileId, FileName, Mark, Operation, Pin, Position, RequestId,
     Reservations, RowId, Swept, TableId, Time, Version, pairs,
 };
 
@@ -60,6 +60,9 @@ pub struct Table {
     pub last_resolve: Version,
     /// The commits that are restores, from [`Swept::oldest`] on.
     pub restores: OrdSet<Version>,
+    /// In a table with a key: fields that are known never to have held a value. To forget one is safe.
+    #[serde(default, skip_serializing_if = "OrdSet::is_empty")]
+    pub unfilled: OrdSet<ColumnId>,
     /// The named writers.
     pub streams: OrdMap<String, Stream>,
     /// The pins in force, by id.
@@ -142,6 +145,7 @@ impl Table {
             Mark { version, time: time.max(self.mark.time.next()), lake: lake.max(self.mark.lake) };
         let (first_file, first_row) = (self.next_file, self.next_row);
         self.mark = mark;
+        self.unfilled = self.unfilled_after(&change);
         self.note_files(&change);
         self.note_effects(request, &change);
         Commit { mark, request, tables, change, first_file, first_row }
