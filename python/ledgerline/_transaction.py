@@ -123,8 +123,8 @@ class TransactionTable(RowWrites[None]):
         """Uploads rows without adding them."""
         return self._table.stage(self._taken(rows))
 
-    def _write(self, call: _native.Feed, rows: Rows, *, needs_all: bool = False) -> None:
-        super()._write(call, self._taken(rows), needs_all=needs_all)
+    def _write(self, call: _native.Feed, rows: Rows, **how: bool) -> None:
+        super()._write(call, self._taken(rows), **how)
 
     def _taken(self, rows: Rows) -> Rows:
         if _spent.is_read_once(rows):

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Literal, TypeVar
 
 from . import _convert, _native, _spent
 from ._convert import Assignments, Rows
@@ -42,6 +42,7 @@ class RowWrites(ABC, Generic[Outcome]):
         self,
         rows: Rows,
         *,
+        missing: Literal["keep", "null"] = "keep",
         since: int | None = None,
         writer: str | None = None,
         sequence: int | None = None,
@@ -49,11 +50,12 @@ class RowWrites(ABC, Generic[Outcome]):
     ) -> Outcome:
         """Writes rows in place of those with the same keys. No key may be given twice.
 
-        It reads nothing, and of two that race the later version wins. With `since`, it is refused
-        if any of its keys has changed after that version.
+        Columns that it leaves out keep their values, unless `missing` is `"null"`. It reads the old
+        rows only if those columns may hold any. Of two that race, the later version wins. With
+        `since`, it is refused if any of its keys has changed after that version.
         """
         to = _since(self._writer(writer, sequence, epoch), since)
-        return self._write(to.upsert(), rows)
+        return self._write(to.upsert(str(missing)), rows, keeps=missing == "keep")
 
     def delete(
         self,
@@ -83,6 +85,7 @@ class RowWrites(ABC, Generic[Outcome]):
         rows: Rows,
         deleted: str | None = None,
         *,
+        missing: Literal["keep", "null"] = "keep",
         since: int | None = None,
         writer: str | None = None,
         sequence: int | None = None,
@@ -91,12 +94,12 @@ class RowWrites(ABC, Generic[Outcome]):
         """Applies a batch of changes by key as one commit. A key's last row wins.
 
         `deleted` names a boolean column beside the table's. A row in which it is true deletes its
-        key, and needs no other value. The rest are upserted.
+        key, and needs no other value. The rest are upserted, and `missing` is as in `upsert`.
         """
         if not isinstance(deleted, str | None):
             raise InvalidInputError(f"deleted must be a column's name, not {deleted!r}")
         to = _since(self._writer(writer, sequence, epoch), since)
-        return self._write(to.apply(deleted), rows)
+        return self._write(to.apply(deleted, str(missing)), rows, keeps=missing == "keep")
 
     def update(
         self,
@@ -134,8 +137,8 @@ class RowWrites(ABC, Generic[Outcome]):
         call = to.overwrite(_convert.optional_condition(where), allow_empty)
         return self._write(call, rows, needs_all=True)
 
-    def _write(self, call: _native.Feed, rows: Rows, *, needs_all: bool = False) -> Outcome:
-        return self._outcome(feed(call, rows, needs_all=needs_all))
+    def _write(self, call: _native.Feed, rows: Rows, **how: bool) -> Outcome:
+        return self._outcome(feed(call, rows, **how))
 
     @abstractmethod
     def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer: ...

@@ -59,9 +59,9 @@ impl Writer {
         run(py, either!(to.commit(staged)))
     }
 
-    fn upsert(&self) -> PyResult<Feed> {
-        let to = self.0.get()?.clone();
-        Ok(Feed::new(|rows| either!(to.upsert(rows))))
+    fn upsert(&self, missing: &str) -> PyResult<Feed> {
+        let (to, missing) = (self.0.get()?.clone(), missing.parse().map_err(raise)?);
+        Ok(Feed::new(|rows| either!(to.upsert(rows.missing(missing)))))
     }
 
     fn delete_keys(&self) -> PyResult<Feed> {
@@ -69,9 +69,9 @@ impl Writer {
         Ok(Feed::new(|keys| either!(to.delete_keys(keys))))
     }
 
-    fn apply(&self, deleted: Option<String>) -> PyResult<Feed> {
-        let to = self.0.get()?.clone();
-        Ok(Feed::new(|rows| either!(to.apply(rows, deleted.as_deref()))))
+    fn apply(&self, deleted: Option<String>, missing: &str) -> PyResult<Feed> {
+        let (to, missing) = (self.0.get()?.clone(), missing.parse().map_err(raise)?);
+        Ok(Feed::new(|rows| either!(to.apply(rows.missing(missing), deleted.as_deref()))))
     }
 
     fn since(&self, version: Version) -> PyResult<Self> {

@@ -1,8 +1,10 @@
 //! Bounds, from Parquet's statistics or from rows.
 
-use arrow::array::{ArrayRef, RecordBatch};
+use std::collections::BTreeSet;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::Field as ArrowField;
-use ledgerline_format::{Bounds, ColumnBounds, Field, Type, Value};
+use ledgerline_format::{Bounds, ColumnBounds, ColumnId, Field, Type, Value};
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::file::metadata::ParquetMetaData;
 
@@ -15,6 +17,8 @@ use crate::value::{Cell, for_each, value_at};
 const SHORT_BYTES: usize = 16;
 /// Keys and partitions often differ only after a long prefix.
 const LONG_BYTES: usize = 64;
+/// A file names at most this many fields, the newest, only to say that they hold no value.
+const MOST_EMPTY: usize = 64;
 
 /// What each row group holds of `field`, which is the file's top-level column `root`.
 pub fn by_row_group(
@@ -103,6 +107,31 @@ pub fn batch_bounds(shape: &Shape, batch: &RecordBatch) -> Bounds {
         !is_nested(&field.kind) && !matches!(field.kind, Type::Float32 | Type::Float64)
     };
     Bounds(fields.filter(ordered).filter_map(column).collect())
+}
+
+/// Notes the columns, and fields of structs, in which some rows may have a value.
+pub fn note_filled(fields: &[Field], arrays: &[ArrayRef], filled: &mut BTreeSet<ColumnId>) {
+    for (field, array) in fields.iter().zip(arrays).filter(|(_, it)| it.null_count() < it.len()) {
+        filled.insert(field.id);
+        if let (Type::Struct(members), Some(array)) = (&field.kind, array.as_struct_opt()) {
+            note_filled(members, array.columns(), filled);
+        }
+    }
+}
+
+/// Has bounds say which fields are not `filled`, so that upserts can leave those out and not read.
+pub fn add_empty(fields: &[Field], filled: &BTreeSet<ColumnId>, bounds: &mut Bounds) {
+    let (mut unseen, mut empty) = (Vec::from_iter(fields), BTreeSet::new());
+    while let Some(field) = unseen.pop() {
+        if !filled.contains(&field.id) {
+            empty.extend(bounds.get(field.id).is_none().then_some(field.id));
+        } else if let Type::Struct(members) = &field.kind {
+            unseen.extend(members);
+        }
+    }
+    let null = |column| ColumnBounds { column, min: None, max: None, nulls: true, values: false };
+    let older = empty.len().saturating_sub(MOST_EMPTY);
+    bounds.0.extend(empty.into_iter().skip(older).map(null));
 }
 
 /// A prefix is never higher than the whole. Text stays valid UTF-8.

@@ -3,19 +3,21 @@
 //! Rows pass through five stages, each with a limit: they are split by partition, wait for a row
 //! group's worth, are encoded, wait for a file's worth, and are uploaded with one put.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use ledgerline_bucket::Objects;
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{ColumnBounds, DataFile, Definition, FileName, Location, Result, TableId};
+use ledgerline_format::{
+    ColumnBounds, ColumnId, DataFile, Definition, FileName, Location, Result, TableId,
+};
 use parquet::basic::{Compression, ZstdLevel};
 
 use crate::encode::{self, Encoder, Group};
 use crate::partition::Share;
 use crate::work::{Task, compute, parallelism};
-use crate::{Shape, checksums, invalid, partition};
+use crate::{Shape, checksums, invalid, partition, stats};
 
 const SLICE_ROWS: usize = 64 << 10;
 const SLICE_BYTES: u64 = 8 << 20;
@@ -114,6 +116,8 @@ pub struct Writer {
     groups: Piles<Group>,
     uploading: VecDeque<(u64, Task<DataFile>)>,
     files: Vec<DataFile>,
+    /// In a table with a key: the fields in which it has been given a value.
+    filled: Option<BTreeSet<ColumnId>>,
 }
 
 impl Writer {
@@ -123,6 +127,7 @@ impl Writer {
             folder,
             target_bytes: options.target_bytes.max(1),
             encoder: Arc::new(Encoder::new(shape.clone(), options)?),
+            filled: (!shape.definition().key.is_empty()).then(BTreeSet::new),
             shape,
             splitting: VecDeque::new(),
             rows: Piles::EMPTY,
@@ -143,6 +148,9 @@ impl Writer {
 
     /// Writes rows that are in the table's shape, with a column of row ids if those are stored.
     pub async fn write_shaped(&mut self, batch: &RecordBatch) -> Result<()> {
+        if let Some(filled) = &mut self.filled {
+            stats::note_filled(&self.shape.definition().fields, batch.columns(), filled);
+        }
         for slice in slices(batch).filter(|slice| slice.num_rows() > 0) {
             let shape = self.shape.clone();
             if shape.definition().partition_by.is_empty() {
@@ -174,6 +182,10 @@ impl Writer {
         }
         for (_, upload) in self.uploading {
             self.files.push(upload.await?);
+        }
+        if let Some(filled) = &self.filled {
+            let fields = &self.shape.definition().fields;
+            self.files.iter_mut().for_each(|it| stats::add_empty(fields, filled, &mut it.bounds));
         }
         Ok(self.files)
     }

@@ -10,8 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{self, Area};
 use crate::{
-    Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut, List,
-    Position, RequestId, RowId, SetEdit, Table, TableId, Time, Version,
+    Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut,
+    List, Position, RequestId, RowId, SetEdit, Table, TableId, Time, Version,
 };
 
 /// Where a data file lies.

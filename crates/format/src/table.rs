@@ -8,8 +8,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, ColumnId, Commit, Definition, FileId, FileName, Mark, Operation, Pin, Position, RequestId,
-    Reservations, RowId, Swept, TableId, Time, Version, pairs,
+    Change, ColumnId, Commit, Definition, FileId, FileName, Mark, Operation, Pin, Position,
+    RequestId, Reservations, RowId, Swept, TableId, Time, Version, pairs,
 };
 
 /// What a table remembers of a named writer.

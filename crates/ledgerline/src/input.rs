@@ -11,6 +11,7 @@ use ledgerline_data::Batches;
 use parking_lot::Mutex;
 
 use crate::alter::is_out_of_date;
+use crate::draft::omissions::Missing;
 use crate::{Result, invalid};
 
 /// The most that is kept of a write's rows, in case it must be made again.
@@ -22,12 +23,13 @@ const NO_ROWS: &str = "this stream or iterator gave no rows, perhaps because it 
 pub struct Rows {
     pub(crate) batches: Batches,
     may_be_empty: bool,
+    pub(crate) missing: Missing,
 }
 
 impl Rows {
     /// Rows that arrive over time. An error in the stream ends the write, with nothing saved.
     pub fn stream(batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static) -> Self {
-        Self { batches: batches.boxed(), may_be_empty: false }
+        Self { batches: batches.boxed(), may_be_empty: false, missing: Missing::Keep }
     }
 
     /// Whether they may overwrite others if they are none. By default a stream may not, because
@@ -36,9 +38,14 @@ impl Rows {
         Self { may_be_empty, ..self }
     }
 
+    /// What an upsert of these rows does with the columns that they leave out.
+    pub fn missing(self, missing: Missing) -> Self {
+        Self { missing, ..self }
+    }
+
     /// The same rows, which end in an error if they are none and must not be.
     pub(crate) fn for_overwrite(self) -> Self {
-        let Self { mut batches, may_be_empty: mut may_end } = self;
+        let Self { mut batches, may_be_empty: mut may_end, .. } = self;
         Self::stream(stream::poll_fn(move |context| {
             let next = ready!(batches.poll_next_unpin(context));
             may_end |= matches!(&next, Some(Ok(batch)) if batch.num_rows() > 0);
@@ -54,6 +61,7 @@ impl Rows {
     where
         F: Future<Output = Result<T>>,
     {
+        let write = move |rows: Self| write(rows.missing(self.missing));
         let kept = Arc::new(Mutex::new(Some(Vec::new())));
         let (keeping, mut bytes) = (kept.clone(), 0);
         let mut batches = self.batches.inspect_ok(move |batch| {
@@ -81,7 +89,7 @@ impl Rows {
 
 impl From<Batches> for Rows {
     fn from(batches: Batches) -> Self {
-        Self { batches, may_be_empty: false }
+        Self { batches, may_be_empty: false, missing: Missing::Keep }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Rows that are uploaded and not yet committed.
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -9,6 +11,7 @@ use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{DataFile, KeySet, Location};
 use serde::{Deserialize, Serialize};
 
+use crate::draft::omissions::{Missing, Omissions, loosened};
 use crate::{Result, Rows, Table, TableId, invalid};
 
 const LOOKS_AT_ONCE: usize = 64;
@@ -105,21 +108,41 @@ impl Stager {
 
     /// `inspect` sees every row, in the table's shape, before it is written.
     pub async fn stage(
-        mut self,
-        Rows { mut batches, .. }: Rows,
-        mut inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
+        self,
+        rows: Rows,
+        inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
     ) -> Result<Staged> {
+        Ok(self.stage_by_key(rows.missing(Missing::Null), inspect).await?.0)
+    }
+
+    /// The same, and notes what the rows leave out if that is to be kept.
+    pub async fn stage_by_key(
+        mut self,
+        Rows { mut batches, missing, .. }: Rows,
+        mut inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
+    ) -> Result<(Staged, Arc<Omissions>)> {
         let (mut writer, mut files) = (self.writer()?, Vec::new());
+        let mut omissions = Omissions::default();
         let mut keys = (!self.shape.definition().key.is_empty()).then(Vec::new);
         while let Some(batch) = batches.try_next().await? {
-            for slice in slices(&batch) {
+            for mut slice in slices(&batch) {
+                let keeps = missing == Missing::Keep;
+                let notes = keeps.then(|| Omissions::take_notes(&self.shape, &mut slice)).flatten();
                 let mut shaped = self.shape.conform(&slice);
                 if shaped.is_err() && std::mem::take(&mut self.may_be_stale) {
                     self.shape = Shape::new(self.table.definition().await?);
                     files = std::mem::replace(&mut writer, self.writer()?).finish().await?;
                     shaped = self.shape.conform(&slice);
                 }
+                let lacked_required = omissions.lacks_required;
+                let kinds = keeps.then(|| omissions.classify(&self.shape, &slice, notes.as_ref()));
+                if omissions.lacks_required && !lacked_required {
+                    (self.shape, self.may_be_stale) = (loosened(&self.shape), false);
+                    files.extend(std::mem::replace(&mut writer, self.writer()?).finish().await?);
+                    shaped = self.shape.conform(&slice);
+                }
                 let shaped = shaped?;
+                omissions.remember(&self.shape, &shaped, kinds.unwrap_or_default())?;
                 inspect(&self.shape, &shaped)?;
                 keys.take_if(|keys| keys.len() + shaped.num_rows() > MOST_LISTED_KEYS);
                 if let Some(keys) = &mut keys {
@@ -129,7 +152,8 @@ impl Stager {
             }
         }
         files.extend(writer.finish().await?);
-        Ok(Staged { table: self.table.id, files, keys: keys.map(KeySet::from_iter), by: None })
+        let keys = keys.map(KeySet::from_iter);
+        Ok((Staged { table: self.table.id, files, keys, by: None }, Arc::new(omissions)))
     }
 
     /// Stages the rows of an overwrite, which must all lie in its range.

@@ -139,7 +139,8 @@ impl Table {
 
     /// Writes rows in place of those with the same keys. No key may be given twice.
     ///
-    /// This reads nothing, and no change of rows refuses it: of two that race, the later version wins.
+    /// No change of rows refuses it: of two that race, the later version wins. Columns that it leaves
+    /// out [keep their values](Rows::missing), and it reads the old rows only if those may hold any.
     pub async fn upsert(&self, rows: impl Into<Rows>) -> Result<Commit> {
         self.change_by_key(Keyed::Upsert, rows.into()).await
     }

@@ -84,7 +84,7 @@ impl Insert {
         Ok(Self { table: plain_name(&name)?, how, columns, query })
     }
 
-    /// The rows to write, with all the columns of `schema`.
+    /// The rows to write. They have all the columns of `schema`, but for those that an upsert keeps.
     pub async fn plan(self, schema: &Schema, engine: &Engine) -> Result<LogicalPlan> {
         let mut fields: Vec<Field> = Vec::new();
         for name in &self.columns {
@@ -99,6 +99,9 @@ impl Insert {
             fields.extend(schema.fields().iter().map(|field| (**field).clone()));
         }
         let given = fitted(self.query, &fields, engine).await?;
+        if self.how == InsertOp::Replace {
+            return Ok(given);
+        }
         let all = schema.fields().iter().map(|field| match fields.contains(field) {
             true => Expr::Column(Column::new_unqualified(field.name())),
             false => cast(lit(ScalarValue::Null), field.data_type().clone()).alias(field.name()),

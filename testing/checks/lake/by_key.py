@@ -1,4 +1,4 @@
-"""Changes by key that read nothing, and reads by key, among everyone else's writes."""
+"""Changes and reads by key, among everyone else's writes."""
 
 import random
 
@@ -7,7 +7,7 @@ import numpy as np
 from ..record import now
 from .actors import Actor
 from .client import new_tag
-from .tables import COUNTERS, HOT, YARDS
+from .tables import ACCOUNTS, BANKS, COUNTERS, HOT, YARDS
 
 
 class Changer(Actor):
@@ -18,6 +18,8 @@ class Changer(Actor):
     def turn(self):
         if random.random() < 0.1:
             return self.clobber(random.choice(HOT))
+        if random.random() < 0.25:
+            return self.retag(random.choice(BANKS))
         name = random.choice(HOT + HOT + YARDS)
         keys = self.options.merge_keys if name in HOT and random.random() < 0.5 else 12
         low, count = COUNTERS + random.randrange(4 * keys), int(min(keys, 2000) ** random.random())
@@ -29,6 +31,14 @@ class Changer(Actor):
 
     def _recent(self, name, versions):
         return max(1, self.client.table(name).version() - random.randrange(versions))
+
+    def retag(self, name):
+        """An upsert that leaves out the balances, which transfers are changing meanwhile."""
+        count = random.randint(1, 3)
+        low = random.randint(0, ACCOUNTS - count)
+        since = self._recent(name, 8) if random.random() < 0.2 else None
+        self.client.write(name, ["retag", low, count], since=since)
+        self.get(name, {"low": low, "count": count})
 
     def clobber(self, name):
         """A stale upsert of an appended key. A large append does not list its keys."""

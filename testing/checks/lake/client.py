@@ -48,6 +48,8 @@ def send(target, tag, step, **token):
             return target.apply(rows.applied(tag, low, count, n), deleted="gone", **token)
         case ["remove", low, count]:
             return target.delete(keys={"id": np.arange(low, low + count)}, **token)
+        case ["retag", low, count]:
+            return target.upsert({"id": np.arange(low, low + count), "tag": [tag] * count}, **token)
         case ["clobber", lane, earlier]:
             return target.upsert(rows.appended(earlier, lane, 1) | {"tag": [tag]}, **token)
         case ["bump", low, count]:

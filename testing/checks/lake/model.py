@@ -32,7 +32,7 @@ class Model:
         if step[0] == "clobber":
             return True
         verb, low, count = step[:3]
-        last = CLAIMED if verb in ("put", "apply", "remove") else TOUCHED
+        last = CLAIMED if verb in ("put", "apply", "remove", "retag") else TOUCHED
         touched = (self._range(low, count)[last] > saw) | (self._restored > saw)
         if verb in ("bump", "add", "delete"):
             touched &= self._at(saw, low, count)[TAG] != 0
@@ -54,6 +54,8 @@ class Model:
             case ["remove", low, count]:
                 self._set(version, low, self._range(low, count)[TAG] != 0, 0, 0)
                 self._range(low, count)[CLAIMED] = version
+            case ["retag", low, count]:
+                self._set(version, low, np.full(count, True), tag, self._range(low, count)[N])
             case ["bump", low, count]:
                 self.apply(version, tag, ["add", low, count, 1], saw)
             case ["add", low, count, amount]:

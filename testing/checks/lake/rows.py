@@ -10,6 +10,7 @@ that are changed by key, and lanes 1 and up hold appended ones. A write is a lis
     ["restore", version]             ["read", low, count]       a serializable transaction's read
     ["apply", low, count, n]         upserts keys, but deletes every second one
     ["remove", low, count]           deletes by key, and reads nothing
+    ["retag", low, count]            upserts keys that have rows, and leaves out all but the tag
     ["clobber", lane, tag]           upserts a key of an append, with a `since` from before it
 """
 

@@ -134,7 +134,7 @@ def conflicts(history):
         if lost and verbs == {"append"} and not attempt["token"]:
             yield f"an append lost a conflict: {history.writes[attempt['tag']]}"
         lone = attempt.get("face", "python") == "python" and "saw" not in attempt
-        if lost and lone and verbs <= {"put", "apply", "remove"}:
+        if lost and lone and verbs <= {"put", "apply", "remove", "retag"}:
             yield f"a change by key that read nothing lost: {history.writes[attempt['tag']]}"
 
 

@@ -21,7 +21,7 @@ FACE_FAULTS = "kill_node,lost_replies,kill_client,kill_server,stop_server"
 MEDDLED = "--keepers 1 --cold 1 --couriers 1 --historians 1 --doubters 2 --engines 1"
 RUNS = {
     "store": f"{QUICK} --processes 2 --faults {STORE_FAULTS}",
-    "lake": f"{QUICK} {SMALL} --faults {LAKE_FAULTS} {ZOMBIES}",
+    "lake": f"{QUICK} {SMALL} --changers 2 --faults {LAKE_FAULTS} {ZOMBIES}",
     "faces": f"{QUICK} {SMALL} {FACES} --faults {FACE_FAULTS}",
     "newcomers": f"{QUICK} {SMALL} --newcomers 1 --faults kill_node,lost_replies,late_puts",
     "meddling": f"{QUICK} {SMALL} {MEDDLED} --faults meddling",

@@ -66,6 +66,12 @@ impl Entry {
             else {
                 continue;
             };
+            if let Type::Struct(_) | Type::List(_) | Type::FixedList(..) | Type::Map { .. } =
+                field.kind
+            {
+                // Iceberg has counts only for primitive fields.
+                continue;
+            }
             nulls.push((field.id, if bounds.nulls { file.rows } else { 0 }));
             if trusts_text && matches!(field.kind, Type::String | Type::Binary) {
                 continue;

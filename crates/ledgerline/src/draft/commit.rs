@@ -12,6 +12,7 @@ use ledgerline_format::{
 };
 
 use super::Draft;
+use super::partial::Tries;
 use super::rows::MOST_BOUNDS;
 use super::since::commit_in_doubt;
 use crate::alter::is_out_of_date;
@@ -40,7 +41,8 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
     };
     drafts.iter().try_for_each(Draft::check_spared)?;
     let writer = written.table.lake.writer().clone();
-    try_join_all(drafts.iter_mut().map(Draft::drop_own_dead_rows)).await?;
+    let mut tries = Tries::begin();
+    try_join_all(drafts.iter_mut().map(Draft::prepare)).await?;
     let mut is_in_doubt = false;
     let saved = loop {
         let result = match is_in_doubt {
@@ -50,6 +52,10 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
         match result {
             Err(Error::Conflict { reason: Reason::NewRows, .. }) if !is_in_doubt => {
                 is_in_doubt = true
+            }
+            Err(error) if Tries::can_answer(&drafts, &error) => {
+                Box::pin(tries.answer(&writer, &mut drafts, &error)).await?;
+                is_in_doubt = false;
             }
             Err(Error::Conflict { reason: Reason::SameFile, .. })
                 if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
@@ -89,7 +95,7 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
 
 impl Draft {
     /// The draft's own rows have no ids yet to be killed by, so their files are written again.
-    async fn drop_own_dead_rows(&mut self) -> Result<()> {
+    pub(super) async fn drop_own_dead_rows(&mut self) -> Result<()> {
         if self.overlay.killed.range_cardinality(Overlay::FIRST_ID..) == 0 {
             return Ok(());
         }
@@ -131,12 +137,14 @@ impl Draft {
     pub(super) fn edit(&self) -> Result<Edit> {
         let read =
             Some(self.reads.lock().clone()).filter(|reads| !reads.is_empty()).map(Filter::Or);
-        let seen = self.base.iter().map(|base| base.mark.version).chain(self.since).min();
+        let seen = self.base.iter().map(|base| base.mark.version).chain(self.since);
+        let change =
+            self.change()?.map(|it| self.condition().into_iter().fold(it, Change::leaving_out));
         Ok(Edit {
             table: self.table.id,
             name: self.table.name().to_owned(),
-            change: self.change()?.map(Arc::new),
-            basis: seen.map(|version| Basis { version, read }),
+            change: change.map(Arc::new),
+            basis: seen.chain(self.filled_at).min().map(|version| Basis { version, read }),
         })
     }
 

@@ -11,13 +11,15 @@ use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
 use ledgerline_data::{Batches, KeyCollector, Keys, key_hashes, slices};
-use ledgerline_format::{DataFile, IdSet};
+use ledgerline_format::{DataFile, IdSet, LeftOut};
 
 use super::Draft;
+use super::omissions::{Missing, Omissions};
+use super::partial::Given;
 use crate::stage::Stager;
-use crate::{Operation, Plan, Result, Rows, Version, invalid};
+use crate::{Operation, Plan, Result, Rows, Staged, Version, invalid};
 
-/// `apply` picks each key's last row among this much of its input at a time.
+/// So much of a write's rows is held at a time, to pick each key's last row or to add old values.
 const CHUNK_BYTES: usize = 64 << 20;
 
 /// What the rows of a change by key mean.
@@ -32,17 +34,27 @@ pub enum Keyed<'a> {
 }
 
 /// The keys of one write, and the files of its new rows.
-struct Written {
+#[derive(Clone, Debug)]
+pub(super) struct Written {
     keys: Arc<Keys>,
-    files: Vec<DataFile>,
+    pub files: Vec<DataFile>,
     /// The revision by whose column names the keys were given.
-    revision: u32,
+    pub revision: u32,
+    /// Empty if what its rows leave out is to be null.
+    pub omissions: Arc<Omissions>,
 }
 
 /// A change by key whose rows are uploaded. Each chunk comes after those before it.
+#[derive(Clone, Debug)]
 pub(crate) struct KeyedWrite {
     operation: Operation,
-    chunks: Vec<Written>,
+    pub(super) chunks: Vec<Written>,
+}
+
+impl KeyedWrite {
+    pub(super) fn left_out(&self) -> Option<LeftOut> {
+        self.chunks.iter().filter_map(|chunk| chunk.omissions.left_out()).reduce(LeftOut::union)
+    }
 }
 
 impl Keyed<'_> {
@@ -55,7 +67,7 @@ impl Keyed<'_> {
                 let mut chunks = Vec::new();
                 loop {
                     let (chunk, is_last) = next_chunk(&mut rows.batches).await?;
-                    chunks.push(last_rows(stager.clone(), &chunk, deleted).await?);
+                    chunks.push(last_rows(stager.clone(), &chunk, deleted, rows.missing).await?);
                     if is_last {
                         break (Operation::Merge, chunks);
                     }
@@ -86,16 +98,12 @@ impl Draft {
         if let Some(version) = since {
             self.check_exists(version).await?;
         }
-        let KeyedWrite { operation, chunks } = change;
-        match <[_; 1]>::try_from(chunks) {
-            Ok([written]) => self.replace(written, operation).await?,
-            Err(chunks) => {
-                let mut draft = self.clone();
-                for written in chunks {
-                    draft.replace(written, operation).await?;
-                }
-                *self = draft;
-            }
+        if change.chunks.len() == 1 {
+            self.replace(change).await?;
+        } else {
+            let mut draft = self.clone();
+            draft.replace(change).await?;
+            *self = draft;
         }
         self.since = self.since.into_iter().chain(since).min();
         Ok(())
@@ -111,24 +119,46 @@ impl Draft {
     }
 
     /// Takes away the rows that have these keys so far, and adds the new ones.
-    async fn replace(&mut self, written: Written, operation: Operation) -> Result<()> {
-        let Written { keys, files, revision } = written;
-        let noted = keys.clone();
+    async fn replace(&mut self, write: KeyedWrite) -> Result<()> {
         if self.base.is_some() {
-            let view = self.view().await?;
-            // The draft may have come to read its table while these keys were gathered.
-            if !view.definition().accepts_keys(revision) {
-                return Err(self.other_definition(view.version()));
-            }
-            let removals = super::rows::with_keys(&view, &keys, |_| true).await?;
-            self.kill(removals);
-        } else {
-            let own = self.own_rows_with(&keys).await?;
-            Arc::make_mut(&mut self.overlay).killed |= own;
-            self.unread.push((keys, revision));
+            return self.replace_read(Box::pin(self.fill(write)).await?).await;
         }
-        self.by_key.push(noted);
-        self.record(operation, files);
+        let lacks_required = write.chunks.iter().any(|chunk| chunk.omissions.lacks_required);
+        // A transaction must learn now, and not as it commits, that a required value is not to be had.
+        let laid = match lacks_required && self.cut.is_some() {
+            true => Box::pin(self.fill(write.clone())).await?,
+            false => write.clone(),
+        };
+        self.replace_unread(laid).await?;
+        self.must_fill |= lacks_required;
+        self.given.push(Given::ByKey(write));
+        Ok(())
+    }
+
+    async fn replace_read(&mut self, write: KeyedWrite) -> Result<()> {
+        for Written { keys, files, .. } in write.chunks {
+            let removals = super::rows::with_keys(&self.view().await?, &keys, |_| true).await?;
+            self.kill(removals);
+            self.by_key.push(keys);
+            self.record(write.operation, files);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn replace_unread(&mut self, write: KeyedWrite) -> Result<()> {
+        let earlier = self.overlay.added.last().map_or(0, |live| *live.row_range().end());
+        let newest = self.overlay.added.iter().map(|live| live.file.revision).max();
+        for Written { keys, files, revision, omissions } in write.chunks {
+            let own = self.own_rows_with(&keys).await?;
+            // No committer sees the values of the draft's own rows that this write replaces.
+            let is_stale = files.iter().any(|file| Some(file.revision) < newest);
+            self.must_fill |= own.min().is_some_and(|row| row <= earlier)
+                && omissions.left_out().is_some_and(|it| is_stale || !it.fields.is_empty());
+            Arc::make_mut(&mut self.overlay).killed |= own;
+            self.unread.push((keys.clone(), revision));
+            self.by_key.push(keys);
+            self.record(write.operation, files);
+        }
         Ok(())
     }
 
@@ -148,9 +178,10 @@ impl Draft {
 /// The rows go straight to their files, and only their keys' hashes stay in memory.
 async fn upserts(stager: Stager, rows: Rows) -> Result<Written> {
     let mut collector = KeyCollector::new(&stager.shape)?;
-    let staged = stager.stage(rows, |shape, batch| collector.add(shape, batch)).await?;
+    let (staged, omissions) =
+        stager.stage_by_key(rows, |shape, batch| collector.add(shape, batch)).await?;
     let revision = collector.revision();
-    Ok(Written { keys: Arc::new(collector.finish()?), files: staged.files, revision })
+    Ok(Written { keys: Arc::new(collector.finish()?), files: staged.files, revision, omissions })
 }
 
 async fn deletes(mut stager: Stager, Rows { mut batches, .. }: Rows) -> Result<Written> {
@@ -161,8 +192,8 @@ async fn deletes(mut stager: Stager, Rows { mut batches, .. }: Rows) -> Result<W
             collector.add(&stager.shape, &keys)?;
         }
     }
-    let revision = collector.revision();
-    Ok(Written { keys: Arc::new(collector.distinct()), files: Vec::new(), revision })
+    let (revision, omissions) = (collector.revision(), Arc::default());
+    Ok(Written { keys: Arc::new(collector.distinct()), files: Vec::new(), revision, omissions })
 }
 
 /// Writes each key's last row, unless that row deletes it.
@@ -170,6 +201,7 @@ async fn last_rows(
     mut stager: Stager,
     chunk: &[RecordBatch],
     deleted: Option<&str>,
+    missing: Missing,
 ) -> Result<Written> {
     let mut collector = KeyCollector::new(&stager.shape)?;
     let (mut seen, mut kept) = (HashSet::new(), Vec::new());
@@ -184,13 +216,14 @@ async fn last_rows(
     }
     kept.retain(|batch| batch.num_rows() > 0);
     kept.reverse();
-    let files = stager.stage(kept.into(), |_, _| Ok(())).await?.files;
+    let (Staged { files, .. }, omissions) =
+        stager.stage_by_key(Rows::from(kept).missing(missing), |_, _| Ok(())).await?;
     let revision = collector.revision();
-    Ok(Written { keys: Arc::new(collector.distinct()), files, revision })
+    Ok(Written { keys: Arc::new(collector.distinct()), files, revision, omissions })
 }
 
 /// The next batches, and whether they are the last.
-async fn next_chunk(batches: &mut Batches) -> Result<(Vec<RecordBatch>, bool)> {
+pub(super) async fn next_chunk(batches: &mut Batches) -> Result<(Vec<RecordBatch>, bool)> {
     let (mut chunk, mut bytes) = (Vec::new(), 0);
     while bytes < CHUNK_BYTES {
         let Some(batch) = batches.try_next().await? else { return Ok((chunk, true)) };

@@ -4,7 +4,10 @@
 //! with the earlier writes laid over it, and changes the draft only once nothing more can fail.
 
 mod commit;
+mod fill;
 mod keyed;
+pub mod omissions;
+mod partial;
 mod rows;
 mod since;
 pub mod together;
@@ -20,6 +23,7 @@ use tokio::sync::OnceCell;
 
 pub use commit::{commit, commit_one};
 pub use keyed::Keyed;
+use partial::Given;
 
 use crate::stage::{MOST_LISTED_KEYS, Stager};
 use crate::view::{Overlay, Reads};
@@ -66,6 +70,12 @@ pub struct Draft {
     unread: Vec<(Arc<Keys>, u32)>,
     /// The oldest version since which its keys must not have changed.
     since: Option<Version>,
+    /// Its writes, while it has no base.
+    given: Vec<Given>,
+    /// Whether some of those need old values whatever the table holds.
+    must_fill: bool,
+    /// The version from which its commit has copied old values.
+    filled_at: Option<Version>,
     /// The keys of all its writes by key.
     by_key: Vec<Arc<Keys>>,
     /// The keys of the rows that it appends. None if they are many, or not all known.
@@ -96,6 +106,9 @@ impl Draft {
             claims_taken: true,
             unread: Vec::new(),
             since: None,
+            given: Vec::new(),
+            must_fill: false,
+            filled_at: None,
             by_key: Vec::new(),
             appended: Some(Vec::new()),
             spent: Vec::new(),
@@ -125,6 +138,11 @@ impl Draft {
     /// The table as this draft has left it so far. From now on the draft depends on that version.
     pub async fn view(&mut self) -> Result<TableView> {
         let mut view = self.peek().await?;
+        let leaves_out = self.left_out().is_some_and(|it| !it.among(view.definition()).is_empty());
+        if leaves_out {
+            Box::pin(self.refill(view.log_view().clone())).await?;
+            view.overlay = self.overlay.clone();
+        }
         let mut removals = Vec::new();
         for (keys, _) in &self.unread {
             // Its own rows with these keys are dead already, or came later.
@@ -132,6 +150,7 @@ impl Draft {
         }
         removals.into_iter().for_each(|removals| self.kill(removals));
         self.unread.clear();
+        self.given.clear();
         self.base = Some(view.log_view().clone());
         view.overlay = self.overlay.clone();
         Ok(view)
@@ -145,23 +164,30 @@ impl Draft {
             (None, Some(cut)) => cut.get(lake).await?.view(*id, Target::Latest).await?,
             (None, None) => lake.logs().view(*id, Target::Latest).await?,
         };
-        let definition = &base.definition;
-        let fits =
-            |file: &DataFile| file.revision <= definition.revision && definition.accepts(file);
-        if !self.overlay.added.iter().all(|live| fits(&live.file))
-            || !self.unread.iter().all(|(_, revision)| definition.accepts_keys(*revision))
-        {
-            return Err(self.other_definition(base.mark.version));
-        }
-        let is_strict = self.isolation.max(definition.isolation) == Isolation::Serializable;
+        let files = self.overlay.added.iter().map(|live| &live.file);
+        self.check_fit(&base, files, self.unread.iter().map(|(_, revision)| *revision))?;
+        let is_strict = self.isolation.max(base.definition.isolation) == Isolation::Serializable;
         let mut view = TableView::new(self.table.clone(), base);
         view.overlay = self.overlay.clone();
         view.reads = is_strict.then(|| self.reads.clone());
         Ok(view)
     }
 
-    fn other_definition(&self, version: Version) -> Error {
-        Error::Conflict { table: self.table.name().to_owned(), version, reason: Reason::Definition }
+    /// Fails unless a version would read these files, and keys of these revisions, as they were meant.
+    fn check_fit<'a>(
+        &self,
+        view: &View,
+        files: impl IntoIterator<Item = &'a DataFile>,
+        keys: impl IntoIterator<Item = u32>,
+    ) -> Result<()> {
+        let definition = &view.definition;
+        let fits =
+            |file: &DataFile| file.revision <= definition.revision && definition.accepts(file);
+        if files.into_iter().all(fits) && keys.into_iter().all(|it| definition.accepts_keys(it)) {
+            return Ok(());
+        }
+        let (table, version) = (self.table.name().to_owned(), view.mark.version);
+        Err(Error::Conflict { table, version, reason: Reason::Definition })
     }
 
     /// Once the draft has read the table, it writes the columns that it saw.
@@ -191,7 +217,9 @@ impl Draft {
                 (all.len() <= MOST_LISTED_KEYS).then_some(all)
             });
         }
-        self.record(Operation::Append, staged.into_iter().flat_map(|s| s.files).collect());
+        let files = Vec::from_iter(staged.into_iter().flat_map(|staged| staged.files));
+        self.given.extend(self.base.is_none().then(|| Given::Append(files.clone())));
+        self.record(Operation::Append, files);
         Ok(())
     }
 

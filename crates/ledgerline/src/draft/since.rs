@@ -40,7 +40,7 @@ pub async fn commit_in_doubt(writer: &Writer, drafts: &[Draft]) -> Result<Saved>
 
 impl Draft {
     pub(super) fn guard(&self) -> Option<Guard> {
-        self.since?;
+        self.since.or(self.filled_at)?;
         let writes = Vec::from_iter(self.by_key.iter().filter(|keys| !keys.hashes().is_empty()));
         let mut bounds = self.taken.clone();
         let mut filters = Vec::new();

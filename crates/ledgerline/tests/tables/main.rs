@@ -11,6 +11,7 @@ mod crowds;
 mod erasure;
 mod import;
 mod index;
+mod left_out;
 mod long_rows;
 mod maintain;
 mod model;
