@@ -7,11 +7,11 @@
 //! Files from updates and upserts merge apart from appended ones. Their keys are out of load order
 //! and their rows tend to die soon, so a few of them would spoil a file's bounds and wear it out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_format::{IdSet, Location, Value};
+use ledgerline_format::{ColumnId, Field, IdSet, Location, Type, Value};
 
 use super::Effort;
 use crate::{Definition, LiveFile, Time};
@@ -25,6 +25,7 @@ const RIPE_WEIGHT: u64 = 128 * LEAST_WEIGHT;
 pub const RIPE_AGE: Duration = Duration::from_secs(30);
 /// One sort takes in at most this many times a job's files and bytes.
 const SORT_SPAN: usize = 64;
+const LONGEST_ERASURE_AGE: Duration = Duration::from_hours(28 * 24);
 
 /// Files of one partition, in load order, that are written out as one.
 pub type Group = Vec<LiveFile>;
@@ -57,6 +58,18 @@ impl Rules {
             }
             _ => true,
         }
+    }
+
+    /// Whether a file is rewritten for any deleted row or dropped field that it holds.
+    pub fn is_due_to_erase(self, definition: &Definition, live: &LiveFile) -> bool {
+        let written = match live.file.location {
+            _ if self.effort == Effort::Full => return true,
+            Location::Own(name) => name.stamp,
+            Location::Foreign { modified, .. } => modified,
+            // Nothing deletes it, so a copy would erase nothing.
+            Location::Imported(_) => return false,
+        };
+        self.now.since(written).max(written.since(self.now)) >= erasure_age(definition)
     }
 
     /// The small files of a partition that are worth merging.
@@ -134,6 +147,44 @@ impl Rules {
             }
         }
         jobs
+    }
+}
+
+/// A file keeps deleted values until it is this old, so none is rewritten more often for their sake.
+pub fn erasure_age(definition: &Definition) -> Duration {
+    definition.retention.max(definition.grace).min(LONGEST_ERASURE_AGE)
+}
+
+/// The fields, at any depth, that a table has had and no longer has.
+pub struct Dropped<'a> {
+    definition: &'a Definition,
+    /// Each with a revision that ended one of its names. The last of those dropped it.
+    fields: Vec<(ColumnId, u32)>,
+}
+
+impl<'a> Dropped<'a> {
+    pub fn from(definition: &'a Definition) -> Self {
+        let (mut unseen, mut present) = (Vec::from_iter(&definition.fields), BTreeSet::new());
+        while let Some(Field { id, kind, .. }) = unseen.pop() {
+            present.insert(*id);
+            match kind {
+                Type::Struct(members) => unseen.extend(members),
+                Type::List(item) | Type::FixedList(item, _) => unseen.push(item),
+                Type::Map { key, value } => unseen.extend([&**key, value]),
+                _ => {}
+            }
+        }
+        let gone = definition.former_names.iter().filter(|name| !present.contains(&name.id));
+        Self { definition, fields: gone.map(|name| (name.id, name.until)).collect() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.fields.is_empty()
+    }
+
+    pub fn may_be_in(&self, LiveFile { file, .. }: &LiveFile) -> bool {
+        let mut fields = self.fields.iter().filter(|(_, until)| file.revision < *until);
+        fields.any(|(id, _)| self.definition.may_be_filled_in(*id, file))
     }
 }
 

@@ -8,11 +8,14 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::{Commit, FileId, Filter, IdSet, RowId};
 
 use super::Effort;
-use super::plan::{self, Group, Rules};
-use crate::{LiveFile, Result, TableView};
+use super::plan::{self, Dropped, Group, Rules};
+use crate::{LiveFile, Result, TableView, Time};
 
-/// In the background, a table with more files is listed only when it is sure to have a worn one.
+/// In the background, a table with more files is listed only when it is sure to have a worn one,
+/// or for a search.
 const CHEAP_TO_LIST: u64 = 4096;
+/// A *search* misses no file that is due to be erased. There are so many in a [`plan::erasure_age`].
+const SEARCHES: u32 = 16;
 const LIGHT_BYTES: u64 = 32 << 20;
 pub const COUNTS_AT_ONCE: usize = 16;
 /// A file's ids are kept if they take no more than one part in so many of its length.
@@ -71,11 +74,14 @@ enum Wear {
 #[derive(Debug, Default)]
 pub struct Surveyor {
     wear: BTreeMap<FileId, Wear>,
+    /// When a search last found nothing.
+    searched: Option<Time>,
 }
 
 impl Surveyor {
-    /// Small files to merge, and worn files to rewrite alone. Only `doomed` rows wear a file in a
-    /// full run, which would never end if it went back for each row that dies meanwhile.
+    /// Small files to merge, and files to rewrite alone: those that are worn, and old ones with any
+    /// deleted value. Only `doomed` rows count in a full run, which would never end if it went back
+    /// for each row that dies meanwhile.
     pub async fn tidy(
         &mut self,
         view: &TableView,
@@ -90,7 +96,12 @@ impl Surveyor {
         if rules.effort == Effort::Full {
             dead &= doomed;
         }
-        if !dead.is_empty() && is_worth_listing(view, rules, &dead).await? {
+        let (definition, now) = (view.definition(), rules.now);
+        let (dropped, rest) = (Dropped::from(definition), plan::erasure_age(definition) / SEARCHES);
+        let searches = rules.effort != Effort::Background
+            || self.searched.is_none_or(|last| now.since(last).max(last.since(now)) >= rest);
+        let has_deleted = !dead.is_empty() || !dropped.is_empty();
+        if has_deleted && (searches || is_worth_listing(view, rules, &dead).await?) {
             files = log.files(&Filter::ALL).await?;
         }
         files.retain(|live| live.first_row < horizon.row && is_readable(view, live));
@@ -99,22 +110,45 @@ impl Surveyor {
         let mut groups: Vec<_> =
             partitions.iter().flat_map(|files| rules.merges(files, reserved)).collect();
         let busy = groups.iter().flatten().map(|live| live.id).collect::<IdSet>() | reserved;
+        let is_due =
+            |live: &LiveFile| live.id < horizon.file && rules.is_due_to_erase(definition, live);
         let files = partitions.into_iter().flatten();
-        let mut touched = Vec::from_iter(files.filter_map(|live| Touched::of(live, &dead)));
+        let (mut alone, files): (Vec<_>, _) =
+            files.partition(|it| dropped.may_be_in(it) && is_due(it));
+        if searches {
+            self.wear.retain(|_, wear| !matches!(wear, Wear::Counted { in_file: 0, .. }));
+        }
+        let is_wanted = |live: &LiveFile, dead| {
+            let is_worn = rules.is_ripe(live) && rules.is_worn(dead, live.file.rows);
+            !busy.contains(live.id) && (is_worn || dead > 0 && is_due(live))
+        };
+        alone.extend(self.with_dead_rows(view, files, &dead, is_wanted).await?);
+        if searches && !alone.iter().any(is_due) {
+            self.searched = Some(now);
+        }
+        groups.extend(alone.into_iter().filter(|it| !busy.contains(it.id)).map(|it| vec![it]));
+        Ok(groups)
+    }
+
+    /// The files that are wanted, given how many of their rows are dead.
+    async fn with_dead_rows(
+        &mut self,
+        view: &TableView,
+        files: Vec<LiveFile>,
+        dead: &IdSet,
+        is_wanted: impl Fn(&LiveFile, u64) -> bool,
+    ) -> Result<Vec<LiveFile>> {
+        let mut touched =
+            Vec::from_iter(files.into_iter().filter_map(|live| Touched::of(live, dead)));
         let ids: IdSet = touched.iter().map(|file| file.live.id).collect();
         self.wear.retain(|file, _| ids.contains(*file));
-        touched.retain(|Touched { live, in_range }| {
-            !busy.contains(live.id)
-                && rules.is_ripe(live)
-                && rules.is_worn(*in_range, live.file.rows)
-        });
+        touched.retain(|file| is_wanted(&file.live, file.in_range));
         let unknown = touched.iter().filter(|file| !self.knows(file));
-        let reads = Vec::from_iter(unknown.map(|file| read_wear(view, file, &dead)));
+        let reads = Vec::from_iter(unknown.map(|file| read_wear(view, file, dead)));
         let read: Vec<_> = stream::iter(reads).buffered(COUNTS_AT_ONCE).try_collect().await?;
         self.wear.extend(read);
-        touched.retain(|file| rules.is_worn(self.dead_in(file, &dead), file.live.file.rows));
-        groups.extend(touched.into_iter().map(|file| vec![file.live]));
-        Ok(groups)
+        touched.retain(|file| is_wanted(&file.live, self.dead_in(file, dead)));
+        Ok(touched.into_iter().map(|file| file.live).collect())
     }
 
     /// Whether it can tell how many of a file's rows are dead without a read.
@@ -155,9 +189,6 @@ fn is_readable(view: &TableView, live: &LiveFile) -> bool {
 
 /// Whether to look for worn files among the large ones too.
 async fn is_worth_listing(view: &TableView, rules: Rules, dead: &IdSet) -> Result<bool> {
-    if rules.effort != Effort::Background {
-        return Ok(true);
-    }
     let totals = view.log_view().totals().await?;
     Ok(totals.files <= CHEAP_TO_LIST || rules.is_worn(dead.len(), totals.rows))
 }

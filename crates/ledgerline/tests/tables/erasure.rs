@@ -5,7 +5,7 @@ use std::io::Read;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use ledgerline::arrow::array::{AsArray, StringArray};
+use ledgerline::arrow::array::{ArrayRef, AsArray, StringArray, StructArray};
 use ledgerline::{
     CompactOptions, Effort, Error, Isolation, Reason, Target, Token, VacuumOptions, Via,
 };
@@ -214,6 +214,77 @@ async fn a_maintainer_vacuums_an_idle_table_often_enough() {
     };
     maintainer.run(engine).await.unwrap();
     assert_eq!(places(&world).await, [].into());
+}
+
+/// One file of 100 rows that is too long to merge, with the secret in one column of its last row.
+async fn one_file(world: &World, holder: &str, options: TableOptions) -> Table {
+    let column = |name| {
+        let last = if name == holder { SECRET } else { "b" };
+        let values = (1..100).map(|row| format!("a{row}")).chain([last.to_owned()]);
+        (name, Arc::new(StringArray::from_iter_values(values)) as ArrayRef)
+    };
+    let home = StructArray::try_from(vec![column("city"), column("street")]).unwrap();
+    let columns = [column("email"), column("note"), ("home", Arc::new(home))];
+    let rows = RecordBatch::try_from_iter(columns).unwrap();
+    let properties = [("compression", "none"), ("target-bytes", "4000")];
+    let properties = properties.map(|(name, value)| (name.to_owned(), value.to_owned())).into();
+    let options = TableOptions { key: vec!["email".to_owned()], properties, ..options };
+    let table = process(world).create_table("people", &rows.schema(), &options).await.unwrap();
+    table.append(rows).await.unwrap();
+    table
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_maintainer_erases_deleted_values_by_itself() {
+    let options = TableOptions { retention: HOUR, grace: HOUR, ..TableOptions::default() };
+    for (holder, how) in
+        [("email", "where"), ("email", "key"), ("note", "note"), ("street", "home.street")]
+    {
+        let world = World::new(21);
+        let table = one_file(&world, holder, options.clone()).await;
+        match how {
+            "where" => table.delete(sql("email > 'z'")).await,
+            "key" => table.delete_keys(emails(&[SECRET])).await,
+            path => table.drop_column(path).await,
+        }
+        .unwrap();
+        assert!(places(&world).await.contains("data -"));
+        process(&world).maintainer().run(sleep(2 * HOUR)).await.unwrap();
+        wait_out(&table, ERASURE_DAYS, u32::MAX).await;
+        assert_eq!(places(&world).await, [].into(), "{how}");
+        // One compaction, after a resolve if one was needed.
+        assert_eq!(table.version().await, Ok(3 + u64::from(how == "key")));
+        assert_eq!(count(&table).await, 100 - u64::from(holder == "email"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_default_compaction_rewrites_a_file_for_one_deleted_row_once_it_is_old() {
+    let table = one_file(&World::new(22), "email", TableOptions::default()).await;
+    for email in ["a1", "a2"] {
+        table.delete_keys(emails(&[email])).await.unwrap();
+        for (days, dropped) in [(27, 0), (2, 1)] {
+            sleep(days * DAY).await;
+            assert_eq!(
+                table.compact(CompactOptions::default()).await.unwrap().rows_dropped,
+                dropped
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_compaction_rewrites_just_the_files_that_hold_a_dropped_field() {
+    let table = one_file(&World::new(23), "street", TableOptions::default()).await;
+    table.add_column(&Field::new("age", DataType::Int64, true)).await.unwrap();
+    table.rename_column("home.street", "road").await.unwrap();
+    for (path, files) in [("age", 0), ("home.road", 1)] {
+        table.drop_column(path).await.unwrap();
+        for files in [files, 0] {
+            let full = CompactOptions { effort: Effort::Full, ..Default::default() };
+            assert_eq!(table.compact(full).await.unwrap().files_removed, files, "{path}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
