@@ -38,6 +38,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [data-path.md](data-path.md): rows to Parquet and back, and the damage that Parquet's decoder does not notice.
 - [row-changes.md](row-changes.md): deletes, upserts and overwrites by row id.
 - [changes-by-key.md](changes-by-key.md): upserts that read nothing, and what it takes to keep every reader exact until they are resolved.
+- [partial-upserts.md](partial-upserts.md): keeping the columns that an upsert leaves out, with no read while they are empty and no feature.
 - [key-index.md](key-index.md): one row from fifty million in a few requests, by an index that names files and not versions.
 - [named-keys.md](named-keys.md): a delete that missed an upsert of its key, and which stale files a reused name refuses.
 - [compaction.md](compaction.md): forty compactors share a table with no coordinator.

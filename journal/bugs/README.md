@@ -101,6 +101,7 @@ One that is marked open may be so only in part, and its file says which.
 - S5: [Erased rows stayed: in a dropped table, behind an unfinished pin, after the grace was raised, and in a killed sort's files](S5-erased-rows-stayed.md)
 - S6: [By default any reader opened whatever address a writer had "imported", local paths too](S6-readers-opened-any-import.md)
 - S7: [A file or key set named under a clock far ahead outlived the bound on erasure](S7-named-far-ahead.md)
+- N10: [Deleted rows and dropped columns could stay in the bucket for ever](N10-deleted-values-stay.md)
 - N8: [Any user of the machine could drop a table through the catalog](N8-other-users-of-the-machine.md)
 - N9: [Keys in `storage_options` went out with the environment's session token](N9-credentials-from-two-sources.md)
 
@@ -345,6 +346,7 @@ One that is marked open may be so only in part, and its file says which.
 - [In a folder, a vacuum that ran only after restarts never did anything](vacuum-after-every-restart.md)
 - [A PyIceberg append that had lost a key took minutes to fail](vain-retries-of-an-append.md)
 - [A loss of power could leave the store without files that it had synced](value-files-names-not-synced.md)
+- N2: [An upsert erased the columns that it left out](N2-upsert-erases-columns.md)
 - [Some of NumPy's and Polars' values were stored as others](values-misread-on-their-way-to-arrow.md)
 - [Vacuum passed over a table whose log was lost, and trimmed the verdicts that it might need](verdicts-of-a-lost-log.md)
 - [`verify` passed a damaged witness or bookmark](verify-passed-a-damaged-witness.md)
