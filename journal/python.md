@@ -31,13 +31,27 @@ bindings and a set of classes of its own. The four take two `unsafe` lines.
 The C stream interface flattens errors to text. `to_arrow` therefore reads everything before it exports, and
 `to_batches` exports one batch at a time, so that a damaged file is a `CorruptError` and not pyarrow's.
 
-## One wheel with a real executable
+## One wheel, with the code once
 
-`cluster up` and the demo start copies of the running executable, so a console script will not do, and maturin packs
-a library or a binary but not both. A small build backend builds the command first and adds it to the wheel. Cargo picks
-features for each invocation, and one difference deep down would compile DataFusion twice; the Python crate depends on
-the command's crate, so both ask for the same. `make test` keeps its debug build in `.tools/`, so that it never replaces
-the optimised one in `.venv/`.
+The first wheel held an executable beside the module, since `cluster up` and the demo start copies of themselves. It installed 591 MB.
+Now the command is a console script that calls into the module. The wheel is 59 MB, and installs 168 MB.
+
+- **Size.** Stripping alone left the executable at 242 MB, and 48 MB of that were functions that several codegen units each had a copy of. So the profile `wheel` has one unit, and optimises
+  the SQL parser for size. Only the two together were built. That took 98 processor-minutes, and 24 minutes on a busy machine, mostly in the last crates, which then use one core each. Hence `release` does without.
+- **Start-up.** The entry point is a package of its own, which loads only the native module. `--version` takes 46 ms, where the executable took 13.
+- **The allocator.** Servers want mimalloc, and [queries and small writers do not](sql.md). One module has one allocator, so this one chooses at its first allocation, by a variable that the entry point sets.
+  The same variable names the script, for starting copies.
+- **Other machines.** `make wheel` links with Zig against glibc 2.28, which needs no container. auditwheel agrees with the tag, but the wheel has run only on glibc 2.36. `pip install .` links for its own machine.
+
+Processor time for each request, in µs, over four alternating runs on a machine with a load average of about 55. The noise is larger than any difference.
+
+| | The executable of 0.1.0 | The wheel's command |
+|---|---|---|
+| Three store nodes, 1,500 puts a second | 1,117, 873, 867, 1,041 | 828, 919, 669, 1,064 |
+| The same, 4,000 gets of absent keys a second | 288, 249, 256, 304 | 176, 253, 218, 166 |
+| A relay, 20 writers appending | 868, 725, 482, 768 | 480, 690, 495, 630 |
+
+`make test` keeps its debug build in `.tools/`, so that it never replaces the optimised one in `.venv/`.
 
 ## What a process costs
 

@@ -1,6 +1,6 @@
 """The `ledgerline` command's entry point.
 
-It is outside the package `ledgerline`, since importing that also imports pyarrow, which is slow.
+It is outside the package `ledgerline`, since importing that would double the time to start.
 """
 
 import os

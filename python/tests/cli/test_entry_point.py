@@ -11,11 +11,12 @@ from conftest import rows, wait_until
 ENTRY_POINT = [sys.executable, "-c", "from ledgerline_command import main; main()"]
 
 
-def test_the_command_imports_no_pyarrow(folder, table):
+def test_the_command_imports_neither_pyarrow_nor_the_package(folder, table):
     words, env = [*ENTRY_POINT, "--lake", folder, "tables"], {"PYTHONPROFILEIMPORTTIME": "1"}
     done = subprocess.run(words, env=env, capture_output=True, text=True, check=True)
     assert table.name in done.stdout
     assert "ledgerline_command" in done.stderr and "pyarrow" not in done.stderr
+    assert "ledgerline._lake" not in done.stderr
 
 
 def test_ctrl_c_ends_a_command_that_does_not_handle_it(folder, table):
