@@ -113,5 +113,6 @@ fn new_value(value: &Bound<'_, PyAny>) -> PyResult<Expression> {
     let batch =
         batch.map_err(invalid)?.filter(|batch| batch.num_rows() == 1 && batch.num_columns() == 1);
     let batch = batch.ok_or_else(|| invalid("expected one value"))?;
+    ledgerline_data::extension::check_values(batch.schema_ref().field(0)).map_err(raise)?;
     ScalarValue::try_from_array(batch.column(0), 0).map(ledgerline_expr::value).map_err(invalid)
 }

@@ -238,8 +238,6 @@ pub fn bound(kind: &Type, value: &Value) -> Option<Vec<u8>> {
         (Type::FixedBinary(length), Value::Bytes(bytes)) if bytes.len() != *length as usize => {
             return None;
         }
-        // These may be UUIDs, which Iceberg's Java library orders as signed numbers.
-        (Type::FixedBinary(16), _) => return None,
         (_, Value::Bytes(bytes)) => bytes.to_vec(),
         // Iceberg tells the two zeros apart where SQL does not, and would skip the file for the other.
         (_, Value::Float(0.0)) => return None,

@@ -44,6 +44,7 @@ def test_every_form_of_a_uuid_names_the_same_key(lake, form, partition):
     table, given = lake.create_table("t", SCHEMA, key=["id"], partition_by=partition), FORMS[form]
     table.append({"id": [ONE, TWO], "kg": [1, 2]})
     table.upsert({"id": given([TWO, THREE]), "kg": [20, 30]})
+    table.upsert({"id": given([TWO])})
     assert found(table.get({"id": given([TWO])})) == [{"id": TWO, "kg": 20}]
     table.delete(keys={"id": given([ONE, THREE])})
     table.compact(effort="full")
@@ -200,6 +201,11 @@ def test_an_extension_type_that_would_not_come_back_is_refused(lake, kind, place
         with pytest.raises(ll.InvalidInputError, match=r"extension type .* cast it"):
             call()
     assert table.append(plain).rows_added == 1
+
+
+def test_an_update_refuses_a_value_of_an_extension_type(lake):
+    with pytest.raises(ll.InvalidInputError, match="extension type"):
+        lake.create_table("t", SCHEMA).update({"kg": EXTENSIONS["period"][0]})
 
 
 def test_json_is_no_type_of_a_column_but_fits_one_of_text(lake):

@@ -9,6 +9,7 @@ mod names;
 mod positions;
 mod pruning;
 mod round_trip;
+mod uuids;
 
 use std::sync::Arc;
 

@@ -73,7 +73,8 @@ impl Entry {
                 continue;
             }
             nulls.push((field.id, if bounds.nulls { file.rows } else { 0 }));
-            if trusts_text && matches!(field.kind, Type::String | Type::Binary) {
+            // Iceberg's Java library orders UUIDs as signed numbers, and all other readers as bytes.
+            if field.uuid || trusts_text && matches!(field.kind, Type::String | Type::Binary) {
                 continue;
             }
             let end =
