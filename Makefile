@@ -115,7 +115,7 @@ test-python: develop engines packages
 
 ## Trino and Iceberg's compatibility kit. Trino needs Java 25.
 test-engines: export JAVA25_HOME ?= $(firstword $(wildcard /usr/lib/jvm/*-25-*))
-test-engines: develop .tools/jars/trino/ready .tools/jars/kit/ready
+test-engines: develop .tools/jars/trino/ready .tools/jars/connect/ready .tools/jars/kit/ready
 	.tools/bin/pytest -m engines
 
 ## Chromium for the console, Ceph for the bucket contract, and libfaketime for wrong clocks.
