@@ -15,7 +15,7 @@ use bytes::Bytes;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Error, Result, Time};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, watch};
+use tokio::sync::{Notify, OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::presence::Presence;
@@ -85,7 +85,9 @@ pub struct Objects {
     reads: Arc<Latency>,
     writes: Arc<Latency>,
     last_answer: Arc<Mutex<Option<Instant>>>,
-    failures: Arc<watch::Sender<Failures>>,
+    failures: Arc<Mutex<Failures>>,
+    /// Tells of each. A `watch` would wake its waiters in a random order, and a seed would not replay.
+    has_failed: Arc<Notify>,
     budget: Arc<Budget>,
     thrifty_until: Arc<Mutex<Option<Instant>>>,
     places: Arc<Semaphore>,
@@ -110,6 +112,7 @@ impl Objects {
             writes: Latency::new(Duration::from_millis(60)),
             last_answer: Arc::default(),
             failures: Arc::default(),
+            has_failed: Arc::default(),
             budget: Budget::new(),
             thrifty_until: Arc::default(),
             places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),

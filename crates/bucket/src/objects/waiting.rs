@@ -64,20 +64,24 @@ impl Objects {
             let found = failures.iter().find(|(its, (at, _))| *at > asked && is_near(its));
             found.map(|(_, (_, why))| why.clone())
         };
-        let mut failures = self.failures.subscribe();
-        let failures = failures.wait_for(|failures| since(failures).is_some()).await;
-        failures.ok().and_then(|failures| since(&failures)).unwrap_or_default()
+        loop {
+            let next = self.has_failed.notified();
+            if let Some(why) = since(&self.failures.lock()) {
+                return why;
+            }
+            next.await;
+        }
     }
 
     pub(super) fn note_failure(&self, key: &str, why: String) {
         let depth = if key.starts_with("tables/") { 2 } else { 1 };
         let home = Vec::from_iter(key.split('/').take(depth)).join("/");
-        self.failures.send_modify(|failures| {
-            failures.insert(home, (Instant::now(), why));
-            if failures.len() > MOST_REMEMBERED {
-                let oldest = failures.values().map(|(at, _)| *at).min();
-                failures.retain(|_, (at, _)| Some(*at) > oldest);
-            }
-        });
+        let mut failures = self.failures.lock();
+        failures.insert(home, (Instant::now(), why));
+        if failures.len() > MOST_REMEMBERED {
+            let oldest = failures.values().map(|(at, _)| *at).min();
+            failures.retain(|_, (at, _)| Some(*at) > oldest);
+        }
+        self.has_failed.notify_waiters();
     }
 }
