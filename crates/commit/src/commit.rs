@@ -153,10 +153,15 @@ impl Writer {
             .map(drop)
     }
 
+    /// An id for a verdict that has no part.
+    pub fn new_txn(&self) -> TxnId {
+        TxnId { request: self.0.clients.begin(self.objects()), attempt: 0 }
+    }
+
     /// Has the lake take a table for dropped, by a verdict with no part. Its log must be gone.
     pub async fn free_name(&self, table: TableId, name: &str) -> Result<()> {
         let naming = Naming::new(table, Some(name), None);
-        let txn = TxnId { request: self.0.clients.begin(self.objects()), attempt: 0 };
+        let txn = self.new_txn();
         let since = self.logs().lake().refresh().await?.state.position;
         let ticket = Ticket { since, ahead: Vec::new(), time: Time::default(), untimed: 0 };
         let proposal = Proposal::new(txn, Arc::default(), &[ticket], Some(naming.clone()));
@@ -267,9 +272,11 @@ impl Writer {
 
     /// What the caller is told when the table of `edits[index]` refuses.
     async fn refused(&self, edits: &[Edit], index: usize, refusal: Refusal) -> Result<Saved> {
+        let name = edits.get(index).map_or("", |edit| &edit.name);
         match refusal {
             Refusal::Replayed(_, last) => self.first_answer(edits, index, last).await,
-            refusal => Err(explain(edits.get(index).map_or("", |edit| &edit.name), refusal)),
+            Refusal::ClockAhead if let Some(error) = self.seen_too_far_ahead(name) => Err(error),
+            refusal => Err(explain(name, refusal)),
         }
     }
 

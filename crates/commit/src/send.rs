@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
-    ClientId, CommitId, CommitKind, Ending, Error, Features, LogId, Naming, Operation, Refusal,
-    Request, RequestId, Result, Transaction, Write,
+    CLOCK_LEAD, ClientId, CommitId, CommitKind, Ending, Error, Features, LogId, Naming, ORDER_LEAD,
+    Operation, Refusal, Request, RequestId, Result, Time, Transaction, Write,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -38,7 +38,7 @@ impl Writer {
     ) -> Result<(CommitId, Ending)> {
         let request = self.0.clients.begin(self.objects());
         let writes = edits.iter().map(|edit| (edit.table, edit.action(), edit.basis.clone()));
-        let after = self.logs().observed().newest();
+        let after = self.after(edits.len() > 1 || naming.is_some());
         let features = Features::ALL;
         let txn = Transaction { id: request, writes: writes.collect(), naming, after, features };
         let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);
@@ -58,6 +58,27 @@ impl Writer {
             self.0.clients.end(request);
         }
         Ok((id, ending))
+    }
+
+    /// The time that a write must follow (R9). A verdict follows all earlier ones anyway (R8).
+    fn after(&self, gets_a_verdict: bool) -> Time {
+        let (newest, lake) = (self.logs().observed().newest(), self.logs().lake().cached());
+        let follows = gets_a_verdict && lake.is_some_and(|lake| lake.state.newest_time() >= newest);
+        if follows { Time::default() } else { newest }
+    }
+
+    /// Why a write was refused for a clock, if that is because of what this process has seen.
+    pub(crate) fn seen_too_far_ahead(&self, table: &str) -> Option<Error> {
+        let lead = self.logs().observed().newest().since(self.objects().now());
+        (lead + CLOCK_LEAD >= ORDER_LEAD).then(|| {
+            Error::Unavailable(format!(
+                "the commit to {table:?} was refused: it must follow one that this process has seen, \
+                 which is dated {:.1} hours ahead. If this machine's clock is wrong, set it. If the \
+                 other's was, wait for that date, or run `ledgerline repair --accept-dates` to have \
+                 every table date its commits after it",
+                lead.as_secs_f64() / 3600.0
+            ))
+        })
     }
 
     /// Waits for `deliver` to end a request to `logs`. If that fails, withdraws the request.

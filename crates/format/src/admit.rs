@@ -15,9 +15,9 @@ use crate::{
 /// That tells a search of history for a request where to start.
 pub const CLOCK_LEAD: Duration = Duration::from_secs(60);
 
-/// A commit is dated at most this far ahead of its segment, to follow what its writer had seen (R9).
+/// A commit is dated at most this far ahead of its log, to follow what its writer had seen (R9).
 /// A store is believed up to 15 minutes either way, so even then committers' clocks are closer than
-/// this. A time that is further ahead stops here: it would keep other tables' history until it came.
+/// this. A write that needs more is refused: it would keep this table's history until that time came.
 pub const ORDER_LEAD: Duration = Duration::from_hours(1);
 
 /// What to do with a request.
@@ -78,8 +78,7 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
                 if let Action::Change(change) = &mut action {
                     *change = change.accepted();
                 }
-                let is_ahead = (state.time..state.time + ORDER_LEAD).contains(&after);
-                let time = is_ahead.then(|| after.next());
+                let time = (after >= state.time).then(|| after.next());
                 Admission::Append(Record::Accepted { id, action, part, time })
             }
             Err(Obstacle::Refusal(refusal)) => {
@@ -97,6 +96,7 @@ fn require(condition: bool, otherwise: Refusal) -> Result<(), Refusal> {
 
 fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
     require(write.id.stamp <= state.time + CLOCK_LEAD, Refusal::ClockAhead)?;
+    require(write.after < state.time.max(state.newest_time()) + ORDER_LEAD, Refusal::ClockAhead)?;
     check_features(state, write)?;
     let change = match &write.action {
         Action::Change(change) => Some(change),

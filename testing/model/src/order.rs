@@ -13,15 +13,19 @@ use crate::rules::{Rule, Rules};
 use crate::search::{Promise, Protocol, Remarks};
 use crate::work::{self, Work};
 
-/// Where the clocks of each table's committers stand. The lake's and the reader's stand at zero.
+const TABLES: usize = 3;
+/// How far ahead the first table's committers' clock may stand. All other clocks stand at zero.
 /// Half an hour is as far apart as a store that is believed can put them.
-const CLOCKS: [Time; 3] = [Time(30 * 60 * 1_000_000), Time(0), Time(0)];
+pub const BELIEVED: Time = Time(30 * 60 * 1_000_000);
+/// In a folder it may be further than any commit follows.
+pub const FAR: Time = Time(BELIEVED.0 * 4);
 
 /// A writer's commits in order, each with the tables that it appends to.
 pub type Script = &'static [&'static [usize]];
 
 pub struct Snapshots {
     pub writers: &'static [Script],
+    pub lead: Time,
     pub rules: Rules,
 }
 
@@ -72,7 +76,7 @@ impl World {
 
 impl Snapshots {
     /// Places a commit's parts one by one, gets its verdict, has that noted, and takes the answer.
-    fn write(&self, world: &mut World, writer: usize) {
+    fn write(&self, world: &mut World, writer: usize, remarks: &mut Remarks) {
         let (done, after) = world.writers[writer];
         let (tables, id) = (self.writers[writer][done], request_id(writer, done));
         let after = if self.rules.has(Rule::DateAfterObserved) { after } else { Time(0) };
@@ -88,6 +92,9 @@ impl Snapshots {
                 (Some(Answer::Placed(_)), Some(verdict)) => return *table = table.note(verdict),
                 (Some(Answer::Placed(ticket)), None) => tickets.push(ticket),
                 (Some(Answer::Saved(mark)), _) => time = Some(mark.time),
+                (Some(Answer::Refused(_)), _) => {
+                    return remarks.reach("a date is too far to follow");
+                }
                 _ => return,
             }
         }
@@ -126,7 +133,7 @@ impl Snapshots {
 
     fn go_on(&self, reader: &mut Reader, remarks: &mut Remarks) {
         let Some(collect) = &reader.collect else { return };
-        reader.due = (0..CLOCKS.len()).filter(|table| collect.is_due(log(*table))).collect();
+        reader.due = (0..TABLES).filter(|table| collect.is_due(log(*table))).collect();
         let stops_early = self.rules.lacks(Rule::ReadAgain)
             || self.rules.lacks(Rule::ReadUntilNoNews) && reader.rounds == 2;
         remarks.reach_if(reader.rounds == 4, "a fourth round is needed");
@@ -176,9 +183,9 @@ impl Protocol for Snapshots {
     fn start(&self) -> World {
         World {
             lake: Ledger::empty(Time(0)),
-            tables: CLOCKS.map(work::new_table).into(),
+            tables: [self.lead, Time(0), Time(0)].map(work::new_table).into(),
             writers: vec![(0, Time(0)); self.writers.len()],
-            reader: Reader { due: (0..CLOCKS.len()).collect(), ..Reader::default() },
+            reader: Reader { due: (0..TABLES).collect(), ..Reader::default() },
         }
     }
 
@@ -193,7 +200,7 @@ impl Protocol for Snapshots {
 
     fn take(&self, world: &mut World, step: Step, remarks: &mut Remarks) {
         match step {
-            Step::Write(writer) => self.write(world, writer),
+            Step::Write(writer) => self.write(world, writer, remarks),
             Step::Read(table) => self.read(world, table, remarks),
             Step::Lower => {
                 world.reader.collect.as_mut().map(Collect::lower_cut);

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use ledgerline_format::{
-    Action, Answer, Error, Naming, ORDER_LEAD, Record, Request, Ruling, TableId, Time, Verdict,
+    Action, Answer, Error, Naming, ORDER_LEAD, Record, Refusal, Request, Ruling, TableId, Time,
+    Verdict,
 };
 
 use crate::log::*;
@@ -16,9 +17,11 @@ fn after(time: Time, mut request: Request) -> Request {
 }
 
 #[test]
-fn a_commit_follows_what_its_writer_had_seen_unless_that_is_far_ahead() {
+fn a_commit_follows_what_its_writer_had_seen_or_is_refused_if_that_is_far_ahead() {
     let (mut log, near) = (Log::table(), NOW + Duration::from_secs(3));
-    log.submit(&after(NOW + ORDER_LEAD, write(id(1, 0), append())));
+    let answer = log
+        .submit(&after(log.state.newest_time().max(NOW) + ORDER_LEAD, write(id(1, 0), append())));
+    assert_eq!(answer, Some(Answer::Refused(Refusal::ClockAhead)));
     assert!(log.state.table.mark.time < near);
     log.submit(&after(near, write(id(2, 0), append())));
     assert_eq!((log.state.table.mark.time, log.state.time), (near.next(), NOW));

@@ -36,7 +36,7 @@ enum Setup {
     Cleanup { first: &'static [Job], racing: &'static [Job] },
     Keys { commits: u64 },
     Merges { rivals: &'static [Work], late: &'static [Work] },
-    Order(&'static [Script]),
+    Order(ledgerline_format::Time, &'static [Script]),
     Past { ticks: i64 },
     Requests(&'static [Sent]),
     Transactions(Cast),
@@ -76,7 +76,9 @@ impl Case {
                 search(Merges { rivals, late, rules }, self.branches, order)
             }
             Setup::Keys { commits } => search(Keys { commits, rules }, self.branches, order),
-            Setup::Order(writers) => search(Snapshots { writers, rules }, self.branches, order),
+            Setup::Order(lead, writers) => {
+                search(Snapshots { writers, lead, rules }, self.branches, order)
+            }
             Setup::Past { ticks } => search(Past { ticks, rules }, self.branches, order),
             Setup::Requests(sent) => search(Requests::new(sent, rules), self.branches, order),
             Setup::Transactions(cast) => search(Transactions { cast, rules }, self.branches, order),

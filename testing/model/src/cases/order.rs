@@ -1,19 +1,26 @@
 //! The searches of [`crate::order`] and [`crate::past`].
 
 use super::{Case, Setup};
+use crate::order::{BELIEVED, FAR};
 
 pub const CASES: &[Case] = &[
     Case {
         name: "order/appends",
         is_short: true,
-        setup: Setup::Order(&[&[&[0], &[1]], &[&[1], &[2], &[1], &[2]]]),
+        setup: Setup::Order(BELIEVED, &[&[&[0], &[1]], &[&[1], &[2], &[1], &[2]]]),
         branches: &["a commit is past the cut", "a cut is lowered", "a fourth round is needed"],
     },
     Case {
         name: "order/transactions",
         is_short: true,
-        setup: Setup::Order(&[&[&[0], &[1, 2], &[0]], &[&[2], &[1]]]),
+        setup: Setup::Order(BELIEVED, &[&[&[0], &[1, 2], &[0]], &[&[2], &[1]]]),
         branches: &["a commit is past the cut", "a cut is lowered", "a fourth round is needed"],
+    },
+    Case {
+        name: "order/far-ahead",
+        is_short: true,
+        setup: Setup::Order(FAR, &[&[&[0], &[0], &[1]], &[&[1], &[2]]]),
+        branches: &["a date is too far to follow"],
     },
     Case {
         name: "past/stalls",
