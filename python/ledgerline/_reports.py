@@ -42,6 +42,15 @@ class ImportReport:
 
 
 @dataclass(frozen=True, slots=True)
+class RepairReport:
+    """What a repair did and could not do, as sentences. Both lists are empty for a sound lake."""
+
+    repaired: list[str]
+    unrepaired: list[str]
+    """What is still wrong, and what to do about it."""
+
+
+@dataclass(frozen=True, slots=True)
 class VacuumReport:
     """What a vacuum deleted, or in a dry run would delete."""
 

@@ -69,7 +69,7 @@ async fn verify_stray(logs: &Logs, table: TableId) -> Result<()> {
 }
 
 /// The last saved transaction of each table, as far as the lake log still has them.
-async fn last_transactions(logs: &Logs) -> Result<BTreeMap<TableId, RequestId>> {
+pub async fn last_transactions(logs: &Logs) -> Result<BTreeMap<TableId, RequestId>> {
     let (log, mut last) = (logs.lake(), BTreeMap::new());
     let head = log.refresh().await?;
     let mut replay = log.replay(&head, head.floors.checkpoint());

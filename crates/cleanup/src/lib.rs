@@ -23,6 +23,7 @@ mod misdated;
 mod nameless;
 mod orphans;
 mod pins;
+mod repair;
 mod sweep;
 mod table;
 mod trim;
@@ -37,6 +38,7 @@ pub use agreement::{verify_agreement, verify_known};
 pub use damaged::drop_table;
 pub use lake::{vacuum_lake, vacuum_lake_log};
 pub use pins::{pin, pin_named, pins, unpin, view_of_pin};
+pub use repair::{Repaired, repair};
 pub use table::vacuum_table;
 pub use verify::{CheckFile, Verified, verify};
 

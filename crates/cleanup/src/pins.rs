@@ -86,14 +86,16 @@ async fn pin_until(
     let tables = views.iter().map(|(name, view)| (name.clone(), (view.table, view.mark.version)));
     let times = views.values().map(|view| (view.table, view.mark.time)).collect();
     let named_by = Some(writer.objects().now_or_later() + NAMING_GRACE);
-    let named = NamedPin { id, expires, tables: tables.collect(), times, renews, named_by };
+    let requests = views.values().filter_map(|view| Some((view.table, view.tail.last()?.request)));
+    let (tables, requests) = (tables.collect(), requests.collect());
+    let named = NamedPin { id, expires, tables, times, requests, renews, named_by };
 
     let pins = Vec::from_iter(views.iter().map(|(name, view)| pin_one(writer, name, view, &named)));
     let pinned: Vec<_> = stream::iter(pins).buffered(TABLES_AT_ONCE).collect().await;
     let error = match pinned.into_iter().find_map(Result::err) {
         Some(error) => error,
         None => {
-            let naming = Action::NamePin(name.to_owned(), named.clone());
+            let naming = Action::NamePin(name.to_owned(), Box::new(named.clone()));
             match writer.commit_record(LogId::Lake, naming).await {
                 Ok(Ok(_)) => {
                     writer.logs().relabel(name, Some(&named)).await;
@@ -164,18 +166,21 @@ pub async fn view_of_pin(
         return Err(gone());
     }
     let is_held = view.base.pin.as_ref().is_some_and(|pin| pin.id == named.id);
-    if is_held || named.named_by.is_none_or(|by| view.mark.time <= by - NAMING_GRACE) {
+    if is_held || is_in_log(logs, named, table).await? {
         return Ok(view);
     }
-    // An older name has no times, and a version that follows one from the future gets the same.
-    let state = &logs.log(table).refresh_in_turn().await?.state.table;
-    if state.pins.contains_key(&named.id) || state.released.contains_key(&named.id) {
-        return Ok(view);
-    }
-    Err(gone())
+    let request = named.requests.get(&table).ok_or_else(gone)?;
+    let commits = view.commits_in(version..=version).await?.try_concat().await?;
+    if commits.iter().any(|commit| commit.request == *request) { Ok(view) } else { Err(gone()) }
 }
 
-async fn pin_one(writer: &Writer, name: &str, view: &View, named: &NamedPin) -> Result<()> {
+/// Whether a table's log has the pin, in force or released. Then it has lost no version before it.
+pub async fn is_in_log(logs: &Logs, named: &NamedPin, table: TableId) -> Result<bool> {
+    let state = &logs.log(table).refresh_in_turn().await?.state.table;
+    Ok(state.pins.contains_key(&named.id) || state.released.contains_key(&named.id))
+}
+
+pub async fn pin_one(writer: &Writer, name: &str, view: &View, named: &NamedPin) -> Result<()> {
     let (table, version) = (view.table, view.mark.version);
     let mut view = view.clone();
     let mut error = explain(name, Refusal::Outrun);

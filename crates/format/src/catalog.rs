@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::tenure::Tenures;
 use crate::{
-    Answer, Error, Position, Record, Refusal, Result, TableId, Ticket, Time, TxnId, Undecided,
-    Version, is_valid_name, pairs,
+    Answer, Error, Position, Record, Refusal, RequestId, Result, TableId, Ticket, Time, TxnId,
+    Undecided, Version, is_valid_name, pairs,
 };
 
 /// A verdict is remembered for at least this long.
@@ -116,7 +116,7 @@ pub enum Ruling {
 }
 
 /// A name for one pinned version of each of several tables.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NamedPin {
     /// The id of its pin in each table.
     pub id: u64,
@@ -127,6 +127,10 @@ pub struct NamedPin {
     /// The times of those versions, which tell them from others that are given their numbers.
     #[serde(default, with = "pairs", skip_serializing_if = "OrdMap::is_empty")]
     pub times: OrdMap<TableId, Time>,
+    /// The requests that made those versions, where its maker had them at hand. Two versions with one
+    /// number may have one time too.
+    #[serde(default, with = "pairs", skip_serializing_if = "OrdMap::is_empty")]
+    pub requests: OrdMap<TableId, RequestId>,
     /// The id of the pin whose name it takes over, which took too long to make.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub renews: Option<u64>,
@@ -184,6 +188,16 @@ impl Catalog {
     pub fn table(&self, name: &str) -> Result<TableId> {
         let missing = || Error::NotFound(format!("there is no table named {name:?}"));
         self.names.get(name).copied().ok_or_else(missing)
+    }
+
+    /// The name that a table has.
+    pub fn name_of(&self, table: TableId) -> Option<&str> {
+        self.names.iter().find_map(|(name, id)| (*id == table).then_some(name.as_str()))
+    }
+
+    /// Whether a table has been created and not purged.
+    pub fn knows(&self, table: TableId) -> bool {
+        self.dropped.contains_key(&table) || self.name_of(table).is_some()
     }
 
     /// A part's verdict, or `Forgotten` if it will get none from here on, or nothing yet.

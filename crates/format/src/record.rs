@@ -149,7 +149,7 @@ pub enum Action {
     /// Asks other compactors to leave some files alone for a while.
     Reserve(Reservation),
     /// In the lake log: names a set of pins.
-    NamePin(String, NamedPin),
+    NamePin(String, Box<NamedPin>),
     /// In the lake log: frees the name, if it still stands for the pins with this id.
     ForgetPin(String, u64),
     /// In the lake log: declares, changes or forgets a namespace.

@@ -376,7 +376,9 @@ impl State {
             }
             Action::Bar(key) => drop(self.table.barred.insert(*key)),
             Action::Reserve(reservation) => self.table.reserved.make(reservation, self.time),
-            Action::NamePin(name, pin) => drop(self.catalog.pins.insert(name.clone(), pin.clone())),
+            Action::NamePin(name, pin) => {
+                drop(self.catalog.pins.insert(name.clone(), *pin.clone()))
+            }
             Action::ForgetPin(name, id) => self.catalog.forget_pin(name, *id),
             Action::Namespace(edit) => self.catalog.edit_namespace(edit),
             Action::ForgetNames(before) => self.catalog.forget_names(*before),

@@ -94,6 +94,11 @@ impl Catalog {
         })
     }
 
+    /// When a table got its name, or was dropped. The default if it is not known.
+    pub fn named_at(&self, table: TableId) -> Time {
+        self.dropped.get(&table).copied().unwrap_or_else(|| self.tenures.since(table))
+    }
+
     /// Whether it remembers more names than it always must.
     pub fn has_old_names(&self) -> bool {
         self.tenures.ended.len() > REMEMBERED

@@ -61,7 +61,9 @@ pub use history::HistoryEntry;
 pub use import::{ImportOptions, ImportReport};
 pub use input::Rows;
 pub use lake::{Lake, Options};
-pub use ledgerline_cleanup::{Options as VacuumOptions, Report as VacuumReport, Verified};
+pub use ledgerline_cleanup::{
+    Options as VacuumOptions, Repaired, Report as VacuumReport, Verified,
+};
 pub use ledgerline_commit::Sent;
 pub use ledgerline_data::{
     Batches, Condition, Expression, Formula, Named, Plannable, Predicate, Shape, TableOptions,

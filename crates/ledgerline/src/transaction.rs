@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
+use ledgerline_log::Cut;
 use parking_lot::Mutex;
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 
@@ -90,9 +91,10 @@ impl Transaction {
 
     /// The views of these tables, as one snapshot: no commit is in them without those before it.
     ///
-    /// That cannot be if it has read two of them apart, and they changed in between. Then it gives
-    /// what it read, and says so.
+    /// That cannot be if it has read two of them apart, and they changed in between, or if one would
+    /// have to lack a commit that may be older than the transaction. Then it gives what it read, and says so.
     pub async fn views(&self, names: &[String]) -> Result<(Vec<TableView>, Option<Apart>)> {
+        self.cut_for(names).await?;
         let tables = try_join_all(names.iter().map(|name| self.table(name))).await?;
         let apart = self.fix_versions(&tables).await?;
         Ok((try_join_all(tables.iter().map(TransactionTable::view)).await?, apart))
@@ -127,10 +129,15 @@ impl Transaction {
     /// Chooses the versions of these tables now, so that [`Self::views`] finds them one snapshot
     /// even if they are used apart meanwhile. This is no read of them. A missing one is passed over.
     pub async fn expect(&self, names: &[String]) -> Result<()> {
-        let cut = self.cut.get(&self.lake).await?;
+        let cut = self.cut_for(names).await?;
         let found = names.iter().filter_map(|name| self.lake.table_in(cut, name).ok());
         let tables = found.map(|table| self.join(&table)).collect::<Result<Vec<_>>>()?;
         self.fix_versions(&tables).await.map(drop)
+    }
+
+    async fn cut_for(&self, names: &[String]) -> Result<&Cut> {
+        let is_new = self.tables.lock().as_ref().is_some_and(BTreeMap::is_empty);
+        self.cut.get_for(&self.lake, if is_new && names.len() > 1 { names } else { &[] }).await
     }
 
     async fn fix_versions(&self, tables: &[TransactionTable]) -> Result<Option<Apart>> {

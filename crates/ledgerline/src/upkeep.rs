@@ -52,6 +52,14 @@ impl Lake {
         cleanup::vacuum_lake(self.writer(), options, progress).await
     }
 
+    /// Has the lake go on without the last segments that its logs have lost, and rebuilds their
+    /// verdicts from the tables' notes. A sound lake is left as it is. Stop all other processes first.
+    ///
+    /// `accept_dates` also has every table date its commits after the newest, if that is ahead.
+    pub async fn repair(&self, accept_dates: bool) -> Result<cleanup::Repaired> {
+        cleanup::repair(self.writer(), accept_dates).await
+    }
+
     /// Checks the lake's own log, every table that is not purged, and that they tell of each other.
     pub async fn verify(&self, progress: impl Fn(u64, u64)) -> Result<Verified> {
         let no_files = |_| async { Ok(()) }.boxed();

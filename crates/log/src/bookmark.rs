@@ -27,6 +27,9 @@ const WRITTEN_WITHIN: Duration = Duration::from_secs(2);
 /// So many witnesses are read first. A busy log's last one is often still on its way.
 const LIKELY: usize = 2;
 const EARLIER_AT_ONCE: usize = 32;
+/// What to do about a lost segment.
+pub(crate) const PUT_BACK_OR_REPAIR: &str =
+    "put it back, or if it and all after it are lost for good, run `ledgerline repair`";
 
 /// What a process has to tell of one log, and what it knows to have been told.
 #[derive(Debug, Default)]
@@ -125,7 +128,7 @@ impl Log {
             return Ok(());
         }
         let problem = format!(
-            "it is missing, though {} tells of it: put it back, or if it is lost for good delete that",
+            "it is missing, though {} tells of it: {PUT_BACK_OR_REPAIR}",
             layout::hint(self.id)
         );
         Err(Error::corrupt(&layout::segment(self.id, end.position), problem))
@@ -277,21 +280,15 @@ impl Log {
             Some(next) if next.parent == end.segment => Ok(()),
             Some(_) => Err(self.replaced(end)),
             None => {
-                let problem = format!(
-                    "it is missing: put it back, or if it and all after it are lost for good, \
-                     delete {}, {} and all of {}/{} to go on without them",
-                    layout::hint(self.id),
-                    layout::bookmark(self.id),
-                    layout::home(self.id),
-                    layout::WITNESSES
-                );
+                let problem = format!("it is missing: {PUT_BACK_OR_REPAIR}");
                 Err(Error::corrupt(&layout::segment(self.id, end.position + 1), problem))
             }
         }
     }
 
     fn replaced(&self, Bookmark { position, .. }: Bookmark) -> Error {
-        let problem = "the segment that was first written there has been lost";
+        let problem =
+            format!("the segment that was first written there has been lost: {PUT_BACK_OR_REPAIR}");
         Error::corrupt(&layout::segment(self.id, position), problem)
     }
 }

@@ -7,12 +7,16 @@
 //!
 //! One that goes by the earlier snapshot has passed over rows that the transaction sees. So the
 //! transaction may not go on to take those away.
+//!
+//! A query goes by what was read, if its transaction chose to read the tables apart. If not, it is
+//! tried in the same way.
 
 use std::hash::{BuildHasher, RandomState};
 
 use arrow::array::RecordBatch;
 use arrow::row::{RowConverter, SortField};
 use datafusion::logical_expr::dml::InsertOp;
+use datafusion::sql::sqlparser::ast::Statement;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline::{Apart, Error, Result, TableView, Transaction, Version};
 use ledgerline_data::Batches;
@@ -45,7 +49,11 @@ impl Sources {
     ) -> Result<Self> {
         let names = wanted.names();
         let (read, apart) = within.views(&names).await?;
-        let Some(Apart { conflict, around: [before, after] }) = apart else {
+        let apart = apart.filter(|it| match write {
+            Kind::Query(query) => !it.is_by_choice && matches!(**query, Statement::Query(_)),
+            _ => true,
+        });
+        let Some(Apart { conflict, around: [before, after], .. }) = apart else {
             return Ok(Self { views: read, agreed: None });
         };
         let trial = Trial { write, wanted, within, engine, hasher: RandomState::new() };
@@ -117,6 +125,7 @@ impl Trial<'_> {
                 let replaced = (insert.how == InsertOp::Overwrite).then(|| target(&insert.table));
                 (insert.clone().plan(&schema, &engine).await?, replaced.transpose()?)
             }
+            Kind::Query(query) => (engine.plan(*query.clone()).await?, None),
             Kind::Change(it) => (edits::effect(it, target(&it.table)?, &engine).await?, None),
             _ => return Err(invalid("this is no write")),
         };

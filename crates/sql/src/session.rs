@@ -129,7 +129,7 @@ impl Session {
         let (lake, engine) = (&self.lake, Engine::new()?);
         match (kind, &self.scope) {
             (Kind::Query(query), scope) => {
-                let notes_reads = wanted.load(lake, scope, &engine).await?;
+                let notes_reads = wanted.load_query(&query, lake, scope, &engine).await?;
                 let answer = engine.answer(engine.plan(*query).await?)?;
                 if notes_reads {
                     // Its rows may be fetched after the commit, which must know of them by then.

@@ -15,8 +15,10 @@ use ledgerline::{
     Error, Isolation, Lake, Result, Snapshot, TableView, Target, Transaction, Version,
 };
 
+use crate::apart::Sources;
 use crate::engine::Engine;
 use crate::provider::Provider;
+use crate::statement::Kind;
 use crate::statement::plain_name;
 use crate::{failed, invalid, unsupported};
 
@@ -87,10 +89,25 @@ impl Wanted {
     }
 
     /// Gives them all to `engine`. Those of one time, or of none, are one snapshot.
-    ///
-    /// Says whether a transaction must be told what is read from them.
-    pub async fn load(&self, lake: &Lake, scope: &Scope, engine: &Engine) -> Result<bool> {
-        let views = scope.views(lake, &self.names()).await?;
+    pub async fn load(&self, lake: &Lake, scope: &Scope, engine: &Engine) -> Result<()> {
+        self.load_with(lake, &scope.views(lake, &self.names()).await?, engine).await
+    }
+
+    /// The same for a query. Says whether a transaction must be told what is read from them.
+    pub async fn load_query(
+        &self,
+        query: &ast::Statement,
+        lake: &Lake,
+        scope: &Scope,
+        engine: &Engine,
+    ) -> Result<bool> {
+        let views = match scope {
+            Scope::Transaction(within) if self.together().is_some() => {
+                let query = Kind::Query(Box::new(query.clone()));
+                Box::pin(Sources::of(&query, self, within, engine)).await?.views
+            }
+            _ => scope.views(lake, &self.names()).await?,
+        };
         self.load_with(lake, &views, engine).await?;
         Ok(views.iter().any(TableView::notes_reads))
     }
@@ -175,7 +192,12 @@ impl Scope {
             _ if names.is_empty() => return Ok(Vec::new()),
             Self::Latest => &lake.snapshot(Some(names), None).await?,
             Self::Snapshot(snapshot) => snapshot,
-            Self::Transaction(transaction) => return Ok(transaction.views(names).await?.0),
+            Self::Transaction(transaction) => {
+                let (views, apart) = transaction.views(names).await?;
+                return apart
+                    .filter(|it| !it.is_by_choice)
+                    .map_or(Ok(views), |it| Err(it.conflict));
+            }
         };
         names.iter().map(|name| snapshot.table(name).cloned()).collect()
     }

@@ -89,6 +89,17 @@ def test_a_table_that_is_read_later_joins_one_that_was_read_before(lake):
     assert ids(lake.table("lines").scan()) == [1, 2]
 
 
+def test_a_query_that_joins_a_table_read_before_sees_no_line_without_its_order(lake):
+    create(lake)
+    transaction = lake.transaction()
+    transaction.table("orders").scan().count()
+    order(lake, 2)
+    for _ in range(2):
+        assert ids(transaction.sql(f"SELECT id {ORPHANS}")) == []
+        with pytest.raises(ll.ConflictError):
+            transaction.sql("SELECT count(*) FROM orders, lines")
+
+
 def test_no_table_goes_past_a_transaction_that_another_has_to_leave_out(lake):
     create(lake)
     with lake.transaction() as transaction:

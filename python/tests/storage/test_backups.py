@@ -10,7 +10,7 @@ import ledgerline as ll
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import SCHEMA, ids, rows
+from conftest import SCHEMA, ids, rows, run_json
 
 
 def assert_fails(folder, naming):
@@ -55,13 +55,13 @@ def test_the_last_segment_of_a_table_is_lost(lake, table, folder):
     lake.close()
     max(folder.glob("tables/*/log/*/*"), key=lambda file: file.name).unlink()
     assert_fails(folder, "tables/.*/log/")
-    with pytest.raises(ll.CorruptError, match=r"delete tables/.*/end"):
+    with pytest.raises(ll.CorruptError, match="ledgerline repair"):
+        ll.open(folder).table("shipments").scan().count()
+    lose(folder, "tables/*/end")
+    with pytest.raises(ll.CorruptError, match="ledgerline repair"):
         ll.open(folder).table("shipments").scan().count()
     # Whoever accepts the loss says so.
-    lose(folder, "tables/*/end")
-    with pytest.raises(ll.CorruptError, match=r"and all of tables/.*/ends/"):
-        ll.open(folder).table("shipments").scan().count()
-    lose(folder, "tables/*/ends/*/*")
+    assert run_json("--lake", folder, "repair")["repaired"]
     assert ll.open(folder).table("shipments").append(rows(2)).version == 1
 
 

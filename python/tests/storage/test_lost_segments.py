@@ -1,12 +1,11 @@
 """What may still take lost segments for the end of a log. Cleanup's tests have the rest."""
 
-import contextlib
 import os
 import time
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, ids, rows, wait_until
+from conftest import SCHEMA, ids, rows, run_json, wait_until
 from pyarrow.fs import FileSelector, LocalFileSystem, S3FileSystem
 
 
@@ -224,16 +223,16 @@ def test_a_lost_verdict_hides_no_commit_once_the_lake_log_has_grown_again(folder
     assert ids(lake.transaction().table("a").scan()) == [0, 1, 2]
 
 
-@pytest.mark.xfail(reason="to the other table it is undecided", raises=AssertionError, strict=True)
 def test_a_lost_verdict_that_one_table_has_noted_leaves_no_half_of_a_transaction(folder):
     before, b = append_to_both(folder)
     # As if its writer had died before `b` noted the verdict.
     *segments, _note = sorted(b.glob("log/*/*"), key=lambda file: file.name)
     lose_all_but(b, set(segments))
-    if ids(ll.open(folder).table("b").scan()) != [0, 1]:
-        pytest.fail("the verdict alone should do")
+    assert ids(ll.open(folder).table("b").scan()) == [0, 1]
 
     lose_all_but(folder / "lake", before)
-    with contextlib.suppress(ll.CorruptError):
-        snapshot = ll.open(folder).snapshot()
-        assert [1 in ids(snapshot.table(name).scan()) for name in "ab"] == [True, True]
+    with pytest.raises(ll.CorruptError, match="ledgerline repair"):
+        ll.open(folder).snapshot()
+    run_json("--lake", folder, "repair")
+    snapshot = ll.open(folder).snapshot()
+    assert [1 in ids(snapshot.table(name).scan()) for name in "ab"] == [True, True]

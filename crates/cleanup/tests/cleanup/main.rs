@@ -8,6 +8,7 @@ mod frozen;
 mod gaps;
 mod lifetimes;
 mod pins;
+mod repair;
 mod stale;
 mod vacuum;
 mod verify;

@@ -131,7 +131,7 @@ async fn a_pin_that_is_not_named_in_time_is_released_and_then_gets_no_name() {
         let tables = [("t".to_owned(), (table, version))].into();
         let naming = Action::NamePin(
             "p".to_owned(),
-            NamedPin { id, expires, tables, times: Default::default(), named_by, renews: None },
+            Box::new(NamedPin { id, expires, tables, named_by, ..NamedPin::default() }),
         );
         let named = process.writer.commit_record(LogId::Lake, naming).await.unwrap();
         assert_eq!(named, if is_in_time { Ok(()) } else { Err(Refusal::BehindFence) });

@@ -50,6 +50,8 @@ pub enum Command {
     Maintain(maintain::Maintain),
     /// Delete what no retained version, pin or write under way needs.
     Vacuum(upkeep::Vacuum),
+    /// Go on after the bucket has lost the last segments of a log. Stop all other processes first.
+    Repair(upkeep::Repair),
     /// Check logs, checkpoints and data files against each other.
     Verify {
         /// Without one, the whole lake.
@@ -118,6 +120,7 @@ impl Command {
             Self::Compact(command) => command.run(context).await,
             Self::Maintain(command) => command.run(context).await,
             Self::Vacuum(command) => command.run(context).await,
+            Self::Repair(command) => command.run(context).await,
             Self::Verify { table } => upkeep::verify(context, table).await,
             Self::Relay(args) => {
                 let objects = context.lake()?.logs().objects().clone();

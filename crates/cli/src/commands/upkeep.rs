@@ -101,3 +101,24 @@ pub async fn verify(context: &Context, table: Option<String>) -> Result<()> {
     }
     context.print(report, text)
 }
+
+#[derive(Debug, clap::Args)]
+pub struct Repair {
+    /// Also have every table date its commits after one that a fast clock has dated ahead.
+    #[arg(long)]
+    accept_dates: bool,
+}
+
+impl Repair {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let report = context.lake()?.repair(self.accept_dates).await?;
+        let left = report.unrepaired.iter().map(|problem| format!("not repaired: {problem}"));
+        let lines = Vec::from_iter(report.repaired.iter().cloned().chain(left));
+        let text = if lines.is_empty() { "nothing to repair".to_owned() } else { lines.join("\n") };
+        context.print(&report, text)?;
+        match report.unrepaired.is_empty() {
+            true => Ok(()),
+            false => Err(std::io::Error::other("not everything could be repaired").into()),
+        }
+    }
+}

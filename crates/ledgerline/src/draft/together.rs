@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use ledgerline_format::{Commit, RowId};
+use ledgerline_format::{Commit, LogId, RowId};
 use ledgerline_log::{Cut, View};
 
-use super::Draft;
+use super::{Draft, SharedCut};
 use crate::view::Overlay;
-use crate::{Error, Operation, Reason, Result, TableView, Time, Version};
+use crate::{Error, Lake, Operation, Reason, Result, TableView, Time, Version};
 
 /// Of tables that a transaction has read apart, at versions that are no snapshot.
 #[derive(Clone, Debug)]
@@ -20,6 +20,8 @@ pub struct Apart {
     /// The times of the nearest snapshots: the last that holds nothing more than was read, and the
     /// first that holds all of it.
     pub around: [Time; 2],
+    /// Whether the transaction's own earlier reads are to blame. If not, a query needs a snapshot too.
+    pub is_by_choice: bool,
 }
 
 /// Rows that a write passed over, by going by a snapshot from before them.
@@ -30,6 +32,14 @@ pub(super) struct Spared {
     /// How many of them the draft had taken away by then.
     taken: u64,
     conflict: Error,
+}
+
+impl SharedCut {
+    /// Like [`Self::get`], for a statement that will read these tables together.
+    pub async fn get_for(&self, lake: &Lake, names: &[String]) -> Result<&Cut> {
+        let cut = self.0.get_or_try_init(|| Box::pin(lake.logs().cut_for(names)));
+        lake.logs().objects().in_time_at(LogId::Lake, cut).await
+    }
 }
 
 impl Draft {
@@ -107,14 +117,16 @@ pub async fn read_together(cut: &Cut, drafts: &mut [&mut Draft]) -> Result<Optio
     let (read, wanted) = (Vec::from_iter(read), Vec::from_iter(wanted));
     let found = cut.views_together(&read, &wanted).await?;
 
-    let fixed = drafts.iter().filter(|draft| draft.fixed().is_some());
-    let conflict = fixed.zip(&found.missed).find_map(|(draft, missed)| {
-        let missed = (*missed)?;
-        let mut apart = read.iter().filter(|(table, _)| !draft.together.contains(table));
+    let all = read.into_iter().chain(found.views.iter().map(|view| (view.table, view.mark)));
+    let all = Vec::from_iter(all);
+    let conflict = all.iter().zip(&found.missed).find_map(|((table, _), missed)| {
+        let (draft, missed) = (drafts.iter().find(|draft| draft.table.id == *table)?, (*missed)?);
+        let mut apart = all.iter().filter(|(table, _)| !draft.together.contains(table));
         let (table, version) = (draft.table.name().to_owned(), missed.version);
         let conflict = Error::Conflict { table, version, reason: Reason::ReadChanged };
         apart.any(|(_, mark)| mark.time > missed.time).then_some(conflict)
     });
+    let is_by_choice = !all.iter().any(|(table, _)| cut.is_unfitted(*table));
     start_at(drafts, found.views);
     if conflict.is_none() {
         unite(drafts);
@@ -122,5 +134,5 @@ pub async fn read_together(cut: &Cut, drafts: &mut [&mut Draft]) -> Result<Optio
     let first_missed = found.missed.iter().flatten().map(|mark| mark.time).min();
     let last_read = drafts.iter().filter_map(|draft| Some(draft.fixed()?.mark.time)).max();
     let around = first_missed.zip(last_read).map(|(a, b)| [Time(a.0.saturating_sub(1)), b]);
-    Ok(conflict.zip(around).map(|(conflict, around)| Apart { conflict, around }))
+    Ok(conflict.zip(around).map(|(conflict, around)| Apart { conflict, around, is_by_choice }))
 }

@@ -17,7 +17,7 @@ use crate::Log;
 /// In less time than this, no bucket has taken several more segments and then lost them.
 const JUST_NOW: Duration = Duration::from_millis(250);
 /// The same for a log with a summary, which is rewritten every few positions while it is busy.
-pub(super) const STILL_BUSY: Duration = Duration::from_secs(2);
+const STILL_BUSY: Duration = Duration::from_secs(2);
 /// The gets at a time of a log that looks past its end while many others do.
 const NARROW_LOOK: usize = 4;
 

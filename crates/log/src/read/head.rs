@@ -72,7 +72,7 @@ impl Head {
     }
 
     /// Names its last segment.
-    pub(crate) fn end(&self) -> Bookmark {
+    pub fn end(&self) -> Bookmark {
         Bookmark { position: self.state.position, segment: self.state.segment }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! [`Collect`] has the rule. This file does the reads, and finds which tables the names stand for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -242,9 +242,23 @@ impl<'a> Snapshot<'a> {
             let view = self.logs.view_in(&log, head.clone(), Target::AsOf(cut), Position::MAX);
             let view = view.await.map_err(purged)?;
             let reach = self.reach(view.reach, &name, &head, cut);
-            Ok((name, View { reach, ..view }))
+            Result::<_>::Ok((name, View { reach, ..view }))
         });
-        views.buffer_unordered(TABLES_AT_ONCE).try_collect().await
+        let views = views.buffer_unordered(TABLES_AT_ONCE).try_collect().await?;
+        self.check_whole(&views).await.map(|()| views)
+    }
+
+    /// A part whose verdict is lost seems undecided, though another table may have noted it.
+    async fn check_whole(&self, views: &BTreeMap<String, View>) -> Result<()> {
+        let parts = self.heads.values().flat_map(|(head, _)| head.state.undecided());
+        let undecided = BTreeSet::from_iter(parts.map(|part| part.txn.request));
+        let half = views
+            .values()
+            .find_map(|view| view.tail.iter().find(|it| undecided.contains(&it.request)));
+        match half {
+            Some(commit) => Box::pin(self.logs.check_verdict(commit)).await,
+            None => Ok(()),
+        }
     }
 
     /// A later round may have found something past the cut, and the snapshot then reaches no further.

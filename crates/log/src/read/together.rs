@@ -3,26 +3,48 @@
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use ledgerline_format::{Commit, Mark, Position, Result, TableId, Time, Version};
 
-use crate::{Cut, Target, View};
+use crate::{Cut, Logs, Target, View};
 
 /// What [`Cut::views_together`] finds.
 #[derive(Debug)]
 pub struct Together {
     /// Of the tables that were wanted.
     pub views: Vec<View>,
-    /// For each table that was read before, the first commit that it lacks, apart from upkeep.
+    /// For each table that was read before, the first commit that it lacks, apart from upkeep. The
+    /// same follows for those that were wanted, if they could not be made to fit.
     pub missed: Vec<Option<Mark>>,
 }
 
+impl Logs {
+    /// A cut in which [`Cut::views_together`] can always make these tables fit each other.
+    pub async fn cut_for(&self, names: &[String]) -> Result<Cut> {
+        // Whoever goes on to read a table meets its error there.
+        let views = join_all(names.iter().map(|name| self.view_named(name, Target::Latest))).await;
+        let mut cut = self.cut().await?;
+        for view in views.into_iter().flatten() {
+            cut.known = cut.known.max(view.mark.time);
+            cut.covered.push(view.table);
+        }
+        Ok(cut)
+    }
+}
+
 impl Cut {
+    /// Whether [`Self::views_together`] gave a view of this table that does not fit the others.
+    pub fn is_unfitted(&self, table: TableId) -> bool {
+        self.unfitted.lock().contains(&table)
+    }
+
     /// Views that hold no commit without those that came before it, in each other or in the tables
     /// that were `read` before at these marks.
     ///
     /// A table cannot move once it is read, nor pass a transaction that was decided after this cut.
-    /// So the others stop before the first commit that any of them has to leave out.
+    /// So the others stop before the first commit that any of them has to leave out. But only a date says
+    /// that theirs came later, and they may have been saved before this cut began (P5). So a table that
+    /// this cut does not cover stops before no change of rows, and is then [unfitted](Self::is_unfitted).
     pub async fn views_together(
         &self,
         read: &[(TableId, Mark)],
@@ -59,9 +81,21 @@ impl Cut {
             // Whatever the clocks say, nothing is left out that the transaction knew to be saved.
             let known = read.iter().map(|(_, mark)| mark.time).fold(self.known, Time::max);
             let time = known.max(Time(first.0.saturating_sub(1)));
-            for view in views.iter_mut().filter(|view| view.mark.time > time) {
-                *view = view_at(view.table, time).await?;
+            let (mut earlier, mut unfitted) = (views.clone(), Vec::new());
+            for view in earlier.iter_mut().filter(|view| view.mark.time > time) {
+                let (table, latest) = (view.table, view.mark.version);
+                *view = view_at(table, time).await?;
+                if !self.covered.contains(&table)
+                    && next_after(table, view.mark).await?.is_some_and(|it| it.version <= latest)
+                {
+                    unfitted.push(table);
+                }
             }
+            if !unfitted.is_empty() {
+                self.unfitted.lock().extend(unfitted);
+                return Ok(Together { views, missed });
+            }
+            views = earlier;
         }
         missed.truncate(read.len());
         Ok(Together { views, missed })

@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{Answer, Error, GENERATION, Record, Result, Ruling, Undecided, Verdict};
+use ledgerline_format::{
+    Answer, Commit, Error, GENERATION, Record, Result, Ruling, Undecided, Verdict, layout,
+};
 
 use super::head::{Gaps, Probed};
 use super::{Floors, Head};
+use crate::bookmark::PUT_BACK_OR_REPAIR;
 use crate::{Log, Logs};
 
 /// How many positions of a busy lake log pass while a transaction is undecided, with some to spare.
@@ -131,6 +134,35 @@ impl Logs {
             ruling: Ruling::Abort,
         }));
         Ok((verdicts, later))
+    }
+
+    /// Fails if the lake log has lost the verdict that made this commit. Its position may have been
+    /// given again since, so the verdict there must be on this very request.
+    pub(super) async fn check_verdict(&self, commit: &Commit) -> Result<()> {
+        let (log, position) = (self.lake(), commit.mark.lake);
+        let fits = |verdict: &Verdict| {
+            (verdict.position, verdict.txn.request) == (position, commit.request)
+                && matches!(verdict.ruling, Ruling::Commit { .. })
+        };
+        if log.last_seen().is_some_and(|lake| lake.state.catalog.verdicts().any(fits)) {
+            return Ok(());
+        }
+        let holds = |record: &Record| matches!(record, Record::Verdict(it, _) if fits(it));
+        let segment = log.segment(position, Hedging::Prompt).await?;
+        // What lies in a trimmed position proves nothing.
+        if segment.as_ref().is_some_and(|segment| segment.records.iter().any(holds))
+            || log.floors(log.known_floors(), Hedging::Normal).await?.cover(position)
+        {
+            return Ok(());
+        }
+        let problem = match segment {
+            None => format!("it is missing, though a table has its verdict: {PUT_BACK_OR_REPAIR}"),
+            Some(_) => "a table has a verdict from a lost segment in this place, \
+                        which this read would miss: begin another, and if that fails too, \
+                        run `ledgerline repair`"
+                .to_owned(),
+        };
+        Err(Error::corrupt(&layout::segment(log.id, position), problem))
     }
 
     /// Searches the only stretch of the lake log that could hold a forgotten verdict.

@@ -1,17 +1,17 @@
 //! A table at one version, and the tables that a transaction reads.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Record, Result, RowId,
-    Ruling, TableId, Time, Unresolved, Verdict, Version, layout,
+    Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Result, RowId, TableId,
+    Time, Unresolved, Version,
 };
 use ledgerline_manifest::{Manifests, Totals};
+use parking_lot::Mutex;
 
-use super::end::STILL_BUSY;
 use super::{Head, TABLES_AT_ONCE};
 use crate::{Base, Log, Logs};
 
@@ -186,8 +186,10 @@ pub struct Cut {
     pub(super) logs: Logs,
     /// The time of the newest commit that this process knew of when it began.
     pub(super) known: Time,
-    /// When it began, by this process's clock.
-    began: Time,
+    /// The tables that were read just before it began. `known` covers all their earlier commits.
+    pub(super) covered: Vec<TableId>,
+    /// The tables that could not be read early enough to fit the others.
+    pub(super) unfitted: Arc<Mutex<BTreeSet<TableId>>>,
     /// The lake log, which was read first (R7). Its catalog has the tables' names.
     pub lake: Arc<Head>,
 }
@@ -208,72 +210,16 @@ impl Cut {
         target: Target,
     ) -> Result<View> {
         let view = self.logs.view_in(log, head.clone(), target, self.lake.state.position).await?;
-        let decided = head.state.table.mark.lake;
-        if decided > self.lake.state.position && !self.is_just_overtaken(&head, view.mark.version) {
-            let lake = Box::pin(self.lake_reaching(decided)).await?;
-            Box::pin(self.check_verdict(&lake, &head, view.mark)).await?;
+        let (version, position) = (view.mark.version, self.lake.state.position);
+        if head.state.table.mark.lake > position && target != Target::Version(version) {
+            let next = version.saturating_add(1);
+            let commits = Box::pin(log.commits(&head, next..=next).try_concat()).await?;
+            if let Some(left_out) = commits.first().filter(|it| it.mark.lake > position) {
+                // A verdict that is lost would pass for one that came after this cut.
+                Box::pin(self.logs.check_verdict(left_out)).await?;
+            }
         }
         Ok(view)
-    }
-
-    /// Whether the commit after `version` is too new for a bucket to have lost its verdict.
-    fn is_just_overtaken(&self, head: &Head, version: Version) -> bool {
-        let objects = self.logs.objects();
-        let since_cut = self.began - STILL_BUSY..objects.now() + STILL_BUSY;
-        let next = head.tail.after(version).and_then(|later| Some(later.front()?.mark.time));
-        !objects.bucket().is_folder() && next.is_some_and(|time| since_cut.contains(&time))
-    }
-
-    /// A verdict that the lake log has lost would pass for one that came after every cut.
-    async fn lake_reaching(&self, decided: Position) -> Result<Arc<Head>> {
-        let lake = self.logs.lake();
-        if let Some(head) = lake.last_seen().filter(|head| head.state.position >= decided) {
-            return Ok(head);
-        }
-        let head = lake.refresh_in_turn().await?;
-        let end = head.state.position;
-        if end >= decided {
-            return Ok(head);
-        }
-        let problem = format!(
-            "it is missing, though a table has a verdict from position {decided}: put it back. \
-             No transaction can read that table until this log is as long again"
-        );
-        Err(Error::corrupt(&layout::segment(lake.id, end + 1), problem))
-    }
-
-    /// The lake log may have given a lost verdict's position again since this cut began.
-    async fn check_verdict(&self, lake: &Head, head: &Head, shown: Mark) -> Result<()> {
-        let next = head.tail.after(shown.version).and_then(|later| Some(later.front()?.mark));
-        let known = shown.lake.max(self.lake.state.position);
-        // A part takes its verdict's time, unless that is too early. Later commits only bound it.
-        let (mark, earliest) = match next.filter(|next| next.lake > known) {
-            Some(part) => (part, shown.time.next()),
-            None => (head.state.table.mark, head.state.table.mark.time),
-        };
-        let fits = |verdict: &Verdict| match verdict.ruling {
-            Ruling::Commit { time, .. } => {
-                verdict.position == mark.lake && time.max(earliest) == mark.time
-            }
-            _ => false,
-        };
-        let (log, catalog) = (self.logs.lake(), &lake.state.catalog);
-        let is_lost = if mark.lake > catalog.horizon() {
-            !catalog.verdicts().any(fits)
-        } else if mark.time < self.began - STILL_BUSY {
-            let holds = |record: &Record| matches!(record, Record::Verdict(it, _) if fits(it));
-            let segment = log.segment(mark.lake, Hedging::Normal).await?;
-            segment.is_some_and(|segment| !segment.records.iter().any(holds))
-        } else {
-            false
-        };
-        // What lies in a trimmed position proves nothing.
-        if !is_lost || log.refresh_in_turn().await?.floors.cover(mark.lake) {
-            return Ok(());
-        }
-        let problem = "a table has a verdict from a lost segment in this place, \
-                       which this transaction would miss: begin another";
-        Err(Error::corrupt(&layout::segment(log.id, mark.lake), problem))
     }
 
     /// Several tables, in the order given.
@@ -286,9 +232,8 @@ impl Cut {
 impl Logs {
     /// Begins a consistent read of several tables.
     pub async fn cut(&self) -> Result<Cut> {
-        let began = self.objects().now();
         let lake = self.lake().refresh_in_turn().await?;
         let known = self.observed().newest().max(lake.state.newest_time());
-        Ok(Cut { logs: self.clone(), known, began, lake })
+        Ok(Cut { logs: self.clone(), known, covered: Vec::new(), unfitted: Arc::default(), lake })
     }
 }

@@ -1,0 +1,212 @@
+//! Letting a lake go on after its bucket has lost the last segments of some logs for good.
+//!
+//! Each table *notes* the verdicts on its parts, so what the lake log has lost can be rebuilt from
+//! the tables. Every step first looks whether it is needed, so a repair may be stopped and run again.
+//! It deletes no segment and no data file.
+
+mod ends;
+mod names;
+mod verdicts;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_commit::{Local, Sent, Writer};
+use ledgerline_format::{Error, LogId, Record, Result, Segment, TableId, Time, codec, layout};
+use ledgerline_log::{Head, Logs};
+use ledgerline_manifest::Shape;
+use serde::Serialize;
+
+use crate::listing::Folders;
+use crate::{pins, view_of_pin};
+
+const TABLES_AT_ONCE: usize = 16;
+
+/// What a repair did, and what it could not do, as sentences. Both are empty for a sound lake.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Repaired {
+    /// What it changed.
+    pub repaired: Vec<String>,
+    /// What is still wrong, and what to do about it.
+    pub unrepaired: Vec<String>,
+}
+
+/// Has every log go on without the last segments that it has lost, and makes the others agree.
+///
+/// Fails with `Corrupt` if a log is damaged in any other way, as by a gap before its last segment.
+/// With `accept_dates`, it also moves every log's time up to the newest commit's, if that is ahead.
+pub async fn repair(writer: &Writer, accept_dates: bool) -> Result<Repaired> {
+    Sent::begin_steps();
+    // This process, or a relay, may remember the segments that are gone.
+    let logs = Logs::new(writer.objects().clone(), Shape::USUAL);
+    let writer = Writer::new(logs.clone(), Arc::new(Local), writer.options().clone());
+    let mut repair = Repair { logs, writer, heads: BTreeMap::new(), report: Repaired::default() };
+    let outcome = Box::pin(repair.run(accept_dates)).await;
+    repair.writer.close().await;
+    let mut report = repair.report;
+    match outcome {
+        Err(error) if report.repaired.is_empty() => return Err(error),
+        // The next run would not tell of what this one has done.
+        Err(error) => report.unrepaired.push(format!("it stopped, so run it again: {error}")),
+        Ok(()) => {}
+    }
+    Ok(report)
+}
+
+struct Repair {
+    logs: Logs,
+    writer: Writer,
+    /// Of the tables that are not purged.
+    heads: BTreeMap<TableId, Arc<Head>>,
+    report: Repaired,
+}
+
+impl Repair {
+    async fn run(&mut self, accept_dates: bool) -> Result<()> {
+        let (mut listed, mut folders) = (BTreeSet::new(), Folders::default());
+        while let Some(tables) = folders.next(self.logs.objects()).await? {
+            listed.extend(tables);
+        }
+        let lost_end = ends::find_lost(&self.logs, LogId::Lake).await?;
+        self.open_tables(listed).await?;
+        if let Some(lost) = lost_end {
+            // In this order, for nobody can abort a part while the lake log is refused.
+            self.copy_notes(false).await?;
+            self.go_on_without(lost).await?;
+            self.report_undecided().await?;
+        }
+        let catalog = &self.logs.lake().refresh().await?.state.catalog;
+        let known = catalog.names.values().chain(catalog.dropped.keys()).copied();
+        let unlisted = known.filter(|table| !self.heads.contains_key(table)).collect();
+        self.open_tables(unlisted).await?;
+
+        self.copy_notes(true).await?;
+        self.lengthen_lake().await?;
+        self.restore_names().await?;
+        self.redo_aborted_parts().await?;
+        // While a transaction is in only some of its tables, `verify` must go on failing.
+        if self.report.unrepaired.is_empty() {
+            self.withdraw_lost_parts().await?;
+        }
+        self.check_pins().await?;
+        if accept_dates { self.accept_dates().await } else { Ok(()) }
+    }
+
+    async fn open_tables(&mut self, tables: BTreeSet<TableId>) -> Result<()> {
+        let logs = &self.logs.clone();
+        let lost = each(tables.iter().map(|table| ends::find_lost(logs, (*table).into()))).await?;
+        for lost in lost.into_iter().flatten() {
+            self.go_on_without(lost).await?;
+        }
+        let read = async |table: TableId| match logs.log(table).refresh().await {
+            Ok(head) => Ok(Some((table, head))),
+            Err(Error::NotFound(_)) => Ok(None),
+            Err(error) => Err(error),
+        };
+        self.heads.extend(each(tables.into_iter().map(read)).await?.into_iter().flatten());
+        Ok(())
+    }
+
+    async fn check_pins(&mut self) -> Result<()> {
+        for (pin, named) in pins(&self.logs).await? {
+            for (name, &(table, version)) in &named.tables {
+                let holds = |head: &Arc<Head>| head.state.table.pins.contains_key(&named.id);
+                if self.heads.get(&table).is_some_and(holds) {
+                    continue;
+                }
+                match view_of_pin(&self.logs, &named, table, version).await {
+                    Ok(view) if pins::is_in_log(&self.logs, &named, table).await? => drop(view),
+                    Ok(view) => {
+                        pins::pin_one(&self.writer, name, &view, &named).await?;
+                        self.did(format!(
+                            "the pin {pin:?} holds version {version} of {name:?} again"
+                        ));
+                    }
+                    Err(Error::Expired(_) | Error::NotFound(_)) => self.left(format!(
+                        "the pin {pin:?} has lost version {version} of {name:?}: unpin it, \
+                         unless you need its other tables"
+                    )),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A log refuses a write that must follow a commit from over an hour past its own time (R9).
+    async fn accept_dates(&mut self) -> Result<()> {
+        let ids = self.heads.keys().map(|table| LogId::from(*table)).chain([LogId::Lake]);
+        let read = async |id: LogId| Ok((id, self.logs.log(id).refresh().await?));
+        let mut heads = each(ids.map(read)).await?;
+        let newest = heads.iter().map(|(_, it)| it.state.newest_time()).max().unwrap_or_default();
+        let is_ahead = newest > self.logs.objects().now();
+        heads.retain(|(_, head)| is_ahead && head.state.position > 0 && head.state.time < newest);
+        for (id, head) in heads {
+            self.append_at(id, &head, newest, Vec::new()).await?;
+            self.did(format!("{} now dates its commits after the lake's newest", self.label(id)));
+        }
+        Ok(())
+    }
+
+    async fn append(&self, id: LogId, head: &Head, records: Vec<Record>) -> Result<Arc<Head>> {
+        self.append_at(id, head, Time::MIN, records).await
+    }
+
+    /// Claims the position after `head` for records that no request could bring about.
+    ///
+    /// It is not dated by the clock, which would close the times of the verdicts that are yet to come back.
+    async fn append_at(
+        &self,
+        id: LogId,
+        Head { state, floors, .. }: &Head,
+        earliest: Time,
+        records: Vec<Record>,
+    ) -> Result<Arc<Head>> {
+        let (objects, log) = (self.logs.objects(), self.logs.log(id));
+        state.check_writable()?;
+        objects.prepare_to_write().await?;
+        let segment = Segment {
+            position: state.position + 1,
+            id: objects.env().random(),
+            parent: state.segment,
+            time: state.time.max(earliest),
+            by: objects.env().random(),
+            checkpoint: state.checkpoints.newest(),
+            floors: floors.count,
+            records,
+            ..Segment::default()
+        };
+        objects.create(&layout::segment(id, segment.position), codec::encode(&segment)).await?;
+        let head = log.refresh().await?;
+        if head.state.segment != segment.id {
+            let why = "another process is writing to the lake: stop it, and repair again";
+            return Err(Error::Unavailable(why.to_owned()));
+        }
+        log.write_bookmark(head.end()).await;
+        Ok(head)
+    }
+
+    fn label(&self, log: impl Into<LogId>) -> String {
+        let LogId::Table(table) = log.into() else { return "the lake".to_owned() };
+        match self.heads.get(&table).and_then(|head| head.state.table.name.as_ref()) {
+            Some(name) => format!("table {name:?}"),
+            None => format!("table {table}"),
+        }
+    }
+
+    fn did(&mut self, what: String) {
+        self.report.repaired.push(what);
+    }
+
+    fn left(&mut self, what: String) {
+        self.report.unrepaired.push(what);
+    }
+}
+
+/// Works on a few tables at a time.
+fn each<T, F: Future<Output = Result<T>>>(
+    work: impl Iterator<Item = F>,
+) -> stream::TryCollect<stream::Buffered<stream::Iter<std::vec::IntoIter<F>>>, Vec<T>> {
+    stream::iter(Vec::from_iter(work)).buffered(TABLES_AT_ONCE).try_collect()
+}
