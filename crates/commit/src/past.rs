@@ -4,7 +4,7 @@
 //! that one is on its way. So a reader that finds no segment dated after its time writes one, which
 //! *closes* that time: the stalled commit loses its position, and is dated again.
 //!
-//! A reader that may not write can only give such a commit a moment to land.
+//! A reader that may not write asks a relay to do that. If there is none, its read fails.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +14,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Objects;
 use ledgerline_format::{Action, Error, LogId, Result, TableId, Time};
 use ledgerline_log::{Target, View};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Writer;
 
@@ -24,21 +24,12 @@ const SKEW: Duration = Duration::from_secs(4);
 const PRESENT: Duration = Duration::from_secs(60);
 /// Machines that keep time are much closer than this.
 const IN_STEP: Duration = Duration::from_millis(500);
-/// Nearly every commit lands within this long of its date, a second try included.
-const LANDING: Duration = Duration::from_secs(1);
+/// The writers of a busy log close a time within this long, unasked.
+const BUSY: Duration = Duration::from_secs(1);
 /// Each read after the second needs a change of names to have landed meanwhile.
 const MOST_READS: usize = 6;
 const MOST_RECORDS: usize = 16;
 const LOGS_AT_ONCE: usize = 64;
-
-/// What came of closing a time.
-enum Closing {
-    Done,
-    /// It has yet to come.
-    TooSoon,
-    /// This process may only read.
-    Denied,
-}
 
 impl Writer {
     /// [`ledgerline_log::Logs::view_named`], for good.
@@ -63,7 +54,7 @@ impl Writer {
         self.read_for_good(as_of.unwrap_or(Time::MAX), read, |all| all.values().collect()).await
     }
 
-    /// Has all that a table gains from now on dated after `time`, unless this process may only read.
+    /// Has all that a table gains from now on dated after `time`, unless that has yet to come.
     pub async fn close_table(&self, table: TableId, time: Time) -> Result<()> {
         self.close_all([table.into()].into(), time).await.map(drop)
     }
@@ -79,7 +70,7 @@ impl Writer {
         }
         let asked = self.objects().env().now();
         for _ in 0..MOST_READS {
-            let (began, lake) = (self.objects().now_or_earlier(), self.logs().lake().cached());
+            let lake = self.logs().lake().cached();
             let found = match read().await {
                 Err(error) if !matches!(error, Error::NotFound(_)) => return Err(error),
                 found => found,
@@ -99,53 +90,63 @@ impl Writer {
                 let newest = newest.unwrap_or(self.logs().observed().newest());
                 check_present(self.objects(), time, asked, newest)?;
             }
-            if open.is_empty() {
+            // A reader does not found a lake.
+            let is_no_lake = self.logs().lake().cached().is_some_and(|it| it.state.position == 0);
+            if open.is_empty()
+                || is_no_lake && views.is_empty()
+                || is_to_come(time, self.objects().now_or_later())
+            {
                 return found;
             }
-            match Box::pin(self.close_all(open, time)).await? {
-                Closing::Done => {}
-                Closing::Denied if began < time + LANDING => {
-                    let now = self.objects().now_or_earlier();
-                    sleep((time + LANDING).since(now).min(LANDING + SKEW)).await;
-                    return read().await;
-                }
-                Closing::Denied | Closing::TooSoon => return found,
+            if !Box::pin(self.close_all(open, time)).await? {
+                return Err(not_yet_past());
             }
         }
         Err(still_open())
     }
 
-    async fn close_all(&self, logs: BTreeSet<LogId>, time: Time) -> Result<Closing> {
-        if is_to_come(time, self.objects().now_or_later()) {
-            return Ok(Closing::TooSoon);
-        }
+    /// False if the time has yet to come.
+    async fn close_all(&self, logs: BTreeSet<LogId>, time: Time) -> Result<bool> {
         // A denial may pass. But one that has lasted once is not waited out again.
-        if self.0.was_denied.load(Relaxed) && self.objects().refuses_a_write().await {
-            return Ok(Closing::Denied);
-        }
-        self.0.was_denied.store(false, Relaxed);
-        let closes = Vec::from_iter(logs.into_iter().map(|log| self.close_log(log, time)));
-        let closes = stream::iter(closes).buffer_unordered(LOGS_AT_ONCE);
-        match closes.try_collect::<Vec<bool>>().await {
-            Ok(closed) if closed.contains(&false) => Ok(Closing::TooSoon),
-            Ok(_) => Ok(Closing::Done),
-            Err(Error::Denied(_)) => {
-                self.0.was_denied.store(true, Relaxed);
-                Ok(Closing::Denied)
+        let written = if self.0.was_denied.load(Relaxed) && self.objects().refuses_a_write().await {
+            Err(Error::Denied("the bucket refuses its writes".to_owned()))
+        } else {
+            close_each(&logs, |log| self.close_log(log, time)).await
+        };
+        self.0.was_denied.store(matches!(written, Err(Error::Denied(_))), Relaxed);
+        match &written {
+            Err(denial @ (Error::Denied(_) | Error::Unsupported(_))) => {
+                close_each(&logs, |log| self.close_by_route(log, time, denial)).await
             }
-            Err(Error::Unsupported(_)) => Ok(Closing::Denied),
-            Err(error) => Err(error),
+            _ => written,
         }
     }
 
-    /// False if the time, or the lake, has yet to come.
-    async fn close_log(&self, id: LogId, time: Time) -> Result<bool> {
+    /// Believes only the log, so that whoever it asks can cost it nothing but time.
+    async fn close_by_route(&self, id: LogId, time: Time, denial: &Error) -> Result<bool> {
+        let (log, deadline) = (self.logs().log(id), Instant::now() + self.options().timeout);
+        loop {
+            let asked = timeout_at(deadline, self.route().ask_to_close(id, time)).await;
+            if asked == Ok(false) {
+                sleep((time + BUSY).since(self.objects().now_or_earlier()).min(BUSY + SKEW)).await;
+            }
+            let closed_to = self.logs().settled(&log).await?.state.complete_to();
+            if closed_to >= time {
+                return Ok(true);
+            }
+            if !asked.map_err(|_| still_open())? {
+                return Err(cannot_close(time.since(closed_to), denial));
+            }
+        }
+    }
+
+    /// Closes a log up to a time by writing to it. False if that time has yet to come.
+    pub async fn close_log(&self, id: LogId, time: Time) -> Result<bool> {
         let (objects, log) = (self.objects(), self.logs().log(id));
         for records in 0..MOST_RECORDS {
             let head = self.logs().settled(&log).await?;
-            // A reader does not found a lake.
             if head.state.complete_to() >= time || head.state.position == 0 {
-                return Ok(head.state.position > 0);
+                return Ok(true);
             }
             objects.prepare_to_stamp().await?;
             if is_to_come(time, objects.now()) {
@@ -159,6 +160,15 @@ impl Writer {
         }
         Err(still_open())
     }
+}
+
+async fn close_each<F: Future<Output = Result<bool>>>(
+    logs: &BTreeSet<LogId>,
+    close: impl Fn(LogId) -> F,
+) -> Result<bool> {
+    let closes = Vec::from_iter(logs.iter().copied().map(close));
+    let closed: Vec<_> = stream::iter(closes).buffer_unordered(LOGS_AT_ONCE).try_collect().await?;
+    Ok(!closed.contains(&false))
 }
 
 fn is_to_come(time: Time, now: Time) -> bool {
@@ -186,4 +196,21 @@ fn check_present(objects: &Objects, time: Time, asked: Time, newest: Time) -> Re
 
 fn still_open() -> Error {
     Error::Unavailable("commits may yet land that are dated before that time; try again".to_owned())
+}
+
+fn not_yet_past() -> Error {
+    let why = "that time is past by this machine's clock but not by the bucket's, so commits may yet \
+               be dated before it: set the clock that is wrong, or read an earlier time or the latest version";
+    Error::Unavailable(why.to_owned())
+}
+
+fn cannot_close(open_for: Duration, denial: &Error) -> Error {
+    let why = format!(
+        "a commit may yet land that is dated before that time, and only a write can rule that out. \
+         Start `ledgerline relay`, which does it for readers, or read the latest version, a version \
+         number, a pin, or a time at least {} s earlier. This process reaches no relay that will do \
+         it, and cannot write: {denial}",
+        open_for.as_secs() + 1
+    );
+    Error::Unavailable(why)
 }

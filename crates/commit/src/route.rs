@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use ledgerline_format::{Answer, LogId, Request, Result, TableId};
+use ledgerline_format::{Answer, LogId, Request, Result, TableId, Time};
 use ledgerline_log::Description;
 use parking_lot::Mutex;
 
@@ -36,6 +36,12 @@ pub trait Route: Debug + Send + Sync + 'static {
     /// A table's name and definition as they are now, if the far end has the table's log open.
     async fn describe(&self, _table: TableId) -> Option<Description> {
         None
+    }
+
+    /// Asks another process to close a log up to a time (R14), for one that may not write. False if
+    /// none will. Otherwise the caller reads the log, and asks again if that time is still open.
+    async fn ask_to_close(&self, _log: LogId, _time: Time) -> bool {
+        false
     }
 }
 

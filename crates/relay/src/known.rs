@@ -273,9 +273,13 @@ impl Relays {
         if !delivery.send() {
             return None;
         }
+        let sent = match call {
+            Call::Close(..) => self.network.call_as_reader(relay, codec::encode(call)),
+            _ => self.network.call(relay, codec::encode(call)),
+        };
         let reply = tokio::select! {
             biased;
-            reply = self.network.call(relay, codec::encode(call)) => reply,
+            reply = sent => reply,
             () = self.watch(relay) => {
                 self.set_suspect(relay, true);
                 return None;

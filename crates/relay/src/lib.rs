@@ -7,6 +7,7 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod closer;
 mod contact;
 #[cfg(feature = "http")]
 pub mod http;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{Answer, LogId, Request, TableId};
+use ledgerline_format::{Answer, LogId, Request, TableId, Time};
 use ledgerline_log::Description;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,11 @@ const LONG_QUEUE: Duration = Duration::from_millis(250);
 pub trait Network: Debug + Send + Sync + 'static {
     /// Hands `call` to [`Relay::serve`] at `relay`, and returns its reply. May hang for ever.
     async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable>;
+
+    /// The same for [`Relay::serve_reader`], which a process may call though it cannot write.
+    async fn call_as_reader(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        self.call(relay, call).await
+    }
 
     /// What [`Relay::health`] says at `relay`, unless it cannot be asked. May hang for ever.
     ///
@@ -84,6 +90,8 @@ enum Call {
     Announce(LogId),
     /// What are this table's name and definition?
     Describe(TableId),
+    /// Close this log up to this time (R14). It is the only call that a reader may make.
+    Close(LogId, Time),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
     Submit { log: LogId, request: Request, forwarded: bool },
 }

@@ -7,11 +7,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use ledgerline_bucket::Objects;
 use ledgerline_commit::{Delivery, MOST_LISTED_BYTES, Route, Writer};
-use ledgerline_format::{Action, Answer, Error, LogId, Request, Result, TableId};
+use ledgerline_format::{Action, Answer, Error, LogId, Request, Result, TableId, Time};
 use ledgerline_inbox::{Inbox, Use};
 use ledgerline_log::Description;
 use tokio::time::Instant;
 
+use crate::closer::REST;
 use crate::known::{CALL_TIMEOUT, PING_AFTER};
 use crate::{Call, Network, Relays, Reply};
 
@@ -113,6 +114,21 @@ impl Route for Router {
             Asked::Replied(Reply::Description(description)) => Some(description),
             _ => None,
         }
+    }
+
+    async fn ask_to_close(&self, log: LogId, time: Time) -> bool {
+        let Some(relays) = &self.relays else { return false };
+        while let Some(relay) = relays.owner(log).await {
+            match relays.call(&relay, &Call::Close(log, time), &Delivery::default()).await {
+                Some(Reply::Busy) => {
+                    self.objects.pause(REST / 2).await;
+                    return true;
+                }
+                Some(reply) => return matches!(reply, Reply::Ready),
+                None => tokio::task::yield_now().await,
+            }
+        }
+        false
     }
 }
 

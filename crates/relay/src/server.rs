@@ -13,6 +13,7 @@ use ledgerline_format::{Answer, Error, Request, Result, Transaction, Write, code
 use ledgerline_log::Logs;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::closer::Closer;
 use super::intake::Intake;
 use super::pacer::Pacer;
 use super::roster::Roster;
@@ -29,6 +30,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long it goes without hedging once it has told of a long queue.
 const THRIFT: Duration = Duration::from_secs(1);
 
+/// The most bytes in a reader's call, packed or not.
+pub(crate) const LARGEST_READERS_CALL: usize = 256;
+
 /// A relay, without its sockets.
 #[derive(Debug)]
 pub struct Relay {
@@ -37,6 +41,7 @@ pub struct Relay {
     relays: Arc<Relays>,
     me: Member,
     intake: Intake,
+    closer: Closer,
     pacer: Pacer,
     /// Whether it has put itself on the roster, and is not leaving.
     is_listed: AtomicBool,
@@ -48,8 +53,17 @@ impl Relay {
         let relays = Relays::new(logs.objects().clone(), network, Some(me.clone()));
         let router = Router::with_relays(logs.objects().clone(), Via::Auto, Some(relays.clone()));
         let writer = Writer::new(logs, router.clone(), Options { is_server: true, ..options });
-        let (intake, pacer) = (Intake::new(), Pacer::new());
-        Self { writer, router, relays, me, intake, pacer, is_listed: AtomicBool::new(false) }
+        let (intake, closer, pacer) = (Intake::new(), Closer::default(), Pacer::new());
+        Self {
+            writer,
+            router,
+            relays,
+            me,
+            intake,
+            closer,
+            pacer,
+            is_listed: AtomicBool::new(false),
+        }
     }
 
     /// The handle through which it commits.
@@ -164,6 +178,14 @@ impl Relay {
         }))
     }
 
+    /// Answers a call from someone who has shown only that they have read the roster.
+    pub async fn serve_reader(&self, call: &[u8]) -> Bytes {
+        codec::encode(&match codec::decode_within(call, LARGEST_READERS_CALL as u64) {
+            Ok((Call::Close(log, time), _)) => self.closer.close(&self.writer, log, time).await,
+            _ => Reply::Failed("a reader may only have a time closed".to_owned()),
+        })
+    }
+
     /// The reply that has a writer wait and call again.
     pub fn busy() -> Bytes {
         codec::encode(&Reply::Busy)
@@ -184,6 +206,7 @@ impl Relay {
                 let (logs, log) = (self.writer.logs(), self.writer.logs().log(table));
                 return logs.describe(&log, log.recheck().await?).await.map(Reply::Description);
             }
+            Call::Close(log, time) => return Ok(self.closer.close(&self.writer, log, time).await),
             Call::Submit { log, request, forwarded } => (log, request, forwarded),
         };
         let writer = &self.writer;

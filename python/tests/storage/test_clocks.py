@@ -13,7 +13,7 @@ from datetime import UTC, datetime, timedelta
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, command, compiled, ids, rows
+from conftest import SCHEMA, Server, command, compiled, ids, rows
 from gateway import gateway, s3_error
 
 from storage.test_lost_segments import append_to_both, lose_all_but
@@ -218,8 +218,7 @@ def test_a_pin_by_a_fast_clock_is_not_read_from_a_lost_version_s_successor(folde
         lake.snapshot(pin="audit")
 
 
-@pytest.mark.xfail(reason="both are dated just after the last", raises=AssertionError, strict=True)
-def test_nor_if_both_follow_a_version_by_that_clock(folder, run_ahead):
+def test_a_pin_is_not_read_from_a_successor_that_has_the_lost_versions_time(folder, run_ahead):
     with ll.open(folder, via="direct") as lake:
         lake.sql("CREATE TABLE t (id BIGINT)")
     run_ahead(10 * MINUTE, folder, "sql", "INSERT INTO t VALUES (0)")
@@ -228,8 +227,8 @@ def test_nor_if_both_follow_a_version_by_that_clock(folder, run_ahead):
     run_ahead(11 * MINUTE, folder, "pin", "audit")
     lose_all_but(next(folder.glob("tables/*")), before)
     run_ahead(0, folder, "sql", "INSERT INTO t VALUES (2)")
-    with contextlib.suppress(ll.ExpiredError, ll.CorruptError):
-        assert ids(ll.open(folder).snapshot(pin="audit").table("t").scan()) == [0, 1]
+    with pytest.raises(ll.ExpiredError):
+        ll.open(folder).snapshot(pin="audit")
 
 
 def forget_verdicts(folder, run_ahead):
@@ -248,8 +247,7 @@ def test_a_lost_verdict_hides_no_commit_once_its_successor_is_forgotten(folder, 
         transaction.table("a").scan().count()
 
 
-@pytest.mark.xfail(reason="it looks newer than the transaction", raises=AssertionError, strict=True)
-def test_nor_if_a_fast_clock_dated_the_lost_one(folder, run_ahead):
+def test_a_lost_verdict_that_a_fast_clock_dated_hides_no_commit(folder, run_ahead):
     with ll.open(folder, via="direct") as lake:
         for name in "abc":
             lake.sql(f"CREATE TABLE {name} (id BIGINT)")
@@ -260,8 +258,8 @@ def test_nor_if_a_fast_clock_dated_the_lost_one(folder, run_ahead):
     transaction = ll.open(folder, via="direct").transaction()
     transaction.table("c").scan().count()
     forget_verdicts(folder, run_ahead)
-    with contextlib.suppress(ll.CorruptError):
-        assert ids(transaction.table("a").scan()) == [1]
+    with pytest.raises(ll.CorruptError, match="begin another"):
+        transaction.table("a").scan().count()
 
 
 def test_a_forgotten_verdict_by_a_slow_clock_is_not_taken_for_lost(folder, run_ahead):
@@ -378,7 +376,7 @@ def read_beside_a_stalled_commit(uri, reader):
 
     with ll.open(uri) as lake:
         lake.create_table("t", SCHEMA).append(rows(1))
-    with opened_through(uri, stall) as writer, ThreadPoolExecutor() as pool:
+    with opened_through(uri, stall, via="direct") as writer, ThreadPoolExecutor() as pool:
         commit = pool.submit(writer.table("t").append, rows(2))
         try:
             assert reached.wait(60)
@@ -398,19 +396,29 @@ def test_a_stalled_commit_does_not_change_a_time_that_has_been_read(uri):
     assert read_beside_a_stalled_commit(uri, ll.open(uri)) == ([1], [1])
 
 
-def test_a_reader_that_may_not_write_reads_a_quiet_table_by_time(uri):
+def test_a_reader_that_may_not_write_is_refused_an_open_time_until_it_is_closed(uri):
     with ll.open(uri) as lake:
-        then = lake.create_table("t", SCHEMA).append(rows(1)).timestamp + timedelta(milliseconds=1)
+        saved = lake.create_table("t", SCHEMA).append(rows(1)).timestamp
+    then = saved + timedelta(milliseconds=1)
     with opened_through(uri, read_only) as reader:
-        assert ids(reader.table("t").scan(as_of=then)) == [1]
-        assert ids(reader.snapshot(as_of=then).table("t").scan()) == [1]
+        reads = [
+            lambda: reader.table("t").scan(as_of=then),
+            lambda: reader.snapshot(as_of=then).table("t").scan(),
+            lambda: reader.sql(f"SELECT id FROM t TIMESTAMP AS OF '{then.isoformat()}'"),
+        ]
+        for read in reads:
+            with pytest.raises(ll.UnavailableError, match="ledgerline relay"):
+                ids(read())
+        assert ids(reader.table("t").scan(as_of=saved)) == [1]
+        ll.open(uri).snapshot(as_of=then)
+        assert [ids(read()) for read in reads] == [[1]] * 3
 
 
-@pytest.mark.xfail(reason="only a write can close a time: journal/bugs/A6-past-time-changes.md")
-def test_a_reader_that_may_not_write_reads_a_past_time_the_same(uri):
-    with opened_through(uri, read_only) as reader:
-        first, later = read_beside_a_stalled_commit(uri, reader)
-    assert first == later
+def test_a_relay_closes_a_past_time_for_a_reader_that_may_not_write(uri):
+    ll.open(uri).create_table("first", SCHEMA)
+    with Server("--lake", uri, "relay") as relay, opened_through(uri, read_only) as reader:
+        relay.wait_until_healthy()
+        assert read_beside_a_stalled_commit(uri, reader) == ([1], [1])
 
 
 @pytest.mark.xfail(reason="dates order tables: journal/bugs/B11-order-between-processes.md")
@@ -425,24 +433,23 @@ def test_a_snapshot_holds_what_another_process_had_committed_before(folder, run_
     assert lake.snapshot(as_of=then).versions == {"a": 1, "z": 1}
 
 
-@pytest.mark.xfail(reason="dates order tables: journal/bugs/B11-order-between-processes.md")
-def test_a_join_in_a_transaction_holds_what_was_committed_before_it_began(folder, run_ahead):
+@pytest.mark.parametrize("ahead", [3, 30 * MINUTE])
+def test_a_join_in_a_transaction_holds_what_was_committed_before_it_began(folder, run_ahead, ahead):
     with ll.open(folder) as lake:
         lake.create_table("a", SCHEMA)
         lake.create_table("z", SCHEMA).append(rows(1))
-    run_ahead(3, folder, "sql", "INSERT INTO a (id) VALUES (1)")
+    run_ahead(ahead, folder, "sql", "INSERT INTO a (id) VALUES (1)")
     transaction = ll.open(folder).transaction()
     assert ids(transaction.sql("SELECT id FROM z")) == [1]
     run_ahead(0, folder, "sql", "INSERT INTO z (id) VALUES (2)")
     assert ids(transaction.sql("SELECT id FROM a JOIN z USING (id)")) == [1]
+    assert ids(transaction.table("a").scan()) == [1]
+    transaction.sql("DELETE FROM z WHERE id NOT IN (SELECT id FROM a UNION SELECT 2)")
+    transaction.commit()
+    assert ids(ll.open(folder).table("z").scan()) == [1, 2]
 
 
-TOO_FAR = pytest.mark.xfail(
-    reason="R9 stops at an hour: journal/bugs/B11-order-between-processes.md"
-)
-
-
-@pytest.mark.parametrize("ahead", [40, 30 * MINUTE, pytest.param(DAY, marks=TOO_FAR)])
+@pytest.mark.parametrize("ahead", [40, 30 * MINUTE])
 def test_a_snapshot_holds_what_a_writer_had_read_however_it_was_dated(folder, run_ahead, ahead):
     with ll.open(folder) as lake:
         for name in "az":
@@ -451,3 +458,24 @@ def test_a_snapshot_holds_what_a_writer_had_read_however_it_was_dated(folder, ru
     lake = ll.open(folder)
     then = lake.table("z").append(lake.table("a").scan()).timestamp
     assert lake.table("a").at().timestamp() < then
+
+
+@pytest.mark.parametrize("misdated", ["INSERT INTO a (id) VALUES (1)", "CREATE TABLE b (id INT)"])
+def test_a_write_that_must_follow_a_date_far_ahead_is_refused(folder, run_ahead, misdated):
+    with ll.open(folder) as lake:
+        for name in "az":
+            lake.create_table(name, SCHEMA)
+    run_ahead(DAY, folder, "sql", misdated)
+    lake = ll.open(folder)
+    seen = max(lake.table(name).at().timestamp() for name in lake.snapshot().versions)
+    assert not any(run_ahead(0, folder, "repair").values())
+    with pytest.raises(ll.UnavailableError, match=r"24.0 hours ahead.*--accept-dates"):
+        lake.table("z").append(rows(2))
+    with pytest.raises(ll.UnavailableError, match="--accept-dates"):
+        lake.sql("INSERT INTO z (id) VALUES (2)")
+    assert lake.table("z").version() == 0
+
+    assert run_ahead(0, folder, "repair", "--accept-dates")["repaired"]
+    assert lake.table("z").append(rows(2)).timestamp > seen
+    assert lake.create_table("new", SCHEMA).append(rows(3)).timestamp > seen
+    lake.verify()

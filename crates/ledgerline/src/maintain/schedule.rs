@@ -21,6 +21,9 @@ const OVERDUE_POSITIONS: u64 = 96;
 /// A log this quiet is checkpointed early, so that it opens with fewer requests.
 const QUIET: Duration = Duration::from_secs(60);
 const QUIET_POSITIONS: u64 = 12;
+/// A log that has been still for this long gets an empty record, so that readers who may not write
+/// can read it at an earlier time (R14).
+const LONGEST_OPEN: Duration = Duration::from_hours(12);
 const MOST_BETWEEN_BUSY_VACUUMS: Duration = Duration::from_hours(6);
 const MOST_BETWEEN_VACUUMS: Duration = Duration::from_hours(7 * 24);
 /// Erased values leave the bucket within this time after their retention, given a vacuum a day.
@@ -46,8 +49,17 @@ pub fn chores_at(head: &Head, definition: &Definition, now: Time) -> Time {
     let ripening = [RIPE_AGE, QUIET].map(|wait| table.mark.time + wait);
     let lapses = table.reserved.in_force(now).map(|(_, until)| *until);
     let stuck = queue.front().map(|_| now);
-    let waits = ripening.into_iter().filter(|time| *time > now).chain(lapses).chain(stuck);
+    let waits = ripening
+        .into_iter()
+        .chain([close_at(&head.state)])
+        .filter(|time| *time > now)
+        .chain(lapses)
+        .chain(stuck);
     waits.fold(vacuum_at(head, definition), Time::min)
+}
+
+pub fn close_at(state: &State) -> Time {
+    state.time + LONGEST_OPEN
 }
 
 pub fn needs_checkpoint(head: &Head, now: Time) -> bool {

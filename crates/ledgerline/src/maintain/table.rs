@@ -240,7 +240,10 @@ pub async fn maintain_log(
     report: &mut MaintainReport,
 ) -> Result<()> {
     let now = writer.objects().now();
-    if log.id() != LogId::Lake && schedule::is_stuck(&head.state, now) {
+    let is_stuck = log.id() != LogId::Lake && schedule::is_stuck(&head.state, now);
+    let is_still = head.state.position > 0 && now >= schedule::close_at(&head.state);
+    // A clock that has leapt would date the log that far ahead for good.
+    if is_stuck || is_still && writer.objects().look_for_leap(true).await?.is_zero() {
         // Its committer gets the verdicts that this record waits behind.
         let _ = writer.record(log.id(), Action::Nothing).await?;
     }

@@ -86,6 +86,17 @@ async fn idle_tables(days: u64, unit: Duration) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_maintainer_lets_a_reader_that_may_not_write_read_a_quiet_table_as_of_yesterday() {
+    let world = World::new(5);
+    let objects = world.table("t", &[&[(1, 1)]]).await.lake().logs().objects().clone();
+    maintain(&world, Duration::from_hours(24 * 3 + 20)).await.unwrap();
+    world.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
+    let read = async |ago| world.lake().snapshot(None, Some(objects.now() - ago)).await;
+    assert_eq!(read(Duration::from_hours(13)).await.unwrap().versions()["t"], 1);
+    assert!(matches!(read(MINUTE).await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_broken_table_holds_up_no_other() {
     let world = World::new(3);
     let broken = world.table("broken", &[&[(1, 1)], &[(2, 2)]]).await;

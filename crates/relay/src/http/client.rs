@@ -16,7 +16,7 @@ use reqwest::{Client, Response, redirect, retry};
 use tokio::time::Instant;
 
 use super::seal::{Identity, PublicKey};
-use super::{CALL, LARGEST_MESSAGE, ORDINARY_CALL, PING, pass};
+use super::{CALL, LARGEST_MESSAGE, ORDINARY_CALL, PING, READER, pass};
 
 /// A pass's key pair, once its object is written.
 type Pass = Shared<BoxFuture<'static, Option<Arc<Identity>>>>;
@@ -46,7 +46,7 @@ pub struct Http {
     passes: Mutex<Vec<(Instant, Pass)>>,
     /// When each relay last refused a new pass.
     strangers: Mutex<HashMap<PublicKey, Instant>>,
-    /// The key pair for pings, which has no pass.
+    /// The key pair for pings and readers' calls, which has no pass.
     anonymous: LazyLock<Identity>,
 }
 
@@ -128,6 +128,11 @@ impl Http {
 impl Network for Http {
     async fn health(&self, relay: &Member) -> Option<Health> {
         codec::decode(&self.exchange(relay, PING, &self.anonymous, &[]).await.ok()??).ok()
+    }
+
+    async fn call_as_reader(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        let reply = self.exchange(relay, READER, &self.anonymous, &call).await?;
+        reply.ok_or_else(|| unanswered("the relay refuses this reader".to_owned()))
     }
 
     async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {

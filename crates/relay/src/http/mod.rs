@@ -13,6 +13,8 @@ pub use server::{Args, serve};
 
 /// The path that calls are posted to.
 const CALL: &str = "/v1/call";
+/// The path for the calls of readers, who cannot write a pass.
+const READER: &str = "/v1/reader";
 /// The path for pings, which need no pass, so that they wait for no bucket.
 const PING: &str = "/v1/ping";
 /// The header in which `/health` says how many milliseconds calls are waiting for their turn.

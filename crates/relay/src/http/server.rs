@@ -23,7 +23,8 @@ use super::metrics::Metrics;
 use super::pass::{self, Gate};
 use super::seal::{Exchange, Identity};
 use super::throttle::Throttle;
-use super::{CALL, Http, LARGEST_MESSAGE, ORDINARY_CALL, PING, QUEUE};
+use super::{CALL, Http, LARGEST_MESSAGE, ORDINARY_CALL, PING, QUEUE, READER};
+use crate::server::LARGEST_READERS_CALL;
 use crate::{Health, Member, Relay, Room};
 
 /// The bytes of all calls under way, as they were sent. The relay also bounds what they unpack to.
@@ -82,6 +83,7 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
     });
     let routes = Router::new()
         .route(CALL, post(call))
+        .route(READER, post(readers_call))
         .route(PING, post(ping))
         .route("/health", get(health))
         .route("/metrics", ledgerline_serve::metrics(registry))
@@ -136,15 +138,25 @@ async fn call(State(service): State<Arc<Service>>, headers: HeaderMap, body: Bod
         let _ = timeout(UPLOAD_TIMEOUT, body.into_data_stream().count()).await;
         return service.turn_away(&exchange);
     };
-    let call = receive(&exchange, body).await?;
+    let call = receive(&exchange, body, LARGEST_MESSAGE).await?;
     service.throttle.pass().await;
     let reply = service.relay.serve(&call).await;
     service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());
     answer(&exchange, &reply)
 }
 
-async fn receive(exchange: &Exchange, body: Body) -> Result<Bytes, StatusCode> {
-    let sealed = timeout(UPLOAD_TIMEOUT, to_bytes(body, LARGEST_MESSAGE)).await;
+async fn readers_call(
+    State(service): State<Arc<Service>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Answer {
+    let exchange = service.accept(&headers, READER)?;
+    let call = receive(&exchange, body, LARGEST_READERS_CALL).await?;
+    answer(&exchange, &service.relay.serve_reader(&call).await)
+}
+
+async fn receive(exchange: &Exchange, body: Body, most: usize) -> Result<Bytes, StatusCode> {
+    let sealed = timeout(UPLOAD_TIMEOUT, to_bytes(body, most)).await;
     let sealed = sealed.map_err(|_| StatusCode::REQUEST_TIMEOUT)?;
     let sealed = sealed.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?;
     exchange.open(sealed.into()).ok_or(StatusCode::BAD_REQUEST)

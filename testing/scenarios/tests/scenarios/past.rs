@@ -1,16 +1,17 @@
 //! A time in the past gives the same versions once it has been read, and a snapshot is whole.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_commit::Route;
 use ledgerline_format::{Error, TableId, Time, Version};
 use ledgerline_kit::{Process, World};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -44,9 +45,33 @@ async fn read(
 
 #[tokio::test(start_paused = true)]
 async fn no_stalled_write_changes_a_time_that_has_been_read() {
+    read_beside_stalled_writes(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_stalled_write_changes_a_time_that_a_relay_has_closed_for_a_reader() {
+    read_beside_stalled_writes(false).await;
+}
+
+fn read_only(world: &World) -> Process {
+    let guest = world.process(Via::Auto);
+    guest.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
+    guest
+}
+
+async fn is_refused(reader: &Process, table: TableId, time: Time) -> bool {
+    let view = reader.writer.view_opened_as(table, "a", Target::AsOf(time)).await;
+    matches!(view, Err(Error::Unavailable(_)))
+}
+
+async fn read_beside_stalled_writes(may_write: bool) {
     for (write, way) in (0..5).flat_map(|write| (0..4).map(move |way| (write, way))) {
         let world = World::new(Profile::S3, 1);
-        let (writer, reader) = (world.process(Via::Direct), world.process(Via::Direct));
+        let writer = world.process(Via::Direct);
+        let reader = if may_write { world.process(Via::Direct) } else { read_only(&world) };
+        if !may_write {
+            world.start_relay("relay").await;
+        }
         let tables = [writer.create("a").await, writer.create("b").await];
         sleep(SECOND * 5).await;
         stall(&writer, Verb::Create, if write == 0 { "tables/" } else { "lake/log/" });
@@ -71,31 +96,70 @@ async fn no_stalled_write_changes_a_time_that_has_been_read() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_reader_that_may_not_write_lets_the_commits_of_its_moment_land() {
-    for (count, way) in [(1, 0), (1, 2), (2, 0), (2, 1), (2, 2)] {
+async fn a_reader_that_may_not_write_and_has_no_relay_is_refused_a_time_that_is_open() {
+    for count in [1, 2] {
         let world = World::new(Profile::S3, 1);
-        let (writer, guest) = (world.process(Via::Direct), world.process(Via::Direct));
+        let (writer, guest) = (world.process(Via::Direct), read_only(&world));
         let tables = [writer.create("a").await, writer.create("b").await];
-        guest.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
         // The first read of the two has yet to learn that it may not write.
         for _ in 0..2 {
             sleep(SECOND * 5).await;
-            let (dated, folder) = (Arc::new(Notify::new()), ["tables/", "lake/log/"][count - 1]);
-            let tell = dated.clone();
-            writer.bucket.script(move |verb, key| {
-                let is_slow = verb == Verb::Create && key.starts_with(folder);
-                is_slow.then(|| tell.notify_one()).map(|()| Fault::Stall(SECOND * 7 / 10))
-            });
+            stall(&writer, Verb::Create, ["tables/", "lake/log/"][count - 1]);
+            let then = world.env().now() + SECOND;
             let early = async {
-                dated.notified().await;
-                let then = world.env().now() + Duration::from_millis(1);
-                (then, read(&guest, tables[0], then, way).await)
+                sleep(SECOND * 2).await;
+                is_refused(&guest, tables[0], then).await
             };
-            let (saved, (then, first)) = tokio::join!(writer.append(&tables[..count]), early);
-            assert!(saved.unwrap().marks[0].time <= then);
-            assert_eq!(first, read(&guest, tables[0], then, way).await, "{count} {way}");
+            let (saved, was_refused) = tokio::join!(writer.append(&tables[..count]), early);
+            let mark = saved.unwrap().marks[0];
+            assert!(mark.time <= then && was_refused);
+            writer.append(&tables[..1]).await.unwrap();
+            assert_eq!(read(&guest, tables[0], then, 2).await["a"], (tables[0], mark.version));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_get_a_record_a_second_from_a_relay_and_none_for_a_time_to_come() {
+    let world = World::new(Profile::S3, 1);
+    let relay = world.start_relay("relay").await;
+    let (table, guest) = (world.process(Via::Direct).create("a").await, read_only(&world));
+    sleep(SECOND * 5).await;
+    let records = || relay.writer().stats().records.load(Relaxed);
+    assert!(!guest.router.ask_to_close(table.into(), world.env().now() + SECOND * 60).await);
+    assert!(!guest.router.ask_to_close(TableId(7).into(), world.env().now()).await);
+    assert_eq!(records(), 0);
+
+    let ask = async |_| loop {
+        guest.router.ask_to_close(table.into(), world.env().now()).await;
+    };
+    let _ = timeout(SECOND * 10, join_all((0..200).map(ask))).await;
+    assert!((5..=10).contains(&records()), "{}", records());
+    assert!(guest.logs.log(table).refresh().await.unwrap().state.time <= world.env().now());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_closes_a_time_in_64_logs_a_second_at_most() {
+    let world = World::new(Profile::S3, 1);
+    world.start_relay("relay").await;
+    let writer = world.process(Via::Auto);
+    for number in 0..640 {
+        writer.create(&format!("t{number}")).await;
+    }
+    sleep(SECOND * 60).await;
+    let (guest, then) = (read_only(&world), world.env().now());
+    guest.writer.snapshot(None, None).await.unwrap();
+    let began = Instant::now();
+    assert_eq!(guest.writer.snapshot(None, Some(then)).await.unwrap().len(), 640);
+    assert!((SECOND * 10..SECOND * 40).contains(&began.elapsed()), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_time_that_is_past_by_only_the_readers_clock_is_refused() {
+    let world = World::new(Profile::S3, 1);
+    let table = world.process(Via::Direct).create("a").await;
+    let fast = world.process_ahead(Via::Direct, SECOND * 600);
+    assert!(is_refused(&fast, table, world.env().now() + SECOND * 300).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -105,7 +169,7 @@ async fn a_reader_closes_times_again_as_soon_as_a_denial_has_passed() {
     let tables = [writer.create("a").await];
     sleep(SECOND * 5).await;
     reader.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
-    read(&reader, tables[0], world.env().now(), 2).await;
+    assert!(is_refused(&reader, tables[0], world.env().now()).await);
     reader.bucket.script(|_, _| None);
 
     stall(&writer, Verb::Create, "tables/");
@@ -120,20 +184,19 @@ async fn a_reader_closes_times_again_as_soon_as_a_denial_has_passed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_the_first_read_of_a_quiet_tables_time_writes_and_none_has_to() {
+async fn only_the_first_read_of_a_quiet_tables_time_writes() {
     let world = World::new(Profile::S3, 1);
     let table = world.process(Via::Direct).create("a").await;
     sleep(SECOND * 60).await;
-    let (now, guest) = (world.env().now(), world.process(Via::Auto));
-    guest.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
-    for way in [0, 2] {
-        assert_eq!(read(&guest, table, now, way).await["a"], (table, 0));
-    }
+    let now = world.env().now();
     for (time, writes) in [(now + SECOND * 600, false), (now, true), (now, false)] {
         let reader = world.process(Via::Direct);
         assert_eq!(read(&reader, table, time, 0).await["a"], (table, 0));
         let counts = reader.bucket.take_counts();
         assert_eq!(counts.puts + counts.creates > 0, writes, "{time:?}");
+    }
+    for way in [0, 2] {
+        assert_eq!(read(&read_only(&world), table, now, way).await["a"], (table, 0));
     }
 }
 
@@ -166,15 +229,11 @@ async fn nor_if_the_store_is_only_a_few_seconds_ahead() {
     let table = me.create("a").await;
     sleep(SECOND * 60).await;
     let saved = me.append(&[table]).await.unwrap().marks[0];
-    let is_refused = async |reader: &Process, time| {
-        let view = reader.writer.view_opened_as(table, "a", Target::AsOf(time)).await;
-        matches!(view, Err(Error::Unavailable(_)))
-    };
 
-    assert!(is_refused(&world.process(Via::Direct), world.env().now()).await);
-    assert!(!is_refused(&me, world.env().now() - SECOND * 10).await);
+    assert!(is_refused(&world.process(Via::Direct), table, world.env().now()).await);
+    assert!(!is_refused(&me, table, world.env().now() - SECOND * 10).await);
     sleep(saved.time.since(world.env().now()) - SECOND / 10).await;
-    assert!(is_refused(&me, world.env().now()).await);
+    assert!(is_refused(&me, table, world.env().now()).await);
     sleep(SECOND).await;
     assert_eq!(read(&me, table, world.env().now(), 2).await["a"], (table, saved.version));
 }

@@ -1,6 +1,7 @@
 //! Reads by name, while names change hands, and serializable transactions that only read.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_commit::Edit;
 use ledgerline_format::{Basis, Error, Result, TableId, Time};
@@ -8,6 +9,7 @@ use ledgerline_log::Target;
 use tokio::time::sleep;
 
 use super::Client;
+use crate::check::Checker;
 use crate::history::{NamedRead, Way};
 use crate::plan::seconds;
 use crate::rows::{self, EVERY_KEY};
@@ -18,10 +20,11 @@ impl Client {
         let dice = &self.world.dice;
         while self.world.next_step().await {
             let as_of = Target::AsOf(self.world.now() - dice.span(seconds(20)));
-            let result = match dice.within(0..10) {
+            let result = match dice.within(0..12) {
                 0..3 => self.read_snapshot(as_of).await,
                 3..5 => self.read_serializably().await,
                 5..7 => Self::new(&self.process).read_snapshot(Target::Latest).await,
+                7..9 => self.read_and_join().await,
                 _ => self.read_snapshot(Target::Latest).await,
             };
             self.excuse(result);
@@ -77,12 +80,39 @@ impl Client {
         }
     }
 
-    /// Reads the recent past as a process that may write does, which closes that time.
+    /// Reads the recent past, which closes that time or fails. Half the time it may not write.
     pub(super) async fn close_a_time(&self) -> Result<()> {
-        let time = self.world.now() - self.world.dice.span(seconds(3));
-        let views = self.writer.snapshot(None, Some(time)).await?;
-        views.values().for_each(|view| self.note_if_closed(view, time));
+        let (dice, objects) = (&self.world.dice, self.logs.objects());
+        let (time, is_read_only) = (self.world.now() - dice.span(seconds(3)), dice.chance(0.5));
+        let was_past = time <= objects.now_or_later();
+        self.process.is_read_only.store(is_read_only, Relaxed);
+        let views = self.writer.snapshot(None, Some(time)).await;
+        self.process.is_read_only.store(false, Relaxed);
+        for view in views?.values().filter(|_| was_past && time <= objects.now_or_later()) {
+            self.world.add("read: at a past time, with no right to write", is_read_only.into());
+            if view.reach.commits < time {
+                self.world.violate(
+                    Checker::Repeatable,
+                    format!("{} was read at {time:?}, which was open", view.table),
+                );
+            }
+            self.note_if_closed(view, time);
+        }
         Ok(())
+    }
+
+    /// A transaction that reads one table, and later joins it to others.
+    async fn read_and_join(&self) -> Result<()> {
+        let (mut read, tables) = (self.begin_read(Target::Latest, EVERY_KEY), self.some_tables(3));
+        let Some((&first, others)) = tables.split_first() else { return Ok(()) };
+        let cut = self.logs.cut().await?;
+        let view = cut.view(first, Target::Latest).await?;
+        sleep(self.world.dice.span(seconds(2))).await;
+        let joined = cut.views_together(&[(first, view.mark)], others).await?;
+        for view in joined.views.into_iter().chain([view]) {
+            read.tables.push((view.table, self.see(Ok(view), &read.keys).await));
+        }
+        self.end_read(read)
     }
 
     /// Two transactions that read the same tables at the same time, in opposite orders.

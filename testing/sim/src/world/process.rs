@@ -62,6 +62,8 @@ pub struct Process {
     pub has_served: AtomicBool,
     /// Whether the bucket refuses it all but the lake's own objects.
     pub is_kept_from_tables: AtomicBool,
+    /// Whether the bucket refuses all its writes.
+    pub is_read_only: AtomicBool,
     pub number: u64,
     /// It dies as soon as it hears of its claim of this key.
     last_claim: Mutex<Option<String>>,
@@ -90,6 +92,7 @@ impl Process {
             relay: OnceLock::new(),
             has_served: AtomicBool::default(),
             is_kept_from_tables: AtomicBool::default(),
+            is_read_only: AtomicBool::default(),
             number: world.next_number(),
             last_claim: Mutex::default(),
             observed: Observed::default(),
@@ -235,7 +238,8 @@ impl Process {
             return Err(Failure::Transient("cut off".to_owned()));
         }
         let is_kept_out = self.is_kept_from_tables.load(Relaxed) && key.starts_with("tables/");
-        if is_kept_out || self.troubles.lock().refused > Instant::now() {
+        let is_denied = self.is_read_only.load(Relaxed) && verb != Verb::Get;
+        if is_kept_out || is_denied || self.troubles.lock().refused > Instant::now() {
             sleep(millis(20)).await;
             return Err(Failure::Rejected("expired".to_owned()));
         }
