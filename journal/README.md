@@ -22,6 +22,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [relays.md](relays.md): how writers find, trust and leave relays, and what hedging buys.
 - [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.
 - [verdict-horizon.md](verdict-horizon.md): why the lake forgets verdicts after half a minute, and why that is safe.
+- [repair.md](repair.md): how a lake goes on after a log has lost its last segments, with its transactions whole.
 - [ordered.md](ordered.md): snapshots that never hold a write without an earlier one, and names that have a past.
 - [outcomes.md](outcomes.md): repeats that were called conflicts, tables made in two requests, and how long `resolve` can answer.
 - [name-lookups.md](name-lookups.md): labels against relays' lookups, and why the slower one stayed.

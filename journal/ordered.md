@@ -51,7 +51,7 @@ Such a clock spreads a wrong time to all who hear of it. Three things limit that
 
 - A process passes on only times that it found in a log, and never its own clock's.
 - The time goes on the commit and not on its segment. Fences, reservations and the test of a request's stamp go by segments, and do not feel it.
-- A committer ignores a time that is an hour ahead of its segment's ([at first 10 s](bugs/B11-order-between-processes.md)). To refuse the write would keep the promise whatever happened, but one misdated table would then stop everyone who had read it from writing anywhere.
+- A committer refuses a write that must follow a time an hour ahead of its log's. [At first it ignored such a time](bugs/B11-order-between-processes.md), so that one misdated table would not stop its readers from writing elsewhere, but that broke the promise.
 
 That time was first kept for each handle, and [the outside check](meddling.md) found writes out of order between the handles of one process. It is now kept for each address, for as long as the process lives, since a job may
 close one handle before it opens the next. One time for all lakes would need no table and no lock, but one lake that was dated far ahead would then void the promise for every other.

@@ -1,6 +1,6 @@
 # Two lost segments passed for the end of the log, and vacuum deleted the later commits' files
 
-**Open.** If the first lost segment's witness was lost with it or never written, and the bookmark is lost or behind as well. `test_and_one_that_has_taken_the_bookmark_too` is expected to fail. So are [three more](#a-log-that-goes-on-without-them).
+**Cannot be fixed here.** A reader misses the loss if the first lost segment's witness was lost with it or never written, and the bookmark is lost or behind as well. `test_and_one_that_has_taken_the_bookmark_too` is expected to fail.
 
 **Showed.** With two adjacent segments gone, a reader got an old version as the latest. Vacuum wrote its fence into the gap and took all later files for orphans, so putting the segments back no longer helped.
 
@@ -25,14 +25,9 @@ A writer that is refused for a lost segment leaves its own in that place, but [n
 
 ## A log that goes on without them
 
-Its positions and versions are given again, and other logs still speak of the old ones by number. Two fixes refuse most of what follows, for [transactions](lost-verdicts-hid-commits.md) and for [pins](pin-of-a-lost-version.md). This is left:
-
-- A transaction begins while the lake log is short, and first reads a table once that log is as long again. It misses the commits from the lost verdict on, if the first of them is dated after it began or up to 2 s before, and either the lake is in a bucket or the catalog has forgotten the verdicts of that position: `test_nor_if_a_fast_clock_dated_the_lost_one`.
-  Those are the dates of every commit that overtakes a transaction in a sound lake, so to look would cost each of those a request. The check is also weaker where the first commit left out is not at hand, as for an older version: any commit verdict in that position that is no newer than the table's last commit then passes.
-- One table had noted a lost verdict and another had not, so only the first has its part: `test_a_lost_verdict_that_one_table_has_noted_leaves_no_half_of_a_transaction`. See below.
-- A lost version and the new one with its number both follow a version from the future, so each is dated a microsecond after that, and the pin was made by a fast clock too: `test_nor_if_both_follow_a_version_by_that_clock`. Only its request tells them apart, and a checkpoint does not keep that for its version.
-
-A pin that its table has lost is still listed, and passes `verify`, as one does whose `unpin` stopped half-way.
+Its positions and versions are given again, and other logs still speak of the old ones by number. So neither a [transaction](lost-verdicts-hid-commits.md) nor a [pin](pin-of-a-lost-version.md) goes by a number or a date any more: each checks the commit's request.
+A transaction whose lost verdict only one table had noted was in that table alone. A snapshot of both tables now refuses that, and [`ledgerline repair`](../repair.md) mends it.
+The tests are `python/tests/storage/test_repair.py`, `crates/cleanup/tests/cleanup/repair.rs` and `test_a_lost_verdict_that_one_table_has_noted_leaves_no_half_of_a_transaction`.
 
 ### The attempt on half a transaction
 

@@ -32,7 +32,7 @@ One that is marked open may be so only in part, and its file says which.
 - D25: [S3 calls that the store lacks emptied or deleted the object](D25-operations-that-the-store-lacks.md)
 - D26: [A copy of a cluster's folder ran on the original's data](D26-copy-of-a-clusters-folder.md)
 - D27: [One flipped bit in a log emptied the store](D27-damaged-log-cut-in-silence.md)
-- D28: [Two lost segments passed for the end of the log, and vacuum deleted the later commits' files](D28-lost-segments.md) **Open**
+- D28: [Two lost segments passed for the end of the log, and vacuum deleted the later commits' files](D28-lost-segments.md)
 - D29: [A backup whose key index was ahead of its log missed rows, and then killed the wrong ones](D29-index-of-another-log.md)
 - D30: [`restore` and `commit` took files from a copy of the lake, and the table could not be read](D30-files-of-a-copy.md)
 - D31: [A correlated subquery lost its `HAVING`, so a delete took too much](D31-correlated-having.md)
@@ -52,7 +52,7 @@ One that is marked open may be so only in part, and its file says which.
 - A3: [Python runs only a script's last query](A3-earlier-queries.md)
 - A4: [A snapshot held half of a transaction if one of its tables was new](A4-half-a-transaction-in-a-new-table.md)
 - A5: [A DuckDB transaction saw half of a transaction](A5-duckdb-saw-half-a-transaction.md)
-- A6: [A read at a past time changed when a stalled commit landed](A6-past-time-changes.md) **Open**
+- A6: [A read at a past time changed when a stalled commit landed](A6-past-time-changes.md)
 - A7: [A delete that names a key is saved over an upsert that it missed](A7-keys-spelt-otherwise.md)
 - A8: [`since=` misses an overwrite once the transaction has read](A8-since-after-a-read.md)
 - A9: [Two engines' upserts of one new key were both saved](A9-two-upserts-of-a-new-key.md)
@@ -146,7 +146,7 @@ One that is marked open may be so only in part, and its file says which.
 - B8: [An emptied table cannot be restored to a version of over 800,000 files](B8-restore-of-many-files.md)
 - B9: [Fifty slow, empty pages of a listing failed a vacuum](B9-empty-pages.md)
 - B10: [A lake's first table needed the right to delete, and `settings()` failed for the longest retention](B10-first-table-and-longest-retention.md)
-- B11: [Between processes, a snapshot may hold a write without one that came just before it](B11-order-between-processes.md) **Open**
+- B11: [Between processes, a snapshot may hold a write without one that came just before it](B11-order-between-processes.md)
 
 ## Weak checks
 
@@ -209,7 +209,7 @@ One that is marked open may be so only in part, and its file says which.
 - [In a folder lake, nobody synced an engine's files](engines-files-are-not-synced.md)
 - [`'\xFF'` was stored in a column of bytes as four bytes](escapes-in-bytes.md)
 - [An export printed an error in place of a time, and succeeded](export-printed-errors-as-values.md)
-- [A folder's failed sync was tried again and then believed](failed-sync-of-a-folder.md) **Open**
+- [A folder's failed sync was tried again and then believed](failed-sync-of-a-folder.md)
 - [A store's replica that fell far behind with its merges could not be opened again](flushes-outran-merges.md)
 - [SQL cut a fraction or a time when it stored it, so `SET kg = kg * 1.19` saved 11 for 11.9](fractions-cut-when-stored.md)
 - [`ln(kg) > 3` held for a negative `kg`, and a statistic that overflowed was a number](functions-outside-their-domain.md)

@@ -1,6 +1,6 @@
 # A folder's failed sync was tried again and then believed
 
-**Open.** Only if the process that is told of the failure dies, or is overtaken, before it has left its note, or cannot write one: `nor_if_the_process_that_was_told_dies_at_once` is expected to fail.
+**Cannot be fixed here.** It remains if the process that is told of the failure dies, or is overtaken, before it has left its note, or cannot write one: `nor_if_the_process_that_was_told_dies_at_once` is expected to fail.
 
 **Showed.** By reading: after the error, the retry found its own object, synced the folder again, and acknowledged the commit. Errors from the folders above the lake were ignored.
 

@@ -1,6 +1,6 @@
 # A read of the past could change, go by today's name, or expire after many renames
 
-**A commit under way** no longer changes a past time for a reader that may write. [A6](../bugs/A6-past-time-changes.md) has the rest, for one that may not.
+**A commit under way** no longer changes a past time for any reader. One that cannot have the time closed [is refused](../bugs/A6-past-time-changes.md).
 
 **Many renames** no longer expire a retained time: see [B2](../bugs/B2-many-renames.md), and `names_are_remembered_for_the_longest_retention_however_many_there_are`.
 
