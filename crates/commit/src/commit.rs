@@ -129,6 +129,7 @@ impl Writer {
         if self.logs().lake().recent(Duration::from_secs(60)).await?.state.position == 0 {
             self.objects().test_racing_writes().await?;
         }
+        Box::pin(self.check_lake_can_follow(name)).await?;
         let naming = Naming::new(table, None, Some(name));
         let (operation, definition) = (Operation::Create, Some(Arc::new(definition)));
         let create = Change { operation, definition, ..rows.into() };

@@ -17,7 +17,7 @@ use std::time::Duration;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
     CLOCK_LEAD, ClientId, CommitId, CommitKind, Ending, Error, Features, LogId, Naming, ORDER_LEAD,
-    Operation, Refusal, Request, RequestId, Result, Time, Transaction, Write,
+    Operation, Refusal, Request, RequestId, Result, Transaction, Write,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -38,7 +38,7 @@ impl Writer {
     ) -> Result<(CommitId, Ending)> {
         let request = self.0.clients.begin(self.objects());
         let writes = edits.iter().map(|edit| (edit.table, edit.action(), edit.basis.clone()));
-        let after = self.after(edits.len() > 1 || naming.is_some());
+        let after = self.logs().observed().newest();
         let features = Features::ALL;
         let txn = Transaction { id: request, writes: writes.collect(), naming, after, features };
         let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);
@@ -60,11 +60,11 @@ impl Writer {
         Ok((id, ending))
     }
 
-    /// The time that a write must follow (R9). A verdict follows all earlier ones anyway (R8).
-    fn after(&self, gets_a_verdict: bool) -> Time {
-        let (newest, lake) = (self.logs().observed().newest(), self.logs().lake().cached());
-        let follows = gets_a_verdict && lake.is_some_and(|lake| lake.state.newest_time() >= newest);
-        if follows { Time::default() } else { newest }
+    /// A new table has no time of its own to hold a date against (R9), so it goes by the lake's.
+    pub(crate) async fn check_lake_can_follow(&self, table: &str) -> Result<()> {
+        let Some(error) = self.seen_too_far_ahead(table) else { return Ok(()) };
+        let lake = self.logs().lake().refresh().await?;
+        if lake.state.can_follow(self.logs().observed().newest()) { Ok(()) } else { Err(error) }
     }
 
     /// Why a write was refused for a clock, if that is because of what this process has seen.

@@ -96,7 +96,10 @@ fn require(condition: bool, otherwise: Refusal) -> Result<(), Refusal> {
 
 fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
     require(write.id.stamp <= state.time + CLOCK_LEAD, Refusal::ClockAhead)?;
-    require(write.after < state.time.max(state.newest_time()) + ORDER_LEAD, Refusal::ClockAhead)?;
+    require(
+        state.table.definition.is_none() || state.can_follow(write.after),
+        Refusal::ClockAhead,
+    )?;
     check_features(state, write)?;
     let change = match &write.action {
         Action::Change(change) => Some(change),

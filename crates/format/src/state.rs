@@ -188,6 +188,11 @@ impl State {
         self.table.mark.time.max(self.table.named_at).max(self.catalog.time)
     }
 
+    /// Whether this log may date a commit after such a time (R9).
+    pub fn can_follow(&self, time: Time) -> bool {
+        time < self.time.max(self.newest_time()) + crate::ORDER_LEAD
+    }
+
     /// Every commit and change of names that this log gains from here on is dated after this (R14).
     pub fn complete_to(&self) -> Time {
         if self.table.dropped {

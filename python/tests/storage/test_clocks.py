@@ -473,6 +473,11 @@ def test_a_write_that_must_follow_a_date_far_ahead_is_refused(folder, run_ahead,
         lake.table("z").append(rows(2))
     with pytest.raises(ll.UnavailableError, match="--accept-dates"):
         lake.sql("INSERT INTO z (id) VALUES (2)")
+    with pytest.raises(ll.UnavailableError, match="--accept-dates"):
+        lake.sql("BEGIN; INSERT INTO a (id) VALUES (2); INSERT INTO z (id) VALUES (2); COMMIT")
+    if "INSERT" in misdated:
+        with pytest.raises(ll.UnavailableError, match="--accept-dates"):
+            lake.create_table("new", SCHEMA)
     assert lake.table("z").version() == 0
 
     assert run_ahead(0, folder, "repair", "--accept-dates")["repaired"]
