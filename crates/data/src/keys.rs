@@ -131,7 +131,7 @@ impl KeyCollector {
             let example = self.sample.as_ref().and_then(|batch| self.name_one(batch, &repeats));
             let (count, example) = (repeats.len(), example.unwrap_or_default());
             return Err(invalid(format!(
-                "{count} of the keys to upsert are in more than one row{example}: keep one row of each"
+                "duplicate key: {count} of the keys are in more than one row{example}: keep one row of each"
             )));
         }
         Ok(self.distinct())
@@ -163,15 +163,17 @@ impl KeyCollector {
 
     fn name_one(&self, batch: &RecordBatch, repeats: &BTreeSet<u128>) -> Option<String> {
         let row = key_hashes(&self.shape, batch).ok()?.iter().position(|h| repeats.contains(h))?;
-        let part = |field: &Field| {
-            let value = array_value_to_string(batch.column_by_name(&field.name)?, row).ok()?;
-            Some(format!("{} = {value}", field.name))
-        };
-        Some(format!(
-            ", such as {}",
-            self.shape.key().map(part).collect::<Option<Vec<_>>>()?.join(" and ")
-        ))
+        Some(format!(", such as {}", key_text(&self.shape, batch, row)?))
     }
+}
+
+/// A row's key for a message, as in `id = 7 and depot = oslo`.
+pub fn key_text(shape: &Shape, batch: &RecordBatch, row: usize) -> Option<String> {
+    let part = |field: &Field| {
+        let value = array_value_to_string(batch.column_by_name(&field.name)?, row).ok()?;
+        Some(format!("{} = {value}", field.name))
+    };
+    Some(shape.key().map(part).collect::<Option<Vec<_>>>()?.join(" and "))
 }
 
 /// At most [`MOST_RANGES`] ranges that cover the given ones, leaving open the widest gaps.

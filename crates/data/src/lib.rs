@@ -48,7 +48,9 @@ pub use define::{TableOptions, define};
 pub use footer::{Source, check_file, describe, file_schema, has_field_ids};
 pub use guess::Guess;
 pub use ids::{gather_ids, row_ids};
-pub use keys::{KeyCollector, KeyHasher, Keys, MOST_RANGES, Superseded, cover, key_hashes};
+pub use keys::{
+    KeyCollector, KeyHasher, Keys, MOST_RANGES, Superseded, cover, key_hashes, key_text,
+};
 pub use local::read_local;
 pub use partition::{apply as apply_transform, partition_text};
 pub use portable::{

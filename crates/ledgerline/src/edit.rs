@@ -23,6 +23,7 @@ pub struct Editing {
     /// Its name in history. Only a delete may name a row twice.
     pub operation: Operation,
     /// Whether it conflicts with other keyed writes of the keys that it writes, as an upsert does.
+    /// It is then refused if it would put a key in a second row.
     pub claims_keys: bool,
     /// The keys that it looked for. It conflicts with keyed writes of those too.
     pub named_keys: Named,

@@ -11,9 +11,11 @@ use datafusion::sql::sqlparser::ast::{
 use ledgerline::{Error, Isolation, Lake, Result, TableOptions};
 use ledgerline_data::extension::json_as_text;
 use ledgerline_data::uuids::marked;
+use ledgerline_data::{Shape, define};
 
 use crate::engine::{Engine, select};
 use crate::insert::fitted;
+use crate::primary_key::with_distinct_keys;
 use crate::statement::plain_name;
 use crate::{invalid, refuse, unsupported};
 
@@ -85,9 +87,9 @@ impl Create {
                     fields.extend(rows.schema().fields().iter().map(|field| (**field).clone()));
                 }
                 let schema = self.schema(fields);
-                lake.create_table_as(&self.name, &schema, &self.options, rows.stream())
-                    .await
-                    .map(drop)
+                let shape = Shape::new(define(&schema, &self.options)?.into());
+                let rows = with_distinct_keys(rows.stream(), shape)?;
+                lake.create_table_as(&self.name, &schema, &self.options, rows).await.map(drop)
             }
         };
         match created {

@@ -26,6 +26,7 @@ mod moments;
 mod moving;
 mod named;
 mod percentile;
+mod primary_key;
 mod provider;
 mod recursive;
 mod replaced;

@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arrow::array::{ArrayRef, StringArray, UInt64Array};
 use datafusion::logical_expr::dml::InsertOp;
 use futures::TryStreamExt;
-use ledgerline::{Error, Lake, Result, Rows, Snapshot, Transaction, TransactionTable};
+use ledgerline::{
+    Batches, Error, Lake, Reason, Result, Rows, Snapshot, Transaction, TransactionTable,
+};
 
 use crate::apart::Sources;
 use crate::engine::Engine;
@@ -16,7 +18,9 @@ use crate::insert::Insert;
 use crate::stack::with_room;
 use crate::statement::Kind;
 use crate::tables::{Scope, Wanted};
-use crate::{Answer, Script, Statement, edits, invalid};
+use crate::{Answer, Script, Statement, edits, invalid, primary_key};
+
+const INSERT_TRIES: usize = 8;
 
 /// One user's statements, in turn. Dropping it rolls back any transaction that it began.
 #[derive(Debug)]
@@ -154,22 +158,45 @@ impl Session {
                 dropped => dropped.map(|()| Answer::nothing()),
             },
             (write, Scope::Transaction(transaction)) => {
-                let rows = stage(write, wanted, transaction, &engine).await?;
+                let rows = stage(write, &wanted, transaction, &engine).await?;
                 Answer::report([("rows", numbers([rows]))])
             }
-            (write, Scope::Latest) => {
-                let transaction = wanted.transaction(lake).await?;
-                let rows = stage(write, wanted, &transaction, &engine).await?;
-                let versions = transaction.commit().await?.into_values().map(|c| c.version);
-                Answer::report([("rows", numbers([rows])), ("version", numbers(versions))])
+            (Kind::Insert(insert), Scope::Latest) if insert.how == InsertOp::Append => {
+                insert_alone(insert, &wanted, lake, engine).await
             }
+            (write, Scope::Latest) => write_alone(write, &wanted, lake, &engine).await,
         }
     }
 }
 
+/// An insert that loses a race is made again. It then finds whether the winner took one of its keys.
+async fn insert_alone(
+    insert: Insert,
+    wanted: &Wanted,
+    lake: &Lake,
+    mut engine: Engine,
+) -> Result<Answer> {
+    for _ in 1..INSERT_TRIES {
+        match Box::pin(write_alone(Kind::Insert(insert.clone()), wanted, lake, &engine)).await {
+            Err(Error::Conflict { reason: Reason::SameKey | Reason::Replaced, .. }) => {
+                engine = Engine::new()?
+            }
+            result => return result,
+        }
+    }
+    Box::pin(write_alone(Kind::Insert(insert), wanted, lake, &engine)).await
+}
+
+async fn write_alone(write: Kind, wanted: &Wanted, lake: &Lake, engine: &Engine) -> Result<Answer> {
+    let transaction = wanted.transaction(lake).await?;
+    let rows = stage(write, wanted, &transaction, engine).await?;
+    let versions = transaction.commit().await?.into_values().map(|c| c.version);
+    Answer::report([("rows", numbers([rows])), ("version", numbers(versions))])
+}
+
 /// Makes a write within a transaction, and counts its rows.
-async fn stage(write: Kind, wanted: Wanted, within: &Transaction, engine: &Engine) -> Result<u64> {
-    let sources = Box::pin(Sources::of(&write, &wanted, within, engine)).await?;
+async fn stage(write: Kind, wanted: &Wanted, within: &Transaction, engine: &Engine) -> Result<u64> {
+    let sources = Box::pin(Sources::of(&write, wanted, within, engine)).await?;
     wanted.load_with(within.lake(), &sources.views, engine).await?;
     match write {
         Kind::Insert(rows) => {
@@ -194,15 +221,24 @@ async fn insert(
     table: &TransactionTable,
     engine: &Engine,
 ) -> Result<u64> {
-    let (how, plan) = (insert.how, insert.plan(&*table.schema().await?, engine).await?);
+    let looks_up_keys = insert.how == InsertOp::Append && primary_key::has_key(table).await?;
+    let schema = match looks_up_keys {
+        true => table.view().await?.schema().clone(),
+        false => table.schema().await?,
+    };
+    let (how, plan) = (insert.how, insert.plan(&schema, engine).await?);
     let count = Arc::new(AtomicU64::new(0));
     let (counter, batches) = (count.clone(), sources.check(engine.answer(plan)?.stream()));
-    let rows = Rows::stream(batches.inspect_ok(move |batch| {
+    let rows: Batches = Box::pin(batches.inspect_ok(move |batch| {
         counter.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
     }));
     match how {
+        InsertOp::Append if looks_up_keys => primary_key::insert(table, rows).await?,
         InsertOp::Append => table.append(rows).await?,
-        InsertOp::Overwrite => table.overwrite(rows.allow_empty(true), None).await?,
+        InsertOp::Overwrite => {
+            let rows = primary_key::with_distinct_keys(rows, table.view().await?.shape().clone())?;
+            table.overwrite(Rows::from(rows).allow_empty(true), None).await?;
+        }
         InsertOp::Replace => table.upsert(rows).await?,
     }
     Ok(count.load(Ordering::Relaxed))

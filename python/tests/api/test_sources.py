@@ -548,6 +548,9 @@ def test_ctrl_c_in_unpin_does_not_say_that_nothing_was_done(shared_cluster, tmp_
             lake.resolve(commit_id)
 
 
+NEW_IDS = itertools.count()
+
+
 def in_a_transaction(lake, table):
     with lake.transaction() as transaction:
         transaction.table(table).append(rows(1))
@@ -559,7 +562,7 @@ def in_a_transaction(lake, table):
         lambda lake, table: table.append(rows(1)),
         lambda lake, table: table.delete("id = 1"),
         lambda lake, table: table.configure(properties={"a": "b"}),
-        lambda lake, table: lake.sql(f"INSERT INTO {table.name} (id) VALUES (1)"),
+        lambda lake, table: lake.sql(f"INSERT INTO {table.name} (id) VALUES ({next(NEW_IDS)})"),
         in_a_transaction,
     ],
 )

@@ -65,9 +65,10 @@ def write_and_clean(lake):
     for table in tables:
         before = table.scan().to_arrow()["id"].to_pylist()
         first = min(before)
-        table.update({"id": "id + 500"}, where=f"id = {first}")
+        free = min(set(range(first + 500, first + 501 + len(before))) - set(before))
+        table.update({"id": f"id + {free - first}"}, where=f"id = {first}")
         after = table.scan().to_arrow()["id"].to_pylist()
-        assert sorted(after) == sorted(id + 500 * (id == first) for id in before)
+        assert sorted(after) == sorted(free if id == first else id for id in before)
         expected.append(lines(table.scan()))
         table.compact(effort="full")
         table.configure(retention=0)

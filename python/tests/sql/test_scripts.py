@@ -28,7 +28,7 @@ def test_an_error_after_a_saved_statement_says_so(lake, table, failing):
 
 def test_it_says_which_statement_failed(lake, table):
     with pytest.raises(ll.IndeterminateError, match="statement 3: "):
-        lake.sql(f"{INSERT}; {INSERT}; DELETE FROM nowhere; {INSERT}")
+        lake.sql(f"{INSERT}; UPDATE shipments SET kg = 1; DELETE FROM nowhere; {INSERT}")
 
 
 def test_so_does_the_error_of_a_last_query_that_is_fetched_later(lake, table):

@@ -128,10 +128,21 @@ def conflicts(history):
     for table, count in Counter(event["table"] for event in history.events["created"]).items():
         if count > 1:
             yield f"{table} was created {count} times"
+    rewritten = {
+        table
+        for attempt in history.attempts
+        for table, steps in attempt["steps"].items()
+        if attempt.get("face") == "iceberg" and any(step[0] != "append" for step in steps)
+    }
+
+    def may_lose(attempt):
+        """SQL's INSERT looks for its keys, which an engine's rewrite might have brought."""
+        return attempt.get("face") == "sql" and not rewritten.isdisjoint(attempt["steps"])
+
     for attempt in history.attempts:
         verbs = {step[0] for steps in attempt["steps"].values() for step in steps}
         lost = attempt["reply"].get("error") == "ConflictError"
-        if lost and verbs == {"append"} and not attempt["token"]:
+        if lost and verbs == {"append"} and not attempt["token"] and not may_lose(attempt):
             yield f"an append lost a conflict: {history.writes[attempt['tag']]}"
         lone = attempt.get("face", "python") == "python" and "saw" not in attempt
         if lost and lone and verbs <= {"put", "apply", "remove", "retag"}:

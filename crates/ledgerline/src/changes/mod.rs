@@ -167,7 +167,8 @@ impl Changes {
     /// The changes of one of the [`runs`].
     async fn of_run(self, run: Vec<Commit>) -> Result<Batches> {
         if let [commit] = run.as_slice()
-            && (!commit.change.is_blind() || self.may_refill(commit))
+            && (!commit.change.is_blind() && commit.change.inserts.is_none()
+                || self.may_refill(commit))
         {
             return self.of_commit(commit).await;
         }
@@ -339,7 +340,9 @@ fn read(view: &TableView, reader: Reader, rows: Selection) -> Batches {
 
 /// Groups commits to be read together: those that read nothing, as far as their keys are few.
 fn runs(commits: Vec<Commit>) -> Vec<Vec<Commit>> {
-    let is_alone = |it: &Commit| it.change.needs_basis() || it.change.definition.is_some();
+    let is_alone = |it: &Commit| {
+        it.change.needs_basis() && it.change.inserts.is_none() || it.change.definition.is_some()
+    };
     let (mut runs, mut keys) = (Vec::<Vec<Commit>>::new(), 0_u64);
     for commit in commits {
         let own = commit.change.by_key.as_ref().map_or(0, |by_key| by_key.count);

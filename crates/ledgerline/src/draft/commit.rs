@@ -162,6 +162,7 @@ impl Draft {
         let is_listed = operation == Operation::Append
             || self.replaces.is_empty() && (by_key.is_some() || claims_taken);
         let appended = self.appended.clone().filter(|keys| is_listed && !keys.is_empty());
+        let guard = self.guard();
         Ok(Some(Change {
             operation,
             add: self.overlay.added.iter().map(|live| live.file.clone()).collect(),
@@ -171,7 +172,8 @@ impl Draft {
             keys: (!keys.is_empty()).then_some(Attached::Inline(keys)),
             claims_taken,
             by_key,
-            guard: self.guard(),
+            inserts: guard.clone().filter(|_| operation == Operation::Append).map(|it| it.keys),
+            guard,
             appended: appended.map(KeySet::from_iter),
             spent: self.spent.clone(),
             taken: taken.unwrap_or_else(|| self.taken.clone()),

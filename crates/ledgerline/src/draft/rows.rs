@@ -1,5 +1,7 @@
 //! Writes that take rows away. They name rows by id, so they hold wherever compaction moves them.
 
+mod unique;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -13,6 +15,7 @@ use ledgerline_data::{
 };
 use ledgerline_format::{Bounds, FileId, Filter, IdSet, KeySet};
 
+use self::unique::Rekeying;
 use super::Draft;
 use crate::view::{Overlay, filter_of};
 use crate::{
@@ -151,24 +154,28 @@ impl Draft {
         let (shape, now) = (view.shape(), self.table.lake.logs().objects().now());
         let assignments = Assignments::new(shape, values, now)?;
         let predicate = view.predicate(filter)?;
-        let view = view.narrowed_to(predicate.as_ref()).await?;
+        let (whole, view) = (&view, view.narrowed_to(predicate.as_ref()).await?);
         let reader = Reader::new(shape, &with_ids(shape.names()), predicate.as_ref())?;
         let (plan, stager) = futures::try_join!(search(&view, predicate.as_ref()), self.stager())?;
 
         let mut removals = Removals::among(&view, &plan);
-        let mut keys = Vec::new();
+        let mut keys = assignments.sets_key().then(|| Rekeying::new(shape)).transpose()?;
         let (mut batches, mut writer) = (view.read_by_file(reader, plan), stager.writer()?);
         while let Some((file, batch)) = batches.try_next().await? {
             removals.add(file, &batch);
             let updated = assignments.apply(&batch)?;
-            if assignments.sets_key() {
-                keys.extend(claims(shape, &updated)?);
+            if let Some(keys) = &mut keys {
+                keys.take(shape, &batch)?;
+                keys.write(shape, &updated)?;
             }
             writer.write_shaped(&updated).await?;
         }
         let files = writer.finish().await?;
+        if let Some(keys) = keys {
+            let keys = Box::pin(keys.finish(whole)).await?;
+            self.claim_written(keys, Operation::Update, view.version());
+        }
         self.kill(removals);
-        self.keys.extend(keys);
         self.claim(named_keys(&view, predicate.as_ref()));
         self.record(Operation::Update, files);
         Ok(())
@@ -220,12 +227,13 @@ impl Draft {
         let view = self.view().await?;
         let (shape, mut writer) = (view.shape(), self.stager().await?.writer()?);
         let mut removals = Removals::among(&view, &Plan::default());
-        let mut keys = Vec::new();
+        let mut keys = how.claims_keys.then(|| Rekeying::new(shape)).transpose()?;
         let (mut named, mut inserted) = (0, 0);
         while let Some(edit) = edits.try_next().await? {
             if edit.removed.num_rows() > 0 {
                 // Their files are unknown, so each batch stands for one.
                 removals.gather(&edit.removed);
+                keys.iter_mut().try_for_each(|keys| keys.take(shape, &edit.removed))?;
                 removals.bounds.insert(named, batch_bounds(shape, &edit.removed));
                 named += edit.removed.num_rows() as u64;
             }
@@ -234,9 +242,7 @@ impl Draft {
             }
             for added in edit.added.iter().flat_map(slices) {
                 let added = shape.conform(&added)?;
-                if how.claims_keys {
-                    keys.extend(claims(shape, &added)?);
-                }
+                keys.iter_mut().try_for_each(|keys| keys.write(shape, &added))?;
                 writer.write_shaped(&added).await?;
             }
             inserted += edit.inserted;
@@ -246,8 +252,11 @@ impl Draft {
             return Err(invalid("another write of this transaction changed these rows meanwhile"));
         }
         let (files, affected) = (writer.finish().await?, removals.ids.len() + inserted);
+        if let Some(keys) = keys {
+            let keys = Box::pin(keys.finish(&view)).await?;
+            self.claim_written(keys, how.operation, view.version());
+        }
         self.kill(removals);
-        self.keys.extend(keys);
         self.claim(how.named_keys);
         self.reads.lock().extend(how.reads_all.then_some(Filter::ALL));
         self.record(how.operation, files);

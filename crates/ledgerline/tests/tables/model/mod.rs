@@ -141,7 +141,8 @@ impl Run {
             0..36 => {
                 let mut plain = self.now(index);
                 let write = plain.random_write(&mut self.random);
-                let commit = send!(table, plain, &write).unwrap();
+                let sent = send!(table, plain, &write);
+                let Some(commit) = unless_refused(sent, plain.refuses(&write)) else { return };
                 let before = plain.clone();
                 plain.apply(&write, &mut self.random);
                 let counts = [plain.without(&before).count(), before.without(&plain).count()];
@@ -178,7 +179,11 @@ impl Run {
             let part = Part { after, before, writes, version, has_read: false };
             let part = parts.entry(index).or_insert(part);
             let write = part.after.random_write(&mut self.random);
-            send!(table, part.after, &write).unwrap();
+            let sent = send!(table, part.after, &write);
+            if unless_refused(sent, part.after.refuses(&write)).is_none() {
+                part.has_read = true;
+                continue;
+            }
             part.after.apply(&write, &mut self.random);
             part.has_read |= !write.is_by_key() && !matches!(write, Write::Append(_));
             part.writes.push(write);
@@ -211,7 +216,7 @@ impl Run {
             Pending::Transaction(transaction, isolation, parts) => match transaction.commit().await
             {
                 Ok(commits) => {
-                    for (index, part) in parts {
+                    for (index, part) in parts.into_iter().filter(|it| !it.1.writes.is_empty()) {
                         let merged = self.merge(index, &part, isolation);
                         self.saved(index, commits[NAMES[index]], merged);
                     }
@@ -249,6 +254,14 @@ impl Run {
         }
         now
     }
+}
+
+fn unless_refused<T>(sent: Result<T, Error>, doubles_a_key: bool) -> Option<T> {
+    if doubles_a_key {
+        assert!(matches!(sent, Err(Error::InvalidInput(why)) if why.contains("duplicate key")));
+        return None;
+    }
+    Some(sent.unwrap())
 }
 
 async fn run(seeds: impl Iterator<Item = u64>) {

@@ -144,6 +144,16 @@ impl Plain {
         }
     }
 
+    /// Whether it is an update that adds a row to a key which then has several.
+    pub fn refuses(&self, write: &Write) -> bool {
+        let Write::Update(Column { place: 0, .. }, condition) = write else { return false };
+        let next = |row: &Row| row.get(0).map(|id| id + i64::from(condition.holds(row)));
+        self.rows.iter().map(next).any(|id| {
+            let before = self.rows.iter().filter(|row| row.get(0) == id).count();
+            self.rows.iter().filter(|row| next(row) == id).count() > before.max(1)
+        })
+    }
+
     pub fn apply(&mut self, write: &Write, random: &mut StdRng) {
         match write {
             Write::Append(_) => {}
