@@ -311,6 +311,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A value beside `unnest` was taken for the column that it reads](value-lost-beside-unnest.md)
 - [`*` drops a column that a subquery's join shares](wildcard-drops-a-shared-column.md)
 - [`ROLLUP` takes a shared column and its source for two keys](rollup-of-a-shared-column.md)
+- [An import missed the files that a lagging listing hid](import-missed-unlisted-files.md)
 - [`INSERT` doubled a primary key](insert-doubled-a-key.md)
 - [A setting was stored as a property, and did nothing](settings-that-did-nothing.md)
 - [`--as-of` found no table after a drop or a rename](as-of-after-a-drop.md)

@@ -174,7 +174,12 @@ class Lake:
         self._handle.unpin(name)
 
     def import_files(
-        self, table: str, folder: str | os.PathLike[str], *, only_new: bool = False
+        self,
+        table: str,
+        folder: str | os.PathLike[str] | Iterable[str | os.PathLike[str]],
+        *,
+        only_new: bool = False,
+        trust_listing: bool = False,
     ) -> ImportReport:
         """Adds the Parquet files under a folder or an `s3://` prefix to a table, as one commit.
 
@@ -182,8 +187,15 @@ class Lake:
         A missing table is created with their columns. A file that was imported before raises
         `AlreadyExistsError`, or with `only_new` is passed over. Every row is decoded first, and a
         file that is damaged, is not Parquet or belongs to another table raises `InvalidInputError`.
+
+        `folder` may also be one file, or a list of files. A prefix is listed once the bucket's
+        listing has caught up, or at once if `trust_listing` states that it shows every file.
         """
-        report = self._handle.import_files(table, os.fspath(folder), only_new)
+        if isinstance(folder, str | os.PathLike):
+            place, files = os.fspath(folder), []
+        else:
+            place, files = None, [os.fspath(file) for file in folder]
+        report = self._handle.import_files(table, place, files, only_new, trust_listing)
         return ImportReport(**json.loads(report))
 
     def vacuum(

@@ -147,12 +147,18 @@ impl Lake {
         &self,
         py: Python<'_>,
         table: &str,
-        folder: &str,
+        folder: Option<&str>,
+        files: Vec<String>,
         only_new: bool,
+        trust_listing: bool,
     ) -> PyResult<String> {
-        let options = ImportOptions { only_new, ..ImportOptions::default() };
+        let options = ImportOptions { only_new, trust_listing, ..ImportOptions::default() };
         let progress = Progress::new("importing").callback();
-        json(run(py, self.lake.get()?.import(table, folder, &options, progress))?)
+        let lake = self.lake.get()?;
+        json(match folder {
+            Some(folder) => run(py, lake.import(table, folder, &options, progress))?,
+            None => run(py, lake.import_files(table, &files, &options, progress))?,
+        })
     }
 
     fn vacuum(

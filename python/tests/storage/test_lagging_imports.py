@@ -1,0 +1,96 @@
+"""An import misses no file that a lagging listing hides."""
+
+import os
+
+import ledgerline as ll
+import pyarrow.parquet as pq
+import pytest
+from conftest import ids, rows, run_json
+from gateway import gateway, s3_error
+from pyarrow.fs import FileSelector, S3FileSystem
+
+OLD = "s3://corvid/old"
+FILES = [f"{OLD}/a.parquet", f"{OLD}/deeper/b.parquet"]
+
+
+@pytest.fixture
+def upload(cluster):
+    """Uploads `FILES`, which listings then hide for some milliseconds."""
+    store = S3FileSystem(
+        endpoint_override=os.environ["AWS_ENDPOINT_URL"].split(",")[0], region="us-east-1"
+    )
+
+    def upload(lag):
+        cluster("set", "--listing-lag-ms", lag)
+        for id, file in enumerate(FILES):
+            pq.write_table(rows(id), file.removeprefix("s3://"), filesystem=store)
+        return store
+
+    return upload
+
+
+def through(hook):
+    return gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], hook)
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_an_import_waits_for_the_listing(upload, cluster, folder, is_local):
+    lake = ll.open(folder if is_local else "s3://corvid/lake")
+    store = upload(lag=3000)
+    report = lake.import_files("t", OLD)
+    assert (report.left_out, ids(lake.table("t").scan())) == ([], [0, 1])
+    cluster("set", "--listing-lag-ms", 0)
+    left = store.get_file_info(FileSelector("corvid", recursive=True))
+    assert not [file for file in left if "listing" in file.path]
+
+
+def test_a_list_of_files_needs_no_listing(upload, tmp_path):
+    upload(lag=600_000)
+    lake = ll.open(uri := "s3://corvid/lake")
+    with pytest.raises(ll.NotFoundError, match="absent"):
+        lake.import_files("a", [*FILES, f"{OLD}/absent.parquet"])
+    assert lake.import_files("a", FILES * 2).files == 2
+    run_json("--lake", uri, "import", "b", *FILES)
+    (tmp_path / "list").write_text("\r\n".join(FILES) + "\n\n")
+    run_json("--lake", uri, "import", "c", "--files-from", tmp_path / "list")
+    assert [ids(lake.table(name).scan()) for name in "abc"] == [[0, 1]] * 3
+
+
+def test_a_listing_that_does_not_catch_up_refuses_an_import(upload):
+    def hide_the_marker(method, _, forward):
+        status, headers, body = forward()
+        return status, headers, body.replace(b".tmp<", b".old<") if method == "GET" else body
+
+    upload(lag=0)
+    with through(hide_the_marker) as url:
+        lake = ll.open("s3://corvid/lake", storage_options={"endpoint": url}, timeout=5)
+        with pytest.raises(ll.UnavailableError, match="list of the files"):
+            lake.import_files("t", OLD)
+        assert lake.tables() == []
+
+
+def test_a_lag_that_cannot_be_measured_needs_the_users_word(upload, folder):
+    def only_read(method, _, forward):
+        return forward() if method in ("GET", "HEAD") else s3_error(403, "AccessDenied")
+
+    upload(lag=0)
+    with through(only_read) as url:
+        lake = ll.open(folder, storage_options={"endpoint": url})
+        with pytest.raises(ll.InvalidInputError, match="trust_listing"):
+            lake.import_files("t", OLD)
+        assert lake.import_files("t", OLD, trust_listing=True).files == 2
+
+
+def test_a_list_of_files_is_held_to_the_rules_of_a_folder(lake, tmp_path):
+    paths = ["plain/a", "delta/part/b", "hive/day=1/batch/c"]
+    plain, delta, hive = (tmp_path / f"{path}.parquet" for path in paths)
+    for file in plain, delta, hive:
+        file.parent.mkdir(parents=True)
+        pq.write_table(rows(1), file)
+    (tmp_path / "delta/_delta_log").mkdir()
+    (tmp_path / "delta/_delta_log/0.json").touch()
+    for files, why in ([], "empty"), ([plain, delta], "Delta"), ([plain, hive], "Hive"):
+        with pytest.raises(ll.InvalidInputError, match=why):
+            lake.import_files("t", files)
+    with pytest.raises(ll.NotFoundError, match="no folders"):
+        lake.import_files("t", [plain.parent])
