@@ -2,6 +2,7 @@
 
 import random
 from concurrent.futures import ThreadPoolExecutor
+from uuid import UUID
 
 import ledgerline as ll
 import pandas as pd
@@ -228,4 +229,17 @@ def test_an_input_and_old_rows_too_large_to_hold_at_once_are_combined(lake):
     assert found.to_arrow().to_pylist() == [
         {"id": id, "old": f"old{id:5}" if id < 900 else None, "new": f"new{id:5}"}
         for id in range(1000)
+    ]
+
+
+def test_kept_values_of_uuids_maps_and_fixed_lists_come_back_unchanged(lake):
+    inner = pa.struct([("tag", pa.uuid()), ("pair", pa.list_(pa.int8(), 2)), ("n", pa.int64())])
+    columns = [("id", pa.uuid()), ("sizes", pa.map_(pa.string(), pa.int64())), ("inner", inner)]
+    table, ids = lake.create_table("t", pa.schema(columns), key=["id"]), [UUID(int=1), UUID(int=2)]
+    sizes = pa.array([[("a", 1)]] * 2, columns[1][1])
+    table.append({"id": ids, "sizes": sizes, "inner": [{"tag": id, "pair": [3, 4]} for id in ids]})
+    table.upsert([{"id": ids[0], "inner": {"n": 7}}, {"id": ids[1], "sizes": None}])
+    assert held(table) == [
+        (ids[0], [("a", 1)], {"tag": ids[0], "pair": [3, 4], "n": 7}),
+        (ids[1], None, {"tag": ids[1], "pair": [3, 4], "n": None}),
     ]
