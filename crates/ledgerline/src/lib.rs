@@ -55,6 +55,7 @@ mod writers;
 pub use arrow;
 pub use changes::Changes;
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
+pub use draft::omissions::Missing;
 pub use draft::together::Apart;
 pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;

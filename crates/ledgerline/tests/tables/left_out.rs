@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline::arrow::array::record_batch;
-use ledgerline::{Error, Rows, Via};
+use ledgerline::{Error, Missing, Rows, Via};
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use tokio::time::sleep;
 
@@ -64,8 +64,7 @@ async fn an_upsert_that_leaves_out_only_empty_columns_makes_the_requests_of_an_a
     let append = trace(&world, table.append(rows(&[(4, 40)]))).await;
     let upsert = trace(&world, table.upsert(rows(&[(1, 11)]))).await;
     let whole =
-        trace(&world, table.upsert(Rows::from(with("c19", 7)).missing("null".parse().unwrap())))
-            .await;
+        trace(&world, table.upsert(Rows::from(with("c19", 7)).missing(Missing::Null))).await;
     assert_eq!([upsert.len(), whole.len()], [append.len(); 2]);
     let reading = trace(&world, table.upsert(rows(&[(1, 12)]))).await;
     assert_eq!(count(&reading, Verb::Put, "/data/"), 2);
