@@ -5,7 +5,7 @@ from ._convert import lit
 from ._lake import Lake, open
 from ._read import Changes, Result, Scan, Snapshot, TableView
 from ._records import Commit, HistoryEntry, Pin, Settings, Staged, WriterState
-from ._reports import CompactReport, ImportReport, VacuumReport, VerifyReport
+from ._reports import CompactReport, ImportReport, RepairReport, VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction, TransactionTable
 from .errors import (
@@ -41,6 +41,7 @@ __all__ = [
     "LedgerlineError",
     "NotFoundError",
     "Pin",
+    "RepairReport",
     "Result",
     "Scan",
     "Settings",

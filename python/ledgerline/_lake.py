@@ -14,7 +14,7 @@ from . import _convert, _native
 from ._interrupts import names_commits
 from ._read import Result, Snapshot
 from ._records import Commit, Isolation, Pin
-from ._reports import ImportReport, VacuumReport, VerifyReport
+from ._reports import ImportReport, RepairReport, VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction
 from .errors import InvalidInputError
@@ -207,6 +207,14 @@ class Lake:
     def verify(self) -> VerifyReport:
         """Checks the lake's own log, and runs `Table.verify` on every table."""
         return VerifyReport(**json.loads(self._handle.verify()))
+
+    def repair(self, *, accept_dates: bool = False) -> RepairReport:
+        """Has the lake go on without the last segments that its logs have lost for good.
+
+        Stop all other processes first, and call it on a new handle. A sound lake is left as it is.
+        `accept_dates` also has every table date its commits after one that is dated ahead.
+        """
+        return RepairReport(**json.loads(self._handle.repair(accept_dates)))
 
     def resolve(self, commit_id: str) -> Commit | None:
         """Settles a `CommitUnknownError`: the commit if it is saved, None if it never will be.

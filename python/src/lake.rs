@@ -177,6 +177,10 @@ impl Lake {
         json(run(py, self.lake.get()?.verify(Progress::new("verifying").callback()))?)
     }
 
+    fn repair(&self, py: Python<'_>, accept_dates: bool) -> PyResult<String> {
+        json(run(py, self.lake.get()?.repair(accept_dates))?)
+    }
+
     /// Has it finish its background work, without waiting for that.
     fn begin_closing(&self) {
         if let Ok(lake) = self.lake.get().cloned() {

@@ -10,7 +10,7 @@ import ledgerline as ll
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import SCHEMA, ids, rows, run_json
+from conftest import SCHEMA, ids, rows
 
 
 def assert_fails(folder, naming):
@@ -61,7 +61,7 @@ def test_the_last_segment_of_a_table_is_lost(lake, table, folder):
     with pytest.raises(ll.CorruptError, match="ledgerline repair"):
         ll.open(folder).table("shipments").scan().count()
     # Whoever accepts the loss says so.
-    assert run_json("--lake", folder, "repair")["repaired"]
+    assert ll.open(folder).repair().repaired
     assert ll.open(folder).table("shipments").append(rows(2)).version == 1
 
 

@@ -468,7 +468,7 @@ def test_a_write_that_must_follow_a_date_far_ahead_is_refused(folder, run_ahead,
     run_ahead(DAY, folder, "sql", misdated)
     lake = ll.open(folder)
     seen = max(lake.table(name).at().timestamp() for name in lake.snapshot().versions)
-    assert not any(run_ahead(0, folder, "repair").values())
+    assert lake.repair() == ll.RepairReport([], [])
     with pytest.raises(ll.UnavailableError, match=r"24.0 hours ahead.*--accept-dates"):
         lake.table("z").append(rows(2))
     with pytest.raises(ll.UnavailableError, match="--accept-dates"):
@@ -481,6 +481,7 @@ def test_a_write_that_must_follow_a_date_far_ahead_is_refused(folder, run_ahead,
     assert lake.table("z").version() == 0
 
     assert run_ahead(0, folder, "repair", "--accept-dates")["repaired"]
+    assert not lake.repair(accept_dates=True).repaired
     assert lake.table("z").append(rows(2)).timestamp > seen
     assert lake.create_table("new", SCHEMA).append(rows(3)).timestamp > seen
     lake.verify()
