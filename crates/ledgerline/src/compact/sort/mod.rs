@@ -1,7 +1,8 @@
 //! Sorts any number of rows in bounded memory.
 //!
-//! Rows are held until the memory is full, and are then sorted and spilled as a run. The runs are
-//! merged at the end. Everything is measured in bytes, since one row may be as long as a million others.
+//! Rows are sorted in small pieces as they come. Whenever the memory is full, the pieces are merged
+//! and spilled as a run, and at the end the runs are merged. Everything is measured in bytes, since
+//! one row may be as long as a million others.
 
 mod lengths;
 mod order;
@@ -9,20 +10,26 @@ mod runs;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
+use std::mem::take;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{StreamExt, TryStreamExt};
-use ledgerline_data::Batches;
+use ledgerline_data::{Batches, Task, compute};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use self::order::Order;
+use self::order::{Order, Piece, Sorted};
 use self::runs::Runs;
 use crate::{Result, invalid};
 
 /// A merge holds a batch of each run, so a batch may take only this share of the memory.
 const BATCHES_IN_MEMORY: usize = 64;
 const MOST_BATCH_BYTES: usize = 2 << 20;
+const PIECES_AT_ONCE: usize = 4;
+/// Fewer are sorted on the spot.
+const ROWS_FOR_A_THREAD: usize = 1024;
 /// A sort whose share would hold fewer of its longest row waits until it has all the memory.
 const ROWS_IN_A_SHARE: usize = 16;
 
@@ -84,28 +91,77 @@ async fn sort(
     memory_bytes: usize,
     longest_row: usize,
 ) -> Result<Option<Batches>> {
-    let mut runs = Runs::new(order.clone(), memory_bytes / 2);
-    let (mut held, mut held_bytes) = (Vec::new(), 0);
+    let (mut room, runs) = (order.room(), Runs::new(order.clone(), memory_bytes / 2));
+    let (sorting, held) = Default::default();
+    let mut pieces = Pieces { order, memory_bytes, sorting, held, held_bytes: 0, runs };
+    let (mut slices, mut gathered) = (Vec::new(), Vec::new());
     while let Some(batch) = batches.try_next().await? {
         let lengths = lengths::of_rows(&batch);
         if lengths.iter().any(|length| *length > longest_row) {
             return Ok(None);
         }
-        // Rows count twice, since they are all held while the writer gathers their sorted copies.
-        held_bytes += 2 * batch.get_array_memory_size();
-        // Keys are made a piece at a time: that of a list of small values takes ten times its length.
-        let mut first = 0;
-        while first < batch.num_rows() {
-            let count = order.rows_in_a_batch(lengths[first..].iter().copied());
-            let (rows, lengths) = (batch.slice(first, count), lengths[first..][..count].to_vec());
-            let piece = order.piece(rows, lengths)?;
-            (first, held_bytes) = (first + count, held_bytes + piece.bytes_to_sort());
-            held.push(piece);
-            if held_bytes > memory_bytes {
-                runs.add(order.sort(std::mem::take(&mut held)).await?).await?;
-                held_bytes = 0;
+        let mut rest = lengths.as_slice();
+        while !rest.is_empty() {
+            let count = rest.iter().take_while(|length| room.takes(**length)).count();
+            slices.push(batch.slice(lengths.len() - rest.len(), count));
+            gathered.extend(&rest[..count]);
+            rest = &rest[count..];
+            if !rest.is_empty() {
+                pieces.add(take(&mut slices), take(&mut gathered)).await?;
+                room = pieces.order.room();
             }
         }
     }
-    runs.merge_with(order.sort(held).await?).await.map(Some)
+    if !gathered.is_empty() {
+        pieces.add(slices, gathered).await?;
+    }
+    pieces.wait_until_sorting(0).await?;
+    let last = pieces.merge_held();
+    pieces.runs.merge_with(last).await.map(Some)
+}
+
+/// The pieces of one sort: those being sorted, those in memory, and those on the disk.
+struct Pieces {
+    order: Arc<Order>,
+    memory_bytes: usize,
+    sorting: VecDeque<Task<Piece>>,
+    held: Vec<Piece>,
+    held_bytes: usize,
+    runs: Runs,
+}
+
+impl Pieces {
+    async fn add(&mut self, slices: Vec<RecordBatch>, lengths: Vec<usize>) -> Result<()> {
+        let (order, rows) = (self.order.clone(), lengths.len());
+        let sort = move || order.sort(&slices, lengths);
+        if rows < ROWS_FOR_A_THREAD {
+            return self.hold(sort()?).await;
+        }
+        self.sorting.push_back(Task::spawn(compute(u64::MAX, sort)));
+        self.wait_until_sorting(PIECES_AT_ONCE - 1).await
+    }
+
+    async fn wait_until_sorting(&mut self, most: usize) -> Result<()> {
+        while self.sorting.len() > most
+            && let Some(oldest) = self.sorting.pop_front()
+        {
+            self.hold(oldest.await?).await?;
+        }
+        Ok(())
+    }
+
+    async fn hold(&mut self, piece: Piece) -> Result<()> {
+        self.held_bytes += piece.bytes_to_hold();
+        self.held.push(piece);
+        if self.held_bytes > self.memory_bytes {
+            let run = self.merge_held();
+            self.runs.add(run).await?;
+        }
+        Ok(())
+    }
+
+    fn merge_held(&mut self) -> Sorted {
+        self.held_bytes = 0;
+        self.order.merge(self.held.drain(..).map(|piece| std::iter::once(Ok(piece))).collect())
+    }
 }

@@ -1,14 +1,11 @@
 //! Puts rows in order, by keys in Arrow's row format, which compare as bytes.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
-use arrow::array::RecordBatch;
-use arrow::compute::{SortOptions, interleave_record_batch};
-use arrow::datatypes::Schema;
+use arrow::array::{RecordBatch, UInt64Array};
+use arrow::compute::{SortOptions, concat_batches, interleave_record_batch, take_record_batch};
+use arrow::datatypes::SchemaRef;
 use arrow::row::{RowConverter, Rows, SortField};
 use futures::stream::{self, BoxStream, StreamExt};
-use ledgerline_data::{ROW_ID_COLUMN, compute};
+use ledgerline_data::ROW_ID_COLUMN;
 
 use crate::{Result, invalid};
 
@@ -17,8 +14,6 @@ pub type Sorted = BoxStream<'static, Result<(RecordBatch, usize)>>;
 
 /// The start of a key, which settles most comparisons.
 type Prefix = (u64, u64);
-/// A row that is being sorted: its prefix, its piece, and its place in that.
-type Entry = (Prefix, u32, u32);
 
 /// Some rows with their keys. It is never empty.
 pub struct Piece {
@@ -29,10 +24,9 @@ pub struct Piece {
 }
 
 impl Piece {
-    /// What a sort needs beyond the rows themselves.
-    pub fn bytes_to_sort(&self) -> usize {
-        // Sorting the entries takes half as much again.
-        self.keys.size() + self.lengths.len() * (size_of::<usize>() + size_of::<Entry>() * 3 / 2)
+    /// Rows count twice, since they are all held while the writer gathers their merged copies.
+    pub fn bytes_to_hold(&self) -> usize {
+        2 * self.rows.get_array_memory_size() + self.keys.size() + size_of_val(&*self.lengths)
     }
 
     fn key(&self, row: usize) -> &[u8] {
@@ -49,20 +43,21 @@ impl Piece {
 
 /// The columns to sort by, and how much to give at a time.
 pub struct Order {
+    schema: SchemaRef,
     converter: RowConverter,
     places: Vec<usize>,
     batch_bytes: usize,
 }
 
 impl Order {
-    pub fn new(schema: &Schema, columns: &[String], batch_bytes: usize) -> Result<Self> {
+    pub fn new(schema: &SchemaRef, columns: &[String], batch_bytes: usize) -> Result<Self> {
         let names = columns.iter().map(String::as_str).chain([ROW_ID_COLUMN]);
         let places = names.map(|name| schema.index_of(name).map_err(invalid));
         let places = places.collect::<Result<Vec<_>>>()?;
         let kinds = places.iter().map(|place| schema.field(*place).data_type().clone());
         let field = |kind| SortField::new_with_options(kind, SortOptions::default().nulls_last());
         let converter = RowConverter::new(kinds.map(field).collect()).map_err(invalid)?;
-        Ok(Self { converter, places, batch_bytes })
+        Ok(Self { schema: schema.clone(), converter, places, batch_bytes })
     }
 
     /// Makes the keys of rows that have these lengths.
@@ -73,24 +68,24 @@ impl Order {
         Ok(Piece { rows, keys, lengths })
     }
 
-    /// How many rows of these lengths make the next batch.
-    pub fn rows_in_a_batch(&self, lengths: impl Iterator<Item = usize>) -> usize {
-        let mut room = Room::new(self.batch_bytes);
-        lengths.take_while(|length| room.takes(*length)).count()
+    /// That of an empty batch.
+    pub fn room(&self) -> Room {
+        Room::new(self.batch_bytes)
     }
 
-    /// Sorts rows that are all in memory.
-    pub async fn sort(&self, pieces: Vec<Piece>) -> Result<Sorted> {
-        let effort = pieces.iter().map(Piece::bytes_to_sort).sum::<usize>() as u64;
-        let batch_bytes = self.batch_bytes;
-        compute(effort, move || {
-            let mut places = places_in_order(&pieces).peekable();
-            Ok(stream_of(batch_bytes, move |room| {
-                let next = || places.next_if(|(at, row)| room.takes(pieces[*at].lengths[*row]));
-                gather(pieces.iter(), &Vec::from_iter(std::iter::from_fn(next)))
-            }))
-        })
-        .await
+    /// Sorts about a batch's worth of rows, which have these lengths. So few stay in a core's cache.
+    pub fn sort(&self, slices: &[RecordBatch], lengths: Vec<usize>) -> Result<Piece> {
+        let rows = concat_batches(&self.schema, slices).map_err(invalid)?;
+        let piece = self.piece(rows, lengths)?;
+        let entry = |row| (piece.prefix(row), piece.key(row), row);
+        let mut entries = Vec::from_iter((0..piece.lengths.len()).map(entry));
+        entries.sort_unstable();
+        let places = entries.iter().map(|(.., row)| *row);
+        let mut keys = self.converter.empty_rows(entries.len(), piece.keys.lengths().sum());
+        places.clone().for_each(|row| keys.push(piece.keys.row(row)));
+        let taken = UInt64Array::from_iter_values(places.clone().map(|row| row as u64));
+        let rows = take_record_batch(&piece.rows, &taken).map_err(invalid)?;
+        Ok(Piece { rows, keys, lengths: places.map(|row| piece.lengths[row]).collect() })
     }
 
     /// Merges runs that are each in order. It holds one piece of each.
@@ -110,17 +105,6 @@ impl Order {
     }
 }
 
-fn places_in_order(pieces: &[Piece]) -> impl Iterator<Item = (usize, usize)> + use<> {
-    let mut entries = Vec::with_capacity(pieces.iter().map(|piece| piece.lengths.len()).sum());
-    for (at, piece) in (0..).zip(pieces) {
-        entries.extend((0..piece.lengths.len()).map(|row| (piece.prefix(row), at, row as u32)));
-    }
-    let key = |(_, at, row): &Entry| pieces[*at as usize].key(*row as usize);
-    // The stable sort is quick on rows that are largely in order, as after an earlier compaction.
-    entries.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| key(a).cmp(key(b))));
-    entries.into_iter().map(|(_, at, row)| (at as usize, row as usize))
-}
-
 /// How far a merge has read one run.
 struct Head<R> {
     piece: Piece,
@@ -132,26 +116,39 @@ struct Head<R> {
 fn least_rows<R>(heads: &[Head<R>], room: &mut Room) -> Vec<(usize, usize)> {
     let entry = |at: usize, row| {
         let piece = &heads[at].piece;
-        Reverse((piece.prefix(row), piece.key(row), at, row))
+        (piece.prefix(row), piece.key(row), row)
     };
-    let mut heap = BinaryHeap::from_iter((0..heads.len()).map(|at| entry(at, heads[at].row)));
+    let runs = heads.len();
+    let mut entries = Vec::from_iter((0..runs).map(|at| entry(at, heads[at].row)));
+    // A tournament, which compares half as often as a heap. Each node holds the run that won there.
+    let mut tree = Vec::from_iter((0..runs).chain(0..runs));
+    let play = |tree: &mut [usize], entries: &[(Prefix, &[u8], usize)], node: usize| {
+        let (left, right) = (tree[2 * node], tree[2 * node + 1]);
+        tree[node] = if entries[left] < entries[right] { left } else { right };
+    };
+    (1..runs).rev().for_each(|node| play(&mut tree, &entries, node));
     let mut places = Vec::new();
-    while let Some(mut least) = heap.peek_mut() {
-        let Reverse((.., at, row)) = *least;
-        if !room.takes(heads[at].piece.lengths[row]) {
+    while let Some(&at) = tree.get(1) {
+        let ((.., row), lengths) = (entries[at], &heads[at].piece.lengths);
+        if !room.takes(lengths[row]) {
             break;
         }
         places.push((at, row));
-        if row + 1 == heads[at].piece.lengths.len() {
+        if row + 1 == lengths.len() {
             break;
         }
-        *least = entry(at, row + 1);
+        entries[at] = entry(at, row + 1);
+        let mut node = runs + at;
+        while node > 1 {
+            node /= 2;
+            play(&mut tree, &entries, node);
+        }
     }
     places
 }
 
 /// Counts the bytes of a batch that is being filled.
-struct Room {
+pub struct Room {
     most: usize,
     used: usize,
 }
@@ -162,7 +159,7 @@ impl Room {
     }
 
     /// The first row is taken however long it is.
-    fn takes(&mut self, length: usize) -> bool {
+    pub fn takes(&mut self, length: usize) -> bool {
         let fits = self.used == 0 || self.used + length <= self.most;
         self.used += if fits { length } else { 0 };
         fits
