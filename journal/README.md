@@ -56,6 +56,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [sql.md](sql.md): one way to change rows from SQL, numbers that are safe to store, and where TPC-H's time went.
 - [uuids.md](uuids.md): a type that older releases can refuse, that SQL cannot lose, and that Spark orders in its own way.
 - [one-planner.md](one-planner.md): one meaning for SQL in statements, conditions and updates, and the fuzzer that holds it to DuckDB's.
+- [small-core.md](small-core.md): a core that links no SQL, a sort of its own, and what the demo costs to build.
 - [engine-refusals.md](engine-refusals.md): refusing Spark's defaults as it connects, though it does not name itself.
 - [iceberg.md](iceberg.md): serving engines through Iceberg's REST protocol, with its metadata as a cache.
 - [incremental-reads.md](incremental-reads.md): three snapshots for each load, so that an engine's stream misses no append.
