@@ -28,6 +28,7 @@ DOCUMENTS = {str(path.relative_to(ROOT)): path.read_text() for path in sorted(PA
 def test_its_examples_run(name, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.delenv("LEDGERLINE_CREATE")
+    monkeypatch.delenv("LEDGERLINE_NO_TOKEN")
     monkeypatch.setenv("PATH", str(Path(command()).parent), prepend=os.pathsep)
     for variable in [variable for variable in os.environ if variable.startswith("AWS_")]:
         monkeypatch.delenv(variable)  # No example may reach a real account.

@@ -404,6 +404,9 @@ def test_a_wildcard_takes_no_notice_of_the_joins_of_a_subquery(lake, tables):
         "SELECT * FROM a, c WHERE EXISTS (SELECT 1 FROM a NATURAL JOIN c) ORDER BY -x",
         "SELECT * EXCLUDE (x) FROM a, c WHERE EXISTS (SELECT 1 FROM a NATURAL JOIN c)",
         "SELECT * FROM a JOIN b c ON a.k = c.k WHERE x IN (SELECT x FROM a JOIN c USING (k))",
+        "SELECT * FROM a FULL JOIN b c ON a.k = c.k WHERE x IN (SELECT x FROM a JOIN c USING (k))",
+        "SELECT * FROM a JOIN c ON a.k < c.k WHERE a.k IN (SELECT k FROM a JOIN c USING (k))",
+        "SELECT * FROM a, c, (SELECT 1 FROM a JOIN c USING (k)) s",
         "SELECT * FROM a p JOIN a q USING (x) WHERE EXISTS (SELECT 1 FROM a p JOIN a q USING (k))",
         "WITH v AS (SELECT x FROM a JOIN c USING (k)), w AS (SELECT 1 FROM v) "
         "SELECT * FROM a, c, w",
@@ -412,6 +415,13 @@ def test_a_wildcard_takes_no_notice_of_the_joins_of_a_subquery(lake, tables):
 def test_a_wildcard_that_would_drop_a_column_is_refused(lake, query):
     with pytest.raises(ll.InvalidInputError, match="give them aliases"):
         lake.sql(query)
+
+
+def test_a_subquery_that_shows_one_side_of_a_join_is_filtered_by_its_alias(lake):
+    query = "SELECT * FROM (SELECT a.*, d.* FROM a JOIN c USING (k), d)"
+    assert rows(lake.sql(f"{query} s WHERE s.k = 4 AND j = 3").to_arrow()) == [(4, 30, 3, [1])]
+    with pytest.raises(ll.InvalidInputError):
+        lake.sql(f"{query} WHERE a.k = 4 AND j = 3")
 
 
 @pytest.mark.parametrize("tables", ["a JOIN c USING (k)", "c NATURAL RIGHT JOIN a"])
