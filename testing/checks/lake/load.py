@@ -12,6 +12,7 @@ from . import (
     newcomers,
     ordering,
     readers,
+    rivals,
     scenes,
     sql,
     upkeep,
@@ -52,6 +53,7 @@ SIZES = {
     "doubters": (0, 0, "callers who lose the store at each step of each kind of call"),
     "changers": (0, 0, "writers and readers by key, some of whose writes give `since`"),
     "directors": (0, 0, "clients that play each of the scenes, in which a request is held up"),
+    "rivals": (0, 0, "clients that race inserts of one key; as many race partial upserts"),
     "crowd": (0, 0, "readers in one process of one thread, each with its own handle"),
     "crowd_reads": (20, 20, "their reads a second"),
     "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
@@ -125,6 +127,7 @@ def notes(options):
 def played(options):
     """Likewise, the scenes."""
     native = [kind.scene for kind in scenes.DIRECTORS if _mine(options, options.directors)]
+    native += [kind.scene for kind in rivals.RIVALS if _mine(options, options.rivals)]
     return native + [scenes.OVERWRITE] * bool(options.engines and options.directors)
 
 
@@ -167,6 +170,7 @@ def cast(options, kind):
     counts |= {historians.Historian: options.historians, doubters.Doubter: options.doubters}
     counts |= {by_key.Changer: options.changers}
     counts |= dict.fromkeys(scenes.DIRECTORS, options.directors)
+    counts |= dict.fromkeys(rivals.RIVALS, options.rivals)
     everyone = [(who, number) for who, count in counts.items() for number in _mine(options, count)]
     cleaners = options.cleaners // min(2, int(options.share.split("/")[1])) * keeps_notes(options)
     cold = options.cold * keeps_notes(options)

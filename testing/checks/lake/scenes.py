@@ -25,6 +25,10 @@ RENEWED = 15  # seconds by which a compactor has renewed its reservation
 OVERWRITE = "engine's overwrite"  # played in `iceberg.py`, as it needs PyIceberg
 
 
+def is_segment_put(method, path):
+    return method == "PUT" and "/log/" in path
+
+
 class Director(Actor):
     """Its `play` gives what it found and what it might have, or None if faults spoiled it."""
 
@@ -82,16 +86,33 @@ class Staller(Director):
         name, table = self.create()
         table.append(row(1))
         with self.behind_the_gate() as lake, ThreadPoolExecutor(1) as pool:
-            with self.holding(lambda method, path: method == "PUT" and "/log/" in path) as held:
+            with self.holding(is_segment_put) as held:
                 write = pool.submit(lake.table(name).append, row(2))
                 if not held.wait(PATIENCE):
                     return None
                 sleep(STILL)
                 then = datetime.fromtimestamp(now(), UTC)
                 sleep(STILL)
-                first = self.tags(name, as_of=then)
+                first = self.first_read(name, then)
             write.result()
-        return [self.tags(name, as_of=then), self.tags(name)], [[first, [1, 2]]]
+        again = self.tags(name, as_of=then)
+        return [first, self.tags(name)], [[it, [1, 2]] for it in (again, "refused")]
+
+    def first_read(self, name, then):
+        return self.tags(name, as_of=then)
+
+
+class ReadOnlyStaller(Staller):
+    """Its reader may not write, so it is refused unless a relay closes the time."""
+
+    scene = "stalled put, read-only"
+
+    def first_read(self, name, then):
+        with Client(self.place, self.recorder, read_only=True).lake as lake:
+            try:
+                return tags(lake.table(name).scan(as_of=then))
+            except ll.UnavailableError:
+                return "refused"
 
 
 class Pruner(Director):
@@ -180,4 +201,4 @@ class Eraser(Director):
         return list(filter(holds, table.scan().files()))
 
 
-DIRECTORS = [Staller, Pruner, Scripter, Eraser]
+DIRECTORS = [Staller, ReadOnlyStaller, Pruner, Scripter, Eraser]

@@ -395,6 +395,19 @@ def foreseen(history):
             yield str(event)
 
 
+def unique(history):
+    """Of racing inserts of one primary key, one is saved. A row's tag is its insert's number."""
+    for event in history.events["inserts"]:
+        told, found = event["told"], event["found"]
+        if len(found) > 1:
+            yield f"the key stands twice: {event}"
+        if "taken" in told and not found:
+            yield f"an insert was refused for a key that is free: {event}"
+        for tag, answer in enumerate(told):
+            if answer != "unknown" and (answer == "saved") != (tag in found):
+                yield f"insert {tag} was told `{answer}`: {event}"
+
+
 def unrobbed(history):
     """What a caller gives to an impostor is of no use at a real relay. Anyone may ping one."""
     for event in history.events["meddled"]:
@@ -415,7 +428,7 @@ def timely(history):
 CHECKERS = [
     saved, receipts, once, named_writers, exact, conflicts, serializable, statements, lifecycles,
     all_or_none, bank, fresh, times, kept, sound, sustained, timely, ordered, repeatable, unexpired,
-    dated, writable, truthful, foreseen, unrobbed,
+    dated, writable, truthful, foreseen, unique, unrobbed,
 ]  # fmt: skip
 
 
@@ -493,6 +506,7 @@ def _figures(history):
     for event in history.events["outcome"]:
         figures[f"doubts: {event.get('error', 'no error')}, {event['told']}"] += 1
     figures.update(f"scenes: {event['scene']}" for event in history.events["scene"])
+    figures.update(f"racing inserts: {it}" for e in history.events["inserts"] for it in e["told"])
     figures["reads by key"] = len(history.events["got"])
     figures["uploads that engines deleted"] = sum(e["files"] for e in history.events["tidied"])
     figures["past states read again"] = len(history.events["reread"])

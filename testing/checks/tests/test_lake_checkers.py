@@ -141,6 +141,21 @@ def scene(found):
     return lambda record: record.note("scene", 5, scene="erasure", found=found, allowed=[[]])
 
 
+def insert(told, found):
+    return lambda record: record.note("inserts", 5, told=told.split(), found=found)
+
+
+def retag(balance):
+    """An upsert leaves out the balance of 13, and its row then has this one."""
+
+    def doctor(record):
+        change = rows.minus(digest((0, 9, balance)), digest((0, TRANSFER, 13)))
+        record.commit(70, 9, b=(3, ["retag", 0, 1], change))
+        record.find("snapshot", how="last")["versions"]["b"] = 3
+
+    return doctor
+
+
 def watch_each_other(saw):
     """Two transactions write one bank each, having read the other's."""
 
@@ -377,12 +392,15 @@ DOCTORED = {
         "half a commit": change(
             "version", {"version": 3}, change=rows.digest(rows.appended(APPEND, 1, 1))
         ),
+        "a column that was left out is erased": retag(0),
+        "a column that was left out goes back": retag(10),
         "own write unseen": lambda r: r.note("own write", 5, wrote=[1, 1, 1], digest=[0, 0, 0]),
     },
     "conflicts": {
         "a lost update": overtake,
         "an append loses": refuse_append("ConflictError"),
         "a lone upsert loses": refuse_by_key(["put", 0, 1, 1]),
+        "an upsert that leaves out a column loses": refuse_by_key(["retag", 0, 1]),
         "a lone delete by key loses": refuse_by_key(["remove", 0, 1]),
         "`since` misses a delete of a key with no row": remove_unheard(0, 2, then_since=2),
         "`since` misses an append": clobber,
@@ -493,6 +511,12 @@ DOCTORED = {
         "forgotten, and half there": tell("IndeterminateError", [], forgettable=True),
     },
     "foreseen": {"an erased value stays": scene(["file"])},
+    "unique": {
+        "two inserts are saved": insert("saved unknown", [0, 1]),
+        "a saved insert is replaced": insert("saved saved", [1]),
+        "a refused insert is saved": insert("unknown taken", [1]),
+        "every insert is refused": insert("taken taken", []),
+    },
     "unrobbed": {"a pass serves a thief": meddle({"stolen credentials accepted at /commit": 1})},
 }
 
@@ -505,6 +529,9 @@ HONEST = {
     "an upsert with `since` loses": refuse_by_key(["put", 0, 1, 1], saw={"b": 1}),
     "a delete by key with no reply": remove_unheard(0, 2, then_since=3),
     "an erased value is gone": scene([]),
+    "one insert of a key is saved": insert("taken saved unknown unavailable", [1]),
+    "an insert with no answer is saved": insert("taken unknown", [1]),
+    "a column that was left out is kept": retag(13),
     "one saw the other": watch_each_other(saw=1),
     "an engine's rewrite": rewrite("iceberg"),
     "a snapshot with both writes": follow(0.01, {"a": 3, "b": 3}),

@@ -18,12 +18,13 @@ LAKE_FAULTS = "kill_node,lost_replies,freeze_client,kill_relay,kill_all_but_the_
 ZOMBIES = "--freeze 15 --zombies 4 --zombie-cases 8 --moments 5"
 FACES = "--sql 1 --engines 1 --movers 1 --maintainers 1 --retention 600"
 FACE_FAULTS = "kill_node,lost_replies,kill_client,kill_server,stop_server"
+NEWCOMER_FAULTS = "kill_node,lost_replies,late_puts"
 MEDDLED = "--keepers 1 --cold 1 --couriers 1 --historians 1 --doubters 2 --engines 1"
 RUNS = {
     "store": f"{QUICK} --processes 2 --faults {STORE_FAULTS}",
     "lake": f"{QUICK} {SMALL} --changers 2 --faults {LAKE_FAULTS} {ZOMBIES}",
     "faces": f"{QUICK} {SMALL} {FACES} --faults {FACE_FAULTS}",
-    "newcomers": f"{QUICK} {SMALL} --newcomers 1 --faults kill_node,lost_replies,late_puts",
+    "newcomers": f"{QUICK} {SMALL} --newcomers 1 --rivals 1 --faults {NEWCOMER_FAULTS}",
     "meddling": f"{QUICK} {SMALL} {MEDDLED} --faults meddling",
     "sequences": "--sequences 2 --steps 40",
 }
