@@ -159,3 +159,11 @@ def test_a_first_append_does_not_ask_whether_the_lake_is_there(bucket):
     bucket.requests.clear()
     ll.open(bucket.uri).table("t").append(rows(1))
     assert [path for _, path in bucket.requests if "marker" in path or "list-type" in path] == []
+
+
+@pytest.mark.parametrize("create", [False, True])
+def test_a_link_that_leads_nowhere_is_not_read_as_an_empty_lake(tmp_path, create):
+    (tmp_path / "data").symlink_to("mnt/data")
+    with pytest.raises(ll.UnavailableError if create else ll.NotFoundError):
+        ll.open(tmp_path / "data/lake", create=create).tables()
+    assert not (tmp_path / "mnt").exists()
