@@ -121,13 +121,16 @@ def notes(options):
     """The kinds of event without which this site's part of a run shows nothing."""
     counts = {"sought": options.keepers, "reread": options.historians, "outcome": options.doubters}
     counts |= {"got": options.changers, "tidied": options.engines * options.careless}
+    counts |= {"inserts": options.rivals}
     return [kind for kind, count in counts.items() if _mine(options, count)]
 
 
 def played(options):
     """Likewise, the scenes."""
     native = [kind.scene for kind in scenes.DIRECTORS if _mine(options, options.directors)]
-    native += [kind.scene for kind in rivals.RIVALS if _mine(options, options.rivals)]
+    if native and not getattr(options, "relays", 0):
+        native.remove(scenes.ReadOnlyStaller.scene)
+    native += [rivals.Omitter.scene] * bool(_mine(options, options.rivals))
     return native + [scenes.OVERWRITE] * bool(options.engines and options.directors)
 
 
@@ -170,7 +173,7 @@ def cast(options, kind):
     counts |= {historians.Historian: options.historians, doubters.Doubter: options.doubters}
     counts |= {by_key.Changer: options.changers}
     counts |= dict.fromkeys(scenes.DIRECTORS, options.directors)
-    counts |= dict.fromkeys(rivals.RIVALS, options.rivals)
+    counts |= dict.fromkeys([rivals.Inserter, rivals.Omitter], options.rivals)
     everyone = [(who, number) for who, count in counts.items() for number in _mine(options, count)]
     cleaners = options.cleaners // min(2, int(options.share.split("/")[1])) * keeps_notes(options)
     cold = options.cold * keeps_notes(options)

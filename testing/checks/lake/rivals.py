@@ -34,8 +34,6 @@ def _await_hold(held, call):
 class Inserter(Director):
     """Inserts one primary key from several handles at once."""
 
-    scene = "inserts"
-
     def play(self):
         name, _ = self.create(key=["id"])
         with (
@@ -78,6 +76,3 @@ class Omitter(Director):
             upsert.result()
         found = patiently(lambda: table.scan().to_arrow()).to_pylist()
         return [[it["tag"], it["n"]] for it in found], [[[3, 7]]]
-
-
-RIVALS = [Inserter, Omitter]

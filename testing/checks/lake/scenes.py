@@ -95,8 +95,9 @@ class Staller(Director):
                 sleep(STILL)
                 first = self.first_read(name, then)
             write.result()
-        again = self.tags(name, as_of=then)
-        return [first, self.tags(name)], [[it, [1, 2]] for it in (again, "refused")]
+        if first is None:
+            return None
+        return [self.tags(name, as_of=then), self.tags(name)], [[first, [1, 2]]]
 
     def first_read(self, name, then):
         return self.tags(name, as_of=then)
@@ -112,7 +113,7 @@ class ReadOnlyStaller(Staller):
             try:
                 return tags(lake.table(name).scan(as_of=then))
             except ll.UnavailableError:
-                return "refused"
+                return None
 
 
 class Pruner(Director):
