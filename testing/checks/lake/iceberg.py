@@ -99,13 +99,14 @@ class EngineClient(Client):
             return self._catalog.load_table(("default", name + suffix))
 
     def append(self, steps):
-        tag, began, drafts = new_tag(), now(), {}
+        tag, began, drafts, new = new_tag(), now(), {}, []
         for name, [(_, lane, count)] in steps.items():
             table = self.load(name)
+            new += [name] * (version_of(table) == 0)
             with translated():
                 drafts[name] = table.transaction()
                 drafts[name].append(_frame(table, rows.appended(tag, lane, count)))
-        self._commit(drafts, began, {"tag": tag, "steps": steps, "token": {}})
+        self._commit(drafts, began, {"tag": tag, "steps": steps, "token": {}, "new": new})
 
     def add(self, amounts):
         """Adds to one row in each table, by rewriting its file."""

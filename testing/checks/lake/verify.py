@@ -1,5 +1,6 @@
 """The checkers. Each takes the history, and yields evidence against one promise."""
 
+import re
 from collections import Counter, defaultdict
 
 import numpy as np
@@ -122,27 +123,35 @@ def exact(history):
             yield f"a transaction did not see its own write: {event}"
 
 
+def _may_lose(history, attempt):
+    """An engine's append to a new table loses any race, and SQL's INSERT one with its rewrite."""
+    named = re.search(r"version (\d+) of table (\w+)", attempt["reply"].get("message", ""))
+    if not named:
+        return False
+    version, table = int(named[1]), named[2]
+    if version <= history.acknowledged[table].before(attempt["began"]):
+        return False
+    if attempt.get("face") != "sql":
+        return table in attempt.get("new", [])
+    winners = filter(None, map(history.writes.get, history.placed[table][version]))
+    return any(winner.rewrites_files() for winner in winners)
+
+
 def conflicts(history):
     """Of two commits that conflict, one loses. Appends and lone changes by key never do."""
     yield from (evidence for kind, evidence in history.replayed if kind == "conflicts")
     for table, count in Counter(event["table"] for event in history.events["created"]).items():
         if count > 1:
             yield f"{table} was created {count} times"
-    rewritten = {
-        table
-        for attempt in history.attempts
-        for table, steps in attempt["steps"].items()
-        if attempt.get("face") == "iceberg" and any(step[0] != "append" for step in steps)
-    }
-
-    def may_lose(attempt):
-        """SQL's INSERT looks for its keys, which an engine's rewrite might have brought."""
-        return attempt.get("face") == "sql" and not rewritten.isdisjoint(attempt["steps"])
-
     for attempt in history.attempts:
         verbs = {step[0] for steps in attempt["steps"].values() for step in steps}
         lost = attempt["reply"].get("error") == "ConflictError"
-        if lost and verbs == {"append"} and not attempt["token"] and not may_lose(attempt):
+        if (
+            lost
+            and verbs == {"append"}
+            and not attempt["token"]
+            and not _may_lose(history, attempt)
+        ):
             yield f"an append lost a conflict: {history.writes[attempt['tag']]}"
         lone = attempt.get("face", "python") == "python" and "saw" not in attempt
         if lost and lone and verbs <= {"put", "apply", "remove", "retag"}:

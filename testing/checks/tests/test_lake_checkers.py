@@ -104,6 +104,18 @@ def refuse_append(error):
     return doctor
 
 
+def lose_append(version, began=15, winner="python", **facts):
+    """An append loses to a version of `a`. The transfer, which is the second, came by `winner`."""
+
+    def doctor(record):
+        refuse_append("ConflictError")(record)
+        record.find("send", tag=9).update(facts, began=began)
+        record.find("reply", attempt=9)["message"] = f"conflict with version {version} of table a"
+        record.find("send", tag=TRANSFER)["face"] = winner
+
+    return doctor
+
+
 def refuse_by_key(step, **facts):
     def doctor(record):
         record.send(70, 9, {"b": [step]})
@@ -399,6 +411,9 @@ DOCTORED = {
     "conflicts": {
         "a lost update": overtake,
         "an append loses": refuse_append("ConflictError"),
+        "an INSERT loses to an append": lose_append(3, winner="iceberg", face="sql"),
+        "an INSERT loses to an earlier rewrite": lose_append(2, 25, "iceberg", face="sql"),
+        "an engine's append to a used table loses": lose_append(2, face="iceberg", new=["b"]),
         "a lone upsert loses": refuse_by_key(["put", 0, 1, 1]),
         "an upsert that leaves out a column loses": refuse_by_key(["retag", 0, 1]),
         "a lone delete by key loses": refuse_by_key(["remove", 0, 1]),
@@ -532,6 +547,8 @@ HONEST = {
     "one insert of a key is saved": insert("taken saved unknown unavailable", [1]),
     "an insert with no answer is saved": insert("taken unknown", [1]),
     "a column that was left out is kept": retag(13),
+    "an INSERT loses to an engine's rewrite": lose_append(2, winner="iceberg", face="sql"),
+    "an engine's append to a new table loses": lose_append(1, 5, face="iceberg", new=["a"]),
     "one saw the other": watch_each_other(saw=1),
     "an engine's rewrite": rewrite("iceberg"),
     "a snapshot with both writes": follow(0.01, {"a": 3, "b": 3}),
