@@ -7,6 +7,7 @@ pub mod language;
 mod named;
 mod plan;
 mod prune;
+pub mod walk;
 
 pub use datafusion;
 pub use named::{NamedKeys, Sought};

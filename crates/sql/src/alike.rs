@@ -7,6 +7,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, SelectItem, TableFactor};
 use ledgerline::Result;
+use ledgerline_expr::walk;
 
 use crate::sort_keys::has;
 use crate::sorting::{aliases, bare, is_total, name_of, select_of, uncast};
@@ -78,7 +79,7 @@ fn computed(select: &ast::Select) -> Vec<Expr> {
         values.extend(is_total(part).then(|| part.clone()));
         ControlFlow::<()>::Continue(())
     };
-    let _ = ast::visit_expressions(&select.projection, &mut note_total);
+    let _ = walk::expressions(&select.projection, &mut note_total);
     values
 }
 
@@ -128,7 +129,7 @@ impl Spelling {
 
 fn rewritten(value: &Expr, edit: impl Fn(&mut Expr)) -> Expr {
     let mut value = value.clone();
-    let _ = ast::visit_expressions_mut(&mut value, |part| {
+    let _ = walk::expressions_mut(&mut value, |part| {
         edit(part);
         ControlFlow::<()>::Continue(())
     });

@@ -9,7 +9,8 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{self, Visitor};
+use ledgerline_expr::walk;
 
 use crate::shared;
 
@@ -25,7 +26,7 @@ pub struct BareNames {
 impl BareNames {
     pub fn of(statement: &ast::Statement) -> Self {
         let mut bare = Self::default();
-        let _ = statement.visit(&mut bare);
+        let _ = walk::visit(statement, &mut bare);
         bare
     }
 

@@ -6,12 +6,13 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, GroupByExpr, SelectItem, SetExpr, Visit, VisitMut, Visitor, VisitorMut,
+    self, Expr, GroupByExpr, SelectItem, SetExpr, Visitor, VisitorMut,
 };
 use ledgerline_expr::language::session;
+use ledgerline_expr::walk;
 
 pub fn prepare(statement: &mut ast::Statement) {
-    let _ = VisitMut::visit(statement, &mut Prepare);
+    let _ = walk::visit_mut(statement, &mut Prepare);
 }
 
 struct Prepare;
@@ -127,7 +128,7 @@ fn has_only_totals(items: &[SelectItem]) -> bool {
     let mut totals = Totals::default();
     let is_total = |item: &SelectItem| match item {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
-            Visit::visit(expr, &mut totals).is_continue()
+            walk::visit(expr, &mut totals).is_continue()
         }
         _ => false,
     };

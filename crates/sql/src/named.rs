@@ -18,10 +18,10 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::materialized_cte::MaterializedCteExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use datafusion::sql::sqlparser::ast::{
-    self, Cte, CteAsMaterialized, Ident, ObjectName, Query, TableFactor, Visit, VisitMut, Visitor,
-    VisitorMut,
+    self, Cte, CteAsMaterialized, Ident, ObjectName, Query, TableFactor, Visit, Visitor, VisitorMut,
 };
 use ledgerline_expr::language::{may_vary, session};
+use ledgerline_expr::walk;
 
 use crate::correlated::reads_outside;
 use crate::engine::template;
@@ -33,7 +33,7 @@ const MARK: &str = "@kept ";
 pub fn prepare(statement: &mut ast::Statement) -> ledgerline::Result<Uses> {
     let (unsteady, reads, uses) = Default::default();
     let mut prepare = Prepare { unsteady, reads, depth: 0, uses, unread: template("SELECT 1")? };
-    let _ = VisitMut::visit(statement, &mut prepare);
+    let _ = walk::visit_mut(statement, &mut prepare);
     Ok(prepare.uses)
 }
 
@@ -232,7 +232,7 @@ struct Survey {
 impl Survey {
     fn of(part: &impl Visit) -> Self {
         let mut survey = Self::default();
-        let _ = part.visit(&mut survey);
+        let _ = walk::visit(part, &mut survey);
         survey
     }
 

@@ -6,15 +6,16 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::BinaryOperator::{And, Or};
 use datafusion::sql::sqlparser::ast::SelectItemQualifiedWildcardKind::ObjectName;
 use datafusion::sql::sqlparser::ast::{
-    self, ExcludeSelectItem, Expr, SelectItem, Value, VisitMut, VisitorMut,
+    self, ExcludeSelectItem, Expr, SelectItem, Value, VisitorMut,
 };
 use ledgerline::{Error, Result};
+use ledgerline_expr::walk;
 
 use crate::invalid;
 
 /// Has the planner look for each such column, in a condition that always holds.
 pub fn prepare(statement: &mut ast::Statement) -> Result<()> {
-    statement.visit(&mut Prepare).break_value().map_or(Ok(()), Err)
+    walk::visit_mut(statement, &mut Prepare).break_value().map_or(Ok(()), Err)
 }
 
 struct Prepare;

@@ -17,6 +17,7 @@ use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, FunctionArg, FunctionArgExpr, FunctionArguments, VisitMut, VisitorMut,
 };
 use ledgerline_expr::language::call;
+use ledgerline_expr::walk;
 
 use crate::sorting::{bare, stand_in};
 use crate::tables::quoted;
@@ -50,7 +51,7 @@ impl Offer {
 
     pub fn within(&mut self, part: &mut impl VisitMut) {
         if !self.joins.is_empty() {
-            let _ = part.visit(self);
+            let _ = walk::visit_mut(part, self);
         }
     }
 

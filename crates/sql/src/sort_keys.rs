@@ -7,10 +7,9 @@ use std::ops::ControlFlow;
 
 use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
 use datafusion::logical_expr::{self, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{
-    self, Expr, GroupByExpr, SelectItem, SetExpr, VisitMut, VisitorMut,
-};
+use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, SelectItem, SetExpr, VisitorMut};
 use ledgerline_expr::language::call;
+use ledgerline_expr::walk;
 
 use crate::grouping::is_aggregate;
 use crate::sorting::{aliases, bare, column_or, is_total, name_of, nth};
@@ -21,7 +20,7 @@ const KEY: &str = "@key";
 /// None if the statement has no key to select.
 pub fn selected(statement: &ast::Statement) -> Option<ast::Statement> {
     let (mut statement, mut keys) = (statement.clone(), Keys { found: false });
-    let _ = statement.visit(&mut keys);
+    let _ = walk::visit_mut(&mut statement, &mut keys);
     keys.found.then_some(statement)
 }
 
@@ -62,7 +61,7 @@ fn sorted(query: &ast::Query) -> Option<ast::Query> {
     let select = plain_select(&query.body)?;
     let mut added = Vec::new();
     for key in keys.iter_mut().filter(|key| should_select(&key.expr, select)) {
-        let _ = key.expr.visit(&mut Names { aliases: aliases(select), depth: 0 });
+        let _ = walk::visit_mut(&mut key.expr, &mut Names { aliases: aliases(select), depth: 0 });
         let alias = quoted(&format!("{KEY}{}", added.len()));
         added.push((std::mem::replace(&mut key.expr, Expr::Identifier(alias.clone())), alias));
     }
@@ -191,5 +190,5 @@ pub fn is_unnest(expr: &Expr) -> bool {
 
 pub fn has(sql: &impl ast::Visit, test: impl Fn(&Expr) -> bool) -> bool {
     let test = |it: &_| if test(it) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    ast::visit_expressions(sql, test).is_break()
+    walk::expressions(sql, test).is_break()
 }

@@ -22,8 +22,9 @@ use datafusion::logical_expr::{
     Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, ScalarUDF, Volatility, create_udf,
     ident,
 };
-use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, VisitorMut};
 use ledgerline_expr::language::{call, session};
+use ledgerline_expr::walk;
 
 use crate::grouping::{self, is_aggregate};
 use crate::tables::quoted;
@@ -119,7 +120,7 @@ fn the_one<'a>(named: &[Named<'a>]) -> Option<Named<'a>> {
 }
 
 pub fn prepare(statement: &mut ast::Statement) -> ledgerline::Result<()> {
-    statement.visit(&mut Prepare).break_value().map_or(Ok(()), Err)
+    walk::visit_mut(statement, &mut Prepare).break_value().map_or(Ok(()), Err)
 }
 
 struct Prepare;
@@ -217,7 +218,7 @@ fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
         return;
     }
     let hides_all = select.distinct == Some(ast::Distinct::Distinct) && !has_groups;
-    let _ = key.visit(&mut Hide { aliases, casts, hides_all, skipped: 0, in_total: 0 });
+    let _ = walk::visit_mut(key, &mut Hide { aliases, casts, hides_all, skipped: 0, in_total: 0 });
 }
 
 /// The grouped columns from which the other keys are computed, as in `GROUP BY at::DATE, at`.
@@ -243,7 +244,7 @@ fn keys_of_other_keys(select: &ast::Select) -> Vec<String> {
     let (plain, computed): (Vec<_>, Vec<_>) =
         keys.iter().map(bare).cloned().partition(|key| name_of(key).is_some());
     let mut names = Vec::new();
-    let search = ast::visit_expressions(&computed, |part| {
+    let search = walk::expressions(&computed, |part| {
         match (part, name_of(part)) {
             (ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_), _) => {
                 return ControlFlow::Break(());

@@ -8,12 +8,12 @@ use std::ops::ControlFlow;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
-    self, Ident, Query, SelectItem, SetExpr, TableAlias, TableFactor, TableVersion, VisitMut,
-    VisitorMut,
+    self, Ident, Query, SelectItem, SetExpr, TableAlias, TableFactor, TableVersion, VisitorMut,
 };
 use ledgerline::{
     Error, Isolation, Lake, Result, Snapshot, TableView, Target, Transaction, Version,
 };
+use ledgerline_expr::walk;
 
 use crate::apart::Sources;
 use crate::engine::Engine;
@@ -42,7 +42,7 @@ impl Wanted {
     /// Finds the tables, and renames those that are read at an old version.
     pub fn by(statement: &mut ast::Statement) -> Result<Self> {
         let mut wanted = Self::default();
-        if let ControlFlow::Break(error) = statement.visit(&mut wanted) {
+        if let ControlFlow::Break(error) = walk::visit_mut(statement, &mut wanted) {
             return Err(error);
         }
         // An overwrite takes away the rows that it sees, so it must see no later ones than its query.

@@ -13,6 +13,7 @@ use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExp
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Visit, Visitor};
 use ledgerline::Error;
 use ledgerline_expr::language::call;
+use ledgerline_expr::walk;
 
 use crate::sorting::{bare, hidden, name_of, stand_in};
 use crate::tables::quoted;
@@ -59,7 +60,7 @@ pub fn group(select: &mut ast::Select, order: &Option<ast::OrderBy>) -> ControlF
 
 /// A grouping set could leave out one of the two and keep the other, and databases differ on that.
 fn refuse_two_spellings(select: &ast::Select, order: &Option<ast::OrderBy>) -> ControlFlow<Error> {
-    ast::visit_expressions(&select.group_by, |part| {
+    walk::expressions(&select.group_by, |part| {
         let Some(name) = name_of(part).map(str::to_owned) else { return ControlFlow::Continue(()) };
         let is_read = |table: &String| {
             reads(&select.group_by, [table, &name]) || reads_groups(select, order, [table, &name])
@@ -85,7 +86,7 @@ fn reads_groups(select: &ast::Select, order: &Option<ast::OrderBy>, column: [&St
 fn reads(part: &impl Visit, column: [&String; 2]) -> bool {
     let [table, name] = column;
     let hidden = hidden(if using::is_shared(table) { "" } else { table }, name);
-    part.visit(&mut Search { column, hidden, aggregates: 0 }).is_break()
+    walk::visit(part, &mut Search { column, hidden, aggregates: 0 }).is_break()
 }
 
 struct Search<'a> {

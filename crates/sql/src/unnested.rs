@@ -5,9 +5,10 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, GroupByExpr, SelectItem, TableFactor, Visit, VisitMut, Visitor, VisitorMut,
+    self, Expr, GroupByExpr, SelectItem, TableFactor, Visitor, VisitorMut,
 };
 use ledgerline_expr::language::call;
+use ledgerline_expr::walk;
 
 use crate::grouping::{is_aggregate, resolve};
 use crate::sort_keys::{has, is_unnest};
@@ -15,7 +16,7 @@ use crate::sorting::{bare, is_total, name_of, uncast};
 use crate::tables::alias_of;
 
 pub fn prepare(statement: &mut ast::Statement) {
-    let _ = VisitMut::visit(statement, &mut Prepare);
+    let _ = walk::visit_mut(statement, &mut Prepare);
 }
 
 struct Prepare;
@@ -24,7 +25,7 @@ impl VisitorMut for Prepare {
     type Break = ();
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
-        if Visit::visit(&select.projection, &mut Unnests { depth: 0 }).is_continue() {
+        if walk::visit(&select.projection, &mut Unnests { depth: 0 }).is_continue() {
             return ControlFlow::Continue(());
         }
         let has_groups = select.group_by != GroupByExpr::Expressions(Vec::new(), Vec::new());

@@ -18,9 +18,10 @@ use datafusion::logical_expr::planner::{
 use datafusion::logical_expr::utils::expand_wildcard;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
-    self, JoinOperator, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    self, JoinOperator, SetExpr, TableFactor, TableWithJoins, VisitorMut,
 };
 use ledgerline::Error;
+use ledgerline_expr::walk;
 
 use crate::shared::{Offer, Offered};
 use crate::sorting::select_of;
@@ -31,7 +32,7 @@ use crate::{twins, wildcards};
 /// helps the planner to find the columns that they share by their bare names.
 pub fn prepare(statement: &mut ast::Statement) -> ledgerline::Result<()> {
     let mut prepare = Prepare::default();
-    statement.visit(&mut prepare).break_value().map_or(Ok(()), Err)?;
+    walk::visit_mut(statement, &mut prepare).break_value().map_or(Ok(()), Err)?;
     wildcards::prepare(statement, prepare.unnamed)
 }
 

@@ -5,18 +5,16 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use datafusion::sql::sqlparser::ast::{
-    self, SelectItem, TableFactor, TableWithJoins, VisitMut, VisitorMut,
-};
+use datafusion::sql::sqlparser::ast::{self, SelectItem, TableFactor, TableWithJoins, VisitorMut};
 use ledgerline::{Error, Result};
+use ledgerline_expr::walk;
 
 use crate::invalid;
 use crate::using::{Sharing, joins, name_subqueries, plain, table_names};
 
 /// The statement's joins must have been [put in brackets](crate::using::prepare).
 pub fn prepare(statement: &mut ast::Statement, unnamed: usize) -> Result<()> {
-    statement
-        .visit(&mut Wildcards { unnamed, ..Default::default() })
+    walk::visit_mut(statement, &mut Wildcards { unnamed, ..Default::default() })
         .break_value()
         .map_or(Ok(()), Err)
 }
@@ -57,7 +55,7 @@ impl Wildcards {
             }
         }
         let mut search = Search(self, Vec::new());
-        let _ = part.visit(&mut search);
+        let _ = walk::visit(part, &mut search);
         search.1
     }
 

@@ -17,11 +17,11 @@ use datafusion::sql::sqlparser::ast::{
 use ledgerline_format::{Error, Result};
 
 use super::session;
-use crate::invalid;
+use crate::{invalid, walk};
 
 /// Refuses SQL that has a clause which would have no effect.
 pub fn check(sql: &impl Visit) -> Result<()> {
-    sql.visit(&mut Honoured).break_value().map_or(Ok(()), Err)
+    walk::visit(sql, &mut Honoured).break_value().map_or(Ok(()), Err)
 }
 
 struct Honoured;

@@ -11,7 +11,7 @@ use ledgerline_format::Error;
 
 use super::kernel::Kernel;
 use super::session;
-use crate::invalid;
+use crate::{invalid, walk};
 
 /// So many calls, casts or `CASE`s, one within the other, are left as they are.
 const MOST_NESTED: usize = 4;
@@ -24,7 +24,7 @@ const MOST_CUBE_KEYS: usize = 12;
 
 /// Respells what can be planned faster in another form, and refuses what would have no end.
 pub fn prepare(sql: &mut impl VisitMut) -> Result<(), Error> {
-    sql.visit(&mut Prepare::default()).break_value().map_or(Ok(()), Err)
+    walk::visit_mut(sql, &mut Prepare::default()).break_value().map_or(Ok(()), Err)
 }
 
 #[derive(Default)]

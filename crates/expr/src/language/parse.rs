@@ -14,7 +14,7 @@ use ledgerline_format::Result;
 use super::{
     clauses, doubling, patterns, planner, quantified, session, spans, unwound, with_parser,
 };
-use crate::invalid;
+use crate::{invalid, walk};
 
 const DEEPEST: usize = 128;
 /// Each of these puts a plan one level deeper: set operations, tables and named subqueries.
@@ -44,7 +44,7 @@ fn plan(mut parser: Parser<'_>, schema: &DFSchema) -> Result<Expr, String> {
 /// not be honoured. Counts its ANDs and ORs.
 pub fn tidy(sql: &mut (impl Visit + VisitMut)) -> Result<usize> {
     let mut tidy = Tidy::default();
-    let _ = VisitMut::visit(sql, &mut tidy);
+    let _ = walk::visit_mut(sql, &mut tidy);
     let problem = if tidy.relations > MOST_RELATIONS {
         format!("it has more than {MOST_RELATIONS} set operations, tables and named subqueries")
     } else if !tidy.cut_off.is_empty() {
@@ -56,8 +56,8 @@ pub fn tidy(sql: &mut (impl Visit + VisitMut)) -> Result<usize> {
     };
     // Even dropping it whole could overflow the stack.
     while !(tidy.cut_off.is_empty() && tidy.cut_off_queries.is_empty()) {
-        let _ = VisitMut::visit(&mut tidy.cut_off.pop(), &mut tidy);
-        let _ = VisitMut::visit(&mut tidy.cut_off_queries.pop(), &mut tidy);
+        let _ = walk::visit_mut(&mut tidy.cut_off.pop(), &mut tidy);
+        let _ = walk::visit_mut(&mut tidy.cut_off_queries.pop(), &mut tidy);
     }
     Err(invalid(problem))
 }
