@@ -7,7 +7,7 @@ use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 use std::{process, thread};
 
-use futures::future;
+use futures::future::{self, BoxFuture};
 use ledgerline::{Error, Sent};
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -64,6 +64,11 @@ impl Threads {
 
 /// Waits for `work`. Ctrl-C drops it, and the exception names the commits that it had sent.
 pub fn wait<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> PyResult<T> {
+    wait_for_any(py, Box::pin(work))
+}
+
+/// Takes a trait object, so that it is compiled for each type of result and not for each caller.
+fn wait_for_any<T: Send>(py: Python<'_>, work: BoxFuture<'_, T>) -> PyResult<T> {
     let runtime = &Threads::get(py)?.runtime;
     let _for_destructors = runtime.enter();
     let sent = Sent::default();

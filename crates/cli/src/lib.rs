@@ -39,7 +39,9 @@ struct Arguments {
 }
 
 /// Runs a command line, whose first word is the program's name, and gives its exit code.
-pub fn main(words: impl IntoIterator<Item = OsString>) -> u8 {
+///
+/// If this were generic, every command would be compiled in the crate that calls it.
+pub fn main(words: Vec<OsString>) -> u8 {
     let Arguments { mut context, command } = Arguments::parse_from(words);
     logging::start(command.log_filter(), context.json);
     hush_damaged_files();
