@@ -10,6 +10,7 @@ pub mod omissions;
 mod partial;
 mod rows;
 mod since;
+mod steps;
 pub mod together;
 
 use std::collections::BTreeSet;
