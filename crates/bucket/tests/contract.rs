@@ -54,7 +54,9 @@ async fn s3() {
     bucket.put("huge", huge.clone()).await.unwrap();
     assert!(bucket.get("huge", None).await.unwrap().unwrap().bytes == huge);
 
-    let wrong_secret = open(&uri, [("aws_secret_access_key", "wrong")]).unwrap();
+    let id = std::env::var("AWS_ACCESS_KEY_ID").unwrap();
+    let keys = [("aws_access_key_id", id.as_str()), ("aws_secret_access_key", "wrong")];
+    let wrong_secret = open(&uri, keys).unwrap();
     for bucket in [plain("s3://no-such-bucket/lake"), wrong_secret] {
         assert!(matches!(bucket.get("a", None).await, Err(Failure::Rejected(_))));
         assert!(matches!(bucket.create("a", "x".into()).await, Err(Failure::Rejected(_))));
