@@ -36,8 +36,9 @@ check-wheel: wheel
 	$(PYTHON) scripts/check-wheel.py dist/ledgerline-*.whl git+file://$(CURDIR)
 
 ## Half a minute of the main job on a small cluster, which loses a relay and a store node.
-demo: $(BENCH)
-	$(BENCH) run demo --brief --console --allow-misses
+demo:
+	cargo build --locked --profile demo -p ledgerline-bench
+	$(TARGET)/demo/ledgerline-bench run demo --brief --console --allow-misses
 
 ## Runs a workload of bench/workloads: make bench WORKLOAD=corvid ARGS="--hedging false"
 bench: $(BENCH)
