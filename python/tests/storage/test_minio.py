@@ -61,7 +61,9 @@ def test_minio_is_read_but_never_written(store, header):
             write(ll.open(store.uri))
     lake = ll.open(store.uri)
     assert ids(lake.table("t").scan()) == ids(lake.snapshot().table("t").scan()) == [1]
-    assert ids(lake.table("t").scan(as_of=datetime.now(UTC))) == [1]
+    assert ids(lake.table("t").scan(as_of=lake.table("t").history(1)[0].timestamp)) == [1]
+    with pytest.raises(ll.UnavailableError, match=r"only a write can rule.*trust_minio"):
+        lake.table("t").scan(as_of=datetime.now(UTC))
     lake.verify()
     lake.vacuum(dry_run=True)
     assert store.writes == []
