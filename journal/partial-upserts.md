@@ -44,8 +44,8 @@ A transaction keeps its writes as they were given and makes them all again, so e
 ## Choices
 
 - Of a key that stands twice, the newer row gives the values.
-- `apply` has the effect of its rows one by one. At first it went by each key's last row alone, which lost an insert's values to a partial update in the same batch, and brought a deleted row's values back.
-  It now also takes the key's last delete and the last row that gives each field, and makes them a few writes of one commit. Whole rows still need one upload. A key can need a step for each field.
+- In `apply` a key's last row wins, as 0.1.0 promised, so a partial row keeps the table's values and not those of an earlier row or delete in its batch.
+  `1c638d94` built the other reading, in which the rows take effect one by one. That suits a change stream with partial updates, but it broke the promise, and could cost an upload and a read for each field. It was taken out again.
 - A struct's fields are kept one by one. A null struct is a value that was given, and lists and maps are single values.
 - A required column may be left out if every key has a value to keep. The first upload then has a looser schema, and is never committed.
 - `INSERT OR REPLACE` with a list of columns keeps the others, as DuckDB's does.

@@ -20,7 +20,7 @@ The examples in 0.1.0's documents run unchanged with `LEDGERLINE_CREATE=1` and `
 
 ## Found
 
-- `apply` went by a key's last row even if that row was partial, and so lost values or brought deleted ones back. It now [takes the rows in order](../partial-upserts.md#choices).
+- `apply` goes by a key's last row even if that row is partial, so earlier rows of the batch give it no values. That is the documented rule, and [it stayed](../partial-upserts.md#choices).
 - Polars gets a UUID as bytes, so its own filter on the text matches nothing. The same goes for DuckDB with a column that 0.1.0 made, which is stored as plain bytes. Neither was changed; `where=` matches in both.
 - A UUID column of 0.1.0 refuses text as a key or a value from Python, and in a CSV file. It takes `uuid.UUID` objects.
 

@@ -3,22 +3,23 @@
 //! While a draft has not read its table, they only note their keys, and it commits as a change by
 //! key. Once it reads, they find their old rows and kill them by id, as other writes do.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
 use ledgerline_data::{Batches, KeyCollector, Keys, key_hashes, slices};
 use ledgerline_format::{DataFile, IdSet, LeftOut};
 
+use super::Draft;
 use super::omissions::{Missing, Omissions};
 use super::partial::Given;
-use super::{Draft, steps};
 use crate::stage::Stager;
 use crate::{Operation, Plan, Result, Rows, Staged, Version, invalid};
 
-/// So much of a write's rows is held at a time, to pick those that count or to add old values.
+/// So much of a write's rows is held at a time, to pick each key's last row or to add old values.
 const CHUNK_BYTES: usize = 64 << 20;
 
 /// What the rows of a change by key mean.
@@ -66,7 +67,7 @@ impl Keyed<'_> {
                 let mut chunks = Vec::new();
                 loop {
                     let (chunk, is_last) = next_chunk(&mut rows.batches).await?;
-                    chunks.extend(applied(stager.clone(), &chunk, deleted, rows.missing).await?);
+                    chunks.push(last_rows(stager.clone(), &chunk, deleted, rows.missing).await?);
                     if is_last {
                         break (Operation::Merge, chunks);
                     }
@@ -101,10 +102,7 @@ impl Draft {
             self.replace(change).await?;
         } else {
             let mut draft = self.clone();
-            // Each must see the values and the deletes of those before it.
-            for chunk in change.chunks {
-                draft.replace(KeyedWrite { chunks: vec![chunk], ..change }).await?;
-            }
+            draft.replace(change).await?;
             *self = draft;
         }
         self.since = self.since.into_iter().chain(since).min();
@@ -198,44 +196,30 @@ async fn deletes(mut stager: Stager, Rows { mut batches, .. }: Rows) -> Result<W
     Ok(Written { keys: Arc::new(collector.distinct()), files: Vec::new(), revision, omissions })
 }
 
-/// Writes those rows of an `apply` that have an effect, in steps that have each key once.
-async fn applied(
+/// Writes each key's last row, unless that row deletes it.
+async fn last_rows(
     mut stager: Stager,
     chunk: &[RecordBatch],
     deleted: Option<&str>,
     missing: Missing,
-) -> Result<Vec<Written>> {
-    let (mut batches, mut keys, mut rows) = (Vec::new(), Vec::new(), Vec::new());
-    // A table with no key is refused before its keys are sought.
-    KeyCollector::new(&stager.shape)?;
-    for batch in chunk {
+) -> Result<Written> {
+    let mut collector = KeyCollector::new(&stager.shape)?;
+    let (mut seen, mut kept) = (HashSet::new(), Vec::new());
+    for batch in chunk.iter().rev() {
         let (batch, is_deleted) = split_deleted(batch, deleted)?;
-        let its_keys = stager.keys_of(&batch).await?;
-        rows.extend(key_hashes(&stager.shape, &its_keys)?.into_iter().zip(is_deleted));
-        keys.push((stager.shape.clone(), its_keys));
-        batches.push(batch);
+        let keys = stager.keys_of(&batch).await?;
+        collector.add(&stager.shape, &keys)?;
+        let rows = key_hashes(&stager.shape, &keys)?.into_iter().zip(is_deleted).rev();
+        let mut is_kept = Vec::from_iter(rows.map(|(key, gone)| seen.insert(key) && !gone));
+        is_kept.reverse();
+        kept.push(filter_record_batch(&batch, &BooleanArray::from(is_kept)).map_err(invalid)?);
     }
-    let mut written = Vec::new();
-    for step in steps::plan(&stager.shape, &batches, &rows, missing) {
-        let (mut collector, mut kept) = (KeyCollector::new(&stager.shape)?, Vec::new());
-        let mut marks = rows.iter().zip(0..);
-        for (batch, (shape, keys)) in batches.iter().zip(&keys) {
-            let (is_in, is_kept): (Vec<_>, Vec<_>) = (marks.by_ref().take(batch.num_rows()))
-                .map(|((_, gone), at)| (step.contains(at), step.contains(at) && !gone))
-                .unzip();
-            if !is_in.contains(&true) {
-                continue;
-            }
-            collector.add(shape, &filter_record_batch(keys, &is_in.into()).map_err(invalid)?)?;
-            kept.push(filter_record_batch(batch, &is_kept.into()).map_err(invalid)?);
-        }
-        kept.retain(|batch| batch.num_rows() > 0);
-        let (Staged { files, .. }, omissions) =
-            stager.clone().stage_by_key(Rows::from(kept).missing(missing), |_, _| Ok(())).await?;
-        let revision = collector.revision();
-        written.push(Written { keys: Arc::new(collector.distinct()), files, revision, omissions });
-    }
-    Ok(written)
+    kept.retain(|batch| batch.num_rows() > 0);
+    kept.reverse();
+    let (Staged { files, .. }, omissions) =
+        stager.stage_by_key(Rows::from(kept).missing(missing), |_, _| Ok(())).await?;
+    let revision = collector.revision();
+    Ok(Written { keys: Arc::new(collector.distinct()), files, revision, omissions })
 }
 
 /// The next batches, and whether they are the last.

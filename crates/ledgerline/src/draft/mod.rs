@@ -10,7 +10,6 @@ pub mod omissions;
 mod partial;
 mod rows;
 mod since;
-mod steps;
 pub mod together;
 
 use std::collections::BTreeSet;
