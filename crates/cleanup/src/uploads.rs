@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_bucket::{Hedging, Listed};
-use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::codec;
 use ledgerline_format::layout::{self, Load};
 use ledgerline_format::{Result, Time};
 use serde::{Deserialize, Serialize};
@@ -28,9 +28,7 @@ struct Sightings {
     first: BTreeMap<u64, Time>,
 }
 
-impl Framed for Sightings {
-    const KIND: u8 = b'o';
-}
+codec::kinds!(b'o' => Sightings);
 
 impl Sweep<'_> {
     /// Deletes those that began `before` a time, but for any that a version has.

@@ -33,14 +33,14 @@ thread_local! {
     static CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
 }
 
-/// Something stored as an object of its own.
+/// Something stored as an object of its own. Implement it with [`kinds`].
 pub trait Framed: Serialize + DeserializeOwned {
     /// Tells it from the other kinds.
     const KIND: u8;
 
     /// Reads a body that has been unpacked.
     fn from_body(body: &[u8]) -> Result<Self, DecodeError> {
-        rmp_serde::from_slice(body).map_err(malformed)
+        from_body(body)
     }
 }
 
@@ -169,19 +169,28 @@ fn malformed(error: impl std::error::Error) -> DecodeError {
     DecodeError::Malformed(error.to_string())
 }
 
+/// Reads the MessagePack of a body.
+pub fn from_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, DecodeError> {
+    rmp_serde::from_slice(body).map_err(malformed)
+}
+
+/// Implements [`Framed`] for each `kind => Type`.
+///
+/// The type's decoder is then compiled in its own crate, and not again in each crate that reads it.
+#[macro_export]
 macro_rules! kinds {
-    ($($kind:literal => $type:ty,)*) => {
-        $(impl Framed for $type {
+    ($($kind:literal => $type:ty),* $(,)?) => {
+        $(impl $crate::codec::Framed for $type {
             const KIND: u8 = $kind;
 
-            // So it is compiled here, and not again in each crate that reads this kind.
             #[inline(never)]
-            fn from_body(body: &[u8]) -> Result<Self, DecodeError> {
-                rmp_serde::from_slice(body).map_err(malformed)
+            fn from_body(body: &[u8]) -> std::result::Result<Self, $crate::codec::DecodeError> {
+                $crate::codec::from_body(body)
             }
         })*
     };
 }
+pub use kinds;
 
 kinds! {
     b'S' => crate::Segment,

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use futures::future::OptionFuture;
 use ledgerline::{Result, TableId, Time, Version};
 use ledgerline_bucket::{Claim, Hedging};
-use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::codec;
 use ledgerline_format::layout::{self, Load};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -48,9 +48,7 @@ enum Shown {
     OnceMore,
 }
 
-impl Framed for Loads {
-    const KIND: u8 = b'e';
-}
+codec::kinds!(b'e' => Loads);
 
 impl Loads {
     pub fn has(&self, version: Version) -> bool {

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use ledgerline_format::codec::Framed;
+use ledgerline_format::codec;
 use ledgerline_format::{FileName, IdSet, LiveFile, Location, Version};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -105,9 +105,7 @@ pub struct Root {
     pub runs: Vec<Run>,
 }
 
-impl Framed for Root {
-    const KIND: u8 = b'Z';
-}
+codec::kinds!(b'Z' => Root);
 
 impl Root {
     pub fn parts(&self) -> impl Iterator<Item = &Part> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_data::{Folder, Predicate, Shape, WriteOptions, Writer, key_hashes, slices};
-use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::codec;
 use ledgerline_format::{DataFile, KeySet, Location};
 use serde::{Deserialize, Serialize};
 
@@ -33,9 +33,7 @@ pub struct Staged {
     pub keys: Option<KeySet>,
 }
 
-impl Framed for Staged {
-    const KIND: u8 = b'W';
-}
+codec::kinds!(b'W' => Staged);
 
 impl Staged {
     /// How many rows it holds.

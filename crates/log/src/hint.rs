@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_bucket::Hedging;
-use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::codec;
 use ledgerline_format::{
     Checkpoint, Checkpoints, Definition, Hint, LogId, Manifest, Position, Result, State, Stretch,
     Tail, layout,
@@ -38,9 +38,7 @@ struct Summary {
     commits: CommitColumns,
 }
 
-impl Framed for Summary {
-    const KIND: u8 = b'J';
-}
+codec::kinds!(b'J' => Summary);
 
 impl Log {
     /// The hint for a confirmed head, encoded, with a summary if that is wanted and can be made.

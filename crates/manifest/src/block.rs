@@ -1,6 +1,6 @@
 //! A block: about a thousand files, stored by column.
 
-use ledgerline_format::codec::Framed;
+use ledgerline_format::codec;
 use ledgerline_format::{DataFile, FileId, FileName, LiveFile, Location, Seal, Time, Totals};
 use serde::{Deserialize, Serialize};
 
@@ -36,9 +36,7 @@ pub struct Block {
     pub bounds: BoundsColumns,
 }
 
-impl Framed for Block {
-    const KIND: u8 = b'B';
-}
+codec::kinds!(b'B' => Block);
 
 impl Block {
     pub fn ids(&self) -> &[FileId] {

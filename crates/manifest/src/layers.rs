@@ -5,7 +5,7 @@
 
 use futures::future::try_join_all;
 use itertools::Itertools;
-use ledgerline_format::codec::Framed;
+use ledgerline_format::codec;
 use ledgerline_format::{Error, IdSet, Layer, Layers, Result, SetEdit};
 use serde::{Deserialize, Serialize};
 
@@ -24,9 +24,7 @@ const INLINE_BYTES: u64 = 256 << 10;
 #[derive(Serialize, Deserialize)]
 struct Index(Vec<(Ids, Span)>);
 
-impl Framed for Index {
-    const KIND: u8 = b'Y';
-}
+codec::kinds!(b'Y' => Index);
 
 /// An edit as a layer stores it.
 #[derive(Serialize, Deserialize)]
@@ -35,9 +33,7 @@ struct StoredEdit {
     added: Stored,
 }
 
-impl Framed for StoredEdit {
-    const KIND: u8 = b'E';
-}
+codec::kinds!(b'E' => StoredEdit);
 
 /// Makes `edit` do what it did and then what `cleared` and `added` do.
 pub fn follow(edit: &mut SetEdit, cleared: &IdSet, added: &IdSet) {

@@ -7,7 +7,7 @@
 use std::cmp::Ordering;
 
 use bytes::Bytes;
-use ledgerline_format::codec::Framed;
+use ledgerline_format::codec;
 use ledgerline_format::{Bounds, ColumnId, IdSet, LiveFile, Result, Run, Summary, Totals, Value};
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +26,7 @@ struct Index {
     by_partition: Option<Order>,
 }
 
-impl Framed for Index {
-    const KIND: u8 = b'X';
-}
+codec::kinds!(b'X' => Index);
 
 /// The place and summary of each block of one order.
 #[derive(Default, Serialize, Deserialize)]

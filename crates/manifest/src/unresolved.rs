@@ -8,7 +8,7 @@ use std::mem::take;
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use itertools::Itertools;
-use ledgerline_format::codec::Framed;
+use ledgerline_format::codec;
 use ledgerline_format::{
     Bounds, ByKey, Commit, KEYS_PER_OBJECT, Manifest, Result, Set, Unresolved, UnresolvedPiece,
     Version, backlog_weight,
@@ -29,9 +29,7 @@ const FULL: u64 = KEYS_PER_OBJECT as u64;
 #[serde(transparent)]
 struct Listed(Vec<Unresolved>);
 
-impl Framed for Listed {
-    const KIND: u8 = b'Z';
-}
+codec::kinds!(b'Z' => Listed);
 
 /// Where the unresolved changes of a version are.
 pub struct Backlog<'a> {

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::codec;
 use ledgerline_format::{Answer, LogId, Request, TableId, Time};
 use ledgerline_log::Description;
 use serde::{Deserialize, Serialize};
@@ -110,14 +110,4 @@ enum Reply {
     Failed(String),
 }
 
-impl Framed for Health {
-    const KIND: u8 = b'p';
-}
-
-impl Framed for Call {
-    const KIND: u8 = b'c';
-}
-
-impl Framed for Reply {
-    const KIND: u8 = b'r';
-}
+codec::kinds!(b'p' => Health, b'c' => Call, b'r' => Reply);

@@ -1,7 +1,7 @@
 //! The list of running relays, and which of them a log belongs to.
 
 use ledgerline_bucket::{Hedging, Objects};
-use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::codec;
 use ledgerline_format::{LogId, Result, layout};
 use serde::{Deserialize, Serialize};
 
@@ -32,9 +32,7 @@ pub(super) struct Roster {
     pub relays: Vec<Member>,
 }
 
-impl Framed for Roster {
-    const KIND: u8 = b'L';
-}
+codec::kinds!(b'L' => Roster);
 
 impl Roster {
     pub async fn read(objects: &Objects) -> Result<Self> {

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use ledgerline::{Error, Table, TableId, TableView, Target, Time, Version};
 use ledgerline_bucket::{Hedging, Objects};
-use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::codec;
 use ledgerline_format::{FileId, layout};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -86,9 +86,7 @@ struct Mirror {
     schemas: Vec<Schema>,
 }
 
-impl Framed for Mirror {
-    const KIND: u8 = b'E';
-}
+codec::kinds!(b'E' => Mirror);
 
 /// A mirror, and the version that it shows.
 #[derive(Clone)]

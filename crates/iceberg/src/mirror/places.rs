@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use ledgerline::{Result, TableView, Time};
 use ledgerline_bucket::{Claim, Hedging, Objects};
-use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::codec;
 use ledgerline_format::layout;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -49,13 +49,7 @@ struct Edit {
     shown: BTreeMap<SnapshotId, Time>,
 }
 
-impl Framed for Places {
-    const KIND: u8 = b's';
-}
-
-impl Framed for Edit {
-    const KIND: u8 = b't';
-}
+codec::kinds!(b's' => Places, b't' => Edit);
 
 impl Places {
     /// Adds those of a version's history, and gives all.
