@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
@@ -60,42 +61,44 @@ pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report
     unless_leapt(writer.objects(), options, |options| vacuum_unnamed(writer, options)).await
 }
 
-async fn vacuum_unnamed(writer: &Writer, options: Options) -> Result<Report> {
-    let head = writer.logs().lake().refresh().await?;
-    if head.state.position == 0 {
-        return Ok(Report::default());
-    }
-    let mut sweep = Sweep::begin(writer, LogId::Lake, options).await?;
-    check_end(sweep.logs, &sweep.log, &head).await?;
-    let catalog = &head.state.catalog;
-    for (name, pin) in &catalog.pins {
-        if pin.expires <= sweep.now() {
-            sweep.record(Action::ForgetPin(name.clone(), pin.id)).await?;
-            if !options.dry_run {
-                writer.logs().relabel::<NamedPin>(name, None).await;
+fn vacuum_unnamed(writer: &Writer, options: Options) -> BoxFuture<'_, Result<Report>> {
+    Box::pin(async move {
+        let head = writer.logs().lake().refresh().await?;
+        if head.state.position == 0 {
+            return Ok(Report::default());
+        }
+        let mut sweep = Sweep::begin(writer, LogId::Lake, options).await?;
+        check_end(sweep.logs, &sweep.log, &head).await?;
+        let catalog = &head.state.catalog;
+        for (name, pin) in &catalog.pins {
+            if pin.expires <= sweep.now() {
+                sweep.record(Action::ForgetPin(name.clone(), pin.id)).await?;
+                if !options.dry_run {
+                    writer.logs().relabel::<NamedPin>(name, None).await;
+                }
             }
         }
-    }
-    let is_full = sweep.is_full(&head.state);
-    let mut outcome = match sweep.trim_lake(&head, is_full).await {
-        Err(error) => sweep.excuse(error, &head).await,
-        trimmed => trimmed,
-    };
-    for (table, since) in &catalog.dropped {
-        let retention = catalog.retentions.get(table).copied();
-        let purged = vacuum_dropped(writer, *table, *since, retention, options).await;
-        outcome = outcome.and(purged.map(|report| sweep.report += report));
-    }
-    if is_full {
-        outcome = outcome.and(sweep.finish_strays(&head).await);
-        outcome = outcome.and(sweep.forget_names(&head).await);
-    }
-    outcome?;
-    let full = sweep.full_time(&head.state, is_full);
-    if full != head.state.swept.full {
-        sweep.record(Action::Swept(Swept { full, ..Swept::default() })).await?;
-    }
-    Ok(sweep.report)
+        let is_full = sweep.is_full(&head.state);
+        let mut outcome = match sweep.trim_lake(&head, is_full).await {
+            Err(error) => sweep.excuse(error, &head).await,
+            trimmed => trimmed,
+        };
+        for (table, since) in &catalog.dropped {
+            let retention = catalog.retentions.get(table).copied();
+            let purged = vacuum_dropped(writer, *table, *since, retention, options).await;
+            outcome = outcome.and(purged.map(|report| sweep.report += report));
+        }
+        if is_full {
+            outcome = outcome.and(sweep.finish_strays(&head).await);
+            outcome = outcome.and(sweep.forget_names(&head).await);
+        }
+        outcome?;
+        let full = sweep.full_time(&head.state, is_full);
+        if full != head.state.swept.full {
+            sweep.record(Action::Swept(Swept { full, ..Swept::default() })).await?;
+        }
+        Ok(sweep.report)
+    })
 }
 
 async fn vacuum_dropped(

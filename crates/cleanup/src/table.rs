@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
@@ -24,8 +25,14 @@ const VERSIONS_PER_ROUND: u64 = 1 << 18;
 const PINS_AT_ONCE: usize = 32;
 
 /// Expires a table's old versions and pins, and deletes what nothing needs any more.
-pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> Result<Report> {
-    unless_leapt(writer.objects(), options, |options| vacuum(writer, table, options)).await
+pub fn vacuum_table(
+    writer: &Writer,
+    table: TableId,
+    options: Options,
+) -> BoxFuture<'_, Result<Report>> {
+    Box::pin(async move {
+        unless_leapt(writer.objects(), options, |options| vacuum(writer, table, options)).await
+    })
 }
 
 async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Report> {

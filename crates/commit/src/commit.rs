@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use ledgerline_format::{
     Action, Answer, Basis, Change, CommitId, Definition, Ending, Error, LogId, Mark, Naming,
     Operation, Proposal, Refusal, Request, Result, Ruling, TableId, Ticket, Time, TxnId, Verdict,
@@ -233,52 +233,63 @@ impl Writer {
         self.commit_inspected(edits, naming, None).await
     }
 
-    pub(crate) async fn commit_inspected(
-        &self,
+    pub(crate) fn commit_inspected<'a, 'b: 'a>(
+        &'a self,
         mut edits: Vec<Edit>,
         naming: Option<Naming>,
-        inspection: Option<Inspection<'_>>,
-    ) -> Result<Saved> {
-        check_tables(&edits)?;
-        check_size(&edits)?;
-        for edit in edits.iter().filter(|_| naming.is_none()) {
-            self.route().expect(self, edit.table.into());
-        }
-        self.objects().prepare_to_stamp().await?;
-        self.store_large_sets(&mut edits).await?;
-        edits.iter().try_for_each(|edit| check_limits(&edit.action(), edit.basis.as_ref()))?;
-        let deadline = Instant::now() + self.options().timeout;
-        // Checking a large set of rows or keys for conflicts would hold up the committer. So the
-        // writer checks against the commits so far, and leaves it only those that come meanwhile.
-        let mut must_catch_up = edits.iter().any(Edit::has_large_sets);
-        loop {
-            if must_catch_up {
-                try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
+        inspection: Option<Inspection<'b>>,
+    ) -> BoxFuture<'a, Result<Saved>> {
+        Box::pin(async move {
+            check_tables(&edits)?;
+            check_size(&edits)?;
+            for edit in edits.iter().filter(|_| naming.is_none()) {
+                self.route().expect(self, edit.table.into());
             }
-            let (id, ending) = self.send(&edits, naming.clone(), inspection, deadline).await?;
-            match ending {
-                Ending::Saved(marks) => {
-                    marks.iter().for_each(|mark| self.logs().observed().note(mark.time));
-                    self.move_label(naming.as_ref()).await;
-                    return Ok(Saved { id, marks, replayed: false });
+            self.objects().prepare_to_stamp().await?;
+            self.store_large_sets(&mut edits).await?;
+            edits.iter().try_for_each(|edit| check_limits(&edit.action(), edit.basis.as_ref()))?;
+            let deadline = Instant::now() + self.options().timeout;
+            // Checking a large set of rows or keys for conflicts would hold up the committer. So the
+            // writer checks against the commits so far, and leaves it only those that come meanwhile.
+            let mut must_catch_up = edits.iter().any(Edit::has_large_sets);
+            loop {
+                if must_catch_up {
+                    try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
                 }
-                Ending::Refused(_, Refusal::Behind) => must_catch_up = true,
-                Ending::Refused(index, refusal) => {
-                    return self.refused(&edits, index, refusal).await;
+                let (id, ending) = self.send(&edits, naming.clone(), inspection, deadline).await?;
+                match ending {
+                    Ending::Saved(marks) => {
+                        marks.iter().for_each(|mark| self.logs().observed().note(mark.time));
+                        self.move_label(naming.as_ref()).await;
+                        return Ok(Saved { id, marks, replayed: false });
+                    }
+                    Ending::Refused(_, Refusal::Behind) => must_catch_up = true,
+                    Ending::Refused(index, refusal) => {
+                        return self.refused(&edits, index, refusal).await;
+                    }
+                    Ending::Forgotten => return self.search_for(&edits, id).await,
                 }
-                Ending::Forgotten => return self.search_for(&edits, id).await,
             }
-        }
+        })
     }
 
     /// What the caller is told when the table of `edits[index]` refuses.
-    async fn refused(&self, edits: &[Edit], index: usize, refusal: Refusal) -> Result<Saved> {
-        let name = edits.get(index).map_or("", |edit| &edit.name);
-        match refusal {
-            Refusal::Replayed(_, last) => self.first_answer(edits, index, last).await,
-            Refusal::ClockAhead if let Some(error) = self.seen_too_far_ahead(name) => Err(error),
-            refusal => Err(explain(name, refusal)),
-        }
+    fn refused<'a>(
+        &'a self,
+        edits: &'a [Edit],
+        index: usize,
+        refusal: Refusal,
+    ) -> BoxFuture<'a, Result<Saved>> {
+        Box::pin(async move {
+            let name = edits.get(index).map_or("", |edit| &edit.name);
+            match refusal {
+                Refusal::Replayed(_, last) => self.first_answer(edits, index, last).await,
+                Refusal::ClockAhead if let Some(error) = self.seen_too_far_ahead(name) => {
+                    Err(error)
+                }
+                refusal => Err(explain(name, refusal)),
+            }
+        })
     }
 
     /// Moves large sets of rows or keys into objects of their own. It looks for a conflict first, so

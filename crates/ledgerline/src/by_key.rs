@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use ledgerline_data::{
     Keys, ROW_ID_COLUMN, Reader, Superseded, Task, compute, key_hashes, row_ids,
 };
@@ -79,11 +80,13 @@ impl TableView {
     }
 
     /// The same at once, for a resolver: the longer that waits, the more readers have to do.
-    async fn find_superseded(&self) -> Result<IdSet> {
-        let Some(superseded) = self.superseded().await? else { return Ok(IdSet::new()) };
-        let committed = Self::new(self.table().clone(), self.view.clone());
-        let plan = committed.plan_marked(superseded.keys().filter()).await?;
-        committed.superseded_in(superseded, plan).await
+    fn find_superseded(&self) -> BoxFuture<'_, Result<IdSet>> {
+        Box::pin(async move {
+            let Some(superseded) = self.superseded().await? else { return Ok(IdSet::new()) };
+            let committed = Self::new(self.table().clone(), self.view.clone());
+            let plan = committed.plan_marked(superseded.keys().filter()).await?;
+            committed.superseded_in(superseded, plan).await
+        })
     }
 
     /// Adds to a plan's dead rows the superseded rows of its files.

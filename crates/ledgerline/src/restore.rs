@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::slice;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_commit::{Edit, explain};
 use ledgerline_data::evolve;
@@ -46,33 +47,35 @@ impl Table {
         self.unless_repeated(Box::pin(restore).await).await
     }
 
-    async fn restore_own(&self, then: &TableView) -> Result<Commit> {
-        let (mut now, mut wanted) = futures::try_join!(self.latest(), Contents::of(then))?;
-        // It replaces the rows of this first look. What is appended later outlives it.
-        let (rows_added, rows_removed) = (wanted.rows(), Some(now.1.rows()));
-        // A restore resolves: the rows that are superseded at its target are dead after it.
-        wanted.dead |= std::mem::take(&mut wanted.superseded);
-        let mut restore = Restore::new(then, &now.0)?;
-        loop {
-            let undoing = Self::undoing_erasures(then, &wanted, &now.1).await?;
-            if undoing.is_empty() && !restore.part_appends(&now.0, &now.1.files).await? {
-                let commit = self.commit_restore(restore, wanted, now).await?;
-                return Ok(match commit.replayed {
-                    true => commit,
-                    false => Commit { rows_added, rows_removed, ..commit },
-                });
+    fn restore_own<'a>(&'a self, then: &'a TableView) -> BoxFuture<'a, Result<Commit>> {
+        Box::pin(async move {
+            let (mut now, mut wanted) = futures::try_join!(self.latest(), Contents::of(then))?;
+            // It replaces the rows of this first look. What is appended later outlives it.
+            let (rows_added, rows_removed) = (wanted.rows(), Some(now.1.rows()));
+            // A restore resolves: the rows that are superseded at its target are dead after it.
+            wanted.dead |= std::mem::take(&mut wanted.superseded);
+            let mut restore = Restore::new(then, &now.0)?;
+            loop {
+                let undoing = Self::undoing_erasures(then, &wanted, &now.1).await?;
+                if undoing.is_empty() && !restore.part_appends(&now.0, &now.1.files).await? {
+                    let commit = self.commit_restore(restore, wanted, now).await?;
+                    return Ok(match commit.replayed {
+                        true => commit,
+                        false => Commit { rows_added, rows_removed, ..commit },
+                    });
+                }
+                now.0.definition().check_writable()?;
+                let copied = ids(&undoing);
+                let (files, dropped) = then.copy_without(undoing, wanted.dead.clone()).await?;
+                wanted.files.retain(|live| !copied.contains(live.id));
+                wanted.dead -= dropped;
+                restore.copies.extend(files);
+                // Had it kept the basis that it began with, any compaction meanwhile would refuse it,
+                // and a busy table could never be restored.
+                now = self.latest().await?;
+                restore.catch_up(&now.0).await?;
             }
-            now.0.definition().check_writable()?;
-            let copied = ids(&undoing);
-            let (files, dropped) = then.copy_without(undoing, wanted.dead.clone()).await?;
-            wanted.files.retain(|live| !copied.contains(live.id));
-            wanted.dead -= dropped;
-            restore.copies.extend(files);
-            // Had it kept the basis that it began with, any compaction meanwhile would refuse it,
-            // and a busy table could never be restored.
-            now = self.latest().await?;
-            restore.catch_up(&now.0).await?;
-        }
+        })
     }
 
     /// A named writer's repeat is owed its first answer, even if it met a conflict or its target has

@@ -1,6 +1,7 @@
 //! Cleanup and verification.
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use ledgerline_cleanup as cleanup;
 use ledgerline_data::check_file;
 use ledgerline_format::{DataFile, LogId};
@@ -18,16 +19,18 @@ impl Table {
     /// Checks the log, checkpoints, data files and key index against each other, by reading them all.
     ///
     /// Fails with [`Error::Corrupt`], naming the first bad object.
-    pub async fn verify(&self) -> Result<Verified> {
-        let check = |file| self.verify_file(file).boxed();
-        let verified = cleanup::verify(self.lake.logs(), self.id.into(), &check).await?;
-        cleanup::verify_known(self.lake.logs(), self.id).await?;
-        match async { self.view(Target::Latest).await?.verify_index().await }.await {
-            Ok(index_runs_lost) => Ok(Verified { index_runs_lost, ..verified }),
-            // It has been dropped, or cleanup has overtaken the check.
-            Err(Error::NotFound(_) | Error::Expired(_)) => Ok(verified),
-            Err(error) => Err(error),
-        }
+    pub fn verify(&self) -> BoxFuture<'_, Result<Verified>> {
+        Box::pin(async move {
+            let check = |file| self.verify_file(file).boxed();
+            let verified = cleanup::verify(self.lake.logs(), self.id.into(), &check).await?;
+            cleanup::verify_known(self.lake.logs(), self.id).await?;
+            match async { self.view(Target::Latest).await?.verify_index().await }.await {
+                Ok(index_runs_lost) => Ok(Verified { index_runs_lost, ..verified }),
+                // It has been dropped, or cleanup has overtaken the check.
+                Err(Error::NotFound(_) | Error::Expired(_)) => Ok(verified),
+                Err(error) => Err(error),
+            }
+        })
     }
 
     async fn verify_file(&self, file: DataFile) -> Result<()> {
@@ -56,8 +59,8 @@ impl Lake {
     /// verdicts from the tables' notes. A sound lake is left as it is. Stop all other processes first.
     ///
     /// `accept_dates` also has every table date its commits after the newest, if that is ahead.
-    pub async fn repair(&self, accept_dates: bool) -> Result<cleanup::Repaired> {
-        cleanup::repair(self.writer(), accept_dates).await
+    pub fn repair(&self, accept_dates: bool) -> BoxFuture<'_, Result<cleanup::Repaired>> {
+        Box::pin(async move { cleanup::repair(self.writer(), accept_dates).await })
     }
 
     /// Checks the lake's own log, every table that is not purged, and that they tell of each other.

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arrow::array::{ArrayRef, StringArray, UInt64Array};
 use datafusion::logical_expr::dml::InsertOp;
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use ledgerline::{
     Batches, Error, Lake, Reason, Result, Rows, Snapshot, Transaction, TransactionTable,
 };
@@ -84,9 +85,11 @@ impl Session {
     }
 
     /// Runs one statement. A write is made, or in a transaction staged, before this returns.
-    pub async fn run(&mut self, statement: Statement) -> Result<Answer> {
-        let mut work = pin!(self.run_in_place(statement));
-        poll_fn(|context| with_room(|| work.as_mut().poll(context))).await
+    pub fn run(&mut self, statement: Statement) -> BoxFuture<'_, Result<Answer>> {
+        Box::pin(async move {
+            let mut work = pin!(self.run_in_place(statement));
+            poll_fn(|context| with_room(|| work.as_mut().poll(context))).await
+        })
     }
 
     async fn run_in_place(&mut self, Statement { kind, wanted }: Statement) -> Result<Answer> {

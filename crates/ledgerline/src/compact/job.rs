@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_commit::explain;
 use ledgerline_data::{ROW_ID_COLUMN, Reader, WriteOptions, Writer};
@@ -37,32 +38,35 @@ impl<'a> Job<'a> {
     }
 
     /// Losing to another compactor or commit is no error: the report tells of it.
-    pub async fn run(self) -> Result<CompactReport> {
-        if !self.reserve(self.reservation.clone()).await? {
-            return Ok(CompactReport { yielded: 1, ..CompactReport::default() });
-        }
-        let rewritten = tokio::select! {
-            biased;
-            result = self.rewrite() => result.map(Some),
-            () = self.renew() => Ok(None),
-        };
-        let result = match rewritten {
-            Ok(Some((add, dropped))) => self.commit(add, dropped).await.map(Some),
-            other => other.map(|_| None),
-        };
-        if let Ok(Some(report)) = result {
-            return Ok(report);
-        }
-        // If this fails, the reservation lapses by itself.
-        let _ = self.reserve(Reservation { files: IdSet::new(), ..self.reservation }).await;
-        match result {
-            Ok(_) | Err(Error::Conflict { .. } | Error::Expired(_)) => {
-                let bytes = self.written.load(Relaxed);
-                let lost = CompactReport { attempts: 1, conflicts: 1, ..CompactReport::default() };
-                Ok(CompactReport { bytes_written: bytes, bytes_wasted: bytes, ..lost })
+    pub fn run(self) -> BoxFuture<'a, Result<CompactReport>> {
+        Box::pin(async move {
+            if !self.reserve(self.reservation.clone()).await? {
+                return Ok(CompactReport { yielded: 1, ..CompactReport::default() });
             }
-            Err(error) => Err(error),
-        }
+            let rewritten = tokio::select! {
+                biased;
+                result = self.rewrite() => result.map(Some),
+                () = self.renew() => Ok(None),
+            };
+            let result = match rewritten {
+                Ok(Some((add, dropped))) => self.commit(add, dropped).await.map(Some),
+                other => other.map(|_| None),
+            };
+            if let Ok(Some(report)) = result {
+                return Ok(report);
+            }
+            // If this fails, the reservation lapses by itself.
+            let _ = self.reserve(Reservation { files: IdSet::new(), ..self.reservation }).await;
+            match result {
+                Ok(_) | Err(Error::Conflict { .. } | Error::Expired(_)) => {
+                    let bytes = self.written.load(Relaxed);
+                    let lost =
+                        CompactReport { attempts: 1, conflicts: 1, ..CompactReport::default() };
+                    Ok(CompactReport { bytes_written: bytes, bytes_wasted: bytes, ..lost })
+                }
+                Err(error) => Err(error),
+            }
+        })
     }
 
     async fn reserve(&self, reservation: Reservation) -> Result<bool> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use itertools::Itertools;
 use ledgerline_commit::Edit;
 use ledgerline_data::Reader;
@@ -29,68 +29,70 @@ pub async fn commit_one(draft: Draft) -> Result<Commit> {
 }
 
 /// Commits all the drafts or none. Gives the commit of each table that was written to.
-pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
-    drafts.retain(|draft| draft.operation.is_some() || !draft.reads.lock().is_empty());
-    let Some(written) = drafts.iter().find(|draft| draft.operation.is_some()) else {
-        // One table is read at one version, and so at one instant.
-        if let [first, _, ..] = drafts.as_slice() {
-            let edits = drafts.iter().map(Draft::edit).try_collect()?;
-            first.table.lake.writer().validate_reads(edits).await?;
-        }
-        return Ok(Vec::new());
-    };
-    drafts.iter().try_for_each(Draft::check_spared)?;
-    let writer = written.table.lake.writer().clone();
-    let mut tries = Tries::begin();
-    try_join_all(drafts.iter_mut().map(Draft::prepare)).await?;
-    let mut is_in_doubt = false;
-    let saved = loop {
-        let result = match is_in_doubt {
-            true => Box::pin(commit_in_doubt(&writer, &drafts)).await,
-            false => writer.commit(drafts.iter().map(Draft::edit).try_collect()?).await,
+pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, Commit)>>> {
+    Box::pin(async move {
+        drafts.retain(|draft| draft.operation.is_some() || !draft.reads.lock().is_empty());
+        let Some(written) = drafts.iter().find(|draft| draft.operation.is_some()) else {
+            // One table is read at one version, and so at one instant.
+            if let [first, _, ..] = drafts.as_slice() {
+                let edits = drafts.iter().map(Draft::edit).try_collect()?;
+                first.table.lake.writer().validate_reads(edits).await?;
+            }
+            return Ok(Vec::new());
         };
-        match result {
-            Err(Error::Conflict { reason: Reason::NewRows, .. }) if !is_in_doubt => {
-                is_in_doubt = true
+        drafts.iter().try_for_each(Draft::check_spared)?;
+        let writer = written.table.lake.writer().clone();
+        let mut tries = Tries::begin();
+        try_join_all(drafts.iter_mut().map(Draft::prepare)).await?;
+        let mut is_in_doubt = false;
+        let saved = loop {
+            let result = match is_in_doubt {
+                true => Box::pin(commit_in_doubt(&writer, &drafts)).await,
+                false => writer.commit(drafts.iter().map(Draft::edit).try_collect()?).await,
+            };
+            match result {
+                Err(Error::Conflict { reason: Reason::NewRows, .. }) if !is_in_doubt => {
+                    is_in_doubt = true
+                }
+                Err(error) if Tries::can_answer(&drafts, &error) => {
+                    Box::pin(tries.answer(&writer, &mut drafts, &error)).await?;
+                    is_in_doubt = false;
+                }
+                Err(Error::Conflict { reason: Reason::SameFile, .. })
+                    if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
+                {
+                    drafts.iter_mut().for_each(Draft::keep_files);
+                }
+                // It may be only the bounds of the rows taken away that meet a change by key.
+                Err(Error::Conflict { reason: Reason::SameKey, .. })
+                    if drafts.iter().any(Draft::lacks_claims) =>
+                {
+                    try_join_all(drafts.iter_mut().map(Draft::claim_taken)).await?;
+                }
+                Err(error) if is_out_of_date(&error) => {
+                    join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
+                    return Err(error);
+                }
+                result => break result?,
             }
-            Err(error) if Tries::can_answer(&drafts, &error) => {
-                Box::pin(tries.answer(&writer, &mut drafts, &error)).await?;
-                is_in_doubt = false;
+        };
+        let written = drafts.into_iter().zip(saved.marks).filter(|(d, _)| d.operation.is_some());
+        let commits = written.map(async |(draft, mark)| {
+            let id = CommitId::new(draft.table.id, saved.id.request);
+            let mut commit = Commit { replayed: saved.replayed, ..Commit::at(id, mark) };
+            if !saved.replayed {
+                commit.rows_added = draft.overlay.added.iter().map(|live| live.file.rows).sum();
+                commit.rows_removed = Some(draft.overlay.killed.len() + draft.removed_live.len());
             }
-            Err(Error::Conflict { reason: Reason::SameFile, .. })
-                if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
-            {
-                drafts.iter_mut().for_each(Draft::keep_files);
+            if !draft.unread.is_empty() {
+                commit.rows_removed = None;
+                let keys = draft.unread.iter().map(|(keys, _)| keys.hashes().len() as u64).sum();
+                Box::pin(draft.table.share_resolving(mark.version, keys)).await;
             }
-            // It may be only the bounds of the rows taken away that meet a change by key.
-            Err(Error::Conflict { reason: Reason::SameKey, .. })
-                if drafts.iter().any(Draft::lacks_claims) =>
-            {
-                try_join_all(drafts.iter_mut().map(Draft::claim_taken)).await?;
-            }
-            Err(error) if is_out_of_date(&error) => {
-                join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
-                return Err(error);
-            }
-            result => break result?,
-        }
-    };
-    let written = drafts.into_iter().zip(saved.marks).filter(|(d, _)| d.operation.is_some());
-    let commits = written.map(async |(draft, mark)| {
-        let id = CommitId::new(draft.table.id, saved.id.request);
-        let mut commit = Commit { replayed: saved.replayed, ..Commit::at(id, mark) };
-        if !saved.replayed {
-            commit.rows_added = draft.overlay.added.iter().map(|live| live.file.rows).sum();
-            commit.rows_removed = Some(draft.overlay.killed.len() + draft.removed_live.len());
-        }
-        if !draft.unread.is_empty() {
-            commit.rows_removed = None;
-            let keys = draft.unread.iter().map(|(keys, _)| keys.hashes().len() as u64).sum();
-            Box::pin(draft.table.share_resolving(mark.version, keys)).await;
-        }
-        (draft.table, commit)
-    });
-    Ok(join_all(Vec::from_iter(commits)).await)
+            (draft.table, commit)
+        });
+        Ok(join_all(Vec::from_iter(commits)).await)
+    })
 }
 
 impl Draft {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use ledgerline_bucket::Hedging;
 use ledgerline_commit::Writer;
 use ledgerline_format::{Action, LogId, Position};
@@ -94,54 +95,63 @@ impl TableState {
     }
 
     /// Does what is due. A table to which nothing has happened costs a request or two.
-    pub async fn visit(&mut self, places: &Places, report: &mut MaintainReport) -> Result<()> {
-        let logs = self.table.lake.logs().clone();
-        let (log, now) = (logs.log(self.table.id), logs.objects().now());
-        report.looks += 1;
-        if let Some(seen) = self.seen.take().filter(|seen| now < seen.chores_at) {
-            self.seen = seen.if_unchanged(&log, now).await?;
-            if self.seen.is_some() {
-                return Ok(());
+    pub fn visit<'a>(
+        &'a mut self,
+        places: &'a Places,
+        report: &'a mut MaintainReport,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let logs = self.table.lake.logs().clone();
+            let (log, now) = (logs.log(self.table.id), logs.objects().now());
+            report.looks += 1;
+            if let Some(seen) = self.seen.take().filter(|seen| now < seen.chores_at) {
+                self.seen = seen.if_unchanged(&log, now).await?;
+                if self.seen.is_some() {
+                    return Ok(());
+                }
             }
-        }
-        report.visits += 1;
-        let head = log.refresh().await?;
-        maintain_log(self.table.lake.writer(), &log, &head, report).await?;
-        let Some(definition) = head.state.table.definition.clone() else { return Ok(()) };
-        if head.state.table.dropped {
-            return Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name)));
-        }
-
-        let (table, (busy, done)) = (self.table.clone(), oneshot::channel());
-        let merges = !self.is_thorough && is_auto_compacted(&definition);
-        let chores = async {
-            let _busy = busy;
-            Box::pin(self.chores(&definition, &places.any, report)).await
-        };
-        let merging = async {
-            if merges {
-                Box::pin(keep_merging(&table, &places.light, done)).await
-            } else {
-                Default::default()
+            report.visits += 1;
+            let head = log.refresh().await?;
+            maintain_log(self.table.lake.writer(), &log, &head, report).await?;
+            let Some(definition) = head.state.table.definition.clone() else { return Ok(()) };
+            if head.state.table.dropped {
+                return Err(Error::NotFound(format!(
+                    "the table {:?} was dropped",
+                    self.table.name
+                )));
             }
-        };
-        let (last_commit, merged) = tokio::join!(chores, merging);
-        report.compaction += merged;
 
-        // If anything was written meanwhile, even by this visit, the next look finds it.
-        let has_more = self.indexer.is_building() || self.indexer.is_pressed();
-        self.seen = Some(Seen {
-            position: head.state.position,
-            floors: head.floors,
-            floors_read: now,
-            last_commit: last_commit?,
-            chores_at: if has_more {
-                now
-            } else {
-                schedule::chores_at(&head, &definition, now).max(self.rests_until)
-            },
-        });
-        Ok(())
+            let (table, (busy, done)) = (self.table.clone(), oneshot::channel());
+            let merges = !self.is_thorough && is_auto_compacted(&definition);
+            let chores = async {
+                let _busy = busy;
+                Box::pin(self.chores(&definition, &places.any, report)).await
+            };
+            let merging = async {
+                if merges {
+                    Box::pin(keep_merging(&table, &places.light, done)).await
+                } else {
+                    Default::default()
+                }
+            };
+            let (last_commit, merged) = tokio::join!(chores, merging);
+            report.compaction += merged;
+
+            // If anything was written meanwhile, even by this visit, the next look finds it.
+            let has_more = self.indexer.is_building() || self.indexer.is_pressed();
+            self.seen = Some(Seen {
+                position: head.state.position,
+                floors: head.floors,
+                floors_read: now,
+                last_commit: last_commit?,
+                chores_at: if has_more {
+                    now
+                } else {
+                    schedule::chores_at(&head, &definition, now).max(self.rests_until)
+                },
+            });
+            Ok(())
+        })
     }
 
     /// Resolves, compacts, cleans and indexes. Gives the time of the last commit that it saw.
@@ -233,29 +243,31 @@ async fn keep_merging(
 }
 
 /// Finishes what a log's committers would have done, had they stayed.
-pub async fn maintain_log(
-    writer: &Writer,
-    log: &Log,
-    head: &Head,
-    report: &mut MaintainReport,
-) -> Result<()> {
-    let now = writer.objects().now();
-    let is_stuck = log.id() != LogId::Lake && schedule::is_stuck(&head.state, now);
-    let is_still = head.state.position > 0 && now >= schedule::close_at(&head.state);
-    // A clock that has leapt would date the log that far ahead for good.
-    if is_stuck || is_still && writer.objects().look_for_leap(true).await?.is_zero() {
-        // Its committer gets the verdicts that this record waits behind.
-        let _ = writer.record(log.id(), Action::Nothing).await?;
-    }
-    if schedule::needs_checkpoint(head, now) {
-        match writer.checkpoint(log, head).await {
-            Ok(checkpoint) => report.checkpoints += u64::from(checkpoint.is_some()),
-            // Cleanup may have retired the parent since `head` was read.
-            Err(_)
-                if log.refresh().await?.state.checkpoints.newest()
-                    != head.state.checkpoints.newest() => {}
-            Err(error) => return Err(error),
+pub fn maintain_log<'a>(
+    writer: &'a Writer,
+    log: &'a Log,
+    head: &'a Head,
+    report: &'a mut MaintainReport,
+) -> BoxFuture<'a, Result<()>> {
+    Box::pin(async move {
+        let now = writer.objects().now();
+        let is_stuck = log.id() != LogId::Lake && schedule::is_stuck(&head.state, now);
+        let is_still = head.state.position > 0 && now >= schedule::close_at(&head.state);
+        // A clock that has leapt would date the log that far ahead for good.
+        if is_stuck || is_still && writer.objects().look_for_leap(true).await?.is_zero() {
+            // Its committer gets the verdicts that this record waits behind.
+            let _ = writer.record(log.id(), Action::Nothing).await?;
         }
-    }
-    Ok(())
+        if schedule::needs_checkpoint(head, now) {
+            match writer.checkpoint(log, head).await {
+                Ok(checkpoint) => report.checkpoints += u64::from(checkpoint.is_some()),
+                // Cleanup may have retired the parent since `head` was read.
+                Err(_)
+                    if log.refresh().await?.state.checkpoints.newest()
+                        != head.state.checkpoints.newest() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    })
 }

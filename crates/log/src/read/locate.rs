@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use ledgerline_format::{
     Checkpoint, Commit, Error, LogId, Mark, Position, Result, TableId, Version,
 };
@@ -54,74 +55,80 @@ impl Logs {
     }
 
     /// Also the head that it went by, which is sure of the table's name.
-    pub(super) async fn view_and_head(
-        &self,
-        log: &Arc<Log>,
+    pub(super) fn view_and_head<'a>(
+        &'a self,
+        log: &'a Arc<Log>,
         target: Target,
-    ) -> Result<(Result<View>, Arc<Head>)> {
-        let limit = Limit { target, lake: Position::MAX };
-        let is_past = |head: &Head| !limit.includes(head.state.table.mark);
-        // The past cannot change, so there the head is needed only to learn whether it has expired.
-        let (early, mut head) = match log.last_seen().filter(|head| is_past(head)) {
-            Some(known) => {
-                let (view, head) = futures::join!(self.assemble(log, &known, limit), log.skim());
-                (view.ok(), head?)
+    ) -> BoxFuture<'a, Result<(Result<View>, Arc<Head>)>> {
+        Box::pin(async move {
+            let limit = Limit { target, lake: Position::MAX };
+            let is_past = |head: &Head| !limit.includes(head.state.table.mark);
+            // The past cannot change, so there the head is needed only to learn whether it has expired.
+            let (early, mut head) = match log.last_seen().filter(|head| is_past(head)) {
+                Some(known) => {
+                    let (view, head) =
+                        futures::join!(self.assemble(log, &known, limit), log.skim());
+                    (view.ok(), head?)
+                }
+                None => (None, log.skim().await?),
+            };
+            if !is_past(&head) || may_be_redescribed(&head.state) {
+                head = self.with_latest_verdicts(log, head).await?;
             }
-            None => (None, log.skim().await?),
-        };
-        if !is_past(&head) || may_be_redescribed(&head.state) {
-            head = self.with_latest_verdicts(log, head).await?;
-        }
-        let state = &head.state;
-        match early.filter(|view| view.mark.version >= state.fence.oldest) {
-            Some(view) => Ok((Ok(View { reach: Reach::of(&head), ..view }), head)),
-            None => Ok((self.view_in(log, head.clone(), target, limit.lake).await, head)),
-        }
+            let state = &head.state;
+            match early.filter(|view| view.mark.version >= state.fence.oldest) {
+                Some(view) => Ok((Ok(View { reach: Reach::of(&head), ..view }), head)),
+                None => Ok((self.view_in(log, head.clone(), target, limit.lake).await, head)),
+            }
+        })
     }
 
     /// The newest version within `target` that has no verdict from after the lake position `lake`.
-    pub(super) async fn view_in(
-        &self,
-        log: &Arc<Log>,
+    pub(super) fn view_in<'a>(
+        &'a self,
+        log: &'a Arc<Log>,
         mut head: Arc<Head>,
         target: Target,
         lake: Position,
-    ) -> Result<View> {
-        let limit = Limit { target, lake };
-        loop {
-            if let Some(pin) = only_pin(&head, target) {
-                match self.pinned(log, pin).await {
-                    Err(error @ Error::Corrupt { .. }) => {
-                        let later = self.settled(log).await?;
-                        if later.state.table.pins.contains_key(&pin.id) {
-                            return Err(error);
+    ) -> BoxFuture<'a, Result<View>> {
+        Box::pin(async move {
+            let limit = Limit { target, lake };
+            loop {
+                if let Some(pin) = only_pin(&head, target) {
+                    match self.pinned(log, pin).await {
+                        Err(error @ Error::Corrupt { .. }) => {
+                            let later = self.settled(log).await?;
+                            if later.state.table.pins.contains_key(&pin.id) {
+                                return Err(error);
+                            }
+                            head = later;
+                            continue;
                         }
-                        head = later;
-                        continue;
+                        result => return result,
                     }
-                    result => return result,
                 }
+                check_exists(&head, limit)?;
+                let oldest = head.state.fence.oldest;
+                let floor = head.floors.checkpoint();
+                if matches!(target, Target::Version(version) if version < oldest)
+                    || floor.is_some_and(|floor| !limit.includes(floor.mark))
+                {
+                    return Err(expired(oldest));
+                }
+                let error = match self.assemble(log, &head, limit).await {
+                    Ok(view) if view.mark.version < oldest => return Err(expired(oldest)),
+                    Err(error @ (Error::Corrupt { .. } | Error::Expired(_))) => error,
+                    result => return result,
+                };
+                // Cleanup raises the fence and the floor before it deletes, so they tell it from damage.
+                let later = self.settled(log).await?;
+                if (later.state.fence, later.floors.count) == (head.state.fence, head.floors.count)
+                {
+                    return Err(error);
+                }
+                head = later;
             }
-            check_exists(&head, limit)?;
-            let oldest = head.state.fence.oldest;
-            let floor = head.floors.checkpoint();
-            if matches!(target, Target::Version(version) if version < oldest)
-                || floor.is_some_and(|floor| !limit.includes(floor.mark))
-            {
-                return Err(expired(oldest));
-            }
-            let error = match self.assemble(log, &head, limit).await {
-                Ok(view) if view.mark.version < oldest => return Err(expired(oldest)),
-                Err(error @ (Error::Corrupt { .. } | Error::Expired(_))) => error,
-                result => return result,
-            };
-            // Cleanup raises the fence and the floor before it deletes, so they tell it from damage.
-            let later = self.settled(log).await?;
-            if (later.state.fence, later.floors.count) == (head.state.fence, head.floors.count) {
-                return Err(error);
-            }
-            head = later;
-        }
+        })
     }
 
     /// Puts a view together from a checkpoint and the commits after it, expired or not.

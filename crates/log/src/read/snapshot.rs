@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::{Collect, Error, LogId, Position, Reading, Result, TableId, Time};
 use tokio::time::{Instant, sleep};
@@ -34,31 +34,34 @@ impl Logs {
     /// The tables with these names, or all, as they are now or as they were at a time.
     ///
     /// The names too are those of that time.
-    pub async fn snapshot(
-        &self,
-        names: Option<&[String]>,
+    pub fn snapshot<'a>(
+        &'a self,
+        names: Option<&'a [String]>,
         as_of: Option<Time>,
-    ) -> Result<BTreeMap<String, View>> {
-        names.into_iter().flatten().try_for_each(|name| check_name(name))?;
-        if let Some([name]) = names {
-            let view = self.view_named(name, as_of.map_or(Target::Latest, Target::AsOf)).await?;
-            return Ok([(name.clone(), view)].into());
-        }
-        let as_of = as_of.unwrap_or(Time::MAX);
-        if let Some(names) = names
-            && let Some(Some(views)) = short_cut(self.snapshot_by_guess(names, as_of).await)?
-        {
-            return Ok(views);
-        }
-        // Taken before any read begins: what another caller learns meanwhile is news to this one.
-        let known = self.last_seen();
-        let lake = self.lake().refresh_in_turn().await?;
-        let tables = select(&lake, names, as_of)?;
-        let reading = Reading::of_lake(&lake.state, false);
-        let mut snapshot = Snapshot::new(self, tables, Naming::ByLake(names), known);
-        snapshot.lake = Some(lake);
-        let collect = snapshot.collect(Some(reading), as_of).await?;
-        snapshot.views(&collect).await
+    ) -> BoxFuture<'a, Result<BTreeMap<String, View>>> {
+        Box::pin(async move {
+            names.into_iter().flatten().try_for_each(|name| check_name(name))?;
+            if let Some([name]) = names {
+                let view =
+                    self.view_named(name, as_of.map_or(Target::Latest, Target::AsOf)).await?;
+                return Ok([(name.clone(), view)].into());
+            }
+            let as_of = as_of.unwrap_or(Time::MAX);
+            if let Some(names) = names
+                && let Some(Some(views)) = short_cut(self.snapshot_by_guess(names, as_of).await)?
+            {
+                return Ok(views);
+            }
+            // Taken before any read begins: what another caller learns meanwhile is news to this one.
+            let known = self.last_seen();
+            let lake = self.lake().refresh_in_turn().await?;
+            let tables = select(&lake, names, as_of)?;
+            let reading = Reading::of_lake(&lake.state, false);
+            let mut snapshot = Snapshot::new(self, tables, Naming::ByLake(names), known);
+            snapshot.lake = Some(lake);
+            let collect = snapshot.collect(Some(reading), as_of).await?;
+            snapshot.views(&collect).await
+        })
     }
 
     /// Heads of these tables, each with the time up to which it is part of one snapshot.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join;
+use futures::future::{BoxFuture, try_join};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
     Answer, Commit, Error, GENERATION, Record, Result, Ruling, Undecided, Verdict, layout,
@@ -31,14 +31,16 @@ impl Logs {
         self.with_latest_verdicts(log, log.refresh().await?).await
     }
 
-    pub(super) async fn with_latest_verdicts(
-        &self,
-        log: &Log,
+    pub(super) fn with_latest_verdicts<'a>(
+        &'a self,
+        log: &'a Log,
         head: Arc<Head>,
-    ) -> Result<Arc<Head>> {
-        let parts: Vec<_> = head.state.undecided().collect();
-        let (verdicts, later) = self.latest_verdicts(log, &parts, Wanted::All).await?;
-        Ok(noted(log, later.unwrap_or(head), &verdicts))
+    ) -> BoxFuture<'a, Result<Arc<Head>>> {
+        Box::pin(async move {
+            let parts: Vec<_> = head.state.undecided().collect();
+            let (verdicts, later) = self.latest_verdicts(log, &parts, Wanted::All).await?;
+            Ok(noted(log, later.unwrap_or(head), &verdicts))
+        })
     }
 
     /// The verdicts that these parts of `log` have by now.
@@ -91,49 +93,52 @@ impl Logs {
     ///
     /// If a head comes back too, the verdicts are for its parts, and hold only from there on: a part
     /// that had no verdict left in the lake log is either noted by then, or aborted (R4).
-    pub(crate) async fn verdicts(
-        &self,
-        log: &Log,
-        parts: &[Undecided],
-        lake: &Head,
-    ) -> Result<(Vec<Verdict>, Option<Arc<Head>>)> {
-        let is_forgotten =
-            |part: &Undecided| lake.state.catalog.answer(*part) == Some(Answer::Forgotten);
-        let mut whole = None;
-        if lake.is_abridged && parts.iter().any(is_forgotten) {
-            whole = Some(self.lake().refresh().await?);
-        }
-        let lake = whole.as_deref().unwrap_or(lake);
-        let (mut verdicts, mut lapsed, mut later) = (Vec::new(), Vec::new(), None);
-        let (mut asked, mut answered) = (parts.to_vec(), 0);
-        while answered < asked.len() {
-            let lapsed_before = lapsed.len();
-            for &part in &asked[answered..] {
-                match lake.state.catalog.answer(part) {
-                    None => {}
-                    Some(Answer::Decided(verdict)) => verdicts.push(verdict),
-                    Some(_) => match self.old_verdict(part, lake).await? {
-                        Some(verdict) => verdicts.push(verdict),
-                        None => lapsed.push(part),
-                    },
+    #[allow(clippy::type_complexity, reason = "it is only a pair in a box")]
+    pub(crate) fn verdicts<'a>(
+        &'a self,
+        log: &'a Log,
+        parts: &'a [Undecided],
+        lake: &'a Head,
+    ) -> BoxFuture<'a, Result<(Vec<Verdict>, Option<Arc<Head>>)>> {
+        Box::pin(async move {
+            let is_forgotten =
+                |part: &Undecided| lake.state.catalog.answer(*part) == Some(Answer::Forgotten);
+            let mut whole = None;
+            if lake.is_abridged && parts.iter().any(is_forgotten) {
+                whole = Some(self.lake().refresh().await?);
+            }
+            let lake = whole.as_deref().unwrap_or(lake);
+            let (mut verdicts, mut lapsed, mut later) = (Vec::new(), Vec::new(), None);
+            let (mut asked, mut answered) = (parts.to_vec(), 0);
+            while answered < asked.len() {
+                let lapsed_before = lapsed.len();
+                for &part in &asked[answered..] {
+                    match lake.state.catalog.answer(part) {
+                        None => {}
+                        Some(Answer::Decided(verdict)) => verdicts.push(verdict),
+                        Some(_) => match self.old_verdict(part, lake).await? {
+                            Some(verdict) => verdicts.push(verdict),
+                            None => lapsed.push(part),
+                        },
+                    }
+                }
+                answered = asked.len();
+                if lapsed.len() > lapsed_before {
+                    // The caller's own head may have had verdicts applied that this one lacks.
+                    let undecided = later.insert(log.refresh().await?).state.undecided();
+                    asked.extend(Vec::from_iter(undecided.filter(|part| !asked.contains(part))));
                 }
             }
-            answered = asked.len();
-            if lapsed.len() > lapsed_before {
-                // The caller's own head may have had verdicts applied that this one lacks.
-                let undecided = later.insert(log.refresh().await?).state.undecided();
-                asked.extend(Vec::from_iter(undecided.filter(|part| !asked.contains(part))));
-            }
-        }
-        let position = lake.state.position;
-        let undecided = later.iter().flat_map(|head| head.state.undecided());
-        let unnoted = undecided.filter(|part| lapsed.contains(part));
-        verdicts.extend(unnoted.map(|part| Verdict {
-            txn: part.txn,
-            position,
-            ruling: Ruling::Abort,
-        }));
-        Ok((verdicts, later))
+            let position = lake.state.position;
+            let undecided = later.iter().flat_map(|head| head.state.undecided());
+            let unnoted = undecided.filter(|part| lapsed.contains(part));
+            verdicts.extend(unnoted.map(|part| Verdict {
+                txn: part.txn,
+                position,
+                ruling: Ruling::Abort,
+            }));
+            Ok((verdicts, later))
+        })
     }
 
     /// Fails if the lake log has lost the verdict that made this commit. Its position may have been
