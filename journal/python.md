@@ -34,10 +34,10 @@ The C stream interface flattens errors to text. `to_arrow` therefore reads every
 ## One wheel, with the code once
 
 The first wheel held an executable beside the module, since `cluster up` and the demo start copies of themselves. It installed 591 MB.
-Now the command is a console script that calls into the module. The wheel is 59 MB, and installs 168 MB.
+Now the command is a console script that calls into the module. The wheel is 61 MB, and installs 168 MB.
 
-- **Size.** Stripping alone left the executable at 242 MB, and 48 MB of that were functions that several codegen units each had a copy of. So the profile `wheel` has one unit, and optimises
-  the SQL parser for size. Only the two together were built. That took 98 processor-minutes, and 24 minutes on a busy machine, mostly in the last crates, which then use one core each. Hence `release` does without.
+- **Size.** Stripping alone left the executable at 242 MB, and 48 MB of that were functions that several codegen units each had a copy of. So the profile `wheel` has one unit for most crates.
+  The last crates have four or eight, and those that only parse or plan SQL are optimised for size.
 - **Start-up.** The entry point is a package of its own, which loads only the native module. `--version` takes 46 ms, where the executable took 13.
 - **The allocator.** Servers want mimalloc, and [queries and small writers do not](sql.md). One module has one allocator, so this one chooses at its first allocation, by a variable that the entry point sets.
   The same variable names the script, for starting copies.
@@ -52,6 +52,42 @@ Processor time for each request, in µs, over four alternating runs on a machine
 | A relay, 20 writers appending | 868, 725, 482, 768 | 480, 690, 495, 630 |
 
 `make test` keeps its debug build in `.tools/`, so that it never replaces the optimised one in `.venv/`.
+
+## How long the wheel takes to build
+
+With one codegen unit everywhere, `ledgerline-sql` kept one core busy for 10 minutes, and then the module did for 9. Symbol sizes (`nm -S`) showed the same code compiled many times.
+
+| What was copied | How much | What we did |
+|---|---|---|
+| sqlparser's walk, for each type of visitor | About 7 of the SQL crate's 12 MB | `ledgerline_expr::walk` passes visitors as trait objects |
+| The decoder of a table's state, which a hint's summary holds | About 1 MB in each crate that reads a log | Each kind of object is declared with `codec::kinds!` |
+| The SQL session, the commit path and cleanup, since an `async fn` is compiled where it is awaited | With the decoders, 12 of the command's 18 MB, though its units also fell from eight to four | Eighteen functions return a `BoxFuture` |
+
+The command's `main` was also generic, which put every command into the module. The module is built last and alone.
+
+All builds shared 32 cores with other work, which inflates both times. The last three ran under `nice`, mostly at a load average above 100. The changes were not timed one by one.
+
+| Build | Crates built | Minutes | Processor-minutes | Installed MB |
+|---|---|---|---|---|
+| One unit everywhere | All | 24 | 98 | 168 |
+| One walk, a plain `main`, and 4 to 16 units for the last crates | All | 16.4 | 106 | 194 |
+| Also the decoders and boxed futures, with 4 or 8 units | Ours | 5.9 | 35 | 165 |
+| Eight units for the SQL crate (`a879c480`, kept) | Ours | 5.8 | 38 | 168 |
+
+More units alone were not enough: they save no processor time, and each has its own copies. **The final profile was not timed from scratch or on a quiet machine,** so the aim of 8 minutes is unproven.
+The gain from the SQL crate's eight units is within the noise. DataFusion's optimiser was left at full optimisation, since every query runs it.
+
+That last wheel passed `scripts/check-wheel.py`. The check's other half, which installs from a git URL, was not run: it links without Zig, so it cannot reuse these builds.
+
+Median times in ms, on a lake in `/dev/shm`, over three alternating runs. None is slower by more than the noise.
+
+| | 0.1.0 | One unit everywhere | `a879c480` |
+|---|---|---|---|
+| Append 10 rows | 2.5, 2.6, 2.5 | 2.8, 2.6, 2.5 | 2.5, 2.5, 2.4 |
+| Append 5 million rows | 236, 241, 230 | 249, 229, 223 | 220, 239, 223 |
+| Scan them | 70, 66, 65 | 93, 72, 65 | 71, 63, 67 |
+| SQL: filter, group and sort 100 rows | 10.4, 9.7, 9.0 | 9.4, 9.6, 8.8 | 8.9, 9.3, 8.8 |
+| SQL: join and group 5 million rows | 187, 171, 148 | 172, 198, 150 | 153, 142, 159 |
 
 ## What a process costs
 
