@@ -6,7 +6,7 @@ made before any code. Its rules, as corrected since, are the numbered rules of [
 
 Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, a *driver* a coordinator, a *trace* a write set and a *parcel* a chunk.
 
-[bugs/](bugs/README.md) has one file for each bug, [limits/](limits/README.md) one for each condition on a promise, [reviews/](reviews/README.md) what each review attacked and found, and [cost-of-the-fixes.md](cost-of-the-fixes.md) what the fixes cost in all.
+[bugs/](bugs/README.md) has one file for each bug, [limits/](limits/README.md) one for each condition on a promise, [reviews/](reviews/README.md) what each review attacked and found, [runs/](runs/README.md) the records of benchmarks and checks, and [cost-of-the-fixes.md](cost-of-the-fixes.md) what the fixes cost in all.
 
 ## The log
 

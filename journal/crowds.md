@@ -64,5 +64,5 @@ A short cut that fails for overload or an outage now fails the read. One that ha
 A table's `version` and `history` share their code with writers, and so take no turn.
 A read is still about 40 requests and 7 ms of CPU, and no part of that is large.
 
-**What it does not mend.** On [separate machines](../docs/machines.md#tenfold-lake) I expected `tenfold-lake` to hold now. With 16 threads of analysts it nearly did: the appends' p99 went from 5,730 ms to 335.
+**What it does not mend.** On [separate machines](runs/machines.md#tenfold-lake) I expected `tenfold-lake` to hold now. With 16 threads of analysts it nearly did: the appends' p99 went from 5,730 ms to 335.
 With 40 threads it was as bad as ever, because they could then ask more than a store of five nodes could serve. A lobby bounds a process, and nothing bounds all processes together. With ten nodes and 25 threads, the p99 was 208 and 260.

@@ -1,7 +1,7 @@
 # One driver for transactions, with no relay
 
 **Problem.** With no relay, the black-box check's load on twelve machines fell from 229 commits a second to 103, and was still falling
-([finding 14](../docs/guarantees.md#what-it-found)). In the benchmark, a transaction on hot tables took over a second, and
+([finding 14](runs/checks.md#what-it-found)). In the benchmark, a transaction on hot tables took over a second, and
 [two earlier designs](inbox-tails.md#transactions-two-ideas-that-lost) had not helped.
 
 Figures are from `examples/waits.rs` unless they say otherwise: 400 writers at 300 a second on `s3`, in simulated time. Waits are p50 / p99 in ms.
@@ -58,7 +58,7 @@ With those mended and less patience in the lake log, the gap is 0.60 to 0.87 s. 
 The sweeper that proposes a transaction's [last part](inbox-tails.md#transactions-two-ideas-that-lost) volunteers, as it has the busiest table already. Waiting for a race in the lake log instead
 left two transactions a second with no driver, at 865 / 1,351. The driver stays for 3 s after its last post, and keeps a table down to a third of the usual rate of posts: 340 / 576 against 360 / 643.
 
-A relay volunteers when it finds that a writer has driven for itself, and stays for a minute (`d1db4e2`). That is aimed at [finding 13](../docs/guarantees.md#what-it-found).
+A relay volunteers when it finds that a writer has driven for itself, and stays for a minute (`d1db4e2`). That is aimed at [finding 13](runs/checks.md#what-it-found).
 
 ## Figures
 
@@ -92,7 +92,7 @@ There 20 s of `storm-bucket` gave 283 / 592 and $17.5 before, and 281 / 573 and 
 
 **On a quiet machine** of 32 cores, 30 s of `corvid` with no relay ran three times on `f92f0f4` and on `7d0742c`, in turn. Transactions went from 1,000 / 2,115, 1,034 / 2,692 and 939 / 2,808 to 364 / 1,329, 381 / 982 and 399 / 1,447.
 Appends went from 377 / 1,117, 408 / 1,270 and 349 / 1,115 to 278 / 875, 281 / 671 and 293 / 1,163, and the cost from $36 to $33 or $34. Both saved every commit: **the old code did not collapse here**, so this does not show that the collapse is cured.
-The second old run was [void](../docs/performance.md#a-void-run). One `stalls-bucket` of `7d0742c` drained its backlog in **5.6 s**.
+The second old run was [void](runs/performance.md#a-void-run). One `stalls-bucket` of `7d0742c` drained its backlog in **5.6 s**.
 
 **What it costs.** The start of a storm is slower, while the first transactions drive for themselves and the tables change hands: the p99 of writers' first commits went from 1,105 to 1,224,
 and with the check's load from 2,092 to 2,551. A small lake that has a driver pays about a tenth more.

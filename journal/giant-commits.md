@@ -25,7 +25,7 @@ apart, and the committer then pays only for checking the names and for the put. 
 
 A segment takes one giant, and small commits go beside it. A checkpoint is due as soon as 16,384 files follow the last.
 
-[docs/scale.md](../docs/scale.md#a-giant-commit) has the figures: the stall is about half of what it was, and now has a bound.
+[docs/scale.md](runs/scale.md#a-giant-commit) has the figures: the stall is about half of what it was, and now has a bound.
 
 ## What is still weak
 - The stall is in proportion to the list, and the writers who meet it miss their p99.

@@ -38,4 +38,4 @@ Three smaller steps came with it.
 I expected decoding to be what was left. It is not: with the gist, about 60% of the profile is HTTP, at some 160 µs a request, and no part of that is large (signing is a sixth of it).
 So I left the client alone. Of the 44 requests, a quarter are copies that buy the latency.
 
-On [separate machines](../docs/machines.md#tenfold-lake), at the lake's full load, a read was 47 requests and 16 ms. That is enough for 1,000 a second to run, and too little to make it safe.
+On [separate machines](runs/machines.md#tenfold-lake), at the lake's full load, a read was 47 requests and 16 ms. That is enough for 1,000 a second to run, and too little to make it safe.

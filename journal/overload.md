@@ -45,7 +45,7 @@ Step 9 had been tried at about the relay's limit. Given eight times what its one
     less work than a few hundred to a table each. So it lets in a few for each round of its scheduler, which needs no clock and no estimate. A writer's calls now share one ping too. I expected that to be enough. It saved 112 a second.
 11. **Peace** (`2cb2b9d`). Its profile was then 43% HTTP/2: 2,000 waiting writers, each pinging four times a second. The answer to a ping now carries the length of the queue, and a writer leaves the relay alone for twice that.
     Guessing it from slow replies would need no new field, but a store's outage looks the same, and would delay finding a frozen relay. At a rate of 1,000, 346 a second were then saved on two-thirds of a core, with 3 gets of the log for each.
-    [machines.md](../docs/machines.md#the-most-that-relays-take) has the figures from separate machines. [Booked pings](relay-overload.md) have since replaced this.
+    [machines.md](runs/machines.md#the-most-that-relays-take) has the figures from separate machines. [Booked pings](relay-overload.md) have since replaced this.
 12. **A backlog of transactions** (`14534fc`). `tenfold-lake` still stopped for good at 600 reads a second, with no machine full. I had put the run before it down to the store. One relay thread at 99% gave it away, and 150 transactions a second with the store
     frozen for 3 s showed it on one machine: 39% of appends were never saved. Each waiting proposal lists all those ahead of it, and after every record the committer searched for a cycle from each. Now it searches once a segment, and only
     from those that an older one waits for. A relay drives 128 at once, and its tables share one read of the lake log. The three were tried together, and every commit was saved.

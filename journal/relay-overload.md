@@ -6,7 +6,7 @@
 - Writers left a relay with a queue unpinged for up to 5 s, and then gave it as long to answer. With one frozen for 5 s, none left before it thawed.
 - Its bounds on memory had never met a flood.
 
-All is from `ceiling` on one machine, with the relay on a core of its own and other work on most of the rest. The changes are in `d37eea6`, and [machines.md](../docs/machines.md#the-most-that-relays-take) has the results.
+All is from `ceiling` on one machine, with the relay on a core of its own and other work on most of the rest. The changes are in `d37eea6`, and [machines.md](runs/machines.md#the-most-that-relays-take) has the results.
 
 ## Finding out that it has frozen
 

@@ -1,7 +1,7 @@
 # Staying level for half an hour
 
 **The problem.** The first `corvid-soak` gave right answers and failed nearly every guard. Merges went from 0.9 cores to 6 and upkeep from 0.8 to 4.6, and then
-small files, garbage and waits all rose. [machines.md](../docs/machines.md#half-an-hour) has every full run.
+small files, garbage and waits all rose. [machines.md](runs/machines.md#half-an-hour) has every full run.
 
 Thirteen minutes on ten cores of one machine showed the same, with one store node and a tenth of the analysts. That machine was busy, so go by CPU and bytes.
 

@@ -41,5 +41,5 @@ With clocks 1.9 s apart, pairs out of order fell from 20 of 20 to none. `testing
 | The same with no relay: the hottest | 309 → 333 | 584 → 507 | 3.1 → 3.9 |
 | 3,000 a second on 2,000 tables with four relays: the hottest, after 4 s | **105 → 9,176**, and growing | 231 → 12,180 | 1.1 → 1.9 |
 
-With real processes [a transaction took 0.7 s where an append took 0.1](../../docs/guarantees.md). One process would coordinate every commit of the lake, no table could be written while the lake log is damaged or held up,
+With real processes [a transaction took 0.7 s where an append took 0.1](../runs/checks.md). One process would coordinate every commit of the lake, no table could be written while the lake log is damaged or held up,
 and each writer that died would hold up its table until its part was aborted. Every user would pay that to close a window which, among machines that keep time, is shorter than a commit. It was not kept.

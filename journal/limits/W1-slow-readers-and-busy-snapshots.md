@@ -5,7 +5,7 @@ Both are still so. Each is an error that says what to do, and neither gives a wr
 **The slow reader** (`a_reader_that_is_slower_than_the_retention_is_told_so`). A read that takes longer than the table's retention finds that cleanup has trimmed what it was reading. It begins again, for 30 s.
 
 **No fix is possible.** A reader only gets, so a cleaner cannot tell a slow reader from none. With none, erasure demands that it deletes a version one retention after the next. With one, the read would need it kept.
-The reader could only begin again for ever, which is [the hang that this replaced](../../docs/guarantees.md#what-it-found). One that may write can make the two differ: that is a pin.
+The reader could only begin again for ever, which is [the hang that this replaced](../runs/checks.md#what-it-found). One that may write can make the two differ: that is a pin.
 
 **The snapshot** is refused after 14 rounds, if several of its tables keep gaining commits that are dated before its newest. A date that is ahead of the reader's clock [no longer does that](../bugs/snapshot-waited-for-a-wrong-date.md). It takes committers whose clocks are over 16 s behind, and so a whole store that is wrong.
 

@@ -1,12 +1,14 @@
 # Scale
 
+**This is a record of older builds, and some of its claims no longer hold.** [Performance](../../docs/performance.md) has today's figures.
+
 What a long history, many files, many tables and a giant commit cost. [performance.md](performance.md) has the main job, and the
-load at which it breaks. [operations.md](operations.md#sizing-for-6-pb) sizes a lake of 6 PB from these figures.
+load at which it breaks. [operations.md](../../docs/operations.md#sizing-for-6-pb) sizes a lake of 6 PB from these figures.
 
 Each figure is from one run of the command above it, on the `s3` profile, with a store of 5 nodes on the same 32-core machine. **Quiet** means
 that the machine ran only trials, up to seven at once, which kept about a quarter of its cores busy. **Busy** means other work at a load average of 50 to 170, which only adds time. Times are in ms, a
 median comes with its worst in brackets, and **bold** is over its limit. Except under "Rows", **the data files do not exist**; all the metadata does.
-The counts of requests are from before [bookmarks and witnesses](operations.md#sizing-for-6-pb), which add some.
+The counts of requests are from before [bookmarks and witnesses](../../docs/operations.md#sizing-for-6-pb), which add some.
 
 "Streams" are 400 writers in one process, making 300 appends a second through a relay. A "new process" is timed from its first
 request to its finished plan, and its peak memory includes about 60 MB of the program's code.
@@ -53,7 +55,7 @@ Cleanup's cost at that size is not in the table, and was not measured.
 
 The relay that takes over has never opened the table. On a busy machine the gap once reached 1,017 ms.
 
-With 3 million dead rows, scattered over the whole table. Quiet, at `819a4e2`. [The journal](../journal/manifest.md#three-million-dead-rows) has the two designs that lost.
+With 3 million dead rows, scattered over the whole table. Quiet, at `819a4e2`. [The journal](../manifest.md#three-million-dead-rows) has the two designs that lost.
 
 | A new process plans by | 1 million files | 10 million |
 |---|---|---|
@@ -74,7 +76,7 @@ also read their files' blocks: 1.5 MB, and 2.8 MB of the larger table.
 
 ### Beside the peers
 
-`make bench-peers`: a million files, whose partitions follow load order. [bench/README.md](../bench/README.md#the-peers) says how each was tuned. The limit is half the best peer's time.
+`make bench-peers`: a million files, whose partitions follow load order. [bench/README.md](../../bench/README.md#the-peers) says how each was tuned. The limit is half the best peer's time.
 
 | Quiet and side by side, at `819a4e2` | By the partition | By a column in load order | Peak MB |
 |---|---|---|---|
@@ -96,7 +98,7 @@ Building pyiceberg's table took too long for the time that there was on the quie
 | Busy, `aba8b22` | 1,701 | 2,145 | 108 | 158 |
 | Busier, `80c2970` | 2,384 | 1,955 | **358** | 108 |
 
-[The journal](../journal/late-merges.md) has heavier mixes, in simulated time, and the serializable merges that are still slow.
+[The journal](../late-merges.md) has heavier mixes, in simulated time, and the serializable merges that are still slow.
 
 ## A giant commit
 
@@ -111,7 +113,7 @@ Building pyiceberg's table took too long for the time that there was on the quie
 
 A commit's list of files may be 40 MiB once packed, which here is 800,000 files. A longer one is refused before anything is sent, and must be
 committed in parts. A restore cannot be, so its list may be 1 GiB, and holds up the table for that much longer.
-The checksums of an import's parts, up to 4 MiB for each TiB, count only against that larger limit. [The journal](../journal/giant-commits.md) has the alternatives.
+The checksums of an import's parts, up to 4 MiB for each TiB, count only against that larger limit. [The journal](../giant-commits.md) has the alternatives.
 
 ## Rows
 

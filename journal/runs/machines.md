@@ -1,8 +1,10 @@
 # On separate machines
 
+**This is a record of older builds, and some of its claims no longer hold.** [Performance](../../docs/performance.md) has today's figures.
+
 Two sets of virtual machines. Their network goes through tunnels that use the machines' own cores, and their hosts had other tenants, who at times took a
 third or more of a machine. The profile is `s3`. Each row is one run, waits are p50 / p99 in ms, and **bold** is over its limit.
-[The journal](../journal/overload.md) has what collapsed on the way here.
+[The journal](../overload.md) has what collapsed on the way here.
 
 ## On twelve machines
 
@@ -36,7 +38,7 @@ A process of analysts has one thread, and here a read takes 15 ms of it. So 16 f
 
 **The last row is a store past its limit, and it did worse than slow down**: the readers' gets fell to about 25,000 a second, at 67 to 89 a read, until the load ended. The store sheds reads and writes apart, but commits need gets too, and all share its processors.
 
-Before [readers took turns](../journal/crowds.md), at `e649534` and with five store nodes, the appends' p99 was **5,730** with 16 processes, and nine reads in ten never ended. With 40 it was **358** in one run and **18,396** in another.
+Before [readers took turns](../crowds.md), at `e649534` and with five store nodes, the appends' p99 was **5,730** with 16 processes, and nine reads in ten never ended. With 40 it was **358** in one run and **18,396** in another.
 So that change mends readers who are short of CPU, and not a store that is.
 
 These are older still. All but the first had 18 s of load on 200,000 commits, and **were not checked**.
@@ -45,7 +47,7 @@ These are older still. All but the first had 18 s of load on 200,000 commits, an
 |---|---|---|---|---|
 | `cfe207e` | 1,000 | 16 | 45% never saved | The relays had one machine |
 | `cfe207e` | 300 | 16 | 104 / 199 | |
-| `cfe207e` | 600 | 25 | two-thirds never saved | [A backlog of transactions](../journal/overload.md#past-a-relays-limit) cost its cube |
+| `cfe207e` | 600 | 25 | two-thirds never saved | [A backlog of transactions](../overload.md#past-a-relays-limit) cost its cube |
 | `cfe207e` | 1,000 | 40 | 60% never saved | The same |
 | `14534fc` | 600 | 25 | 155 / **776** | The store slowed in the last 3 s |
 | `14534fc` | 1,000 | 40 | 153 / **426** | |
@@ -74,7 +76,7 @@ Here bold is the most seen, and eight relays did best at 4,000. So the lake's ra
 with all the relays in 650 MB or less, and the store at its usual speed.
 At `cfe207e`, one relay offered 500 and 1,000 gave 56 / 176 and 771 a second, and two offered 1,000 gave 52 / 270.
 
-**Overload that lasts.** Those runs were too short to show that the relay then collapsed, which [`d37eea6` fixed](../journal/relay-overload.md). These are from **one machine**: a relay on one core,
+**Overload that lasts.** Those runs were too short to show that the relay then collapsed, which [`d37eea6` fixed](../relay-overload.md). These are from **one machine**: a relay on one core,
 and the writers and a store of one node on seven. Other work kept its other cores busy, and moves a relay's rate by a third from run to run. One run each.
 
 | Build | Offered a second | For | Saved a second | Its worst 10 s | The relay's memory | |
@@ -116,7 +118,7 @@ and all 90,074 commits were found afterwards.
 **One run was void.** The first `corvid` on 100 nodes (88 / 244) failed its check, with 44 reads that seemed stale by up to 110 ms, where 60 were allowed for the clocks.
 The clocks had drifted: the readers' machines measured up to 167 ms ahead of the writers', and no read from a machine that was behind seemed stale. They were set, and the runs above made.
 
-**`tenfold-lake`**, before readers had [summaries](../journal/gists.md). All eighteen machines, 20,000 tables, a million commits of history, and 30 s. Its 30,000 analysts made **100 reads a second, not 1,000**:
+**`tenfold-lake`**, before readers had [summaries](../gists.md). All eighteen machines, 20,000 tables, a million commits of history, and 30 s. Its 30,000 analysts made **100 reads a second, not 1,000**:
 at 1,000, two earlier tries filled the load's machines and collapsed.
 
 | Commit | Saved | Appends; the limit is 320 | After the first 5 s | Multi-table | First commit to a table, p99 | The store's put |
@@ -155,7 +157,7 @@ made waits of up to 4.7 s, which were back to normal two seconds after the thaw.
 
 ## Half an hour
 
-**`corvid-soak` stays level** at `e649534`, and misses one limit, on reads of two tables. [The journal](../journal/soak.md) has what it took. These are all the runs of the whole half hour.
+**`corvid-soak` stays level** at `e649534`, and misses one limit, on reads of two tables. [The journal](../soak.md) has what it took. These are all the runs of the whole half hour.
 In each, a new process found every commit and row, and every read was right. Growth is the last third's mean over the middle third's.
 
 | | Limit | Just before `819a4e2` | About `0e22d23` | `c039336` | `c039336` | `e649534` |
@@ -174,7 +176,7 @@ In each, a new process found every commit and row, and every read was right. Gro
 | of two tables at one cut | 400 | | **missed** | **618** | 397 | **421** |
 
 The load's two machines have 16 cores. The last two runs had three store nodes, and those on one machine had one. One more on one machine, at about `8c5be70`, was stopped
-after 15 minutes, when [its readers had collapsed](../journal/soak.md#a-stall-that-readers-did-not-get-over). That [has been mended](../journal/crowds.md) since, but the half hour has not been run again.
+after 15 minutes, when [its readers had collapsed](../soak.md#a-stall-that-readers-did-not-get-over). That [has been mended](../crowds.md) since, but the half hour has not been run again.
 
 The last run and, in brackets, the first, as means over three minutes:
 
@@ -194,9 +196,9 @@ so the next ones gather thousands of files. A lake with a maintainer should not 
 
 ## Under faults
 
-The [black-box check with meddling](../testing/checks/README.md#on-several-machines) ran Corvid's load for 510 s at `5cd4a4c`, once with two relays and once with the bucket alone.
+The [black-box check with meddling](../../testing/checks/README.md#on-several-machines) ran Corvid's load for 510 s at `5cd4a4c`, once with two relays and once with the bucket alone.
 Each run had six machines for the store and five for the clients, of 8 cores, with no latency added. Listings lagged by 5 s throughout.
-**Both runs kept every commit and the rate, and both failed on needless errors**: [guarantees.md](guarantees.md#the-black-box-check-of-5cd4a4c) has the results.
+**Both runs kept every commit and the rate, and both failed on needless errors**: [checks.md](checks.md#the-black-box-check-of-5cd4a4c) has the results.
 
 | From second | Faults |
 |--:|---|
@@ -214,7 +216,7 @@ The doubters imported their files by name, where the check as it stands gives th
 
 ## The next bottleneck
 
-- **Over time, it is upserts of scattered keys.** Those of `corvid` are neighbours. An upsert reads nothing, but without [the key index](format-index.md) resolving it reads the keys of every row group whose bounds may hold one of its own, and with random keys that is the whole table.
+- **Over time, it is upserts of scattered keys.** Those of `corvid` are neighbours. An upsert reads nothing, but without [the key index](../../docs/format-index.md) resolving it reads the keys of every row group whose bounds may hold one of its own, and with random keys that is the whole table.
 - **For appends, it is the transactions on their table.** With a hundred a second there is always one undecided, and an append waits for its verdict: 140 ms at the median, where it would be 60.
   One relay coordinates all of a lake's transactions, and more relays do not help with that.
 - **For the lake, it is cold readers, and the store that serves them.** A read is over 40 requests, so a thousand a second are several times the requests of all the writers.

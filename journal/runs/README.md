@@ -1,0 +1,9 @@
+# Records of runs
+
+Each record names the builds that it measured. [Performance](../../docs/performance.md) has today's figures.
+
+- [against-0.1.0.md](against-0.1.0.md): five workloads on 0.1.0 and on its successor in turn, and how long the demo takes.
+- [performance.md](performance.md): the main job on one machine before 0.1.0, with the baseline, the peers and two plots.
+- [machines.md](machines.md): separate machines, ten times the load and half an hour of `corvid`, before 0.1.0.
+- [scale.md](scale.md): long histories, many files, many tables and giant commits, before 0.1.0.
+- [checks.md](checks.md): runs of the model, the simulation and the black-box check, and what they found.

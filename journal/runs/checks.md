@@ -1,0 +1,148 @@
+# Runs of the checks
+
+**This is a record of older builds.** [The guarantees](../../docs/guarantees.md) state today's promises, how they are checked, and what has not been shown.
+
+**The model** searched 109,520,135 states in 28 searches at `f97fdff`, and none breaks a promise. Of 66 rules removed in turn it caught
+64, and the other two proved needless for safety. **The simulation** ran 24,000 seeds and 2,100 wide ones at `f97fdff`, and 12 failed, for four causes.
+At `5cd4a4c` the same seeds made over a million commits through 336,275 crashes and broke no promise, but one wide seed ran out of real time.
+There it catches each of 68 removals. [Every run and cause is listed](../../docs/simulation.md#figures).
+
+## The checks of `25b68db`
+
+After the fixes for findings 16 and 17, and with changes by key, someone else again ran each of these once. **None failed.**
+
+| Check | Size |
+|---|---|
+| Corvid's load on 11 machines for 245 s, with relays | 83,648 versions; 298.8 a second in calm |
+| The same, with the bucket alone | 76,788 versions; 297.2 a second |
+| The store's own record in those runs | 153,401 calls |
+| `faces`, `newcomers` and `meddling`, on one machine | 43,108 versions |
+| The simulation | 60,000 ordinary seeds, 64,000 with changes by key, and 9,300 wide |
+
+The runs on 11 machines met lagging listings, partitions, freezes, a lost disk, wrong clocks, denials and a loss of all power.
+
+## The black-box check of `5cd4a4c`
+
+Someone who wrote neither the code nor the checks ran each of these once. They recorded **416,879 versions**. No commit was lost, doubled or read wrongly,
+and P1 to P8 held. **But both runs on separate machines failed**, on errors that should not have been raised.
+
+| Check | Size | Saved a second, of 300 | Result |
+|---|---|---|---|
+| Corvid's load on 11 machines, with relays | 187,927 versions on 2,005 tables, 20,272 reads, 61,904 counts | 300.3 in 174 s of calm, and 293 in the worst window | **Failed** `sound` 122 times, all by finding 16 |
+| The same, with the bucket alone | 174,282 versions, 17,587 reads, 58,060 counts | 294.5 in 171 s, and 286 | **Failed** `sound` 69 times by finding 16, and once by finding 17 |
+| The store's own record in those runs | 229,448 and 187,381 calls | | Every key linearizable |
+| `zombies`, seed 337498 | 361 freezes of 60 s, 33,918 versions, 27,919 reads | | Passed |
+| `trim`, seed 615128 | 45 faults, 20,752 versions, 16,946 reads; trimmed once | | Passed |
+
+[machines.md](machines.md#under-faults) has the faults. For P7 the two runs judged 18,649 and 16,074 snapshots, and for P8 they read 3,275 and 2,916 past states again.
+A trial of one minute at `f97fdff`, with no fault but the lag of listings, also failed on finding 16.
+
+## The black-box check of `7d0742c` and `1e387a3`
+
+Someone who wrote neither the code nor the earlier checks added `crowds`, and ran each check once. The later build changes only SQL's numbers and Python's null rows.
+On one machine the runs recorded **437,386 versions** through **614 faults**. No commit was lost, doubled or read wrongly, and all passed.
+
+| Check | Build | Seed | Faults | Size |
+|---|---|--:|---|---|
+| `corvid` | `1e387a3` | 850476 | 4 | 70,404 versions, 8,463 reads, 22,884 counts. 300.6 a second in the calm, and 295 in the worst window, where 270 are demanded |
+| `corvid`, with the seed that once failed | `1e387a3` | 71637 | 4 | 70,278 versions, 8,405 reads, 22,719 counts. 301.5, and 291 |
+| `corvid`, with no relay | `1e387a3` | 28749 | 3 | 55,581 versions, 7,221 reads, 18,119 counts. 299.3, and 291. With its upload, the median append took 0.3 s and the median transaction 1.2, against 0.1 and 0.7 with relays |
+| `lake` | `1e387a3` | 480380 | 28 kinds | 17,964 versions, 16,008 reads |
+| `faces` | `1e387a3` | 313247 | All 30 kinds | 17,497 versions, 14,325 reads; 1,255 commits in SQL, 79 by PyIceberg |
+| `sequences` | `1e387a3` | 152682 | None | 4,177 comparisons of a version |
+| `store` | `7d0742c` | 386982 | All 19 kinds | 334,261 calls on 4,413 keys |
+| `lake` | `7d0742c` | 402217 | 28 kinds | 13,532 versions, 11,726 reads |
+| `lake` with no relay, 30% transactions, SQL, movers and newcomers | `7d0742c` | 296034 | 24 kinds | 9,702 versions, 10,940 reads |
+| `faces` | `7d0742c` | 521821 | All 30 kinds | 14,367 versions, 11,977 reads |
+| `newcomers` | `7d0742c` | 514206 | 28 kinds | 12,896 versions, 13,706 reads |
+| `crowds` | `7d0742c` | 855045 | 2, of 35 s | 50,112 versions, 4,616 reads, 8,766 counts. From 20 s after a thaw, no reader in the crowd waited over 2.4 s, and the streams saved 199.7 of 200 a second |
+| Slow readers alone, as in finding 15 | `7d0742c` | 307294 | None | 43,781 versions. The slowest answer took 39 s, and the slowest `ExpiredError` 83 s, where 100 are allowed |
+| `trim` | `7d0742c` | 483776 | 14, and 28 zombies | 20,133 versions, 15,959 reads; trimmed once |
+| `zombies`, all of them | `7d0742c` | 539638 | 372 freezes of 60 s | 41,139 versions, 32,294 reads |
+| `sequences` | `7d0742c` | 34913 | None | 4,592 comparisons of a version |
+| `unsafe` | `7d0742c` | 866749 | | Caught both stores: 42 of 407 keys, and 373 of 1,105 |
+
+`corvid` had the 32 cores to itself. The others ran side by side, at a load average of up to 313, and those that offer 40 commits a second saved 21 to 40.
+Three trials came before: `crowds` on `3421e4e` (seed 714885) and the `lake` with no relay on `91cdd77` (780910) passed, and slow readers alone on `3421e4e` (307294) **failed**, on finding 15.
+
+**On 12 machines,** at `1e387a3` and with no latency added, Corvid's load ran beside SQL, PyIceberg, movers and newcomers. Five machines held the store, five the clients, and two the catalogs and any relays.
+They met a partition, two one-way partitions, a 60 s freeze of one machine's clients, a frozen node and a node's loss of power. Then all 12 were cut off from each other, and lost power.
+
+| | Size | Saved a second, of 300 | The store's own record | Result |
+|---|---|---|---|---|
+| With relays, one of whose machines also lost power alone | 99,731 versions on 2,005 tables, 15,813 reads, 36,201 counts | 298.5 in 157 s of calm, and 290 in the worst window | 129,326 calls on 5,696 keys | Passed |
+| With no relay | 98,735 versions on 2,005 tables, 15,092 reads, 35,970 counts | 299.7 in 157 s of calm, and 292 in the worst window | 121,919 calls on 5,696 keys | Passed |
+
+The clocks were within 6 ms of each other afterwards, and were trusted to 50 ms. While the run with no relay was being set up, one node was stopped by mistake, and it came back before the load.
+
+## Earlier builds
+
+Earlier checks recorded over a million versions. None showed a lost, doubled or wrongly read commit. Most ran on one busy 32-core machine. These are the runs that failed:
+
+| Build | Check | Seed | Failed on |
+|---|---|--:|---|
+| `e649534` | `corvid`, on a quiet machine | 71637 | The rate: 290.5 a second in the calm, but 265 in one window, where 270 are demanded. Finding 13 |
+| | Corvid's load on 12 machines with no relay, and 8 faults | | The rate: 137 in the calm, and 88 in the worst window. Finding 14. By mistake its roster named two dead relays |
+| | That load for 75 s, with an empty roster and no fault | | The rate: 148 |
+| `d8a5df9` | `faces` | 564283 | Finding 12, once |
+| | Corvid's load on 13 machines, and 9 faults | | The rate: 292 in the calm, but 265 in one window |
+| `a17042c` | `corvid` | 148807 | The rate: 284.6 in the calm, where 285 are demanded, and 259 and 255 in its first two windows |
+| | Corvid's load on 13 machines, and 9 faults | | Finding 11. The rate held: 295, and 279 in the worst window |
+| `6490629` | `faces` | 789558 | Finding 9 |
+| | `corvid` | 244358 | The rate: 274 in the calm |
+| `fb37abb` | `corvid` | 268312 | The rate: 295 in the calm, but 267 in its last 17 s |
+| `c95f218` | `trim`, smaller, with sleeping writers | 610263 | Finding 9 |
+| `bad260a` | A run like `trim` | | Finding 8 |
+| Before those | Four of six runs | | Some of the first findings below |
+
+| Build | What passed |
+|---|---|
+| `83db1a4` | `lake`, `faces`, `newcomers`, `trim`, and `corvid` narrowly: 296.7 a second, and 273 in the worst window |
+| `e649534` | Every other check, with 387 zombies while the lake log was trimmed in real time. Corvid's load on 12 machines with relays, through 8 faults and a loss of power on all: 294, and 284 in the worst window |
+| `d8a5df9` | `lake`, `trim`, `sequences` |
+| `a17042c` | `store`, `lake`, `faces` (on `6257fa8`), `trim`, `sequences`, 63 zombies, and the store alone on six machines with clocks 300 s wrong |
+| Before those | `store` twice, and `sequences`; `faces`, `trim` and `zombies`, mostly in smaller forms |
+
+The store's own record was linearizable in each of those runs on 12 or 13 machines. The history of `docs/guarantees.md` has every run's seed and size.
+
+## What it found
+
+| | Finding | State |
+|---|---|---|
+| 1 | A transaction's commits all carried its first table's id, which the other tables' histories did not show | Fixed, and checked again |
+| 2 | A write that raced with nothing got a `ConflictError`, because its handle had cached an old definition | Fixed, with a regression test, and checked again with the seed that failed. It took three tries: single writes, transactions that open a table by name, and those given an open one |
+| 3 | Vacuuming a new, empty table more than once removed version 0 from its history | Fixed, with a regression test, and checked again |
+| 4 | One call of `changes` never returned, when cleanup expired its versions under it | Fixed, with a regression test: a read that was no longer polled held a lock. No hang since in 783 reads of changes beside a cleaner, of which 705 expired; but such reads never showed it before the fix either |
+| 5 | Reading the history of some young, vacuumed tables gave `ExpiredError` | Not seen since an independent fix |
+| 6 | After a 403 to a put, the store may close the connection without saying so, which loses the next request | Fixed, and checked again |
+| 7 | The replay of a named writer's batch whose commit had expired was given the version of the writer's *last* batch, and an id that was made up. No row was added twice | Fixed, with a regression test: it is now `AlreadyExistsError`. The simulation had allowed this answer, and no longer does |
+| 8 | A relay whose clocks had stood still, as on a suspended machine, did not look at the store's again. It refused good writers as being ahead, and dated commits up to 7 s before they began | Fixed in `6490629`, and checked again |
+| 9 | In a transaction, the replay of a named writer's *last* batch gets `AlreadyExistsError` once its commit has expired. [The guide](../../docs/guide.md) promises the first commit | Fixed in `e2aa800` where every write carries the name, and the guide now states the exception. A run that met it 22 times in 50 s passes with the same seed |
+| 10 | With `via="direct"` or `"inbox"` beside a relay, at Corvid's load, a commit waited 27 s with no fault under way. With two clients in five committing so, all together saved 88 of 300 a second | At `e649534` a `direct` append waited 39 s. Since `83db1a4` such a writer posts to the relay: in `corvid`, `direct` clients saved 976 commits where they had saved 100. The load with two clients in five was not tried again |
+| 11 | Four or more threads that read long `changes` through one handle stall all its calls, with the process and the store idle, until requests time out. Four tables gave `UnavailableError` for 300 s, with no fault under way | Fixed in `d8a5df9`, and checked again, alone and on 13 machines. No answer was wrong |
+| 12 | An engine that was frozen for 60 s during a rewrite, on a table that keeps versions for 45 s, got 400 "that part of the history has expired" from the catalog. [engines.md](../../docs/engines.md) names no such answer | The refusal was safe, and nothing was saved. It is a 409 since `d7a9253`, with a test of its own. `faces` then passed with the same seed |
+| 13 | With S3's latencies, the hottest table took no commit for 0.5 to 1.1 s, 17 times in the first minute of `corvid`, mostly with no fault under way. Twelve of those gaps began within a second after a `direct` client began a transaction that then starved, as in finding 10. Probably the relay's transactions queue behind its first part until that is aborted, after 0.8 s | At `83db1a4` the first minute had 23 gaps, of up to 1.9 s. Since `d1db4e2` the relay drives such a client's transactions. In the first 98 s of two runs at `1e387a3`, one gap had no fault under way: 0.7 s, just after the start |
+| 14 | With no relay, Corvid's load is not saved on 12 machines, even with no fault. The rate fell from 229 to 103 a second within 70 s, while the median transaction went from 2 s to 17 s and the median append to 1.7 s. The busiest of the store's machines and the clients' were at over 80% of their cores | Since `de6f095` [one writer drives everyone's transactions](../driver.md). At `1e387a3` the whole load was saved with no relay, on one machine and on 12, in one run each |
+| 15 | Behind a round trip of 1 or 2 s, a reader of a busy table with 15 s of retention began again whenever cleanup overtook it, with no bound. Four calls took over 50 round trips, and one 113 s | Fixed in `d5ac6bb`, with a regression test, and checked again with the seed that failed. After 30 s such a reader now gets `ExpiredError`, even of the latest version. No answer was wrong |
+| 16 | While listings lag, importing a file that was just uploaded gives `NotFoundError`, even by the file's own name. [compaction.md](../../docs/compaction.md) admits this only of folders | Fixed since: a named file is read, not listed. The check turns to the name when the listing does not show the file |
+| 17 | On a machine with no spare CPU, a read got `InvalidInputError` for a 403 while only one of the store's six nodes refused. Probably the other nodes all seemed silent, so that each retry went back to that one | It happened once. Since then a refused request goes to every other endpoint first. Only a unit test shows that this was the cause |
+
+## Earlier, on separate machines
+
+Six machines held the store and two relays, and five ran 400 streams, 60 merges and 40 compactors on 405 tables. In 170 s came a partition, a one-way
+partition, a 60 s freeze of one machine's clients, a frozen node, a node that lost its disk, a loss of power on the whole store, and one on all eleven
+machines at once. A loss of power drops unsynced writes. The same plan was run three times, with fixes in between.
+
+| Run | Versions | Reads compared | Result |
+|---|--:|--:|---|
+| First | 5,634 | 7,102 | Undecided: one table's version 1 went unrecorded, which finding 3 explains |
+| `86a44ae` | 9,879 | 16,238 | **Failed**, on finding 7 |
+| `9027980` | 5,386 | 6,910 | Passed |
+
+About 51,000 commits were offered in each. That load is now `--overload`: two clients in five used no relay (finding 10), and nobody rested.
+The store's machines were saturated for much of the time, so this shows safety under overload and not progress.
+
+| The store, through losses of power on every node at once | Calls | Result |
+|---|--:|---|
+| One client machine, so one clock; two losses and a partition | 11,146 | Every key linearizable |
+| Five client machines, clocks trusted to 50 ms; also a lost disk | 141,450 | All 1,515 keys linearizable. Porcupine first ran out of time on 58, and [now decides](../black-box-check.md) the same record in a second. That rests on the 50 ms: at 30 ms 358 keys fail, and at 10 ms 821. The clocks' real error was not measured |
