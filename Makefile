@@ -159,7 +159,7 @@ check-meddling: build
 
 check-edges: build
 	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
-	.venv/bin/python -m testing.checks lake --nodes 3 --changers 4 --directors 1 --engines 2 --careless --maintainers 1 --retention 90 \
+	.venv/bin/python -m testing.checks lake --nodes 3 --changers 4 --rivals 1 --directors 1 --engines 2 --careless --maintainers 1 --retention 90 \
 		--seconds 120 --faults lost_answers,kill_server,kill_client,late_puts,lost_replies,corrupt_disk_and_kill_all $(ARGS)
 
 check-gateway: build

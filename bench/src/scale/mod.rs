@@ -1,7 +1,7 @@
 //! What size costs: long histories, many files, giant commits, late merges and idle tables.
 //!
 //! Each trial starts a store, builds its table at the store's own speed, and then measures on the
-//! `s3` profile. It prints a JSON line for each measurement. `docs/scale.md` has the results.
+//! `s3` profile. It prints a JSON line for each measurement. `journal/runs/scale.md` has the results.
 
 mod files;
 mod history;
