@@ -75,6 +75,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 
 ## Evidence
 
+- [quick-tests.md](quick-tests.md): where the tests' half hour went, and running their stages side by side.
 - [model.md](model.md): the rules that an exhaustive search showed to be wrong, or needless.
 - [simulation.md](simulation.md): the shipped code under seeded faults, and what that found.
 - [fuzzing.md](fuzzing.md): damaging objects behind their checksums.

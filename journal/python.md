@@ -74,10 +74,11 @@ All builds shared 32 cores with other work, which inflates both times. The last 
 | Also the decoders and boxed futures, with 4 or 8 units | Ours | 5.9 | 35 | 165 |
 | Eight units for the SQL crate (`a879c480`, kept) | Ours | 5.8 | 38 | 168 |
 
-More units alone were not enough: they save no processor time, and each has its own copies. **The final profile was not timed from scratch or on a quiet machine,** so the aim of 8 minutes is unproven.
+More units alone were not enough: they save no processor time, and each has its own copies. From scratch, on 28 cores that had no other work, the final profile took 6:05 and 5:35, and 95 and 90 processor-minutes.
 The gain from the SQL crate's eight units is within the noise. DataFusion's optimiser was left at full optimisation, since every query runs it.
 
-That last wheel passed `scripts/check-wheel.py`. The check's other half, which installs from a git URL, was not run: it links without Zig, so it cannot reuse these builds.
+That last wheel passed `scripts/check-wheel.py`. The install from a git URL ran the same trials, but took 207 MB. Cargo does not pass `strip` on to a package that has settings of its own,
+and only Zig's linker had hidden that. With the setting on that package, a build by pip installs 168 MB too, and passes the check.
 
 Median times in ms, on a lake in `/dev/shm`, over three alternating runs. None is slower by more than the noise.
 

@@ -60,6 +60,9 @@ What failed:
 Each is one clean build and one run, on 32 cores under a load of 40 to 90. With four jobs, the `demo` build took 7 minutes 9 seconds there, and its run 47 seconds.
 The store has since got four codegen units, as it held up the last crate for most of a minute.
 
+Held to four cores, `make demo` from a fresh clone with no crates fetched then took 8:28 while the machine's load was near 100, and 7:30 while only the other cores were busy.
+Four cores are barely enough to run it. Its appends had a median of 0.4 s in the first run, but of 6 s in the second and 5 s in a third, on an idle machine. None lost a commit.
+
 So leaving out DataFusion was not enough. Arrow and Parquet took about 950 s of the `release` build, much of it for kernels that have no feature to turn them off,
 and which SQL needs to be fast. Our own crates took about 1,100 s. Hence a profile, which leaves the product alone. Its changes were measured only together:
 

@@ -53,3 +53,8 @@ These stay weaker:
 - `conflicts` excuses an engine's append that loaded a table with no commit and then lost a race. The catalog now refuses that on purpose.
 
 One change made `apply` take a key's partial rows in order. That broke the promise that a key's last row wins, and `8a275cf5` took it out again.
+
+## The wheel
+
+The outside check then ran twice on the wheel of `a879c480`, which has all the later changes to the code. Both runs passed, and caught all 54 doctored records:
+seed 796509 with two relays (15,484 commits, 81 faults), and seed 668241 with none (15,175 commits, 80 faults).

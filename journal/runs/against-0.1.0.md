@@ -44,6 +44,11 @@ Waits are of the whole call, in ms, and ∞ is a call that was not saved by the 
 - In `ceiling`, a new process's read was slower in every run: its p99 was 3,861, 4,350 and 7,183, against 3,281, 787 and 644. That is the worst of about 20 reads. The cause was not sought.
 - In `changes`, a scan under load took 1.12 and 6.97 times as long as at rest, and the third run gave no figure. 0.1.0 gave 4.02, 2.98 and 2.40, and the limit is 1.5. With a scan every 15 s, these runs are too short to compare.
 
+## After the changes to the build
+
+Later commits boxed many futures and replaced the sort. One more run of each, with the same settings on another quiet machine of 32 cores, passed its check.
+`storm` had a p99 of 412 ms at $9.33 a million, and `corvid` 447 ms at $24.1, with 792 ms for its transactions.
+
 ## The demo
 
 At `7fbd3fdb`, `make demo` still used the `release` profile. Held to four cores, one run took **12 minutes 7 seconds**, against a limit of 8 minutes:
