@@ -12,7 +12,8 @@ The stages ran one after another, as did the 53 executables of Rust's integratio
 | The protocol's crates have `opt-level = 1`, and seeds are shared among all cores | Three load tests now run on 24 seeds each |
 | OpenBLAS gets one thread | Its idle threads spun for 1% of all processor time |
 
-The changes were timed only together. No case and no seed was dropped.
+Together they take a fresh clone through every stage in 8 minutes 49 seconds, on 32 quiet cores with the system packages installed. The build takes 155 s, and then the Python tests 288 s,
+with all else beside those. The changes were not timed one by one. No case and no seed was dropped.
 Optimising every dependency was not tried, since a release build costs more than all the tests do.
 
 The scenarios, cleanup's tests and the tables' tests now build their lake with `testing/kit`. The simulation keeps a world of its own, in which a process is the gate

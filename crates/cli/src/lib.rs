@@ -15,6 +15,7 @@ mod progress;
 mod time;
 
 use std::ffi::OsString;
+use std::time::Duration;
 use std::{io, process};
 
 use clap::Parser;
@@ -37,6 +38,9 @@ struct Arguments {
     #[command(subcommand)]
     command: commands::Command,
 }
+
+/// A thread that is still blocked or computing after this long is left to the process's end.
+const THREADS_END_WITHIN: Duration = Duration::from_millis(250);
 
 /// Runs a command line, whose first word is the program's name, and gives its exit code.
 ///
@@ -67,7 +71,8 @@ pub fn main(words: Vec<OsString>) -> u8 {
             context.close().await;
             result
         });
-        runtime.shutdown_background();
+        // This joins the threads. Detaching one just as it ends can crash glibc.
+        runtime.shutdown_timeout(THREADS_END_WITHIN);
         result
     });
     result.map_or_else(|failure| failure.report(context.json), |()| 0)
