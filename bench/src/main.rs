@@ -132,7 +132,7 @@ fn main() -> Result<ExitCode> {
             () = ledgerline_serve::terminated(), if owns_store => Ok(ExitCode::FAILURE),
         }
     });
-    runtime.shutdown_background();
+    ledgerline_serve::end_threads(runtime);
     code
 }
 

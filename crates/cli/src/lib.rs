@@ -15,7 +15,6 @@ mod progress;
 mod time;
 
 use std::ffi::OsString;
-use std::time::Duration;
 use std::{io, process};
 
 use clap::Parser;
@@ -38,9 +37,6 @@ struct Arguments {
     #[command(subcommand)]
     command: commands::Command,
 }
-
-/// A thread that is still blocked or computing after this long is left to the process's end.
-const THREADS_END_WITHIN: Duration = Duration::from_millis(250);
 
 /// Runs a command line, whose first word is the program's name, and gives its exit code.
 ///
@@ -71,8 +67,7 @@ pub fn main(words: Vec<OsString>) -> u8 {
             context.close().await;
             result
         });
-        // This joins the threads. Detaching one just as it ends can crash glibc.
-        runtime.shutdown_timeout(THREADS_END_WITHIN);
+        ledgerline_serve::end_threads(runtime);
         result
     });
     result.map_or_else(|failure| failure.report(context.json), |()| 0)

@@ -3,9 +3,11 @@
 mod access;
 mod listen;
 mod monitor;
+mod threads;
 mod token;
 
 pub use access::{Access, bearer};
 pub use listen::{Listen, Server, terminated};
 pub use monitor::{encode_metric, health, health_by, metrics};
+pub use threads::end_threads;
 pub use token::{DefaultToken, console_link, make_private};

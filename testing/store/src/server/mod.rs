@@ -106,7 +106,7 @@ impl Serve {
             .enable_all()
             .build()?;
         let ended = runtime.block_on(self.serve());
-        runtime.shutdown_background();
+        ledgerline_serve::end_threads(runtime);
         let Err(error) = ended else { return Ok(()) };
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let stop = stop_signal()?;
