@@ -89,7 +89,7 @@ fn may_pack(bytes: usize) -> bool {
 }
 
 /// The length of a value's body before packing. Takes no memory.
-pub(crate) fn body_bytes(value: &impl Serialize) -> usize {
+pub fn body_bytes(value: &impl Serialize) -> usize {
     struct Counter(usize);
 
     impl std::io::Write for Counter {

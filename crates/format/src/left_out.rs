@@ -69,12 +69,13 @@ impl Change {
         Self { left_out: Some(left_out), keys: Some(Attached::Inline(KeySet::default())), ..self }
     }
 
-    /// What the log holds of it, once its condition has been met.
+    /// What the log holds of it, once its conditions have been met.
     pub(crate) fn accepted(self: &Arc<Self>) -> Arc<Self> {
-        match self.left_out {
-            Some(_) => Arc::new(Self { left_out: None, keys: None, ..Self::clone(self) }),
-            None => self.clone(),
+        if self.left_out.is_none() && self.guard.is_none() {
+            return self.clone();
         }
+        let keys = self.keys.clone().filter(|_| self.left_out.is_none());
+        Arc::new(Self { left_out: None, guard: None, keys, ..Self::clone(self) })
     }
 
     /// The fields to which it may give their first values.

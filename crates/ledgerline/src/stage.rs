@@ -15,8 +15,8 @@ use crate::draft::omissions::{Missing, Omissions, loosened};
 use crate::{Result, Rows, Table, TableId, invalid};
 
 const LOOKS_AT_ONCE: usize = 64;
-/// An append lists its keys up to this many, which take as much of a segment as an upsert's may.
-pub(crate) const MOST_LISTED_KEYS: usize = 2048;
+/// An append lists its keys up to this many. Every reader fetches them, so they must be a small part of it.
+pub(crate) const MOST_LISTED_KEYS: usize = 16;
 
 /// Files that are ready to be committed to one table, once.
 #[derive(Clone, Debug, Serialize, Deserialize)]

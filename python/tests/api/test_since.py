@@ -51,7 +51,7 @@ WRITES = {
 
 
 @pytest.mark.parametrize("write", WRITES.values(), ids=WRITES)
-@pytest.mark.parametrize("others", [(0, 20), MANY], ids=["few", "many"])
+@pytest.mark.parametrize("others", [(0, 20), MANY[:50], MANY], ids=["few", "some", "many"])
 @pytest.mark.parametrize("add", ADDS.values(), ids=ADDS)
 def test_since_sees_a_new_row_of_its_key_and_no_other(lake, table, tmp_path, add, others, write):
     seen = table.append(rows(-1, 9)).version

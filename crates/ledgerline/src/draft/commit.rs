@@ -163,7 +163,9 @@ impl Draft {
         // Of a write that does anything but append, the rows must all be claimed or listed.
         let is_listed = operation == Operation::Append
             || self.replaces.is_empty() && (by_key.is_some() || claims_taken);
-        let appended = self.appended.clone().filter(|keys| is_listed && !keys.is_empty());
+        // An insert claims all its keys, and an empty list says so.
+        let is_insert = operation == Operation::Append && !keys.is_empty();
+        let appended = self.appended.clone().filter(|it| is_insert || is_listed && !it.is_empty());
         let guard = self.guard();
         Ok(Some(Change {
             operation,

@@ -78,7 +78,7 @@ pub struct Draft {
     filled_at: Option<Version>,
     /// The keys of all its writes by key.
     by_key: Vec<Arc<Keys>>,
-    /// The keys of the rows that it appends. None if they are many, or not all known.
+    /// The keys of the rows that it appends without claiming them. None if they are many, or not all known.
     appended: Option<Vec<u64>>,
     /// Its own files that it has written again without their dead rows.
     spent: Vec<FileName>,

@@ -6,9 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline::{Commit, Error, Lake, Options, Reason, Result, ScanOptions, Table, Via};
+use futures::TryStreamExt;
+use ledgerline::{Commit, Error, Lake, Options, Reason, Result, ScanOptions, Table, Target, Via};
 use ledgerline_bucket::{Bucket, Creation, Failure, Listed, Object};
 use ledgerline_expr::sql;
+use ledgerline_format::codec;
 
 use crate::{World, pairs, rows};
 
@@ -90,4 +92,24 @@ async fn it_sees_a_key_that_is_appended_while_it_looks() {
         );
         assert_eq!(sevens, [(7, 0), (7, 2)]);
     }
+}
+
+/// The length of the newest commit's change, as a segment holds it.
+async fn record_bytes(table: &Table) -> usize {
+    let view = table.view(Target::Latest).await.unwrap();
+    let commits = view.log_view().commits_after(view.version() - 1).await.unwrap();
+    let commits: Vec<_> = commits.try_concat().await.unwrap();
+    codec::body_bytes(&commits[0].change)
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_upsert_pays_for_its_keys_in_the_log() {
+    let scattered = Vec::from_iter((0..1000).map(|n| (n * n * 7919, n)));
+    let table = World::new(1).table("t", &[&scattered]).await;
+    let append = record_bytes(&table).await;
+    table.upsert(rows(&scattered)).await.unwrap();
+    let upsert = record_bytes(&table).await;
+    table.since(2).upsert(rows(&scattered)).await.unwrap();
+    assert_eq!(record_bytes(&table).await, upsert, "the guard is not stored");
+    assert!(append < 400 && upsert < 16 * 1000 + 600, "{append}, {upsert}");
 }

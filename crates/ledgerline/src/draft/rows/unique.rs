@@ -12,18 +12,14 @@ use ledgerline_data::{KeyCollector, Keys, Reader, Shape, key_hashes, key_text};
 use ledgerline_format::KeySet;
 
 use crate::draft::Draft;
-use crate::stage::MOST_LISTED_KEYS;
 use crate::{Operation, Result, TableView, Version, invalid};
 
 impl Draft {
     /// Claims the keys that a write gave its rows. Those of an insert are guarded too, as with `since`,
-    /// so that an append of one refuses it, and listed, so that other inserts need not read its files.
+    /// so that an append of one refuses it.
     pub(super) fn claim_written(&mut self, keys: Keys, operation: Operation, seen: Version) {
-        let claims = || keys.hashes().iter().copied().map(KeySet::claim);
-        self.keys.extend(claims());
+        self.keys.extend(keys.hashes().iter().copied().map(KeySet::claim));
         if operation == Operation::Append {
-            self.appended.take_if(|all| all.len() + claims().len() > MOST_LISTED_KEYS);
-            self.appended.iter_mut().for_each(|all| all.extend(claims()));
             self.since = self.since.into_iter().chain([seen]).min();
             self.by_key.push(Arc::new(keys));
         }
