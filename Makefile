@@ -44,8 +44,9 @@ demo:
 bench: $(BENCH)
 	$(BENCH) run $(WORKLOAD) $(ARGS)
 
-## Other table formats on the same store. Two of them need Postgres.
+## Ledgerline beside other table formats on the same store. Two of them need Postgres.
 bench-peers: $(BENCH) bench/peers/.venv/ready
+	bench/peers/.venv/bin/pip install .
 	$(BENCH) scale files --plans-only
 	$(PEERS)/run.py plan $(ARGS)
 	$(PEERS)/run.py commits $(ARGS)

@@ -95,7 +95,8 @@ def commits(peer: str, place: Place, options: argparse.Namespace) -> dict:
     alone(call, peer, place, ("create",))
     time.sleep(SETTLE_S)
     plan = schedules(options)
-    results = race(peer, place, plan, options.seconds + options.drain)
+    with formats.module(peer).relay(place) if peer == "ledgerline" else contextlib.nullcontext():
+        results = race(peer, place, plan, options.seconds + options.drain)
     time.sleep(SETTLE_S)
     saved = [(due, end) for due, end, error in results if error is None]
     offered = sum(map(len, plan))
@@ -161,6 +162,8 @@ def main() -> None:
 
     test = {"commits": commits, "plan": plan}[options.test]
     for peer in options.peers:
+        if (peer, options.test) == ("ledgerline", "plan"):
+            continue
         server = postgres.running() if peer in formats.NEED_POSTGRES else contextlib.nullcontext()
         with server as port:
             place = Place(f"{os.environ['LEDGERLINE_LAKE']}/{peer}_{uuid.uuid4().hex[:8]}", port)

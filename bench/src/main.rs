@@ -122,7 +122,9 @@ fn main() -> Result<ExitCode> {
     }
     let runtime = match &command {
         Command::Act { folder, part } => runtime_for(part.role, folder)?,
-        Command::Store(_) => Builder::new_current_thread().enable_all().build()?,
+        Command::Store(_) | Command::Job { job: scale::Job::Flood(_), .. } => {
+            Builder::new_current_thread().enable_all().build()?
+        }
         _ => Runtime::new()?,
     };
     let code = runtime.block_on(async {

@@ -3,7 +3,7 @@
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::workload::{Streams, Surge};
+use crate::workload::{Analysts, Streams, Surge};
 
 /// The source of chance of one actor, which is the same in whichever process it runs.
 pub fn chance(seed: u64, purpose: &str, index: u64) -> StdRng {
@@ -79,7 +79,8 @@ pub fn poisson(rate: f64, end: f64, chance: &mut StdRng) -> Vec<f64> {
 
 /// When one stream's commits are due. A burst moves its nearest commit, and so keeps the rate.
 pub fn stream(streams: &Streams, end: f64, chance: &mut StdRng) -> Vec<f64> {
-    let mut times = periodic(streams.writers as f64 / streams.rate, end, chance);
+    let period = streams.writers as f64 / streams.rate;
+    let mut times = periodic(period, end, chance);
     let bursts = (0..).map(|number| (f64::from(number) + 0.5) * streams.burst_every_s);
     for burst in bursts.take_while(|burst| 0.0 < *burst && *burst < end) {
         let distance = |time: f64| (time - burst).abs();
@@ -88,10 +89,26 @@ pub fn stream(streams: &Streams, end: f64, chance: &mut StdRng) -> Vec<f64> {
             *time = burst;
         }
     }
-    if let Some(Surge { at_s, for_s, times: factor, .. }) = streams.surge {
-        let period = streams.writers as f64 / streams.rate / factor;
+    surged(times, period, streams.surge, end, chance)
+}
+
+/// When one analyst's reads are due.
+pub fn reads(analysts: &Analysts, end: f64, chance: &mut StdRng) -> Vec<f64> {
+    let period = analysts.people as f64 / analysts.rate;
+    surged(periodic(period, end, chance), period, analysts.surge, end, chance)
+}
+
+fn surged(
+    mut times: Vec<f64>,
+    period: f64,
+    surge: Option<Surge>,
+    end: f64,
+    chance: &mut StdRng,
+) -> Vec<f64> {
+    if let Some(Surge { at_s, for_s, times: factor, .. }) = surge {
+        let during = periodic(period / factor, for_s.min(end - at_s), chance);
         times.retain(|time| !(at_s..at_s + for_s).contains(time));
-        times.extend(periodic(period, for_s.min(end - at_s), chance).iter().map(|it| at_s + it));
+        times.extend(during.iter().map(|time| at_s + time));
         times.sort_by(f64::total_cmp);
     }
     times

@@ -140,6 +140,7 @@ pub struct Analysts {
     pub pinned_share: f64,
     pub old_share: f64,
     pub snapshot_share: f64,
+    pub surge: Option<Surge>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,15 +9,18 @@ Each module has a class `Table(place)`, with:
     load(files)     gives the table this many files, and leaves it as tidy as the format can be
     plan(column, value)   opens the table and plans a scan of `column = value`
 
-Files are metadata only: like Ledgerline's, a peer's wait does not include uploading them.
+A peer's files are metadata only, so its wait does not include uploading them. Ledgerline's
+are real. It has no `load` or `plan` here: `ledgerline-bench scale files` times its plans.
 """
 
 import importlib
 import os
 import random
 from dataclasses import dataclass
+from types import ModuleType
 
 MODULES = {"deltalake": "delta", "pylance": "lance", "pyiceberg": "iceberg", "ducklake": "duck"}
+MODULES["ledgerline"] = "ledger"
 NEED_POSTGRES = {"pyiceberg", "ducklake"}
 ROWS = 1000
 FILE_BYTES = 20_000
@@ -51,8 +54,12 @@ class File:
         return self.number * ROWS, (self.number + 1) * ROWS - 1
 
 
+def module(peer: str) -> ModuleType:
+    return importlib.import_module(f"{__name__}.{MODULES[peer]}")
+
+
 def table_class(peer: str) -> type:
-    return importlib.import_module(f"{__name__}.{MODULES[peer]}").Table
+    return module(peer).Table
 
 
 def store() -> dict[str, str]:

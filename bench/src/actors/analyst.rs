@@ -17,7 +17,7 @@ use crate::past::PIN;
 use crate::plan::connect;
 use crate::record::{Read, Record, Seen, Sought, Warmth};
 use crate::rows::{Digest, table_name};
-use crate::schedule::{chance, periodic};
+use crate::schedule::{self, chance};
 
 pub async fn analysts(process: &Arc<Process>) -> Result<()> {
     // Each has its own caches. Only sockets are shared, as one machine has too few for them all.
@@ -31,8 +31,7 @@ pub async fn analysts(process: &Arc<Process>) -> Result<()> {
 async fn analyse(process: Arc<Process>, lake: Lake, number: usize) -> Result<()> {
     let (plan, analysts) = (&process.plan, &process.plan.workload.analysts);
     let (mut chance, mut known) = (chance(plan.seed, "analyst", number as u64), BTreeSet::new());
-    let period = analysts.people as f64 / analysts.rate;
-    for due in periodic(period, plan.workload.duration_s, &mut chance) {
+    for due in schedule::reads(analysts, plan.workload.duration_s, &mut chance) {
         let (sought, tables) = choose(&process, &mut chance);
         let is_warm = tables.iter().all(|table| known.contains(table));
         known.extend(tables.iter().copied());

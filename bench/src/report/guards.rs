@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::waits::{Waits, counted, streamed, whole_wait};
 use crate::check::Verdict;
 use crate::record::{Attempt, Kind, Outcome, Records, Struck};
-use crate::workload::{Surge, Victim, Workload};
+use crate::workload::{Victim, Workload};
 
 /// A stall is looked for this long after a blow, or after the end of a freeze.
 const AFTERMATH_S: f64 = 5.0;
@@ -30,6 +30,7 @@ impl Figures {
 
     pub fn add_guards(&mut self, workload: &Workload, records: &Records, verdict: &Verdict) {
         self.load(workload, records);
+        self.add_surges(workload, records);
         self.long_jobs(records, verdict);
         self.stalls(workload, records);
         self.add_costs(workload, records);
@@ -41,7 +42,7 @@ impl Figures {
         let (streams, span) = (streamed(records), workload.duration_s);
         let ends = streams.clone().filter_map(|attempt| attempt.saved());
         let in_time = ends.clone().filter(|(ended, _)| ended.at <= span);
-        self.set("load.offered_per_s", streams.clone().count() as f64 / span);
+        self.set("load.offered_per_s", streams.count() as f64 / span);
         self.set("load.saved_per_s", in_time.count() as f64 / span);
         let others = counted(records).filter(|attempt| attempt.began.kind != Kind::Merge);
         self.set("load.unsaved", others.clone().filter(|a| a.saved().is_none()).count() as f64);
@@ -49,8 +50,6 @@ impl Figures {
         let refused =
             outcomes.filter(|it| matches!(it, Outcome::Conflict(_) | Outcome::Refused(_)));
         self.set("load.refused", refused.count() as f64);
-        let calls = streams.map(|attempt| (attempt.began.scheduled, whole_wait(attempt)));
-        self.set("surge.recovery_s", workload.streams.surge.map(|it| recovery(it, span, calls)));
         let struck = records.attempts.len() - counted(records).count();
         self.set("load.of_struck_writers", (struck > 0).then_some(struck as f64));
 
@@ -184,20 +183,6 @@ fn growth(workload: &Workload, series: impl Iterator<Item = (f64, f64)> + Clone)
     Some(third(2.0)? / third(1.0)?)
 }
 
-/// From the end of a surge until its commits are saved, and every later second is normal: nine in
-/// ten of its calls are quick. Endless if the run's last second is not. Takes each call's time and wait.
-fn recovery(surge: Surge, run_s: f64, calls: impl Iterator<Item = (f64, f64)> + Clone) -> f64 {
-    let over = surge.at_s + surge.for_s;
-    let own = calls.clone().filter(|(time, _)| (surge.at_s..over).contains(time));
-    let saved = own.map(|(time, wait)| time + wait - over).fold(0.0, f64::max);
-    let later = calls.filter(|(time, _)| *time >= over);
-    let seconds = later.map(|(time, wait)| ((time - over) as u64, wait)).into_group_map();
-    let is_slow = |waits| Waits::of_seconds(waits).quantile(0.9) > surge.normal_ms;
-    let slow = seconds.into_iter().filter_map(|(second, waits)| is_slow(waits).then_some(second));
-    let normal = slow.max().map_or(0.0, |second| second as f64 + 1.0);
-    if over + normal < run_s { saved.max(normal) } else { f64::INFINITY }
-}
-
 /// The longest time with no commit that reaches into `from..until`. Endless if commits never resume.
 fn longest_gap(times: &[f64], from: f64, until: f64) -> f64 {
     let first = times.partition_point(|time| *time <= from).saturating_sub(1);
@@ -219,18 +204,6 @@ mod tests {
         assert_eq!(longest_gap(&times, 10.0, 15.0), 6.0);
         assert_eq!(longest_gap(&times[..4], 10.0, 15.0), f64::INFINITY);
         assert_eq!(longest_gap(&[14.0, 14.5, 15.0], 10.0, 15.0), 4.0, "with none before the blow");
-    }
-
-    #[test]
-    fn a_surge_is_over_once_its_commits_are_saved_and_calls_are_quick_again() {
-        let surge = Surge { at_s: 2.0, for_s: 2.0, times: 5.0, normal_ms: 160.0 };
-        let after = |slow: std::ops::Range<f64>, wait| {
-            let times = (0..100).map(|tenth| f64::from(tenth) / 10.0);
-            recovery(surge, 10.0, times.map(|it| (it, if slow.contains(&it) { wait } else { 0.1 })))
-        };
-        assert_eq!(after(2.0..6.5, 0.5), 3.0);
-        assert_eq!(after(3.0..3.05, 5.0), 4.0, "one of its own was late");
-        assert_eq!(after(0.0..10.0, 0.5), f64::INFINITY);
     }
 
     #[test]

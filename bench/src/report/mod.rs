@@ -2,6 +2,7 @@
 
 mod cost;
 mod guards;
+mod surges;
 pub mod waits;
 
 use std::fmt::{self, Display, Formatter};

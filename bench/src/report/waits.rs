@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::record::{Attempt, Kind, Outcome, Read, Records, Sought, Struck, Warmth};
 use crate::workload::Blow;
 
-/// A table with fewer commits has no p99 to speak of. Its slowest still counts in its class.
+/// A group with fewer commits has no p99 to speak of. Its slowest still counts in its class.
 const COMMITS_FOR_A_P99: usize = 100;
 
 /// Milliseconds, in order.
@@ -44,7 +44,7 @@ pub fn whole_wait(attempt: &Attempt) -> f64 {
     attempt.saved().map_or(f64::INFINITY, |(ended, _)| ended.at - attempt.began.scheduled)
 }
 
-fn read_wait(read: &Read) -> f64 {
+pub fn read_wait(read: &Read) -> f64 {
     if read.seen.is_ok() { read.at - read.due } else { f64::INFINITY }
 }
 
@@ -84,17 +84,20 @@ pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
     };
     let (warm, first) = (|a: &&Attempt| !a.began.is_first, |a: &&Attempt| a.began.is_first);
     let later = |attempt: &&Attempt| attempt.began.scheduled >= start_s;
+    let five_seconds = |attempt: &Attempt| ((attempt.began.scheduled - start_s) / 5.0) as usize;
     let mut classes = vec![
         ("append", Waits::of_seconds(of(Kind::Append).map(whole_wait))),
         ("append.commit_wait", Waits::of_seconds(of(Kind::Append).map(commit_wait))),
         ("append.warm", Waits::of_seconds(of(Kind::Append).filter(warm).map(whole_wait))),
         ("append.after_start", Waits::of_seconds(of(Kind::Append).filter(later).map(whole_wait))),
-        ("append.worst_table", worst_table(of(Kind::Append))),
+        ("append.worst_table", worst(of(Kind::Append), |it| it.began.lots[0].table)),
+        ("append.worst_5_s", worst(of(Kind::Append).filter(later), five_seconds)),
         ("multi_table", Waits::of_seconds(of(Kind::MultiTable).map(whole_wait))),
         ("multi_table.commit_wait", Waits::of_seconds(of(Kind::MultiTable).map(commit_wait))),
         ("change", Waits::of_seconds(of(Kind::Change).map(whole_wait))),
         ("change.commit_wait", Waits::of_seconds(of(Kind::Change).map(commit_wait))),
         ("change.after_start", Waits::of_seconds(of(Kind::Change).filter(later).map(whole_wait))),
+        ("change.worst_5_s", worst(of(Kind::Change).filter(later), five_seconds)),
         ("merge", Waits::of_seconds(of(Kind::Merge).filter(|a| !lost(a)).map(commit_wait))),
         (
             "commit.first_to_table",
@@ -115,12 +118,13 @@ pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
     classes
 }
 
-fn worst_table<'a>(appends: impl Iterator<Item = &'a Attempt>) -> Waits {
-    let mut tables = BTreeMap::<_, Vec<_>>::new();
-    for attempt in appends {
-        tables.entry(attempt.began.lots[0].table).or_default().push(whole_wait(attempt));
+/// The waits of the group that has the worst p99.
+fn worst<'a>(calls: impl Iterator<Item = &'a Attempt>, group: impl Fn(&Attempt) -> usize) -> Waits {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for attempt in calls {
+        groups.entry(group(attempt)).or_default().push(whole_wait(attempt));
     }
-    let busy = tables.into_values().filter(|waits| waits.len() >= COMMITS_FOR_A_P99);
+    let busy = groups.into_values().filter(|waits| waits.len() >= COMMITS_FOR_A_P99);
     let by_p99 = |a: &Waits, b: &Waits| a.quantile(0.99).total_cmp(&b.quantile(0.99));
     busy.map(Waits::of_seconds).max_by(by_p99).unwrap_or_default()
 }

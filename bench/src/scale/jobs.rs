@@ -12,6 +12,7 @@ use ledgerline_serve::{Listen, terminated};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::flood::Callers;
 use super::{Site, open, quantile};
 use crate::between::between;
 use crate::meter::Meter;
@@ -33,6 +34,8 @@ pub enum Job {
     Giant { files: u64 },
     /// Uploads so many rows, and commits them in place of as many old ones.
     Merge { keys: u64, basis: Version },
+    /// Commits as fast as it is answered.
+    Flood(Callers),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,6 +80,7 @@ impl Job {
                     peak_mb: peak_megabytes().unwrap_or_default() as u64,
                 })
             }
+            Self::Flood(callers) => json!(callers.run(open(bucket)).await?),
             Self::Giant { files } => json!(giant(&open(bucket), &meter, files).await?),
             Self::Merge { keys, basis } => json!(merge(&open(bucket), &meter, keys, basis).await?),
         };

@@ -4,6 +4,7 @@
 //! `s3` profile. It prints a JSON line for each measurement. `journal/runs/scale.md` has the results.
 
 mod files;
+mod flood;
 mod history;
 mod idle;
 mod ingest;
@@ -44,6 +45,8 @@ enum Trial {
     Giant(files::GiantArgs),
     /// One process appends small batches as fast as it can, and then one compacts them.
     Ingest(ingest::Args),
+    /// The most commits that one relay takes when nothing is uploaded.
+    Flood(flood::Args),
     /// What a maintainer spends on tables that nobody writes to.
     Idle(idle::Args),
 }
@@ -55,6 +58,7 @@ pub async fn run(Args { trial, settings }: Args) -> Result<()> {
         Trial::Files(args) => files::files(args, &settings).await,
         Trial::Giant(args) => files::giant(args, &settings).await,
         Trial::Ingest(args) => ingest::ingest(args, &settings).await,
+        Trial::Flood(args) => flood::flood(args, &settings).await,
         Trial::Idle(args) => idle::idle(args, &settings).await,
     }
 }

@@ -22,6 +22,7 @@ use super::{Job, Site, open, quantile};
 use crate::plan::wall_clock;
 use crate::preload::Phantoms;
 use crate::rows::table_name;
+use crate::stage::cpu_seconds;
 
 const WRITERS: usize = 400;
 const PERIOD_S: f64 = WRITERS as f64 / 300.0;
@@ -52,6 +53,11 @@ impl Relays {
             sleep(Duration::from_millis(200)).await;
         }
         Ok(Self { lake, running })
+    }
+
+    /// The processor time that they have used.
+    pub fn cpu_seconds(&self) -> f64 {
+        self.running.iter().filter_map(|(_, relay)| cpu_seconds(relay.id()?)).sum()
     }
 
     /// Kills the relay that has the table, and says when.

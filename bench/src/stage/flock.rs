@@ -102,7 +102,8 @@ impl Accountant {
     }
 }
 
-fn cpu_seconds(process: u32) -> Option<f64> {
+/// The processor time that a process has used, or with 0 the machine.
+pub fn cpu_seconds(process: u32) -> Option<f64> {
     let (path, busy_fields): (_, &[usize]) = match process {
         0 => ("/proc/stat".to_owned(), &[1, 2, 3, 6, 7]),
         _ => (format!("/proc/{process}/stat"), &[11, 12]),

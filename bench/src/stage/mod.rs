@@ -7,7 +7,7 @@ mod store;
 
 pub use drive::drive;
 pub use flock::{
-    allow_many_sockets, end_with_parent, free_memory_share, my_cpu_seconds, myself, peak_megabytes,
-    resident_megabytes, signal,
+    allow_many_sockets, cpu_seconds, end_with_parent, free_memory_share, my_cpu_seconds, myself,
+    peak_megabytes, resident_megabytes, signal,
 };
 pub use store::{Counts, Store, end_with_owner};
