@@ -62,9 +62,7 @@ impl Sweep<'_> {
         self.raise_floor(head.floors, Floor::At(*checkpoint)).await?;
         if !self.options.dry_run {
             // It tells of the floor, and erases the summary, which would keep its commits for ever.
-            self.writer
-                .write_hint(&self.log, self.log.cached().as_deref().unwrap_or(head), false)
-                .await?;
+            self.log.write_hint(head, false).await?;
         }
         let fate = |found: &Listed| match segment_at(log, &found.key) {
             Some(position) => trimmed(position, head.state.keeps(position)),

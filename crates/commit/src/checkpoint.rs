@@ -78,7 +78,7 @@ impl Writer {
         };
         // The new hint replaces the last, so a busy log's must bring a summary too.
         let is_busy = later.state.position > checkpoint.position + 2;
-        self.write_hint(log, &later, is_busy).await?;
+        log.write_hint(&later, is_busy).await?;
         // Now and then, in case whoever named the table died before labelling it.
         if let (LogId::Table(table), Some(name)) = (log.id(), &state.table.name)
             && checkpoint.number.is_power_of_two()
@@ -86,12 +86,6 @@ impl Writer {
             self.logs().relabel(name, Some(&table)).await;
         }
         Ok(Some(checkpoint))
-    }
-
-    /// Overwrites a log's hint with one for a confirmed head, and with it any summary.
-    pub async fn write_hint(&self, log: &Log, head: &Head, with_summary: bool) -> Result<()> {
-        let Some(hint) = log.hint_of(head, with_summary).await? else { return Ok(()) };
-        self.objects().put(&layout::hint(log.id()), hint, Hedging::Idle).await
     }
 
     /// Writes all that a table's root names.

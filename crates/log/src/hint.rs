@@ -41,6 +41,17 @@ struct Summary {
 codec::kinds!(b'J' => Summary);
 
 impl Log {
+    /// Overwrites the hint, and with it any summary, by one for this confirmed head or a later one.
+    /// A process has one such put under way for each log.
+    pub async fn write_hint(&self, head: &Head, with_summary: bool) -> Result<()> {
+        let _alone = self.hinting.lock().await;
+        let later = self.cached().filter(|it| it.state.position > head.state.position);
+        let Some(hint) = self.hint_of(later.as_deref().unwrap_or(head), with_summary).await? else {
+            return Ok(());
+        };
+        self.objects.put(&layout::hint(self.id), hint, Hedging::Idle).await
+    }
+
     /// The hint for a confirmed head, encoded, with a summary if that is wanted and can be made.
     /// None before the first checkpoint.
     pub async fn hint_of(&self, head: &Head, with_summary: bool) -> Result<Option<Bytes>> {

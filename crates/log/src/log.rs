@@ -63,6 +63,8 @@ pub struct Log {
     /// How many of those calls the last refresh is fresh enough for.
     refreshed_for: AtomicU64,
     rechecking: tokio::sync::Mutex<()>,
+    /// Held while the hint is written.
+    pub(crate) hinting: tokio::sync::Mutex<()>,
     bases: Mutex<Bases>,
     told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
@@ -89,6 +91,7 @@ impl Log {
             refresh_calls: AtomicU64::default(),
             refreshed_for: AtomicU64::default(),
             rechecking: tokio::sync::Mutex::default(),
+            hinting: tokio::sync::Mutex::default(),
             bases: Mutex::default(),
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),

@@ -639,9 +639,7 @@ async fn many_quiet_tables_are_read_with_few_gets_at_once_and_each_gap_is_found(
     assert!(most < 600, "{most} gets at once");
 }
 
-/// Expected to fail: see journal/bugs/many-quiet-tables-swamp-a-gateway.md.
 #[tokio::test(start_paused = true)]
-#[should_panic = "gets for one quiet table"]
 async fn the_first_read_of_a_quiet_table_takes_few_gets() {
     let world = World::new(1);
     let (table, _) = table_of(&world, 1).await;

@@ -27,6 +27,7 @@ pub(super) struct Upkeep {
     /// Taken before the winning segment's requests are answered.
     overdue: Option<TaskTrackerToken>,
     checkpointing: Option<JoinHandle<()>>,
+    summarising: Option<JoinHandle<()>>,
     /// Where and when it last considered writing a summary.
     last_summary: Option<(Position, Instant)>,
 }
@@ -63,9 +64,12 @@ impl Upkeep {
                 drop(overdue);
             }));
         }
-        if is_own && self.is_summary_due(head.state.position, every) {
+        if is_own
+            && self.summarising.as_ref().is_none_or(JoinHandle::is_finished)
+            && self.is_summary_due(head.state.position, every)
+        {
             // Not even a process that is closing waits for it.
-            tokio::spawn(write_summary(writer.clone(), log.clone(), head.clone()));
+            self.summarising = Some(tokio::spawn(write_summary(log.clone(), head.clone())));
         }
     }
 
@@ -88,8 +92,8 @@ fn checkpoint_lag(head: &Head) -> u64 {
     head.state.position - head.state.checkpoints.newest().map_or(0, |newest| newest.position)
 }
 
-async fn write_summary(writer: Writer, log: Arc<Log>, head: Arc<Head>) {
-    if let Err(error) = writer.write_hint(&log, &head, true).await {
+async fn write_summary(log: Arc<Log>, head: Arc<Head>) {
+    if let Err(error) = log.write_hint(&head, true).await {
         tracing::debug!(log = ?log.id(), %error, "a summary was not written");
     }
 }

@@ -37,8 +37,16 @@ impl Log {
     }
 
     /// The head that `read` finds, unless the bookmark shows that segments are lost after it.
-    pub(super) async fn with_bookmark(&self, read: BoxFuture<'_, Result<Head>>) -> Result<Head> {
+    /// A process that `was_away` also looks past the end, unless the bookmark names that end.
+    pub(super) async fn with_bookmark(
+        &self,
+        read: BoxFuture<'_, Result<Head>>,
+        was_away: bool,
+    ) -> Result<Head> {
         let (head, bookmark) = futures::try_join!(read, self.bookmark())?;
+        if was_away && bookmark != Some(head.end()) {
+            self.check_no_gap(&head).await?;
+        }
         self.check_bookmark(&head, bookmark).await.map(|()| head)
     }
 
@@ -68,7 +76,7 @@ impl Log {
     }
 
     /// Fails if a later segment is there while the one after `head` is not.
-    pub(super) async fn check_no_gap(&self, head: &Head) -> Result<()> {
+    async fn check_no_gap(&self, head: &Head) -> Result<()> {
         let span = if head.is_abridged { STILL_BUSY } else { JUST_NOW };
         if self.is_newer_than(head, span) || self.last_beyond(head).await?.is_none() {
             return Ok(());

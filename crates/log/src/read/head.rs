@@ -181,12 +181,9 @@ impl Log {
             let (hint, probed) = futures::try_join!(self.hint(), probe)?;
             let (head, ended) = self.extend(head, probed)?;
             let head = if ended { head } else { self.walk_by(head, hint, Gaps::Detect).await? };
-            if was_away {
-                self.check_no_gap(&head).await?;
-            }
             self.check_reaches(&head, hint).await.map(|()| head)
         };
-        match self.with_bookmark(Box::pin(result)).await {
+        match self.with_bookmark(Box::pin(result), was_away).await {
             // Perhaps only the work of a paused writer, on positions that were trimmed.
             Err(Error::Corrupt { .. }) => {
                 self.open_to(self.floors(floors, Hedging::Normal).await?, Need::Whole, restarts)
@@ -208,11 +205,7 @@ impl Log {
             if floors.last == Some(Floor::Gone) {
                 return Err(super::dropped());
             }
-            let result = async {
-                let head = self.open_above(floors, need).await?;
-                self.check_no_gap(&head).await.map(|()| head)
-            };
-            let result = self.with_bookmark(Box::pin(result)).await;
+            let result = self.with_bookmark(Box::pin(self.open_above(floors, need)), true).await;
             if !matches!(result, Err(Error::Corrupt { .. })) {
                 return result;
             }

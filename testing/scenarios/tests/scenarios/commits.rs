@@ -45,9 +45,7 @@ async fn racing_writers_get_each_version_once_by_every_way() {
     assert_eq!(world.take_counts().lists, 0);
 }
 
-/// Expected to fail: see journal/bugs/collapse-under-load.md.
 #[test]
-#[should_panic = "seeds missed the limit"]
 fn a_storm_of_new_processes_makes_a_bounded_number_of_requests() {
     crate::meets_its_limit_on_every_seed(storm_of_new_processes);
 }

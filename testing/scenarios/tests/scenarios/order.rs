@@ -78,9 +78,7 @@ async fn a_snapshot_with_a_write_has_the_rename_that_its_writer_made_before() {
     assert!(me.logs.snapshot(None, Some(time)).await.unwrap().contains_key("renamed"));
 }
 
-/// Expected to fail: see journal/bugs/collapse-under-load.md.
 #[test]
-#[should_panic = "seeds missed the limit"]
 fn a_snapshot_of_many_busy_tables_is_fresh_and_in_order_after_a_few_rounds() {
     crate::meets_its_limit_on_every_seed(snapshots_of_busy_tables);
 }
