@@ -15,7 +15,7 @@ use ledgerline_format::{
     Action, Error, LogId, NamedPin, Pin, Pinned, Refusal, Result, TableId, Time, Version, codec,
     is_valid_name,
 };
-use ledgerline_log::{Logs, Target, View};
+use ledgerline_log::{Logs, Need, Target, View};
 
 use crate::nameless::NAMING_GRACE;
 use crate::table::SKEW;
@@ -176,7 +176,7 @@ pub async fn view_of_pin(
 
 /// Whether a table's log has the pin, in force or released. Then it has lost no version before it.
 pub async fn is_in_log(logs: &Logs, named: &NamedPin, table: TableId) -> Result<bool> {
-    let state = &logs.log(table).refresh_in_turn().await?.state.table;
+    let state = &logs.log(table).head(Need::Whole).await?.state.table;
     Ok(state.pins.contains_key(&named.id) || state.released.contains_key(&named.id))
 }
 

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use ledgerline_format::{Definition, Error, Result, TableId};
-use ledgerline_log::{Description, check_name};
+use ledgerline_log::{Description, Need, check_name};
 
 use crate::Writer;
 
@@ -44,7 +44,7 @@ impl Writer {
         let log = self.logs().log(table);
         let description = match self.route().describe(table).await {
             Some(description) => description,
-            None => self.logs().describe(&log, log.skim().await?).await?,
+            None => self.logs().describe(&log, log.head(Need::Summary).await?).await?,
         };
         log.note_definition(description.definition.clone());
         Ok(description)

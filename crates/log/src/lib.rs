@@ -18,6 +18,6 @@ mod read;
 pub use log::{Base, Log};
 pub use logs::Logs;
 pub use read::{
-    Cut, Description, Floors, Head, Observed, Reach, Replay, Run, Target, View, check_name,
+    Cut, Description, Floors, Head, Need, Observed, Reach, Replay, Run, Target, View, check_name,
     long_away, trimmed,
 };

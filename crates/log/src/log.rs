@@ -109,9 +109,9 @@ impl Log {
         self.known.lock().as_ref().map(|(head, _)| head.clone())
     }
 
-    /// A head that holds everything written before this call (P5).
+    /// The whole head, without waiting behind readers. Short for [`Self::head`].
     pub async fn refresh(&self) -> Result<Arc<Head>> {
-        self.read_head(Need::Prompt).await
+        self.head(Need::Prompt).await
     }
 
     /// As [`Self::refresh`], for a process that writes most of this log's segments itself. If the
@@ -134,23 +134,15 @@ impl Log {
         self.refresh().await
     }
 
-    /// As [`Self::refresh`], for a reader, who may have to wait its turn.
-    pub async fn refresh_in_turn(&self) -> Result<Arc<Head>> {
-        self.read_head(Need::Whole).await
-    }
-
-    /// As [`Self::refresh_in_turn`], but the head may be abridged: good only for views and descriptions.
-    pub async fn skim(&self) -> Result<Arc<Head>> {
-        self.read_head(Need::Summary).await
-    }
-
     /// The newest head seen so far, whole or abridged. Enough to find an older version by.
     pub(crate) fn last_seen(&self) -> Option<Arc<Head>> {
         let skimmed = self.skimmed.lock().clone();
         skimmed.into_iter().chain(self.cached()).max_by_key(|head| head.state.position)
     }
 
-    async fn read_head(&self, need: Need) -> Result<Arc<Head>> {
+    /// A head that holds everything written before this call (P5). It comes from a look at the bucket
+    /// that began after the call, which all who wait at once share unless the head is abridged.
+    pub async fn head(&self, need: Need) -> Result<Arc<Head>> {
         let call = self.refresh_calls.fetch_add(1, Ordering::SeqCst) + 1;
         let (log, asked) = (self.me.upgrade().ok_or_else(stopping)?, Instant::now());
         let read = on_own_task(async move {

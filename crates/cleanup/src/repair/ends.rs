@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{Error, LogId, Position, Result, layout};
-use ledgerline_log::{Log, Logs};
+use ledgerline_log::{Log, Logs, Need};
 use ledgerline_manifest::Shape;
 
 use super::Repair;
@@ -30,7 +30,7 @@ pub async fn find_lost(logs: &Logs, id: LogId) -> Result<Option<Lost>> {
     let logs = &Logs::new(logs.objects().clone(), Shape::USUAL);
     let log = &logs.log(id);
     let read = async {
-        log.skim().await?;
+        log.head(Need::Summary).await?;
         check_end(logs, log, &*log.refresh().await?).await
     };
     let damage = match read.await {

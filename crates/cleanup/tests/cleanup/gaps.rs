@@ -354,7 +354,7 @@ async fn the_witnesses_stop_everyone_however_far_the_bookmark_was_put_back() {
             sleep(pause).await;
 
             let case = format!("{lost} {kept} {pause:?}");
-            assert!(is_corrupt(reader.logs.log(table).recheck().await), "{case}");
+            assert!(is_corrupt(reader.logs.log(table).refresh().await), "{case}");
             assert!(is_corrupt(reader.files(table, Target::Latest).await), "{case}");
             assert!(world.process().append(table).await.is_err(), "{case}");
             for _ in 0..3 {

@@ -107,7 +107,7 @@ async fn a_recheck_does_not_take_a_trimmed_position_for_the_end_of_the_log() {
     other.vacuum(table).await;
     assert!(log.segment(next, Hedging::Idle).await.unwrap().is_none());
 
-    assert_eq!(log.recheck().await.unwrap().state.table.mark.version, 3);
+    assert_eq!(log.refresh().await.unwrap().state.table.mark.version, 3);
 }
 
 #[tokio::test(start_paused = true)]

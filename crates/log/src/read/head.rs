@@ -47,18 +47,18 @@ pub struct Head {
     /// Its last segments, if they have yet to be set against their witnesses. Any of them may lie in
     /// the place of one that was lost. A confirmed head has none.
     pub unchecked: Vec<Bookmark>,
-    /// Whether the state came from a summary. Only [`Log::skim`] gives such a head, and never shares it.
+    /// Whether the state came from a summary. Only [`Need::Summary`] gets such a head, which is never shared.
     pub(crate) is_abridged: bool,
 }
 
 /// What a caller needs of a log's head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Need {
+pub enum Need {
     /// All of it, and without waiting behind readers.
     Prompt,
-    /// All of it.
+    /// All of it, for a reader, who may have to wait its turn.
     Whole,
-    /// An abridged one will do.
+    /// The same, but an abridged one will do, which is good only for views and descriptions.
     Summary,
 }
 

@@ -10,7 +10,7 @@ use ledgerline_format::{
 use super::names::may_be_redescribed;
 use super::pinned::only_pin;
 use super::{Head, Reach, Replay, Target, View, dropped};
-use crate::{Log, Logs};
+use crate::{Log, Logs, Need};
 
 /// Commits do not come evenly, and a second round costs more than a few requests.
 const SPARE_POSITIONS: u64 = 6;
@@ -67,10 +67,10 @@ impl Logs {
             let (early, mut head) = match log.last_seen().filter(|head| is_past(head)) {
                 Some(known) => {
                     let (view, head) =
-                        futures::join!(self.assemble(log, &known, limit), log.skim());
+                        futures::join!(self.assemble(log, &known, limit), log.head(Need::Summary));
                     (view.ok(), head?)
                 }
-                None => (None, log.skim().await?),
+                None => (None, log.head(Need::Summary).await?),
             };
             if !is_past(&head) || may_be_redescribed(&head.state) {
                 head = self.with_latest_verdicts(log, head).await?;

@@ -20,8 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use end::long_away;
 pub use floors::Floors;
-pub use head::Head;
-pub(crate) use head::Need;
+pub use head::{Head, Need};
 pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};

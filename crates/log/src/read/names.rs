@@ -12,7 +12,7 @@ use ledgerline_format::{
 
 use super::short_cut;
 use super::snapshot::purged;
-use crate::{Head, Log, Logs, Target, View};
+use crate::{Head, Log, Logs, Need, Target, View};
 
 /// With no more positions than this to read, following the lake log is the cheaper way.
 const FEW: u64 = 4;
@@ -37,7 +37,7 @@ impl Logs {
         {
             return view;
         }
-        let lake = self.lake().refresh_in_turn().await?;
+        let lake = self.lake().head(Need::Whole).await?;
         let table = lake.state.catalog.table_at(name, target.time())?;
         self.view_of_holder(&lake, table, name, target).await
     }
@@ -49,7 +49,7 @@ impl Logs {
         if target.time() == Time::MAX || head.state.table.was_named(name, target.time()) {
             return view;
         }
-        let lake = self.lake().refresh_in_turn().await?;
+        let lake = self.lake().head(Need::Whole).await?;
         match lake.state.catalog.holder(name, target.time())? {
             Some(other) if other != table => self.view_of_holder(&lake, other, name, target).await,
             _ => view.map(|view| View { reach: view.reach.by_name_in(&lake), ..view }),

@@ -6,7 +6,7 @@ use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Error, LogId, Pin, Pinned, Result, TableId, Version};
 
 use super::{Head, Target, View};
-use crate::{Base, Log, Logs};
+use crate::{Base, Log, Logs, Need};
 
 /// The pin on a version that the log no longer offers.
 pub(super) fn only_pin(head: &Head, target: Target) -> Option<&Pin> {
@@ -27,8 +27,10 @@ impl Logs {
             head.state.table.pins.get(&id).filter(|pin| pin.mark.version == version).cloned()
         };
         let open = async |pin: Option<Pin>| self.pinned(&log, &pin?).await.ok();
-        let (early, head) =
-            futures::join!(open(log.last_seen().as_deref().and_then(pin_in)), log.skim());
+        let (early, head) = futures::join!(
+            open(log.last_seen().as_deref().and_then(pin_in)),
+            log.head(Need::Summary)
+        );
         let view = match (pin_in(&*head?), early) {
             (Some(_), Some(early)) => Some(early),
             (pin, _) => open(pin).await,

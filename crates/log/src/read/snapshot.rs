@@ -54,7 +54,7 @@ impl Logs {
             }
             // Taken before any read begins: what another caller learns meanwhile is news to this one.
             let known = self.last_seen();
-            let lake = self.lake().refresh_in_turn().await?;
+            let lake = self.lake().head(Need::Whole).await?;
             let tables = select(&lake, names, as_of)?;
             let reading = Reading::of_lake(&lake.state, false);
             let mut snapshot = Snapshot::new(self, tables, Naming::ByLake(names), known);
@@ -172,7 +172,7 @@ impl<'a> Snapshot<'a> {
                 if !is_lake_due {
                     return Ok(None);
                 }
-                let lake = self.logs.lake().refresh_in_turn().await?;
+                let lake = self.logs.lake().head(Need::Whole).await?;
                 let tables = select(&lake, names, collect.cut())?;
                 Ok(Some((Reading::of_lake(&lake.state, tables != self.tables), tables, lake)))
             };
@@ -223,13 +223,13 @@ impl<'a> Snapshot<'a> {
                     .await?,
                 )
             }
-            _ => log.skim().await?,
+            _ => log.head(Need::Summary).await?,
         };
         match self.naming {
             // All the tables can share one read of a lake log that is being followed anyway.
             Naming::ByLake(_) if head.state.undecided().next().is_some() => {
                 self.logs
-                    .with_verdicts(log, head, &*self.logs.lake().refresh_in_turn().await?)
+                    .with_verdicts(log, head, &*self.logs.lake().head(Need::Whole).await?)
                     .await
             }
             _ => self.logs.with_latest_verdicts(log, head).await,

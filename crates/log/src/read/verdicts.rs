@@ -11,7 +11,7 @@ use ledgerline_format::{
 use super::head::{Gaps, Probed};
 use super::{Floors, Head};
 use crate::bookmark::PUT_BACK_OR_REPAIR;
-use crate::{Log, Logs};
+use crate::{Log, Logs, Need};
 
 /// How many positions of a busy lake log pass while a transaction is undecided, with some to spare.
 const YOUNG: u64 = 10;
@@ -71,7 +71,7 @@ impl Logs {
         match young_verdicts(&lake, parts, wanted).await {
             Ok(Some(verdicts)) => Ok((verdicts, None)),
             Ok(None) | Err(Error::Corrupt { .. }) => {
-                self.verdicts(log, parts, &*lake.skim().await?).await
+                self.verdicts(log, parts, &*lake.head(Need::Summary).await?).await
             }
             Err(error) => Err(error),
         }

@@ -13,7 +13,7 @@ use ledgerline_manifest::{Manifests, Totals};
 use parking_lot::Mutex;
 
 use super::{Head, TABLES_AT_ONCE};
-use crate::{Base, Log, Logs};
+use crate::{Base, Log, Logs, Need};
 
 /// Which version to read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -198,7 +198,7 @@ impl Cut {
     /// One table. Asking later may bring more of its single-table commits, so keep the answer.
     pub async fn view(&self, table: TableId, target: Target) -> Result<View> {
         let log = self.logs.log(table);
-        let head = self.logs.with_verdicts(&log, log.refresh_in_turn().await?, &self.lake).await?;
+        let head = self.logs.with_verdicts(&log, log.head(Need::Whole).await?, &self.lake).await?;
         self.view_in(&log, head, target).await
     }
 
@@ -232,7 +232,7 @@ impl Cut {
 impl Logs {
     /// Begins a consistent read of several tables.
     pub async fn cut(&self) -> Result<Cut> {
-        let lake = self.lake().refresh_in_turn().await?;
+        let lake = self.lake().head(Need::Whole).await?;
         let known = self.observed().newest().max(lake.state.newest_time());
         Ok(Cut { logs: self.clone(), known, covered: Vec::new(), unfitted: Arc::default(), lake })
     }

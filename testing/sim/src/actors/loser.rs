@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_bucket::Hedging;
 use ledgerline_commit::{Delivery, Local, Options, Route, Writer};
 use ledgerline_format::{Action, Error, LogId, Position, Request, Result, TableId, codec, layout};
-use ledgerline_log::Target;
+use ledgerline_log::{Need, Target};
 use tokio::time::sleep;
 
 use super::Client;
@@ -148,10 +148,10 @@ impl Client {
         for key in [layout::bookmark(id), layout::witness(id, last)] {
             self.world.store.lose(key).await;
         }
-        log().skim().await?;
+        log().head(Need::Summary).await?;
 
         self.world.store.lose(layout::segment(id, last)).await;
-        let read = log().skim().await;
+        let read = log().head(Need::Summary).await;
         self.world.add("loss: a summary was refused", read.is_err().into());
         if read.is_ok_and(|head| head.state.position == last) {
             self.world.violate(Checker::Fresh, "a summary stood for a lost segment".to_owned());
