@@ -7,13 +7,20 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod admission;
+mod calls;
 mod closer;
 mod contact;
+mod fallback;
 #[cfg(feature = "http")]
 pub mod http;
 mod intake;
 mod known;
+mod lookout;
+mod membership;
+mod news;
 mod pacer;
+mod pings;
 mod room;
 mod roster;
 mod route;
@@ -30,6 +37,7 @@ use ledgerline_log::Description;
 use serde::{Deserialize, Serialize};
 
 use self::known::Relays;
+pub use self::news::News;
 pub use self::room::{Place, Room};
 pub use self::roster::{Member, roster};
 pub use self::route::{Router, Via};
@@ -57,6 +65,13 @@ pub trait Network: Debug + Send + Sync + 'static {
         let is_up = matches!(codec::decode(&reply).ok()?, Reply::Ready);
         Some(Health { is_up, ..Health::default() })
     }
+
+    /// What [`Relay::news`] says at `relay`, unless it cannot be asked. May hang for ever.
+    async fn news(&self, relay: &Member, known: &News) -> Option<News> {
+        let reply = self.call(relay, codec::encode(&Call::News(known.clone()))).await.ok()?;
+        let Reply::News(news) = codec::decode(&reply).ok()? else { return None };
+        news
+    }
 }
 
 /// A relay's answer to a ping.
@@ -64,6 +79,9 @@ pub trait Network: Debug + Send + Sync + 'static {
 pub struct Health {
     /// Whether it is serving, and can reach the bucket.
     pub is_up: bool,
+    /// Whether it has so many commits that its peers should watch it closely.
+    #[serde(default)]
+    pub is_busy: bool,
     /// How long calls are waiting for it to have time for them.
     pub queue: Duration,
     /// How long to wait before pinging it again.
@@ -86,6 +104,10 @@ pub struct Unreachable {
 enum Call {
     /// Are you there, and can you reach the bucket?
     Ping,
+    /// Which relays answer? Wait until they are other than these.
+    News(News),
+    /// Which logs have the most requests?
+    Busiest,
     /// A commit to this log is coming.
     Announce(LogId),
     /// What are this table's name and definition?
@@ -104,10 +126,14 @@ enum Reply {
     Description(Description),
     /// Come back soon.
     Busy,
+    /// Come back after so long, and send nothing new until then.
+    Full(Duration),
+    News(Option<News>),
+    Logs(Vec<LogId>),
     /// The table is gone, files and all.
     Gone,
     /// Try elsewhere.
     Failed(String),
 }
 
-codec::kinds!(b'p' => Health, b'c' => Call, b'r' => Reply);
+codec::kinds!(b'p' => Health, b'n' => News, b'c' => Call, b'r' => Reply);

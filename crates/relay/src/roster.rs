@@ -4,6 +4,7 @@ use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::codec;
 use ledgerline_format::{LogId, Result, layout};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A relay.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,6 +17,11 @@ pub struct Member {
 }
 
 impl Member {
+    /// Tells it from any other, and from an earlier start at its address.
+    pub fn id(&self) -> u64 {
+        xxh3_64(self.address.as_bytes()) ^ xxh3_64(&self.public_key)
+    }
+
     /// Rendezvous hashing: a log belongs to the member with the highest score, so that a member
     /// which comes or goes moves no logs but its own.
     pub fn score(&self, log: LogId) -> u64 {
@@ -23,7 +29,7 @@ impl Member {
             LogId::Lake => 0,
             LogId::Table(table) => table.0,
         };
-        xxhash_rust::xxh3::xxh3_64_with_seed(self.address.as_bytes(), seed)
+        xxh3_64_with_seed(self.address.as_bytes(), seed)
     }
 }
 

@@ -12,8 +12,9 @@ use ledgerline_inbox::{Inbox, Use};
 use ledgerline_log::Description;
 use tokio::time::Instant;
 
+use crate::admission::{LONGEST_ABSENCE, Priority};
+use crate::calls::{CALL_TIMEOUT, PING_AFTER};
 use crate::closer::REST;
-use crate::known::{CALL_TIMEOUT, PING_AFTER};
 use crate::{Call, Network, Relays, Reply};
 
 /// How long a request stays with the bucket before it goes back to a relay that answers again.
@@ -85,6 +86,7 @@ impl Route for Router {
         if is_too_long_for_a_call(&request) {
             return by_bucket().await;
         }
+        self.check_room(log, &call, from.options().timeout).await?;
         let mut stay = FIRST_STAY;
         loop {
             match self.insist(log, &call, delivery).await? {
@@ -177,6 +179,22 @@ impl Router {
         }
     }
 
+    /// Refuses a new commit at once if its relay has said that it will have no room in time.
+    async fn check_room(&self, log: LogId, call: &Call, timeout: Duration) -> Result<()> {
+        let Some(relays) = self.relays.as_ref().filter(|_| timeout < LONGEST_ABSENCE) else {
+            return Ok(());
+        };
+        let owner = relays.owner(log).await;
+        let until = owner.and_then(|relay| relays.contact(&relay).full_until(call.priority()));
+        match until.map(|until| until - Instant::now()).filter(|wait| *wait > timeout) {
+            Some(wait) => Err(Error::Unavailable(format!(
+                "the table's relay is overloaded; try again in {:.1} s",
+                wait.as_secs_f64()
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Like [`Self::ask`], but where only a relay will do, waits for one.
     async fn insist(&self, log: LogId, call: &Call, delivery: &Delivery) -> Result<Asked> {
         let must = self.via == Via::Relay;
@@ -195,11 +213,19 @@ impl Router {
         }
     }
 
-    /// Asks the log's relay, and then the next, until one answers or none is left.
+    /// Asks the log's relay, and then the next, until one answers, or none is left and the budget for
+    /// going to the bucket allows it.
     async fn ask(&self, log: LogId, call: &Call, delivery: &Delivery) -> Asked {
         let Some(relays) = &self.relays else { return Asked::Nobody };
         let (began, mut backoff) = (Instant::now(), FIRST_BACKOFF);
-        while let Some(relay) = relays.owner(log).await {
+        loop {
+            let Some(relay) = relays.owner(log).await else {
+                if call.priority() == Priority::Urgent || relays.may_fall_back(log) {
+                    break;
+                }
+                self.objects.pause(FIRST_BACKOFF).await;
+                continue;
+            };
             match relays.call(&relay, call, delivery).await {
                 Some(Reply::Failed(why)) => return Asked::Failed(why),
                 Some(Reply::Busy)
@@ -209,7 +235,7 @@ impl Router {
                 }
                 // Wait for a busy relay. Claiming positions beside it would only slow the log.
                 Some(Reply::Busy) => {
-                    if relays.ping(&relay).await {
+                    if relays.ping(&relay).await.is_up {
                         self.objects.pause(backoff).await;
                         backoff = LONGEST_BACKOFF.min(backoff * 2);
                     }

@@ -1,34 +1,20 @@
 //! Being a relay.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use ledgerline_commit::{Delivery, Options, Route, Writer};
 use ledgerline_format::{Answer, Error, Request, Result, Transaction, Write, codec};
 use ledgerline_log::Logs;
-use tokio::time::{Instant, sleep, timeout};
 
+use super::admission::{Admission, Priority, Turn};
 use super::closer::Closer;
 use super::intake::Intake;
-use super::pacer::Pacer;
-use super::roster::Roster;
-use super::{Call, Health, LONG_QUEUE, Member, Network, Place, Relays, Reply};
+use super::lookout::Traffic;
+use super::membership::Membership;
+use super::{Call, Member, Network, Place, Relays, Reply};
 use crate::{Router, Via};
-
-const HEARTBEAT: Duration = Duration::from_millis(300);
-/// A peer that has answered no ping for this long is struck from the roster.
-const STRIKE_AFTER: Duration = Duration::from_secs(2);
-/// A relay that has not reached the bucket for this long sends writers elsewhere.
-const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
-/// How long it tries the bucket before it answers a ping. Writers wait longer for that answer.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
-/// How long it goes without hedging once it has told of a long queue.
-const THRIFT: Duration = Duration::from_secs(1);
 
 /// The most bytes in a reader's call, packed or not.
 pub(crate) const LARGEST_READERS_CALL: usize = 256;
@@ -38,14 +24,25 @@ pub(crate) const LARGEST_READERS_CALL: usize = 256;
 pub struct Relay {
     writer: Writer,
     router: Arc<Router>,
-    relays: Arc<Relays>,
-    me: Member,
+    pub(crate) relays: Arc<Relays>,
+    pub(crate) me: Member,
+    pub(crate) membership: Membership,
+    pub(crate) traffic: Traffic,
+    admission: Admission,
     intake: Intake,
     closer: Closer,
-    pacer: Pacer,
-    /// Whether it has put itself on the roster, and is not leaving.
-    is_listed: AtomicBool,
 }
+
+fn refusal(error: Error) -> Reply {
+    match error {
+        Error::NotFound(_) => Reply::Gone,
+        Error::Unavailable(_) => Reply::Busy,
+        error => Reply::Failed(error.to_string()),
+    }
+}
+
+/// A call whose turn has come.
+pub(crate) struct Admitted(Call, Place, Turn);
 
 impl Relay {
     /// A relay that is listed as `me`. It serves once [`Self::run`] has reached the bucket.
@@ -53,16 +50,16 @@ impl Relay {
         let relays = Relays::new(logs.objects().clone(), network, Some(me.clone()));
         let router = Router::with_relays(logs.objects().clone(), Via::Auto, Some(relays.clone()));
         let writer = Writer::new(logs, router.clone(), Options { is_server: true, ..options });
-        let (intake, closer, pacer) = (Intake::new(), Closer::default(), Pacer::new());
         Self {
+            admission: Admission::new(writer.objects().clone()),
             writer,
             router,
             relays,
             me,
-            intake,
-            closer,
-            pacer,
-            is_listed: AtomicBool::new(false),
+            membership: Membership::new(),
+            traffic: Traffic::new(),
+            intake: Intake::new(),
+            closer: Closer::default(),
         }
     }
 
@@ -76,106 +73,46 @@ impl Relay {
         &self.router
     }
 
-    /// Whether it is on the roster and in touch with the bucket.
-    pub fn is_ready(&self) -> bool {
-        self.is_listed.load(Relaxed) && self.writer.objects().answered_within(CUT_OFF_AFTER)
-    }
-
-    /// Its answer to a ping, given how long calls are waiting to be served. Those who wait ping
-    /// it, so this is also where it learns that it is overloaded.
-    pub async fn health(&self, queue: Duration) -> Health {
-        if queue > LONG_QUEUE {
-            self.writer.objects().be_thrifty(THRIFT);
-        }
-        Health { is_up: self.is_healthy().await, queue, interval: self.pacer.book() }
-    }
-
-    /// Whether it has started, is not leaving, and can reach the bucket.
-    async fn is_healthy(&self) -> bool {
-        self.is_ready()
-            || self.is_listed.load(Relaxed) && self.relays.reaches_bucket(PROBE_TIMEOUT).await
-    }
-
-    /// Keeps itself on the roster and dead peers off it. Returns if it cannot start, as with
-    /// wrong credentials, or if another relay has its address. It outlasts any other trouble.
-    pub async fn run(&self) -> Error {
-        let mut silent = BTreeMap::new();
-        loop {
-            match self.heartbeat(&mut silent).await {
-                Ok(()) => {}
-                Err(Error::Unavailable(why)) => tracing::warn!(why, "the bucket is out of reach"),
-                Err(error @ Error::AlreadyExists(_)) => return error,
-                Err(error) if !self.is_listed.load(Relaxed) => return error,
-                Err(error) => tracing::error!(%error, "the relay cannot use the bucket"),
-            }
-            sleep(HEARTBEAT).await;
-        }
-    }
-
-    async fn heartbeat(&self, silent: &mut BTreeMap<Member, Instant>) -> Result<()> {
-        let objects = self.writer.objects();
-        objects.prepare_to_write().await?;
-        let listed = self.relays.read_roster().await?;
-        // An entry with this address and another key is that of an earlier start, unless it answers.
-        let address = &self.me.address;
-        for other in listed.relays.iter().filter(|it| it.address == *address && **it != self.me) {
-            if timeout(PROBE_TIMEOUT * 2, self.relays.ask_health(other))
-                .await
-                .is_ok_and(|it| it.is_some())
-            {
-                let why =
-                    format!("another relay is running at {address}: give each its own address");
-                return Err(Error::AlreadyExists(why));
-            }
-        }
-        let is_kept = |peer: &&Member| {
-            peer.address != self.me.address
-                && silent.get(peer).is_none_or(|at| at.elapsed() < STRIKE_AFTER)
-        };
-        let mut members: Vec<_> =
-            listed.relays.iter().filter(is_kept).chain([&self.me]).cloned().collect();
-        members.sort();
-        members.dedup();
-        let roster = Roster { relays: members.clone() };
-        if roster != listed {
-            roster.write(objects).await?;
-            self.relays.read_roster().await?;
-        }
-        self.is_listed.store(true, Relaxed);
-
-        let peers = members.iter().filter(|peer| **peer != self.me);
-        join_all(peers.map(|peer| self.relays.ping(peer))).await;
-        let since =
-            |peer: Member| (peer.clone(), silent.get(&peer).copied().unwrap_or_else(Instant::now));
-        *silent = self
-            .relays
-            .suspects()
-            .into_iter()
-            .filter(|peer| members.contains(peer))
-            .map(since)
-            .collect();
-        Ok(())
-    }
-
-    /// Takes itself off the roster. Stop [`Self::run`] first.
-    pub async fn leave(&self) -> Result<()> {
-        self.is_listed.store(false, Relaxed);
-        let mut roster = self.relays.read_roster().await?;
-        roster.relays.retain(|member| *member != self.me);
-        roster.write(self.writer.objects()).await
+    /// About how long a new commit would wait for its turn.
+    pub fn queue(&self) -> Duration {
+        self.admission.queue()
     }
 
     /// Answers a call from someone who has shown that they may write to the lake.
     pub async fn serve(&self, call: &[u8]) -> Bytes {
-        let reply = match self.intake.admit(call).await {
-            Ok((call, place)) => self.answer(call, place).await,
-            Err(error) => Err(error),
-        };
-        codec::encode(&reply.unwrap_or_else(|error| match error {
-            Error::NotFound(_) => Reply::Gone,
-            Error::Unavailable(_) => Reply::Busy,
-            error => Reply::Failed(error.to_string()),
-        }))
+        match self.admit(call).await {
+            Ok(admitted) => self.work_on(admitted).await,
+            Err(refusal) => codec::encode(&refusal),
+        }
+    }
+
+    /// The first half of [`Self::serve`], which asks nothing of the threads that commit.
+    pub(crate) async fn admit(&self, packed: &[u8]) -> Result<Admitted, Reply> {
+        self.membership.note_reached();
+        let (call, place) = self.intake.admit(packed).await.map_err(refusal)?;
+        let turn = self.await_turn(call.priority(), packed).await?;
+        Ok(Admitted(call, place, turn))
+    }
+
+    /// The same for a reader's call, which is never urgent.
+    pub(crate) async fn admit_reader(&self, packed: &[u8]) -> Result<Turn, Reply> {
+        let call = codec::decode_within::<Call>(packed, LARGEST_READERS_CALL as u64);
+        let priority = call.map_or(Priority::Read, |(call, _)| call.priority());
+        self.await_turn(priority.max(Priority::Commit), packed).await
+    }
+
+    async fn await_turn(&self, priority: Priority, call: &[u8]) -> Result<Turn, Reply> {
+        let checksum = codec::checksum(call).unwrap_or(0);
+        self.admission.enter(priority, checksum).await.map_err(Reply::Full)
+    }
+
+    /// The second half.
+    pub(crate) async fn work_on(&self, Admitted(call, place, turn): Admitted) -> Bytes {
+        turn.take().await;
+        if let Call::Submit { log, .. } = &call {
+            self.traffic.note(*log);
+        }
+        codec::encode(&self.answer(call, place).await.unwrap_or_else(refusal))
     }
 
     /// Answers a call from someone who has shown only that they have read the roster.
@@ -197,6 +134,8 @@ impl Relay {
             Call::Ping => {
                 return Err(Error::Unavailable("the relay cannot reach the bucket".to_owned()));
             }
+            Call::News(known) => return Ok(Reply::News(self.news(&known).await)),
+            Call::Busiest => return Ok(Reply::Logs(self.traffic.busiest())),
             Call::Announce(log) => {
                 let log = self.writer.logs().log(log);
                 tokio::spawn(async move { log.recent(Duration::from_secs(3600)).await });

@@ -9,5 +9,5 @@ mod token;
 pub use access::{Access, bearer};
 pub use listen::{Listen, Server, terminated};
 pub use monitor::{encode_metric, health, health_by, metrics};
-pub use threads::end_threads;
+pub use threads::{end_threads, on_own_threads};
 pub use token::{DefaultToken, console_link, make_private};

@@ -18,6 +18,8 @@ const DRAIN: Duration = Duration::from_secs(10);
 /// Hundreds of writers may connect at the same instant.
 const BACKLOG: u32 = 4096;
 const MOST_STREAMS: u32 = 8192;
+/// A call that encloses a small file then comes in one piece, which need not be copied to join it.
+const LARGEST_FRAME: u32 = 256 << 10;
 
 /// Where and how a server listens.
 #[derive(Clone, Debug, clap::Args)]
@@ -131,6 +133,7 @@ impl Server {
         // One relay passes all its calls to another on one connection, and may give up on many at once.
         let mut http2 = server.http_builder().http2();
         http2
+            .max_frame_size(LARGEST_FRAME)
             .max_concurrent_streams(MOST_STREAMS)
             .max_pending_accept_reset_streams(MOST_STREAMS as usize);
         let service = routes.into_make_service();

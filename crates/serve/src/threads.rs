@@ -1,8 +1,50 @@
-//! Ending a program's runtime.
+//! Starting and ending runtimes.
 
+use std::io;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::oneshot;
+
+/// Runs `work`, and all that it spawns, on so many threads that do nothing else. They are gone by
+/// the time that this future has ended or been dropped.
+pub async fn on_own_threads<T: Send + 'static>(
+    name: &str,
+    threads: usize,
+    work: impl Future<Output = T> + Send + 'static,
+) -> io::Result<T> {
+    let ((give, result), (stop, stopping)) = (oneshot::channel(), oneshot::channel());
+    let mut builder =
+        if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    builder.worker_threads(threads.max(1)).thread_name(name).enable_all();
+    let run = move || match builder.build() {
+        Ok(runtime) => {
+            runtime.block_on(async {
+                tokio::select! {
+                    done = work => drop(give.send(Ok(done))),
+                    _ = stopping => {}
+                }
+            });
+            end_threads(runtime);
+        }
+        Err(error) => drop(give.send(Err(error))),
+    };
+    let _running = Running(Some((stop, thread::Builder::new().name(name.to_owned()).spawn(run)?)));
+    result.await.map_err(|_| io::Error::other("a thread panicked"))?
+}
+
+/// Stops a thread and joins it, when dropped.
+struct Running(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.0.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
 
 /// Joins a runtime's threads, but does not wait long for one that is blocked or computing.
 ///

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_bucket::testing::Faulty;
-use ledgerline_relay::{Health, Member, Network, Relay, Unreachable};
+use ledgerline_relay::{Health, Member, Network, News, Relay, Unreachable};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -68,7 +68,11 @@ impl Network for Wires {
     async fn health(&self, to: &Member) -> Option<Health> {
         self.pings.fetch_add(1, Ordering::Relaxed);
         let queue = *self.queue.lock();
-        Some(self.carry(&to.address, async |relay| relay.health(queue).await).await)
+        Some(self.carry(&to.address, async |relay| relay.health(queue + relay.queue()).await).await)
+    }
+
+    async fn news(&self, to: &Member, known: &News) -> Option<News> {
+        self.carry(&to.address, async |relay| relay.news(known).await).await
     }
 
     async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use crate::{Health, Member, Network, Unreachable};
+use crate::{Health, Member, Network, News, Unreachable};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -16,13 +16,13 @@ use reqwest::{Client, Response, redirect, retry};
 use tokio::time::Instant;
 
 use super::seal::{Identity, PublicKey};
-use super::{CALL, LARGEST_MESSAGE, ORDINARY_CALL, PING, READER, pass};
+use super::{CALL, LARGEST_MESSAGE, NEWS, OBEYS, ORDINARY_CALL, PING, READER, pass};
 
 /// A pass's key pair, once its object is written.
 type Pass = Shared<BoxFuture<'static, Option<Arc<Identity>>>>;
 
 /// A connection with a call under way is checked this often, and dropped if it stays silent.
-const KEEP_ALIVE: Duration = Duration::from_secs(2);
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 /// A relay that refuses a new pass is not called for this long. It serves another lake, whose list of
 /// relays was copied along with its tables.
@@ -34,8 +34,8 @@ struct Wire {
     /// Loading the system's certificates is slow, and plain HTTP needs none.
     is_secure: bool,
     /// Ordinary calls and pings share one connection to each relay, so that a slow relay is not
-    /// also buried in sockets. A large call would hold them up, and gets its own.
-    is_shared: bool,
+    /// also buried in sockets. Large calls would hold them up, and share a second.
+    is_large: bool,
 }
 
 /// Calls relays over HTTP. Costs nothing until the first call.
@@ -64,19 +64,16 @@ impl Http {
     }
 
     fn client(&self, address: &str, bytes: usize) -> Result<Client, Unreachable> {
-        let is_shared = bytes as u64 <= ORDINARY_CALL;
-        let wire = Wire { is_secure: address.starts_with("https:"), is_shared };
+        let is_large = bytes as u64 > ORDINARY_CALL;
+        let wire = Wire { is_secure: address.starts_with("https:"), is_large };
         let mut clients = self.clients.lock();
         if let Some(client) = clients.get(&wire) {
             return Ok(client.clone());
         }
-        let builder = match is_shared {
-            true => Client::builder().http2_prior_knowledge(),
-            false => Client::builder().http1_only(),
-        };
+        let builder = Client::builder().http2_prior_knowledge();
         let builder = if wire.is_secure { builder } else { builder.tls_certs_only([]) };
         let builder =
-            builder.http2_keep_alive_interval(KEEP_ALIVE).http2_keep_alive_timeout(KEEP_ALIVE * 3);
+            builder.http2_keep_alive_interval(KEEP_ALIVE).http2_keep_alive_timeout(KEEP_ALIVE);
         // A failure to connect proves that a call was not sent only if there was no earlier try.
         let builder = builder.redirect(redirect::Policy::none()).retry(retry::never());
         let client = builder.no_proxy().build().map_err(failed)?;
@@ -114,8 +111,8 @@ impl Http {
         let call = exchange.seal(call).ok_or_else(|| unsent("the call is too large"))?;
         let post =
             self.client(&relay.address, call.len())?.post(format!("{}{path}", relay.address));
-        let response =
-            post.bearer_auth(exchange.ticket()).body(call).send().await.map_err(failed)?;
+        let post = post.bearer_auth(exchange.ticket()).header(OBEYS, "1");
+        let response = post.body(call).send().await.map_err(failed)?;
         let status = response.status();
         let answer = exchange.open(body(response).await?).ok_or_else(|| {
             unanswered(format!("an answer ({status}) does not bear the seal of the listed relay"))
@@ -128,6 +125,11 @@ impl Http {
 impl Network for Http {
     async fn health(&self, relay: &Member) -> Option<Health> {
         codec::decode(&self.exchange(relay, PING, &self.anonymous, &[]).await.ok()??).ok()
+    }
+
+    async fn news(&self, relay: &Member, known: &News) -> Option<News> {
+        let known = codec::encode(known);
+        codec::decode(&self.exchange(relay, NEWS, &self.anonymous, &known).await.ok()??).ok()
     }
 
     async fn call_as_reader(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {

@@ -51,9 +51,14 @@ impl Gate {
         Self { objects, admitted: Mutex::default(), checking: Semaphore::new(CHECKS_AT_ONCE) }
     }
 
+    /// What [`Self::admits`] says, if that needs no request.
+    pub fn recalls(&self, holder: PublicKey) -> Option<bool> {
+        self.admitted.lock().get(&holder).map(|expires| self.objects.now() < *expires)
+    }
+
     pub async fn admits(&self, holder: PublicKey) -> Result<bool> {
-        if let Some(expires) = self.admitted.lock().get(&holder) {
-            return Ok(self.objects.now() < *expires);
+        if let Some(is_valid) = self.recalls(holder) {
+            return Ok(is_valid);
         }
         let _turn = self.checking.acquire().await;
         let Some(pass) = self.objects.get(&key(holder), None, Hedging::Prompt).await? else {

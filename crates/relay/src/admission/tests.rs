@@ -1,0 +1,110 @@
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::join_all;
+use ledgerline_bucket::testing::{Fault, Faults, Faulty};
+use ledgerline_bucket::{Env, Hedging, Memory, Policy};
+use tokio::time::sleep;
+
+use super::*;
+
+const SLOW: Duration = Duration::from_millis(500);
+/// How long each turn is held, so that the relay gets through a thousand calls a second.
+const TURN: Duration = Duration::from_millis(CALLS_A_ROUND as u64);
+
+fn slow_bucket() -> Objects {
+    let env = Env::simulated(1, Instant::now());
+    let bucket = Faulty::new(Arc::new(Memory::new(env.clone())), env.clone(), Faults::default());
+    bucket.script(|_, _| Some(Fault::Stall(SLOW)));
+    Objects::new(bucket, env, Policy { hedge: false, ..Policy::default() })
+}
+
+/// Obeys refusals until it is served. Returns how many it met, and how long it took.
+async fn call(admission: Arc<Admission>, priority: Priority, checksum: u32) -> (u32, Duration) {
+    let (began, mut refusals) = (Instant::now(), 0);
+    loop {
+        let asked = Instant::now();
+        match admission.enter(priority, checksum).await {
+            Ok(_turn) => {
+                sleep(TURN).await;
+                return (refusals, began.elapsed());
+            }
+            Err(absence) => {
+                assert_eq!(asked.elapsed(), Duration::ZERO, "a refusal comes at once");
+                refusals += 1;
+                sleep(absence).await;
+            }
+        }
+    }
+}
+
+/// Offers so many calls in each millisecond of five seconds.
+async fn offer(admission: &Arc<Admission>, priority: Priority, each: u32) -> Vec<(u32, Duration)> {
+    let mut calls = Vec::new();
+    for _ in 0..5000 {
+        for _ in 0..each {
+            calls.push(tokio::spawn(call(admission.clone(), priority, calls.len() as u32)));
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+    Vec::from_iter(join_all(calls).await.into_iter().map(Result::unwrap))
+}
+
+#[tokio::test(start_paused = true)]
+async fn twice_the_load_is_served_at_full_pace_and_hardly_any_call_is_refused_twice() {
+    let (admission, began) = (Arc::new(Admission::new(slow_bucket())), Instant::now());
+    let calls = offer(&admission, Priority::Commit, 2).await;
+    assert!(began.elapsed() < Duration::from_millis(10_500), "{:?}", began.elapsed());
+    let refused = |times| calls.iter().filter(|(refusals, _)| *refusals >= times).count();
+    assert!(refused(1) > 3000 && refused(2) < 100, "{} and {}", refused(1), refused(2));
+    assert_eq!(admission.queue(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_reads_delays_no_commit_and_a_flood_of_commits_stops_no_read() {
+    let admission = Arc::new(Admission::new(slow_bucket()));
+    for (flood, other, limit) in
+        [(Priority::Read, Priority::Commit, TURN * 3), (Priority::Commit, Priority::Read, TURN * 3)]
+    {
+        let others = async {
+            for checksum in 0..100 {
+                let (refusals, took) = call(admission.clone(), other, checksum).await;
+                assert!(refusals == 0 && took <= limit, "{other:?} took {took:?}");
+            }
+        };
+        tokio::join!(offer(&admission, flood, 2), others);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_wait_outside_while_the_bucket_has_a_backlog() {
+    let objects = slow_bucket();
+    let admission = Arc::new(Admission::new(objects.clone()));
+    for checksum in 0..10_000 {
+        let (admission, objects) = (admission.clone(), objects.clone());
+        tokio::spawn(async move {
+            admission.enter(Priority::Commit, checksum).await.ok()?.take().await;
+            objects.get("key", None, Hedging::Normal).await.ok()
+        });
+    }
+    sleep(SLOW * 5).await;
+    assert!(admission.queue() >= SLOW * 4, "{:?}", admission.queue());
+}
+
+#[tokio::test]
+async fn other_work_goes_ahead_of_a_crowd_of_calls() {
+    let admission = Arc::new(Admission::new(slow_bucket()));
+    let served = Arc::new(AtomicUsize::new(0));
+    let calls = Vec::from_iter((0..1000).map(|checksum| {
+        let (admission, served) = (admission.clone(), served.clone());
+        tokio::spawn(async move {
+            admission.enter(Priority::Urgent, checksum).await.unwrap().take().await;
+            served.fetch_add(1, Relaxed);
+        })
+    }));
+    let seen = served.clone();
+    let ahead = tokio::spawn(async move { seen.load(Relaxed) }).await.unwrap();
+    assert!(ahead <= CALLS_A_ROUND, "{ahead}");
+    join_all(calls).await;
+    assert_eq!(served.load(Relaxed), 1000);
+}

@@ -1,0 +1,135 @@
+//! Making one call to one relay: when to send it, and how long to wait for the reply.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_commit::Delivery;
+use ledgerline_format::{Request, codec};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::admission::Priority;
+use super::contact::Contact;
+use super::{Call, Member, Relays, Reply};
+
+/// A call that takes longer than this is followed by pings, to tell a slow relay from a dead one.
+pub(super) const PING_AFTER: Duration = Duration::from_millis(250);
+/// A call is given up after this long, even if the relay answers pings.
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Or after this long, if it has a queue: so many writers would only do worse through the bucket.
+const QUEUED_CALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+impl Call {
+    pub(super) fn priority(&self) -> Priority {
+        match self {
+            Self::Submit { request: Request::Write(write), forwarded: false, .. }
+                if write.part.is_none() =>
+            {
+                Priority::Commit
+            }
+            Self::Submit { request: Request::Coordinate(_), forwarded: false, .. }
+            | Self::Announce(_)
+            | Self::Describe(_) => Priority::Commit,
+            Self::Submit { .. } | Self::Ping | Self::News(_) | Self::Busiest => Priority::Urgent,
+            _ => Priority::Read,
+        }
+    }
+}
+
+impl Relays {
+    /// A relay's reply, or None once it is suspect.
+    ///
+    /// If it is full, the call is sent again at the time that it names. This process's other calls
+    /// wait for that time too, unsent.
+    pub(super) async fn call(
+        self: &Arc<Self>,
+        relay: &Member,
+        call: &Call,
+        delivery: &Delivery,
+    ) -> Option<Reply> {
+        let (contact, priority, bytes) =
+            (self.contact(relay), call.priority(), codec::encode(call));
+        let is_suspect = pin!(contact.is_suspect.notified());
+        let reply = async {
+            let mut not_before = contact.full_until(priority);
+            loop {
+                if let Some(time) = not_before {
+                    self.keep_informed();
+                    sleep_until(time).await;
+                }
+                let reply = tokio::select! {
+                    biased;
+                    reply = self.send(relay, call, bytes.clone(), delivery) => reply?,
+                    is_up = self.watch(relay, &contact) => return is_up.then_some(Reply::Busy),
+                };
+                if !matches!(reply, Reply::Busy | Reply::Ready) {
+                    contact.note_reply();
+                }
+                match reply {
+                    Reply::Full(absence) => not_before = Some(contact.note_full(priority, absence)),
+                    reply => return Some(reply),
+                }
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = reply => reply,
+            () = is_suspect => None,
+        };
+        // Not before the call, which a new process should not have to share with this.
+        if let Call::Submit { .. } = call {
+            self.keep_informed();
+        }
+        reply
+    }
+
+    async fn send(
+        &self,
+        relay: &Member,
+        call: &Call,
+        bytes: Bytes,
+        delivery: &Delivery,
+    ) -> Option<Reply> {
+        if !delivery.send() {
+            return None;
+        }
+        let reply = match call {
+            Call::Close(..) => self.network.call_as_reader(relay, bytes).await,
+            _ => self.network.call(relay, bytes).await,
+        };
+        let reply = reply.inspect_err(|error| {
+            tracing::debug!(relay = relay.address, %error, "a call failed");
+            if !error.may_have_arrived {
+                delivery.bounced();
+            }
+        });
+        let reply = reply.ok().and_then(|bytes| codec::decode(&bytes).ok());
+        self.set_suspect(relay, reply.is_none());
+        reply
+    }
+
+    /// Ends when a call that has just been sent is no longer worth waiting for, with whether the
+    /// relay lives. One call that is stuck is no reason to take the others elsewhere.
+    async fn watch(self: &Arc<Self>, relay: &Member, contact: &Contact) -> bool {
+        let began = Instant::now();
+        let silence = || contact.silence_since(began);
+        let is_alive = async || {
+            // Ping less often as the silence grows: if the store is the cause, each ping adds to its load.
+            let pause = PING_AFTER.max(silence() / 4);
+            sleep(pause).await;
+            self.keep_informed();
+            !self.is_suspect(relay) && (silence() < pause / 2 || self.ping(relay).await.is_up)
+        };
+        let mut deadline = began + CALL_TIMEOUT;
+        while let Ok(is_up) = timeout_at(deadline, is_alive()).await {
+            if !is_up {
+                return false;
+            }
+            if contact.has_queue() {
+                deadline = (Instant::now() + CALL_TIMEOUT).min(began + QUEUED_CALL_TIMEOUT);
+            }
+        }
+        true
+    }
+}

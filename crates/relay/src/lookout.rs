@@ -1,0 +1,145 @@
+//! How a relay watches its peers, and gets ready to take over their logs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use ledgerline_commit::Delivery;
+use ledgerline_format::LogId;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{Call, LONG_QUEUE, Member, Relay, Reply};
+
+/// How often a peer is pinged while it is busy, and while it is not.
+const PING_BUSY_EVERY: Duration = Duration::from_millis(20);
+const PING_IDLE_EVERY: Duration = Duration::from_millis(300);
+/// With many peers the pings are further apart, so that each relay answers about one in this time.
+const PING_SPACING: Duration = Duration::from_millis(5);
+/// Requests are counted over spans this long, and peers ask for the counts as often.
+const SPAN: Duration = Duration::from_secs(1);
+/// A relay with so many requests in a span is busy.
+const BUSY: u32 = 20;
+/// How many of a silent peer's logs are opened before they are asked for.
+const MOST_WARMED: usize = 16;
+
+/// How many requests a relay has lately had for each log.
+#[derive(Debug)]
+pub(super) struct Traffic(Mutex<Counts>);
+
+#[derive(Debug)]
+struct Counts {
+    began: Instant,
+    by_log: BTreeMap<LogId, u32>,
+    /// Of the span before.
+    total: u32,
+    busiest: Vec<LogId>,
+}
+
+impl Traffic {
+    pub fn new() -> Self {
+        let (by_log, busiest) = Default::default();
+        Self(Mutex::new(Counts { began: Instant::now(), by_log, total: 0, busiest }))
+    }
+
+    pub fn note(&self, log: LogId) {
+        *self.0.lock().current().by_log.entry(log).or_default() += 1;
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.0.lock().current().total >= BUSY
+    }
+
+    /// The logs that had more than one request in the last span, the busiest first.
+    pub fn busiest(&self) -> Vec<LogId> {
+        self.0.lock().current().busiest.clone()
+    }
+}
+
+impl Counts {
+    fn current(&mut self) -> &mut Self {
+        if self.began.elapsed() >= SPAN {
+            let mut counts = Vec::from_iter(std::mem::take(&mut self.by_log));
+            self.total = counts.iter().map(|(_, count)| count).sum();
+            counts.retain(|(_, count)| *count > 1);
+            counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
+            self.busiest = counts.into_iter().take(MOST_WARMED).map(|(log, _)| log).collect();
+            self.began = Instant::now();
+        }
+        self
+    }
+}
+
+impl Relay {
+    /// Keeps watching every peer on the roster.
+    pub(super) async fn watch_peers(&self) -> Infallible {
+        let (mut watched, mut watches) = (BTreeSet::new(), FuturesUnordered::new());
+        loop {
+            let changed = self.relays.changed.notified();
+            for peer in self.relays.listed().into_iter().filter(|it| it.address != self.me.address)
+            {
+                if watched.insert(peer.clone()) {
+                    watches.push(self.watch(peer));
+                }
+            }
+            tokio::select! {
+                biased;
+                Some(gone) = watches.next() => drop(watched.remove(&gone)),
+                () = changed => {}
+            }
+        }
+    }
+
+    /// Returns the peer once it is off the roster.
+    async fn watch(&self, peer: Member) -> Member {
+        let (relays, busiest) = (&self.relays, Mutex::default());
+        let ping = async {
+            while relays.listed().contains(&peer) {
+                let is_busy = relays.ping(&peer).await.is_busy;
+                let spaced = PING_SPACING * relays.listed().len() as u32;
+                sleep(spaced.max(if is_busy { PING_BUSY_EVERY } else { PING_IDLE_EVERY })).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = ping => {}
+            never = self.follow_traffic(&peer, &busiest) => match never {},
+            never = self.warm_when_late(&peer, &busiest) => match never {},
+        }
+        peer
+    }
+
+    async fn follow_traffic(&self, peer: &Member, busiest: &Mutex<Vec<LogId>>) -> Infallible {
+        loop {
+            sleep(SPAN).await;
+            let last = self.relays.contact(peer).last_ping();
+            *busiest.lock() = match last.is_some_and(|(_, health)| health.is_busy) {
+                true => match self.relays.call(peer, &Call::Busiest, &Delivery::default()).await {
+                    Some(Reply::Logs(logs)) => logs,
+                    _ => Vec::new(),
+                },
+                false => Vec::new(),
+            };
+        }
+    }
+
+    /// Opening a log takes about as long as making sure that a peer is gone, so the two are done side
+    /// by side. To follow its logs all the time would cost far more, and save no round.
+    async fn warm_when_late(&self, peer: &Member, busiest: &Mutex<Vec<LogId>>) -> Infallible {
+        let contact = self.relays.contact(peer);
+        loop {
+            contact.is_late.notified().await;
+            if self.queue() > LONG_QUEUE {
+                continue;
+            }
+            let mut logs = busiest.lock().clone();
+            logs.retain(|log| self.relays.would_inherit(*log, peer));
+            let logs = logs.into_iter().take(MOST_WARMED).map(|log| self.writer().logs().log(log));
+            let warm = async |log: Arc<ledgerline_log::Log>| drop(log.refresh().await);
+            futures::join!(join_all(logs.map(warm)), sleep(SPAN));
+        }
+    }
+}
