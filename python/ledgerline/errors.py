@@ -27,6 +27,14 @@ class ConflictError(LedgerlineError):
         """What the two disagree on, such as `"same_row"` or `"same_key"`."""
 
 
+class FencedError(ConflictError):
+    """A named writer was refused for good. Stop: no retry can succeed.
+
+    The `reason` is `"epoch"` if a newer instance has claimed its name, and `"sequence"` if it
+    has saved a later batch and never saved this one.
+    """
+
+
 class CommitUnknownError(LedgerlineError):
     """The commit may or may not be saved. Ask `lake.resolve(error.commit_id)`."""
 

@@ -10,6 +10,7 @@ import_exception!(ledgerline.errors, CommitUnknownError);
 import_exception!(ledgerline.errors, ConflictError);
 import_exception!(ledgerline.errors, CorruptError);
 import_exception!(ledgerline.errors, ExpiredError);
+import_exception!(ledgerline.errors, FencedError);
 import_exception!(ledgerline.errors, IndeterminateError);
 import_exception!(ledgerline.errors, InvalidInputError);
 import_exception!(ledgerline.errors, NotFoundError);
@@ -19,9 +20,12 @@ import_exception!(ledgerline.errors, UnsupportedError);
 pub fn raise(error: Error) -> PyErr {
     let message = error.to_string();
     match error {
-        Error::Conflict { table, version, reason } => {
-            let reason = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
-            ConflictError::new_err((message, table, version, reason))
+        Error::Conflict { table, version, reason, .. } => {
+            let word = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
+            match reason.is_final() {
+                true => FencedError::new_err((message, table, version, word)),
+                false => ConflictError::new_err((message, table, version, word)),
+            }
         }
         Error::CommitUnknown(id) => CommitUnknownError::new_err((message, id.to_string())),
         Error::Indeterminate(_) => IndeterminateError::new_err(message),

@@ -74,7 +74,7 @@ impl Failure {
 
     fn to_json(&self, kind: &str) -> serde_json::Value {
         let mut fields = match self {
-            Self::Lake(Error::Conflict { table, version, reason }) => {
+            Self::Lake(Error::Conflict { table, version, reason, .. }) => {
                 json!({ "table": table, "version": version, "reason": reason })
             }
             Self::Lake(Error::CommitUnknown(id)) => json!({ "commit_id": id.to_string() }),

@@ -48,7 +48,8 @@ impl Edit {
     }
 
     fn has_large_sets(&self) -> bool {
-        self.change.as_ref().is_some_and(|change| change.set_files().next().is_some())
+        // Under a lock there is nothing to compare them with.
+        self.change.as_ref().is_some_and(|it| it.lock.is_none() && it.set_files().next().is_some())
     }
 }
 
@@ -350,9 +351,7 @@ fn check_size(edits: &[Edit]) -> Result<()> {
 pub fn explain(table: &str, refusal: Refusal) -> Error {
     let message = format!("the commit to {table:?} was refused: {refusal}");
     match refusal {
-        Refusal::Conflict(version, reason) => {
-            Error::Conflict { table: table.to_owned(), version, reason }
-        }
+        Refusal::Conflict(version, reason) => Error::conflict(table, version, reason),
         Refusal::BehindFence | Refusal::NotRetained(_) => Error::Expired(message),
         Refusal::NoTable | Refusal::NameGone(_) => Error::NotFound(message),
         Refusal::FileCommitted | Refusal::NameTaken(_) | Refusal::Replayed(..) => {

@@ -247,6 +247,13 @@ pub struct Change {
     /// with writes of its `keys`, and every row with one of those meets this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inserts: Option<Filter>,
+    /// In a request: the lock under which it was finished, and which it need not wait for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lock: Option<u64>,
+    /// In a request: of the rows that it read, it depends only on those that it takes away. So only new
+    /// rows can change what it read.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_row_by_row: bool,
 }
 
 impl From<Vec<DataFile>> for Change {
@@ -402,6 +409,12 @@ impl Commit {
             Operation::Restore(_) => Some(self.mark.version),
             _ => self.change.resolves,
         }
+    }
+
+    /// The id of the first row that is added after it.
+    pub fn next_row(&self) -> RowId {
+        let counted = self.change.add.iter().filter(|file| file.stored_ids.is_none());
+        counted.map(|file| file.rows).fold(self.first_row, RowId::saturating_add)
     }
 
     /// The files that it added, with their ids. Revived files are in the change.

@@ -33,6 +33,13 @@ pub enum Reason {
     NewRows,
 }
 
+impl Reason {
+    /// Whether the write is refused for who sent it, so that redoing it cannot help.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Epoch | Self::Sequence)
+    }
+}
+
 /// The check needs a set that has not been fetched from its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unfetched;
@@ -56,7 +63,8 @@ pub fn check(
     read: Option<&Filter>,
     theirs: &Change,
 ) -> Result<Option<Reason>, Unfetched> {
-    if read.is_some_and(|read| touches(theirs, read)) {
+    let changes = if mine.is_some_and(|mine| mine.is_row_by_row) { adds_to } else { touches };
+    if read.is_some_and(|read| changes(theirs, read)) {
         return Ok(Some(Reason::ReadChanged));
     }
     let Some(mine) = mine.filter(|mine| !mine.is_blind()) else { return Ok(None) };
@@ -176,10 +184,17 @@ fn is_resolve(change: &Change) -> bool {
 }
 
 /// Whether `change` may add or take away a row that meets `filter`.
-fn touches(change: &Change, filter: &Filter) -> bool {
+pub(crate) fn touches(change: &Change, filter: &Filter) -> bool {
     let mut rows = rows_touched(change);
     is_restore(change)
         || !change.operation.keeps_rows() && rows.any(|bounds| filter.may_match(bounds))
+}
+
+/// Whether `change` may add a row that meets `filter`.
+fn adds_to(change: &Change, filter: &Filter) -> bool {
+    let mut files = change.add.iter();
+    is_restore(change)
+        || !change.operation.keeps_rows() && files.any(|file| filter.may_match(&file.bounds))
 }
 
 fn replaces(replacer: &Change, other: &Change) -> bool {
@@ -197,7 +212,7 @@ fn may_take_unclaimed(taker: &Change, other: &Change) -> bool {
         && Filter::within(&taker.taken).may_overlap(&Filter::within(&other.taken))
 }
 
-fn takes_unclaimed(change: &Change) -> bool {
+pub(crate) fn takes_unclaimed(change: &Change) -> bool {
     let takes_rows = change.changes_rows() && (change.kill.is_some() || !change.remove.is_empty());
     takes_rows && !change.claims_taken
 }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use crate::codec::DecodeError;
 use crate::conflict::Reason;
-use crate::{ClientId, LogId, RequestId, TableId, Time, Version};
+use crate::{ClientId, LogId, NotRedone, RequestId, TableId, Time, Version};
 
 /// The result of anything that Ledgerline does.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -14,7 +14,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// Another commit came first. Redo the work.
-    #[error("conflict with version {version} of table {table}: {reason}")]
+    #[error("conflict with version {version} of table {table}: {reason}{}", why_refused(.not_redone))]
     Conflict {
         /// The table's name.
         table: String,
@@ -22,6 +22,8 @@ pub enum Error {
         version: Version,
         /// What they disagree on.
         reason: Reason,
+        /// For a statement that stands alone: why it was not redone instead.
+        not_redone: Option<NotRedone>,
     },
     /// The commit may or may not be saved. Resolve its id.
     #[error("the outcome of commit {0} is unknown: resolve it before writing the same rows again")]
@@ -68,7 +70,24 @@ pub enum Error {
     },
 }
 
+fn why_refused(why: &Option<NotRedone>) -> String {
+    why.map(|why| format!(". The statement could not be redone, since {why}")).unwrap_or_default()
+}
+
 impl Error {
+    /// A conflict with this version of the table with this name.
+    pub fn conflict(table: impl Into<String>, version: Version, reason: Reason) -> Self {
+        Self::Conflict { table: table.into(), version, reason, not_redone: None }
+    }
+
+    /// Says why a statement was not redone, if this is a conflict that redoing it could have answered.
+    pub fn not_redone(mut self, why: NotRedone) -> Self {
+        if let Self::Conflict { reason, not_redone, .. } = &mut self {
+            *not_redone = Some(why).filter(|_| !reason.is_final());
+        }
+        self
+    }
+
     /// The object at `key` is damaged.
     pub fn corrupt(key: &str, problem: impl fmt::Display) -> Self {
         Self::Corrupt { key: key.to_owned(), problem: problem.to_string() }

@@ -71,11 +71,13 @@ impl Change {
 
     /// What the log holds of it, once its conditions have been met.
     pub(crate) fn accepted(self: &Arc<Self>) -> Arc<Self> {
-        if self.left_out.is_none() && self.guard.is_none() {
+        let has_conditions = self.left_out.is_some() || self.guard.is_some() || self.is_row_by_row;
+        if !has_conditions && self.lock.is_none() {
             return self.clone();
         }
         let keys = self.keys.clone().filter(|_| self.left_out.is_none());
-        Arc::new(Self { left_out: None, guard: None, keys, ..Self::clone(self) })
+        let (left_out, guard, lock, is_row_by_row) = Default::default();
+        Arc::new(Self { left_out, guard, lock, is_row_by_row, keys, ..Self::clone(self) })
     }
 
     /// The fields to which it may give their first values.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
-use crate::{IdSet, Tail, Time, Version};
+use crate::{IdSet, Locking, Tail, Time, Version};
 
 /// A reservation lapses this long after it was last made.
 pub const LEASE: Duration = Duration::from_secs(12);
@@ -19,6 +19,9 @@ pub struct Reservation {
     pub files: IdSet,
     /// A version at which they were live.
     pub seen: Version,
+    /// Present if it has no files, and is about the table's lock instead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lock: Option<Locking>,
 }
 
 /// The reservations whose files are all still live, each with the time at which it lapses.

@@ -7,9 +7,9 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, FileName, Lane, Mark, Part,
-    Position, Question, Record, Refusal, Request, RequestId, Result, Ruling, Segment, Swept, Table,
-    Ticket, Time, TxnId, Undecided, Verdict, pairs,
+    Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, FileName, Lane, Lock, Mark,
+    Part, Position, Question, Record, Refusal, Request, RequestId, Result, Ruling, Segment, Swept,
+    Table, Ticket, Time, TxnId, Undecided, Verdict, pairs,
 };
 
 /// How long past the fence a log remembers an [`Outcome::Recorded`], which no history shows.
@@ -362,6 +362,7 @@ impl State {
 
     /// Bookkeeping is never part of a transaction, so it takes effect without queueing.
     fn apply_bookkeeping(&mut self, action: &Action) {
+        self.table.lock = Lock::after(self.table.lock, action, self.position, self.time);
         match action {
             Action::Change(_) | Action::Nothing => {}
             Action::Checkpoint(checkpoint) => self.checkpoints.push(*checkpoint),

@@ -8,7 +8,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, ColumnId, Commit, Definition, FileId, FileName, Mark, Operation, Pin, Position,
+    Change, ColumnId, Commit, Definition, FileId, FileName, Lock, Mark, Operation, Pin, Position,
     RequestId, Reservations, RowId, Swept, TableId, Time, Version, pairs,
 };
 
@@ -74,6 +74,9 @@ pub struct Table {
     /// The files that compactors are working on.
     #[serde(default, skip_serializing_if = "Reservations::is_empty")]
     pub reserved: Reservations,
+    /// The last lock, unless a record has ended it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lock: Option<Lock>,
     /// The files whose names lie ahead of when they began, each with a time by which it had.
     #[serde(default, with = "pairs", skip_serializing_if = "OrdMap::is_empty")]
     pub redated: OrdMap<FileName, Time>,

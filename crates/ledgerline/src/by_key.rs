@@ -232,7 +232,7 @@ impl Table {
     /// Makes, renews or ends a reservation of [`BACKLOG`]. False if another resolver has it.
     async fn reserve_backlog(&self, id: u64, is_wanted: bool) -> Result<bool> {
         let files = IdSet::from_iter(is_wanted.then_some(BACKLOG));
-        let reserve = Action::Reserve(Reservation { id, files, seen: Version::MAX });
+        let reserve = Action::Reserve(Reservation { id, files, seen: Version::MAX, lock: None });
         Ok(Box::pin(self.lake.writer().record(self.id.into(), reserve)).await?.is_ok())
     }
 }

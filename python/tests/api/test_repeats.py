@@ -50,6 +50,7 @@ def test_an_instance_that_is_shut_out_is_told_which_of_its_batches_were_saved(ta
         with pytest.raises(ll.ConflictError) as refused:
             send(old, sequence)
         assert refused.value.reason == "epoch"
+        assert type(refused.value) is ll.FencedError
     assert ids(table.scan()) == [0, 2, 3]
 
 

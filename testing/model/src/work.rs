@@ -50,7 +50,7 @@ impl Work {
     pub fn write(self, id: RequestId, part: Option<Part>) -> Write {
         let action = match self {
             Self::Reserve(file) => {
-                Action::Reserve(Reservation { id: 1, files: [file].into(), seen: 0 })
+                Action::Reserve(Reservation { id: 1, files: [file].into(), seen: 0, lock: None })
             }
             _ => self.change().map_or(Action::Nothing, |change| Action::Change(change.into())),
         };

@@ -5,6 +5,7 @@
 
 mod claim;
 mod late;
+mod locks;
 mod tactics;
 mod upkeep;
 mod watchdog;
@@ -23,6 +24,7 @@ use ledgerline_log::{Floors, Head, Log};
 use tokio::time::{Instant, timeout};
 
 use self::claim::claim;
+use self::locks::Locks;
 use self::tactics::Move;
 pub use self::tactics::{Orders, Stance, Tactics, write_time};
 use self::upkeep::Upkeep;
@@ -40,6 +42,7 @@ pub struct Committer {
     machine: Machine,
     tactics: Tactics,
     watchdog: Watchdog,
+    locks: Locks,
     upkeep: Upkeep,
     waiters: BTreeMap<Number, Arc<Waiter>>,
     next_number: Number,
@@ -90,6 +93,7 @@ impl Committer {
             machine: Machine::new(process),
             tactics: Tactics::new(writer.objects().clone(), writer.options().is_server),
             watchdog: Watchdog::new(writer),
+            locks: Locks::default(),
             upkeep: Upkeep::default(),
             waiters: BTreeMap::new(),
             next_number: 0,
@@ -145,6 +149,10 @@ impl Committer {
     pub fn advance(&mut self, orders: Orders, notice: impl FnOnce(&State) -> Notice) -> bool {
         self.tactics.obey(orders, !self.waiters.is_empty(), self.writer.is_closing());
         self.watch_parts(orders.is_hub);
+        let lock = self.machine.tip().and_then(|tip| tip.state.table.lock);
+        if self.locks.watch(lock, || self.writer.objects().now()) {
+            self.tactics.try_again();
+        }
         match self.tactics.next_move(&self.machine) {
             Move::Wait => {}
             Move::StopReading => self.reading.iter().for_each(AbortHandle::abort),
@@ -180,12 +188,13 @@ impl Committer {
         let Some(tip) = self.machine.tip() else { return };
         let (objects, notice) = (self.writer.objects(), notice(&tip.state));
         let ready = self.waiters.iter().filter(|(number, _)| !self.fetching.contains(number));
+        let order = self.tactics.order(ready.map(|(number, waiter)| (*number, waiter.part())));
         let (time, latest) = objects.now_and_latest();
         self.tell(Event::Claim(Plan {
             id: objects.env().random(),
             time,
             latest,
-            requests: self.tactics.order(ready.map(|(number, waiter)| (*number, waiter.part()))),
+            requests: self.locks.choose(order, |it| Some(&*self.waiters.get(&it)?.request)),
             holds: self.tactics.wants_to_hold(&tip.state),
             even_if_empty: !notice.cursors.is_empty() || self.tactics.must_write(&self.machine),
             notice,

@@ -44,7 +44,7 @@ pub async fn check_trino(
         let (before, after) = futures::try_join!(before, after)?;
         if before.definition().fields != after.definition().fields {
             let (table, reason) = (table.name().to_owned(), Reason::Definition);
-            return Err(Error::Conflict { table, version, reason }.into());
+            return Err(Error::conflict(table, version, reason).into());
         }
     }
     Ok(Some(opened))

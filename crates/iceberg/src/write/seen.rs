@@ -81,5 +81,5 @@ pub fn check_columns(now: &TableView, wish: &Wish, uploads: &[Upload]) -> Result
         return Ok(());
     }
     let (table, version) = (now.table().name().to_owned(), now.version());
-    Err(Error::Conflict { table, version, reason: Reason::Definition }.into())
+    Err(Error::conflict(table, version, Reason::Definition).into())
 }

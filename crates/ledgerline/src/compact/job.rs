@@ -33,7 +33,7 @@ impl<'a> Job<'a> {
         let id = view.table().lake().logs().objects().env().random();
         let mut files: IdSet = groups.iter().flatten().map(|live| live.id).collect();
         files.optimize();
-        let reservation = Reservation { id, files, seen: view.version() };
+        let reservation = Reservation { id, files, seen: view.version(), lock: None };
         Self { view, settings, groups, reservation, written: AtomicU64::new(0) }
     }
 

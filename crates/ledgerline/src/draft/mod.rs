@@ -187,7 +187,7 @@ impl Draft {
             return Ok(());
         }
         let (table, version) = (self.table.name().to_owned(), view.mark.version);
-        Err(Error::Conflict { table, version, reason: Reason::Definition })
+        Err(Error::conflict(table, version, Reason::Definition))
     }
 
     /// Once the draft has read the table, it writes the columns that it saw.

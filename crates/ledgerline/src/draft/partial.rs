@@ -101,9 +101,7 @@ impl Draft {
 
     fn has_stale_values(&self, error: &Error) -> bool {
         let Error::Conflict { table, reason, .. } = error else { return false };
-        self.may_fill_again()
-            && table == self.table.name()
-            && !matches!(reason, Reason::Epoch | Reason::Sequence)
+        self.may_fill_again() && table == self.table.name() && !reason.is_final()
     }
 }
 

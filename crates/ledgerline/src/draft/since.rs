@@ -63,7 +63,7 @@ impl Draft {
         let view = TableView::new(table.clone(), view);
         if let Some(row) = self.new_row_with_key(&view, from, &near).await? {
             let (table, version) = (table.name().to_owned(), commit_of(&view, from, row).await?);
-            return Err(Error::Conflict { table, version, reason: Reason::SameKey });
+            return Err(Error::conflict(table, version, Reason::SameKey));
         }
         looked.store(view.version(), SeqCst);
         Ok(())

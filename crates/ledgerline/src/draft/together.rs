@@ -123,7 +123,7 @@ pub async fn read_together(cut: &Cut, drafts: &mut [&mut Draft]) -> Result<Optio
         let (draft, missed) = (drafts.iter().find(|draft| draft.table.id == *table)?, (*missed)?);
         let mut apart = all.iter().filter(|(table, _)| !draft.together.contains(table));
         let (table, version) = (draft.table.name().to_owned(), missed.version);
-        let conflict = Error::Conflict { table, version, reason: Reason::ReadChanged };
+        let conflict = Error::conflict(table, version, Reason::ReadChanged);
         apart.any(|(_, mark)| mark.time > missed.time).then_some(conflict)
     });
     let is_by_choice = !all.iter().any(|(table, _)| cut.is_unfitted(*table));

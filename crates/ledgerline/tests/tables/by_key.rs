@@ -184,8 +184,7 @@ async fn an_overwrite_is_refused_only_by_an_upsert_into_its_range_or_out_of_it()
             .await
             .unwrap();
         table.upsert(rows(&[rival])).await.unwrap();
-        let refusal =
-            reason.map(|reason| Error::Conflict { table: "t".into(), version: 3, reason });
+        let refusal = reason.map(|reason| Error::conflict("t", 3, reason));
         assert_eq!(transaction.commit().await.err(), refusal);
         table.resolve().await.unwrap();
         let now = latest(&table).await;

@@ -114,7 +114,7 @@ async fn race(isolation: Isolation, first: &'static str, second: &'static str, i
             assert!(outcomes.contains(&latest(&table).await), "{first} and {second} on {id}");
             return "·".to_owned();
         }
-        Err(Error::Conflict { table, version: 4, reason }) if table == "t" => reason,
+        Err(Error::Conflict { table, version: 4, reason, .. }) if table == "t" => reason,
         Err(error) => panic!("{first} and {second}: {error}"),
     };
     assert_eq!((table.version().await.unwrap(), latest(&table).await), (4, won));
@@ -212,8 +212,7 @@ async fn write_skew(isolation: Isolation) -> Result<()> {
 #[tokio::test(start_paused = true)]
 async fn only_serializable_refuses_write_skew() {
     write_skew(Isolation::WriteSerializable).await.unwrap();
-    let refused =
-        Error::Conflict { table: "a".to_owned(), version: 2, reason: Reason::ReadChanged };
+    let refused = Error::conflict("a", 2, Reason::ReadChanged);
     assert_eq!(write_skew(Isolation::Serializable).await, Err(refused));
 }
 
@@ -225,7 +224,7 @@ async fn a_conflict_in_one_table_saves_nothing_in_another() {
     transaction.join(&a).unwrap().append(rows(&[(7, 70)])).await.unwrap();
     transaction.join(&b).unwrap().update(set("id", "5"), None).await.unwrap();
     b.upsert(rows(&[(5, 50)])).await.unwrap();
-    let refused = Error::Conflict { table: "b".to_owned(), version: 2, reason: Reason::SameKey };
+    let refused = Error::conflict("b", 2, Reason::SameKey);
     assert_eq!(transaction.commit().await, Err(refused));
     assert_eq!(a.append(rows(&[])).await.unwrap().version, 1);
     assert_eq!(latest(&a).await, []);

@@ -514,7 +514,7 @@ async fn a_restore_is_refused_by_the_writes_that_come_while_it_copies() {
                 "alter" => (table.rename_column("age", "years").await, Reason::Definition),
                 _ => (table.append(emails(&["x"])).await, Reason::ReadChanged),
             };
-            Error::Conflict { table: "people".to_owned(), version: saved.unwrap().version, reason }
+            Error::conflict("people", saved.unwrap().version, reason)
         };
         let slow = slow_to_copy(&world, &table);
         let (restored, conflict) = futures::join!(slow.restore(deleted), meanwhile);

@@ -110,7 +110,7 @@ fn replaces(replacer: &Intent, other: &Intent) -> bool {
 /// "Range" and "read" go by bounds, and may refuse a write that would have been safe.
 pub fn refusals(evidence: &Evidence) -> Finding {
     for (write, reply) in evidence.replies() {
-        let Reply::NotSaved(Some(Error::Conflict { table, version, reason })) = reply else {
+        let Reply::NotSaved(Some(Error::Conflict { table, version, reason, .. })) = reply else {
             continue;
         };
         let mut intents = evidence.history.writes[write].intents.iter();

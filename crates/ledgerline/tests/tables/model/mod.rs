@@ -222,7 +222,7 @@ impl Run {
                     }
                 }
                 Err(Error::Expired(_)) if is_late => self.note("a transaction was too late"),
-                Err(Error::Conflict { table, version, reason }) => {
+                Err(Error::Conflict { table, version, reason, .. }) => {
                     let index = NAMES.iter().position(|name| *name == table).unwrap();
                     assert!(version as usize >= parts[&index].version, "it saw that version");
                     assert!(parts[&index].has_read || reason == Reason::Definition, "{reason}");
