@@ -12,12 +12,17 @@ use crate::Writer;
 impl Writer {
     /// The table that has this name now.
     pub async fn table_id(&self, name: &str) -> Result<TableId> {
+        Ok(self.find_table(name).await?.0)
+    }
+
+    /// The same, and whether this call has also brought the table's [`Self::definition`] up to date.
+    pub async fn find_table(&self, name: &str) -> Result<(TableId, bool)> {
         check_name(name)?;
         match self.confirmed_guess(name).await {
-            Ok(Some(table)) => Ok(table),
+            Ok(Some(table)) => Ok((table, true)),
             // The lake log would take a second timeout to say the same.
             Err(error @ Error::Unavailable(_)) => Err(error),
-            _ => self.logs().lake().refresh().await?.state.catalog.table(name),
+            _ => Ok((self.logs().lake().refresh().await?.state.catalog.table(name)?, false)),
         }
     }
 

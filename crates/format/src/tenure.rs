@@ -99,6 +99,15 @@ impl Catalog {
         self.dropped.get(&table).copied().unwrap_or_else(|| self.tenures.since(table))
     }
 
+    /// The last time at which a table had a name: [`Time::MAX`] if it still has.
+    pub fn last_held(&self, name: &str, table: TableId) -> Option<Time> {
+        if self.names.get(name) == Some(&table) {
+            return Some(Time::MAX);
+        }
+        let tenure = self.tenures.ended.iter().rfind(|it| it.table == table && it.name == name)?;
+        Some(Time(tenure.until.0.saturating_sub(1)))
+    }
+
     /// Whether it remembers more names than it always must.
     pub fn has_old_names(&self) -> bool {
         self.tenures.ended.len() > REMEMBERED

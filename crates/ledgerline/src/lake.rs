@@ -17,6 +17,7 @@ use ledgerline_relay::{Network, Router};
 
 use crate::import::Outside;
 use crate::stage::Stager;
+use crate::transaction::Habits;
 use crate::{Commit, CommitId, Error, Result, Rows, Table, TableId, TableOptions, Via};
 
 /// As good as for ever, and still safe to add to a clock.
@@ -145,6 +146,7 @@ struct Shared {
     router: Arc<Router>,
     outside: Outside,
     indexes: Indexes,
+    habits: Habits,
     handle: OnceLock<u64>,
 }
 
@@ -191,8 +193,8 @@ impl Lake {
         let options = ledgerline_commit::Options { timeout, checkpoint_every, is_server: false };
         let logs = Logs::with_observed(objects, manifest_shape, observed);
         let writer = Writer::new(logs, router.clone(), options);
-        let handle = OnceLock::new();
-        Self(Arc::new(Shared { uri, address, writer, router, outside, indexes, handle }))
+        let (habits, handle) = Default::default();
+        Self(Arc::new(Shared { uri, address, writer, router, outside, indexes, habits, handle }))
     }
 
     /// Where it lies, with a trailing slash. Empty for a lake made with [`Self::new`].
@@ -227,6 +229,10 @@ impl Lake {
 
     pub(crate) fn outside(&self) -> &Outside {
         &self.0.outside
+    }
+
+    pub(crate) fn habits(&self) -> &Habits {
+        &self.0.habits
     }
 
     pub(crate) fn indexes(&self) -> &Indexes {

@@ -1,16 +1,23 @@
 //! Writes to several tables that are saved together or not at all.
 
+mod member;
+mod names;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::BoxStream;
 use ledgerline_log::Cut;
 use parking_lot::Mutex;
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 
-use crate::draft::{self, Draft, Keyed, SharedCut, together};
+use self::member::{Blind, Copied, Kept, Made, Member, Terms};
+pub(crate) use self::names::Habits;
+use self::names::Names;
+use crate::alter::is_out_of_date;
+use crate::draft::{self, Draft, SharedCut, together};
 use crate::stage::Stager;
 use crate::{
     Apart, Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Snapshot,
@@ -18,7 +25,7 @@ use crate::{
 };
 
 /// Empty once the transaction has ended.
-type Slot = Arc<tokio::sync::Mutex<Option<Draft>>>;
+type Slot = Arc<tokio::sync::Mutex<Option<Member>>>;
 
 /// Holds no lock and writes to no log until it commits, so dropping it is an abort.
 ///
@@ -29,6 +36,9 @@ pub struct Transaction {
     lake: Lake,
     isolation: Isolation,
     cut: SharedCut,
+    names: Arc<Names>,
+    /// Whether a snapshot has fixed its versions.
+    is_of_snapshot: bool,
     /// None once it has ended.
     tables: Arc<Mutex<Option<BTreeMap<TableId, Slot>>>>,
 }
@@ -37,14 +47,16 @@ impl Lake {
     /// Begins a transaction. Makes no request. A table's own isolation applies if it is stricter.
     pub fn transaction(&self, isolation: Isolation) -> Transaction {
         let tables = Arc::new(Mutex::new(Some(BTreeMap::new())));
-        Transaction { lake: self.clone(), isolation, cut: SharedCut::default(), tables }
+        let (cut, names) = Default::default();
+        Transaction { lake: self.clone(), isolation, cut, names, is_of_snapshot: false, tables }
     }
 }
 
 impl Snapshot {
     /// Begins a transaction that reads these tables at these versions.
     pub async fn transaction(&self, isolation: Isolation) -> Result<Transaction> {
-        let (transaction, views) = (self.lake.transaction(isolation), self.tables.values());
+        let transaction = Transaction { is_of_snapshot: true, ..self.lake.transaction(isolation) };
+        let views = self.tables.values();
         let tables = views.clone().map(|view| transaction.join(view.table()));
         let tables = tables.collect::<Result<Vec<_>>>()?;
         let mut held = drafts_of(&tables).await?;
@@ -70,23 +82,42 @@ impl Transaction {
         &self.lake
     }
 
-    /// A table within the transaction. Only the first call makes a request.
+    /// A table within the transaction. A name keeps its table until the transaction ends.
     pub async fn table(&self, name: &str) -> Result<TransactionTable> {
-        self.join(&self.lake.table_in(self.cut.get(&self.lake).await?, name)?)
+        let (id, is_described) = Box::pin(self.names.find(&self.lake, &self.cut, name)).await?;
+        let table = self.join(&self.lake.table_by_id(id, name))?;
+        // One that is in use has no need of this, and its user may be the caller.
+        if let Some(member) = table.slot.try_lock().ok().as_deref_mut().and_then(Option::as_mut) {
+            member.is_checked |= is_described && !member.has_kept();
+        }
+        Ok(table)
     }
 
-    /// Like [`Self::table`], for one that is open already. Adding staged rows then reads no log.
+    /// Looks up these tables and their columns all at once, for the writes that are to come. Those
+    /// meet any error for themselves.
+    pub async fn open(&self, names: &[String]) {
+        join_all(names.iter().map(async |name| self.table(name).await?.schema().await)).await;
+    }
+
+    /// Like [`Self::table`], for one that is open already. Writes that read nothing then read no log.
     pub fn join(&self, table: &Table) -> Result<TransactionTable> {
         if table.lake.address() != self.lake.address() {
             return Err(invalid("a transaction cannot span two lakes"));
         }
-        let (token, since) = (table.token.clone(), table.since);
+        let terms = Terms { token: table.token.clone(), since: table.since };
         let table = self.lake.table_by_id(table.id, table.name());
-        let draft = || Some(Draft::new(&table, Some(self.cut.clone()), self.isolation));
+        let draft = || Draft::new(&table, Some(self.cut.clone()), self.isolation);
         let mut tables = self.tables.lock();
         let slot = tables.as_mut().ok_or_else(ended)?.entry(table.id);
-        let slot = slot.or_insert_with(|| Arc::new(draft().into())).clone();
-        Ok(TransactionTable { table, slot, token, since })
+        let slot =
+            slot.or_insert_with(|| Arc::new(Some(Member::new(&table, draft())).into())).clone();
+        Ok(TransactionTable {
+            table,
+            slot,
+            terms,
+            cut: self.cut.clone(),
+            names: self.names.clone(),
+        })
     }
 
     /// The views of these tables, as one snapshot: no commit is in them without those before it.
@@ -94,6 +125,9 @@ impl Transaction {
     /// That cannot be if it has read two of them apart, and they changed in between, or if one would
     /// have to lack a commit that may be older than the transaction. Then it gives what it read, and says so.
     pub async fn views(&self, names: &[String]) -> Result<(Vec<TableView>, Option<Apart>)> {
+        if names.is_empty() {
+            return Ok((Vec::new(), None));
+        }
         self.cut_for(names).await?;
         let tables = try_join_all(names.iter().map(|name| self.table(name))).await?;
         let apart = self.fix_versions(&tables).await?;
@@ -129,15 +163,15 @@ impl Transaction {
     /// Chooses the versions of these tables now, so that [`Self::views`] finds them one snapshot
     /// even if they are used apart meanwhile. This is no read of them. A missing one is passed over.
     pub async fn expect(&self, names: &[String]) -> Result<()> {
-        let cut = self.cut_for(names).await?;
-        let found = names.iter().filter_map(|name| self.lake.table_in(cut, name).ok());
-        let tables = found.map(|table| self.join(&table)).collect::<Result<Vec<_>>>()?;
+        self.cut_for(names).await?;
+        let found = join_all(names.iter().map(|name| self.table(name))).await;
+        let tables = Vec::from_iter(found.into_iter().flatten());
         self.fix_versions(&tables).await.map(drop)
     }
 
     async fn cut_for(&self, names: &[String]) -> Result<&Cut> {
-        let is_new = self.tables.lock().as_ref().is_some_and(BTreeMap::is_empty);
-        self.cut.get_for(&self.lake, if is_new && names.len() > 1 { names } else { &[] }).await
+        let are_several = !self.is_of_snapshot && names.len() > 1;
+        self.cut.get_for(&self.lake, if are_several { names } else { &[] }).await
     }
 
     async fn fix_versions(&self, tables: &[TransactionTable]) -> Result<Option<Apart>> {
@@ -152,7 +186,7 @@ impl Transaction {
     /// Two that were opened by one name, before and after a rename, are each given as `name@id`.
     /// A serializable transaction that only read several tables conflicts if what it read has changed.
     pub async fn commit(&self) -> Result<BTreeMap<String, Commit>> {
-        let commits = draft::commit(self.end().await?).await?;
+        let commits = commit_members(self.end().await?).await?;
         let label = |table: &Table| {
             let is_twin = |other: &Table| other.name == table.name && other.id != table.id;
             match commits.iter().any(|(other, _)| is_twin(other)) {
@@ -168,14 +202,28 @@ impl Transaction {
         drop(self.end().await);
     }
 
-    async fn end(&self) -> Result<Vec<Draft>> {
+    async fn end(&self) -> Result<Vec<Member>> {
         let tables = self.tables.lock().take().ok_or_else(ended)?;
-        let mut drafts = Vec::new();
+        self.names.end(&self.lake);
+        let mut members = Vec::new();
         for slot in tables.into_values() {
-            drafts.extend(slot.lock().await.take());
+            members.extend(slot.lock().await.take());
         }
-        Ok(drafts)
+        Ok(members)
     }
+}
+
+/// Commits their drafts, and again if some of the writes went by columns that were out of date.
+async fn commit_members(mut members: Vec<Member>) -> Result<Vec<(Table, Commit)>> {
+    if members.iter().any(Member::has_kept) {
+        let first = draft::commit(members.iter().map(|it| it.draft.clone()).collect()).await;
+        if !first.as_ref().is_err_and(is_out_of_date)
+            || !try_join_all(members.iter_mut().map(Member::settle)).await?.contains(&true)
+        {
+            return first;
+        }
+    }
+    draft::commit(members.into_iter().map(|it| it.draft).collect()).await
 }
 
 fn ended() -> Error {
@@ -187,8 +235,9 @@ fn ended() -> Error {
 pub struct TransactionTable {
     table: Table,
     slot: Slot,
-    token: Option<Token>,
-    since: Option<Version>,
+    terms: Terms,
+    cut: SharedCut,
+    names: Arc<Names>,
 }
 
 impl TransactionTable {
@@ -199,18 +248,18 @@ impl TransactionTable {
 
     /// A handle whose writes make the whole transaction apply exactly once.
     pub fn once(&self, token: Token) -> Self {
-        Self { token: Some(token), ..self.clone() }
+        Self { terms: Terms { token: Some(token), ..self.terms }, ..self.clone() }
     }
 
     /// A handle whose changes by key have the transaction refused if what it writes to this table
     /// has changed after `version`.
     pub fn since(&self, version: Version) -> Self {
-        Self { since: Some(version), ..self.clone() }
+        Self { terms: Terms { since: Some(version), ..self.terms.clone() }, ..self.clone() }
     }
 
     /// The columns that its writes go by. Unlike [`Self::view`], this is no read of the table.
     pub async fn schema(&self) -> Result<SchemaRef> {
-        self.draft().await?.schema().await
+        Ok(self.stager().await?.shape.schema().clone())
     }
 
     /// The table with the transaction's writes so far.
@@ -235,9 +284,7 @@ impl TransactionTable {
 
     /// Adds rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<()> {
-        let rows = rows.into();
-        let stage = async { self.stager().await?.stage(rows, |_, _| Ok(())).await };
-        self.write(async { self.add(vec![stage.await?]).await }).await
+        self.write(self.write_blind(Blind::Append, rows.into())).await
     }
 
     /// Adds staged rows. Makes a request only to look for files that another handle uploaded.
@@ -250,49 +297,63 @@ impl TransactionTable {
     /// A repeat that can no longer be made adds no rows, and its commit gets the first answer.
     async fn write(&self, write: impl Future<Output = Result<()>>) -> Result<()> {
         let made = Box::pin(write).await;
-        match self.table.is_late_repeat(self.token.as_ref(), &made).await? {
+        match self.table.is_late_repeat(self.terms.token.as_ref(), &made).await? {
             true => self.add(Vec::new()).await,
             false => made,
         }
     }
 
     async fn add(&self, staged: Vec<Staged>) -> Result<()> {
-        let mut draft = self.draft_to_write().await?;
-        draft.add(staged).map(|()| draft.set_token(self.token.as_ref()))
+        let kept = Some(Kept::Staged(staged.clone()));
+        self.member().await?.add(Made::Files(staged), &self.terms, kept).await
+    }
+
+    /// Goes by the last definition seen, if it can keep the rows in case that is out of date.
+    async fn write_blind(&self, how: Blind, mut rows: Rows) -> Result<()> {
+        self.member().await?.draft.check_token(self.terms.token.as_ref())?;
+        if self.member().await?.may_keep() {
+            let copied;
+            (rows, copied) = Copied::of(rows).await?;
+            if let Some(copied) = copied {
+                let stager = self.member().await?.draft.stager().await?;
+                let logs = self.table.lake.logs();
+                let now = logs.objects().now().max(logs.observed().newest());
+                let made = how.stage(stager, rows).await?;
+                let kept = Some(Kept::Rows(how.clone(), copied.clone(), now));
+                let added = self.member().await?.add(made, &self.terms, kept).await;
+                if !added.as_ref().is_err_and(is_out_of_date) {
+                    return added;
+                }
+                rows = copied.rows()?;
+            }
+        }
+        let made = how.stage(self.stager().await?, rows).await?;
+        self.member().await?.add(made, &self.terms, None).await
     }
 
     /// Writes rows in place of those with the same keys.
     ///
     /// It conflicts with other changes of those keys only if the transaction reads this table.
     pub async fn upsert(&self, rows: impl Into<Rows>) -> Result<()> {
-        self.change_by_key(Keyed::Upsert, rows.into()).await
+        self.write(self.write_blind(Blind::Upsert, rows.into())).await
     }
 
     /// Deletes the rows with these keys.
     pub async fn delete_keys(&self, keys: impl Into<Rows>) -> Result<()> {
-        self.change_by_key(Keyed::Delete, keys.into()).await
+        self.write(self.write_blind(Blind::Delete, keys.into())).await
     }
 
     /// Upserts rows, and deletes the keys of those in which the column `deleted` is true.
     pub async fn apply(&self, rows: impl Into<Rows>, deleted: Option<&str>) -> Result<()> {
-        self.change_by_key(Keyed::Apply { deleted }, rows.into()).await
-    }
-
-    async fn change_by_key(&self, how: Keyed<'_>, rows: Rows) -> Result<()> {
-        let write = async {
-            let written = how.stage(self.stager().await?, rows).await?;
-            let mut draft = self.draft_to_write().await?;
-            let changed = draft.add_by_key(written, self.since).await;
-            changed.map(|()| draft.set_token(self.token.as_ref()))
-        };
-        self.write(write).await
+        let how = Blind::Apply { deleted: deleted.map(str::to_owned) };
+        self.write(self.write_blind(how, rows.into())).await
     }
 
     /// Deletes the rows for which a condition is true.
     pub async fn delete(&self, filter: Expression) -> Result<()> {
         let write = async {
             let mut draft = self.draft_to_write().await?;
-            draft.delete(filter).await.map(|()| draft.set_token(self.token.as_ref()))
+            draft.delete(filter).await.map(|()| draft.set_token(self.terms.token.as_ref()))
         };
         self.write(write).await
     }
@@ -305,7 +366,7 @@ impl TransactionTable {
     ) -> Result<()> {
         let write = async {
             let mut draft = self.draft_to_write().await?;
-            draft.update(values, filter).await.map(|()| draft.set_token(self.token.as_ref()))
+            draft.update(values, filter).await.map(|()| draft.set_token(self.terms.token.as_ref()))
         };
         self.write(write).await
     }
@@ -317,7 +378,10 @@ impl TransactionTable {
             let range = self.draft_to_write().await?.view().await?.predicate(filter)?;
             let staged = self.stager().await?.stage_within(range.as_ref(), rows).await?;
             let mut draft = self.draft_to_write().await?;
-            draft.overwrite_with(staged, range).await.map(|()| draft.set_token(self.token.as_ref()))
+            draft
+                .overwrite_with(staged, range)
+                .await
+                .map(|()| draft.set_token(self.terms.token.as_ref()))
         };
         self.write(write).await
     }
@@ -325,21 +389,33 @@ impl TransactionTable {
     /// Takes away rows by their ids and writes others, all or none. Counts the rows affected.
     pub async fn edit(&self, how: Editing, edits: BoxStream<'_, Result<Edit>>) -> Result<u64> {
         let mut draft = self.draft_to_write().await?;
-        draft.edit_rows(how, edits).await.inspect(|_| draft.set_token(self.token.as_ref()))
+        draft.edit_rows(how, edits).await.inspect(|_| draft.set_token(self.terms.token.as_ref()))
     }
 
     /// The draft is free while rows are staged, since the code that makes them may use this table.
     async fn stager(&self) -> Result<Stager> {
-        self.draft_to_write().await?.stager().await
+        let mut member = self.member().await?;
+        if member.has_kept() || !member.is_checked && !member.draft.has_read() {
+            member.check().await?;
+        }
+        member.draft.stager().await
     }
 
-    async fn draft(&self) -> Result<MappedMutexGuard<'_, Draft>> {
+    async fn member(&self) -> Result<MappedMutexGuard<'_, Member>> {
         MutexGuard::try_map(self.slot.lock().await, Option::as_mut).map_err(|_| ended())
+    }
+
+    /// For whatever reads the table.
+    async fn draft(&self) -> Result<MappedMutexGuard<'_, Draft>> {
+        let mut member = self.member().await?;
+        Box::pin(self.names.check(&self.table.lake, &self.cut)).await?;
+        member.settle().await?;
+        Ok(MappedMutexGuard::map(member, |member| &mut member.draft))
     }
 
     async fn draft_to_write(&self) -> Result<MappedMutexGuard<'_, Draft>> {
         let draft = self.draft().await?;
-        draft.check_token(self.token.as_ref())?;
+        draft.check_token(self.terms.token.as_ref())?;
         Ok(draft)
     }
 }

@@ -69,17 +69,26 @@ impl Script {
 
     /// A write is refused if its tables were first used apart and changed in between, as busy ones
     /// always have. So those that a transaction's writes will read together are fixed at its start.
+    /// The tables of its inserts are looked up then too, all at once.
     async fn look_ahead(&mut self, session: &Session) {
         let has_looked = replace(&mut self.has_looked_ahead, session.transaction().is_some());
         let Some(transaction) = session.transaction().filter(|_| !has_looked) else { return };
         let is_part = |it: &&Statement| !matches!(it.kind, Kind::Commit | Kind::Rollback);
         let rest = self.statements.iter().take_while(is_part);
         let writes = rest.filter(|statement| may_write(statement));
+        let targets = writes.clone().filter_map(|statement| match &statement.kind {
+            Kind::Insert(insert) => Some(insert.table.clone()),
+            _ => None,
+        });
+        let targets = Vec::from_iter(BTreeSet::from_iter(targets));
         let names = BTreeSet::from_iter(writes.filter_map(|it| it.wanted.together()).flatten());
         let names = Vec::from_iter(names.into_iter().cloned());
         if !names.is_empty() {
             // Each statement still checks its own tables, and meets any error for itself.
             let _ = transaction.expect(&names).await;
+        }
+        if targets.len() > 1 {
+            transaction.open(&targets).await;
         }
     }
 

@@ -15,7 +15,6 @@ pub mod together;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
 use ledgerline_data::Keys;
 use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet, LogId};
 use ledgerline_log::{Cut, View};
@@ -23,13 +22,14 @@ use tokio::sync::OnceCell;
 
 pub use commit::{commit, commit_one};
 pub use keyed::Keyed;
+pub(crate) use keyed::KeyedWrite;
 use partial::Given;
 
 use crate::stage::{MOST_LISTED_KEYS, Stager};
 use crate::view::{Overlay, Reads};
 use crate::{
-    Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Staged, Table, TableId, TableView,
-    Target, Token, Version, invalid,
+    Definition, Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Staged, Table,
+    TableId, TableView, Target, Token, Version, invalid,
 };
 
 /// The instant at which a transaction sees the lake, fixed by the first to ask.
@@ -37,6 +37,11 @@ use crate::{
 pub struct SharedCut(Arc<OnceCell<Cut>>);
 
 impl SharedCut {
+    /// None until something has asked.
+    pub fn fixed(&self) -> Option<&Cut> {
+        self.0.get()
+    }
+
     pub async fn get(&self, lake: &Lake) -> Result<&Cut> {
         let cut = self.0.get_or_try_init(|| lake.logs().cut());
         lake.logs().objects().in_time_at(LogId::Lake, cut).await
@@ -121,6 +126,20 @@ impl Draft {
         Self { token: table.token.clone(), ..Self::new(table, None, Isolation::default()) }
     }
 
+    /// A new draft of the same table, in the same transaction.
+    pub fn emptied(&self) -> Self {
+        Self::new(&self.table, self.cut.clone(), self.isolation)
+    }
+
+    /// Whether it has no write, and is bound to no version.
+    pub fn is_untouched(&self) -> bool {
+        self.operation.is_none() && self.start.is_none() && !self.has_read()
+    }
+
+    pub fn has_read(&self) -> bool {
+        self.base.is_some()
+    }
+
     pub fn check_token(&self, token: Option<&Token>) -> Result<()> {
         match (&self.token, token) {
             (Some(first), Some(second)) if first != second => {
@@ -173,6 +192,12 @@ impl Draft {
         Ok(view)
     }
 
+    /// Whether a definition would read its writes as they were meant.
+    pub fn fits(&self, definition: &Definition) -> bool {
+        let files = self.overlay.added.iter().map(|live| &live.file);
+        all_fit(definition, files, self.unread.iter().map(|(_, revision)| *revision))
+    }
+
     /// Fails unless a version would read these files, and keys of these revisions, as they were meant.
     fn check_fit<'a>(
         &self,
@@ -180,10 +205,7 @@ impl Draft {
         files: impl IntoIterator<Item = &'a DataFile>,
         keys: impl IntoIterator<Item = u32>,
     ) -> Result<()> {
-        let definition = &view.definition;
-        let fits =
-            |file: &DataFile| file.revision <= definition.revision && definition.accepts(file);
-        if files.into_iter().all(fits) && keys.into_iter().all(|it| definition.accepts_keys(it)) {
+        if all_fit(&view.definition, files, keys) {
             return Ok(());
         }
         let (table, version) = (self.table.name().to_owned(), view.mark.version);
@@ -192,16 +214,8 @@ impl Draft {
 
     /// Once the draft has read the table, it writes the columns that it saw.
     pub(crate) async fn stager(&self) -> Result<Stager> {
-        // A lone write is made again if its columns were out of date. A transaction cannot be.
-        if self.cut.is_some() && self.base.is_none() && self.operation.is_none() {
-            self.table.lake.writer().latest_definition(self.table.id).await?;
-        }
         let seen = self.base.as_ref().map(|base| base.definition.clone());
         Stager::new(&self.table, seen.map(ledgerline_data::Shape::new)).await
-    }
-
-    pub async fn schema(&self) -> Result<SchemaRef> {
-        Ok(self.stager().await?.shape.schema().clone())
     }
 
     pub fn add(&mut self, staged: Vec<Staged>) -> Result<()> {
@@ -235,4 +249,13 @@ impl Draft {
             added.push(LiveFile { id: first_row, first_row, file });
         }
     }
+}
+
+fn all_fit<'a>(
+    definition: &Definition,
+    files: impl IntoIterator<Item = &'a DataFile>,
+    keys: impl IntoIterator<Item = u32>,
+) -> bool {
+    let fits = |file: &DataFile| file.revision <= definition.revision && definition.accepts(file);
+    files.into_iter().all(fits) && keys.into_iter().all(|it| definition.accepts_keys(it))
 }

@@ -18,6 +18,7 @@ mod model;
 mod requests;
 mod short_lived;
 mod since;
+mod transactions;
 mod upkeep;
 mod wide;
 

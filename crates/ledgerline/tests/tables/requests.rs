@@ -67,20 +67,18 @@ async fn a_transaction_that_only_adds_staged_rows_reads_nothing_before_its_commi
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_transaction_that_only_appends_reads_the_table_s_head_once() {
+async fn a_transaction_that_only_writes_reads_nothing_before_its_commit() {
     let world = World::new(1);
     let table = warm(&world, "t").await;
-    let look = trace(&world, table.definition()).await;
     let transaction = table.lake().transaction(Isolation::Serializable);
     let joined = transaction.join(&table).unwrap();
-    let first = trace(&world, joined.append(rows(&[(1, 10)]))).await;
-    let home = format!("tables/{}/", table.id());
-    let reads = ["log/", "end", "floor/"].map(|it| count(&first, Verb::Get, &(home.clone() + it)));
-    let reads: usize = reads.iter().sum();
-    assert!(reads <= look.len(), "{first:?}");
-    assert_eq!((first.len() - reads, count(&first, Verb::Put, "/data/")), (1, 1));
-    let second = trace(&world, joined.append(rows(&[(2, 20)]))).await;
-    assert_eq!((second.len(), count(&second, Verb::Put, "/data/")), (1, 1));
+    let writes = async {
+        joined.append(rows(&[(1, 10)])).await?;
+        joined.upsert(rows(&[(2, 20)])).await?;
+        joined.delete_keys(rows(&[(5, 0)])).await
+    };
+    let trace = trace(&world, writes).await;
+    assert_eq!((trace.len(), count(&trace, Verb::Put, "/data/")), (2, 2), "{trace:?}");
 }
 
 #[tokio::test(start_paused = true)]
