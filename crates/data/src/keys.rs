@@ -235,6 +235,11 @@ impl Keys {
         Self { hashes, starts, prefix_bits, filter, bounds: Bounds::default(), span: None }
     }
 
+    /// The same keys, whose columns are known to lie within these bounds.
+    pub fn within(self, bounds: Bounds) -> Self {
+        Self { bounds, ..self }
+    }
+
     /// A filter that every row with one of these keys meets.
     pub fn filter(&self) -> &Filter {
         &self.filter

@@ -15,6 +15,7 @@ mod define;
 mod encode;
 pub mod evolve;
 pub mod extension;
+pub mod filters;
 mod footer;
 mod guess;
 mod ids;

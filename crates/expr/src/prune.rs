@@ -5,11 +5,10 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, Like, Operator, TryCast};
-use ledgerline_data::{MOST_RANGES, Shape, apply_transform, cover, leaf_type, value_at, widens};
-use ledgerline_format::{Field, Filter, Transform, Type, Value};
+use ledgerline_data::filters::{all, any, between, equals};
+use ledgerline_data::{MOST_RANGES, Shape, cover, leaf_type, value_at, widens};
+use ledgerline_format::{Field, Filter, Type, Value};
 
-/// A filter may go into the log, and is tested against every file, so it must stay small.
-const MOST_TERMS: usize = 1024;
 const DEEPEST: usize = 24;
 
 /// A filter that every row for which `expr` is true meets. `expr`'s types must be settled.
@@ -22,50 +21,6 @@ pub fn filter_against(shape: &Shape, expr: &Expr) -> Filter {
     let columns = expr.column_refs().into_iter().filter_map(|c| shape.column(&c.name).ok());
     let nulls = columns.map(|field| Filter::Null(field.id));
     any(nulls.chain([Pruner { shape, depth: 0 }.rows_where(expr, false)]))
-}
-
-/// The rows in which a column has this value. Names the bucket, if the column is bucketed.
-pub fn equals(shape: &Shape, field: &Field, value: &Value) -> Filter {
-    let partitions = shape.definition().partition_by.iter();
-    let buckets = partitions
-        .filter(|p| p.source == field.id && matches!(p.transform, Transform::Bucket(_)))
-        .filter_map(|p| {
-            let bucket = apply_transform(p.transform, &field.kind, value.into())?;
-            Some(Filter::equals(p.id, Value::Int(bucket)))
-        });
-    all([between(field, Included(value.clone()), Included(value.clone()))]
-        .into_iter()
-        .chain(buckets))
-}
-
-fn all(parts: impl IntoIterator<Item = Filter>) -> Filter {
-    let (parts, mut room) = (parts.into_iter().filter(|part| *part != Filter::ALL), MOST_TERMS);
-    let fits = |part: &Filter| room.checked_sub(terms(part)).map(|left| room = left).is_some();
-    let parts: Vec<_> = parts.filter(fits).collect();
-    <[_; 1]>::try_from(parts).map_or_else(Filter::And, |[only]| only)
-}
-
-fn any(parts: impl IntoIterator<Item = Filter>) -> Filter {
-    let parts: Vec<_> = parts.into_iter().collect();
-    let is_vague =
-        parts.contains(&Filter::ALL) || parts.iter().map(terms).sum::<usize>() > MOST_TERMS;
-    if is_vague { Filter::ALL } else { Filter::Or(parts) }
-}
-
-fn terms(filter: &Filter) -> usize {
-    match filter {
-        Filter::And(parts) | Filter::Or(parts) => parts.iter().map(terms).sum(),
-        Filter::Null(_) | Filter::Between(..) => 1,
-    }
-}
-
-/// SQL holds the two zeros equal, and bounds do not, so a range that ends at zero takes in both.
-fn between(field: &Field, low: Bound<Value>, high: Bound<Value>) -> Filter {
-    let end = |end: Bound<Value>, zero: f64| match end {
-        Included(Value::Float(0.0)) | Excluded(Value::Float(0.0)) => Included(Value::Float(zero)),
-        other => other,
-    };
-    Filter::Between(field.id, end(low, -0.0), end(high, 0.0))
 }
 
 #[derive(Clone, Copy)]

@@ -206,6 +206,7 @@ fn check_queue(
 
 fn may_repeat(mine: &Change, theirs: &Change) -> bool {
     matches!((&mine.token, &theirs.token), (Some(a), Some(b)) if a.name == b.name)
+        || matches!((&mine.offsets, &theirs.offsets), (Some(a), Some(b)) if a.depends_on(b))
         || share_a_name(mine, theirs)
 }
 
@@ -222,6 +223,7 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     require(!is_barred, Refusal::Withdrawn)?;
     let Some(definition) = &table.definition else {
         require(change.operation == Operation::Create, Refusal::NoTable)?;
+        table.check_offsets(change)?;
         // Cleanup fences a log that has no table only when it is about to erase the folder.
         return require(state.fence.stamp == Time::default(), Refusal::BehindFence);
     };
@@ -239,6 +241,7 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     if let Operation::Restore(version) = change.operation {
         require(is_readable(state, version), Refusal::NotRetained(version))?;
     }
+    table.check_offsets(change)?;
     if let Some(version) = change.resolves {
         // The rows that another has marked since may be compacted away, and must not die twice.
         let outrun = Refusal::Conflict(table.last_resolve, Reason::SameRow);

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::layout::{self, Area};
 use crate::{
     Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut,
-    List, Position, RequestId, RowId, SetEdit, Table, TableId, Time, Version,
+    List, Offsets, Position, RequestId, RowId, SetEdit, Table, TableId, Time, Version,
 };
 
 /// Where a data file lies.
@@ -237,6 +237,9 @@ pub struct Change {
     /// Makes the change exactly-once for a named writer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token: Option<Token>,
+    /// Moves a writer's offsets. It is refused unless they stand where it says.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub offsets: Option<Arc<Offsets>>,
     /// Remembered as the name of a new file is, so that a repeat is known even if it adds none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<FileName>,

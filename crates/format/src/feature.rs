@@ -8,8 +8,11 @@ use crate::{Definition, Error, Result};
 /// A reader feature: some field holds UUIDs.
 pub const UUID: &str = "uuid";
 
+/// A writer feature: the table holds its writers' offsets.
+pub const OFFSETS: &str = "offsets";
+
 /// The features that this release knows.
-const KNOWN: &[&str] = &[UUID];
+const KNOWN: &[&str] = &[UUID, OFFSETS];
 
 /// The features that a request's writer knows. A request that names none has the default.
 ///

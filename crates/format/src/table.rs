@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Change, ColumnId, Commit, Definition, FileId, FileName, Lock, Mark, Operation, Pin, Position,
-    RequestId, Reservations, RowId, Swept, TableId, Time, Version, pairs,
+    RequestId, Reservations, RowId, SavedOffsets, Swept, TableId, Time, Version, pairs,
 };
 
 /// What a table remembers of a named writer.
@@ -65,6 +65,9 @@ pub struct Table {
     pub unfilled: OrdSet<ColumnId>,
     /// The named writers.
     pub streams: OrdMap<String, Stream>,
+    /// The writers' places in their sources.
+    #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
+    pub offsets: SavedOffsets,
     /// The pins in force, by id.
     #[serde(with = "pairs")]
     pub pins: OrdMap<u64, Pin>,
@@ -130,8 +133,8 @@ impl Table {
 
     /// Leaves out what grows with the number of writers. Replay only adds to those maps.
     pub(crate) fn abridged(&self) -> Self {
-        let (streams, origins, barred) = Default::default();
-        Self { streams, origins, barred, ..self.clone() }
+        let (streams, offsets, origins, barred) = Default::default();
+        Self { streams, offsets, origins, barred, ..self.clone() }
     }
 
     /// Gives a change its version, time and ids.
@@ -185,6 +188,7 @@ impl Table {
             stream.request = Some(request);
             stream.saved_by = Some(token.epoch);
         }
+        change.offsets.iter().for_each(|offsets| self.move_offsets(offsets));
         if !change.is_blind() {
             self.last_rewrite = version;
         }

@@ -32,6 +32,7 @@ mod alter;
 mod by_key;
 mod changes;
 mod compact;
+mod destination;
 mod draft;
 mod edit;
 mod history;
@@ -44,7 +45,9 @@ mod pins;
 mod restore;
 mod scan;
 mod settings;
+mod simple;
 mod snapshot;
+mod split;
 mod stage;
 mod table;
 mod transaction;
@@ -55,6 +58,7 @@ mod writers;
 pub use arrow;
 pub use changes::Changes;
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
+pub use destination::Destination;
 pub use draft::omissions::Missing;
 pub use draft::together::Apart;
 pub use edit::{Edit, Editing};
@@ -72,8 +76,8 @@ pub use ledgerline_data::{
 };
 pub use ledgerline_format::conflict::Reason;
 pub use ledgerline_format::{
-    Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Operation, Result, TableId,
-    Time, Token, Version,
+    Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Move, Offsets, Operation,
+    Result, TableId, Time, Token, Version,
 };
 pub use ledgerline_log::Target;
 pub use ledgerline_relay::Via;
@@ -81,7 +85,9 @@ pub use maintain::{MaintainReport, Maintainer};
 pub use pins::Pin;
 pub use scan::{Scan, ScanOptions};
 pub use settings::Settings;
+pub use simple::{Comparison, Where};
 pub use snapshot::Snapshot;
+pub use split::Split;
 pub use stage::Staged;
 pub use table::{Commit, Table};
 pub use transaction::{Transaction, TransactionTable};

@@ -9,7 +9,9 @@ use ledgerline_data::{Batches, KeyCollector, Keys, Predicate, Reader, slices};
 use ledgerline_format::Filter;
 
 use crate::view::filter_of;
-use crate::{Expression, LiveFile, Plan, Result, Rows, TableView, Target, Version, invalid};
+use crate::{
+    Expression, LiveFile, Plan, Result, Rows, Split, TableView, Target, Version, invalid, simple,
+};
 
 /// What to read. The default is every row and column of the latest version.
 #[derive(Clone, Debug, Default)]
@@ -120,6 +122,17 @@ impl Scan {
     /// Those files, with the rows to leave out of them.
     pub async fn plan(&self) -> Result<Plan> {
         self.view.plan(&self.filter).await
+    }
+
+    /// Cuts it into parts that read about `target_bytes` of files each, for workers to read.
+    /// Together they give its rows. Its condition must be a [`Where`](crate::Where), if it has one.
+    pub async fn splits(&self, target_bytes: u64) -> Result<Vec<Split>> {
+        if self.keys.is_some() {
+            return Err(invalid("the rows of a get cannot be cut into splits: use a scan"));
+        }
+        let test = self.predicate.as_ref().map(simple::sendable).transpose()?;
+        let plan = self.view.plan_by_ids(&self.filter).await?;
+        Ok(Split::cut(&self.view, self.schema(), test, plan, target_bytes))
     }
 
     /// How many rows it gives. Reads only the files whose bounds leave that open.

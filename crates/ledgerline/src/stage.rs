@@ -12,13 +12,14 @@ use ledgerline_format::{DataFile, KeySet, Location};
 use serde::{Deserialize, Serialize};
 
 use crate::draft::omissions::{Missing, Omissions, loosened};
+use crate::draft::staged::StagedKeys;
 use crate::{Result, Rows, Table, TableId, invalid};
 
 const LOOKS_AT_ONCE: usize = 64;
 /// An append lists its keys up to this many. Every reader fetches them, so they must be a small part of it.
 pub(crate) const MOST_LISTED_KEYS: usize = 16;
 
-/// Files that are ready to be committed to one table, once.
+/// An append or a change by key that is ready to be committed to one table, once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Staged {
     /// The table.
@@ -31,11 +32,24 @@ pub struct Staged {
     /// The keys of their rows, if the table has a key and they are few.
     #[serde(default)]
     pub keys: Option<KeySet>,
+    /// Present if it is a change by key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) by_key: Option<StagedKeys>,
 }
 
-codec::kinds!(b'W' => Staged);
+/// A change by key has a kind of its own, so that no older release takes it for an append.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct StagedChanges(Staged);
+
+codec::kinds!(b'W' => Staged, b'w' => StagedChanges);
 
 impl Staged {
+    /// Files that this table's handle has uploaded.
+    pub(crate) fn of(table: &Table, files: Vec<DataFile>) -> Self {
+        Self { table: table.id, files, by: Some(table.lake.handle()), keys: None, by_key: None }
+    }
+
     /// How many rows it holds.
     pub fn rows(&self) -> u64 {
         self.files.iter().map(|file| file.rows).fold(0, u64::saturating_add)
@@ -43,12 +57,19 @@ impl Staged {
 
     /// A form to send to the process that commits.
     pub fn to_bytes(&self) -> Bytes {
-        codec::encode(self)
+        match self.by_key {
+            Some(_) => codec::encode(&StagedChanges(self.clone())),
+            None => codec::encode(self),
+        }
     }
 
     /// Reads what [`Self::to_bytes`] gave.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        codec::decode(bytes).map_err(|error| invalid(format!("this is no staged write: {error}")))
+        let decoded = match codec::decode(bytes) {
+            Err(codec::DecodeError::WrongKind) => codec::decode(bytes).map(|StagedChanges(it)| it),
+            decoded => decoded,
+        };
+        decoded.map_err(|error| invalid(format!("this is no staged write: {error}")))
     }
 }
 
@@ -151,7 +172,8 @@ impl Stager {
         }
         files.extend(writer.finish().await?);
         let keys = keys.map(KeySet::from_iter);
-        Ok((Staged { table: self.table.id, files, keys, by: None }, Arc::new(omissions)))
+        let staged = Staged { table: self.table.id, files, keys, by: None, by_key: None };
+        Ok((staged, Arc::new(omissions)))
     }
 
     /// Stages the rows of an overwrite, which must all lie in its range.

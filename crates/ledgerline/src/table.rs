@@ -124,11 +124,19 @@ impl Table {
         Stager::new(self, None).await?.stage(rows, |_, _| Ok(())).await
     }
 
-    /// Adds staged rows, as one commit.
+    /// Saves staged writes in their order, as one commit.
     pub async fn commit(&self, staged: impl IntoIterator<Item = Staged>) -> Result<Commit> {
         let staged = Vec::from_iter(staged);
         self.check_staged(&staged).await?;
-        self.add(staged).await
+        if staged.iter().all(|it| it.by_key.is_none()) {
+            return self.add(staged).await;
+        }
+        let change = async {
+            let mut draft = Draft::alone(self);
+            draft.add_staged(staged, self.since).await?;
+            draft::commit_one(draft).await
+        };
+        self.or_repeat(Box::pin(change).await).await
     }
 
     async fn add(&self, staged: Vec<Staged>) -> Result<Commit> {

@@ -20,8 +20,8 @@ use crate::alter::is_out_of_date;
 use crate::draft::{self, Draft, SharedCut, together};
 use crate::stage::Stager;
 use crate::{
-    Apart, Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Snapshot,
-    Staged, Table, TableId, TableView, Time, Token, Version, invalid,
+    Apart, Commit, Edit, Editing, Error, Expression, Isolation, Lake, Offsets, Result, Rows, Scan,
+    Snapshot, Staged, Table, TableId, TableView, Time, Token, Version, invalid,
 };
 
 /// Empty once the transaction has ended.
@@ -287,11 +287,20 @@ impl TransactionTable {
         self.write(self.write_blind(Blind::Append, rows.into())).await
     }
 
-    /// Adds staged rows. Makes a request only to look for files that another handle uploaded.
+    /// Takes staged writes in their order. It looks for the files that another handle uploaded.
     pub async fn commit(&self, staged: impl IntoIterator<Item = Staged>) -> Result<()> {
         let staged = Vec::from_iter(staged);
         self.table.check_staged(&staged).await?;
         self.add(staged).await
+    }
+
+    /// Moves a writer's offsets with the transaction's rows. Its commit conflicts unless each stands
+    /// where its move says, so no two commits save the rows after one offset.
+    ///
+    /// The first such commit shuts out of the table the writers that do not know offsets.
+    pub async fn move_offsets(&self, offsets: Offsets) -> Result<()> {
+        let mut draft = self.draft_to_write().await?;
+        draft.move_offsets(offsets).map(|()| draft.set_token(self.terms.token.as_ref()))
     }
 
     /// A repeat that can no longer be made adds no rows, and its commit gets the first answer.

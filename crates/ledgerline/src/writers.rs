@@ -1,5 +1,7 @@
 //! Named writers, whose batches are saved exactly once.
 
+use std::collections::BTreeMap;
+
 use ledgerline_commit::explain;
 use ledgerline_format::{Action, Refusal};
 use serde::Serialize;
@@ -30,6 +32,14 @@ impl Table {
         Ok(WriterState { epoch: stream.epoch, sequence, version })
     }
 
+    /// A writer's offsets, by source, as [its commits](crate::TransactionTable::move_offsets) have
+    /// left them. A restore leaves them alone, as it does a named writer's sequence.
+    pub async fn offsets(&self, writer: &str) -> Result<BTreeMap<String, u64>> {
+        check_name(writer)?;
+        let held = self.head().await?.state.table.offsets.get(writer).cloned();
+        Ok(held.into_iter().flatten().collect())
+    }
+
     /// Whether a write failed to make a batch that its writer has got past. The table may have
     /// changed since, and such a repeat is owed its first answer all the same.
     pub(crate) async fn is_late_repeat<T>(
@@ -37,7 +47,9 @@ impl Table {
         token: Option<&Token>,
         made: &Result<T>,
     ) -> Result<bool> {
-        let (Some(token), Err(Error::InvalidInput(_))) = (token, made) else { return Ok(false) };
+        let (Some(token), Err(Error::InvalidInput(_) | Error::Expired(_))) = (token, made) else {
+            return Ok(false);
+        };
         Ok(Box::pin(self.writer(&token.name)).await?.sequence >= Some(token.sequence))
     }
 

@@ -8,6 +8,7 @@ mod conflicts;
 mod features;
 mod left_out;
 mod log;
+mod offsets;
 mod once;
 mod order;
 mod parts;

@@ -12,6 +12,7 @@ use ledgerline_format::{
 };
 
 use super::Draft;
+use super::offsets::upgrade_again;
 use super::partial::Tries;
 use super::rows::MOST_BOUNDS;
 use super::since::commit_in_doubt;
@@ -44,12 +45,18 @@ pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, C
         let writer = written.table.lake.writer().clone();
         let mut tries = Tries::begin();
         try_join_all(drafts.iter_mut().map(Draft::prepare)).await?;
+        try_join_all(drafts.iter_mut().map(Draft::take_up_offsets)).await?;
         let mut is_in_doubt = false;
         let saved = loop {
             let result = match is_in_doubt {
                 true => Box::pin(commit_in_doubt(&writer, &drafts)).await,
                 false => writer.commit(drafts.iter().map(Draft::edit).try_collect()?).await,
             };
+            if let Err(error) = &result
+                && Box::pin(upgrade_again(&mut drafts, error)).await?
+            {
+                continue;
+            }
             match result {
                 Err(Error::Conflict { reason: Reason::NewRows, .. }) if !is_in_doubt => {
                     is_in_doubt = true
@@ -73,7 +80,13 @@ pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, C
                     join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
                     return Err(error);
                 }
-                result => break result?,
+                Err(error) => {
+                    return Err(drafts
+                        .iter()
+                        .find_map(|it| it.lacks_room(&error))
+                        .unwrap_or(error));
+                }
+                Ok(saved) => break saved,
             }
         };
         let written = drafts.into_iter().zip(saved.marks).filter(|(d, _)| d.operation.is_some());
@@ -179,10 +192,12 @@ impl Draft {
             inserts: guard.clone().filter(|_| operation == Operation::Append).map(|it| it.keys),
             guard,
             appended: appended.map(KeySet::from_iter),
-            spent: self.spent.clone(),
+            spent: self.all_spent(),
             taken: taken.unwrap_or_else(|| self.taken.clone()),
             replaces: (!self.replaces.is_empty()).then(|| Filter::Or(self.replaces.clone())),
             token: self.token.clone(),
+            offsets: self.offsets.clone().map(Arc::new),
+            definition: self.upgrade.clone(),
             ..Change::default()
         }))
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
+use itertools::Itertools;
 use ledgerline_data::{Batches, KeyCollector, Keys, key_hashes, slices};
 use ledgerline_format::{DataFile, IdSet, LeftOut};
 
@@ -36,7 +37,7 @@ pub enum Keyed<'a> {
 /// The keys of one write, and the files of its new rows.
 #[derive(Clone, Debug)]
 pub(super) struct Written {
-    keys: Arc<Keys>,
+    pub keys: Arc<Keys>,
     pub files: Vec<DataFile>,
     /// The revision by whose column names the keys were given.
     pub revision: u32,
@@ -47,7 +48,7 @@ pub(super) struct Written {
 /// A change by key whose rows are uploaded. Each chunk comes after those before it.
 #[derive(Clone, Debug)]
 pub(crate) struct KeyedWrite {
-    operation: Operation,
+    pub(super) operation: Operation,
     pub(super) chunks: Vec<Written>,
 }
 
@@ -165,7 +166,12 @@ impl Draft {
     /// A change by key supersedes no row of its own commit, so the draft must drop those itself.
     async fn own_rows_with(&self, keys: &Arc<Keys>) -> Result<IdSet> {
         let mut files = self.overlay.added.clone();
-        files.retain(|live| keys.filter().may_match(&live.file.bounds));
+        // Workers that share out the keys stage files whose bounds all overlap.
+        let shares_a_key = |earlier: &Arc<Keys>| {
+            earlier.hashes().iter().merge(keys.hashes()).tuple_windows().any(|(a, b)| a == b)
+        };
+        let repeats = self.by_key.iter().any(shares_a_key);
+        files.retain(|it| (repeats || !it.file.amends) && keys.filter().may_match(&it.file.bounds));
         if files.is_empty() {
             return Ok(IdSet::new());
         }

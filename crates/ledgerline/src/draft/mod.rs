@@ -6,10 +6,12 @@
 mod commit;
 mod fill;
 mod keyed;
+mod offsets;
 pub mod omissions;
 mod partial;
 mod rows;
 mod since;
+pub mod staged;
 pub mod together;
 
 use std::collections::BTreeSet;
@@ -28,8 +30,8 @@ use partial::Given;
 use crate::stage::{MOST_LISTED_KEYS, Stager};
 use crate::view::{Overlay, Reads};
 use crate::{
-    Definition, Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Staged, Table,
-    TableId, TableView, Target, Token, Version, invalid,
+    Definition, Error, Isolation, Lake, LiveFile, Offsets, Operation, Reason, Result, Staged,
+    Table, TableId, TableView, Target, Token, Version, invalid,
 };
 
 /// The instant at which a transaction sees the lake, fixed by the first to ask.
@@ -64,6 +66,9 @@ pub struct Draft {
     /// None until something is written.
     operation: Option<Operation>,
     token: Option<Token>,
+    offsets: Option<Offsets>,
+    /// The definition by which its commit takes up a feature.
+    upgrade: Option<Arc<Definition>>,
     overlay: Arc<Overlay>,
     /// The rows of the removed files that were live, and those that were dead.
     removed_live: IdSet,
@@ -87,6 +92,8 @@ pub struct Draft {
     appended: Option<Vec<u64>>,
     /// Its own files that it has written again without their dead rows.
     spent: Vec<FileName>,
+    /// The names of its staged changes by key, and of their files.
+    staged: BTreeSet<FileName>,
     taken: Vec<Bounds>,
     replaces: Vec<Filter>,
 }
@@ -104,6 +111,8 @@ impl Draft {
             reads: Reads::default(),
             operation: None,
             token: None,
+            offsets: None,
+            upgrade: None,
             overlay: Arc::default(),
             removed_live: IdSet::new(),
             removed_dead: IdSet::new(),
@@ -117,6 +126,7 @@ impl Draft {
             by_key: Vec::new(),
             appended: Some(Vec::new()),
             spent: Vec::new(),
+            staged: BTreeSet::new(),
             taken: Vec::new(),
             replaces: Vec::new(),
         }
@@ -218,13 +228,19 @@ impl Draft {
         Stager::new(&self.table, seen.map(ledgerline_data::Shape::new)).await
     }
 
-    pub fn add(&mut self, staged: Vec<Staged>) -> Result<()> {
+    fn check_ours(&self, staged: &[Staged]) -> Result<()> {
         let is_ours = |staged: &Staged| {
             staged.table == self.table.id && staged.files.iter().all(|f| f.stored_ids.is_none())
         };
         if !staged.iter().all(is_ours) {
             return Err(invalid(format!("these rows were not staged for {:?}", self.table.name)));
         }
+        Ok(())
+    }
+
+    /// Appends staged rows.
+    pub fn add(&mut self, staged: Vec<Staged>) -> Result<()> {
+        self.check_ours(&staged)?;
         for Staged { keys, .. } in &staged {
             self.appended = self.appended.take().zip(keys.as_ref()).and_then(|(mut all, more)| {
                 all.extend(more.as_slice());

@@ -8,6 +8,7 @@ use arrow::array::{AsArray, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Fields};
 use ledgerline_data::{Shape, key_hashes};
 use ledgerline_format::{ColumnId, Field, LeftOut, Type};
+use serde::{Deserialize, Serialize};
 
 use crate::{Definition, Error, Result, invalid};
 
@@ -39,10 +40,11 @@ impl FromStr for Missing {
 }
 
 /// What each row leaves out. Rows that leave out the same fields are of one *kind*.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Omissions {
     /// Each with the definition that its rows went by.
     kinds: Vec<(Arc<Definition>, LeftOut)>,
+    #[serde(skip)]
     places: BTreeMap<(u32, LeftOut), usize>,
     /// The kind of each key's row, unless it is the first kind.
     kind_of: HashMap<u128, usize>,

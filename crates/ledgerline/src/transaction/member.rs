@@ -189,7 +189,7 @@ impl Member {
 async fn add_to(draft: &mut Draft, made: Made, terms: &Terms) -> Result<()> {
     draft.check_token(terms.token.as_ref())?;
     match made {
-        Made::Files(staged) => draft.add(staged)?,
+        Made::Files(staged) => draft.add_staged(staged, terms.since).await?,
         Made::ByKey(written) => draft.add_by_key(written, terms.since).await?,
     }
     draft.set_token(terms.token.as_ref());

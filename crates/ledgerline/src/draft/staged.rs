@@ -1,0 +1,106 @@
+//! Changes by key that one process stages and another commits.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ledgerline_data::Keys;
+use ledgerline_format::{Bounds, Change, DataFile, FileName, Filter, KeyHashes};
+use serde::{Deserialize, Serialize};
+
+use super::keyed::{KeyedWrite, Written};
+use super::omissions::Omissions;
+use super::{Draft, Keyed};
+use crate::stage::Stager;
+use crate::{Operation, Result, Rows, Staged, Table, Version, invalid};
+
+/// What a [`Staged`] needs, beside its files, to be a change by key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StagedKeys {
+    chunks: Vec<Chunk>,
+    /// A table knows a repeat by the names of its files. This stands in for them if there are none.
+    name: Option<FileName>,
+}
+
+/// A [`Written`] that can be sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Chunk {
+    keys: KeyHashes,
+    filter: Filter,
+    bounds: Bounds,
+    /// How many of the files are its own. They follow those of the chunk before.
+    files: usize,
+    revision: u32,
+    omissions: Arc<Omissions>,
+}
+
+impl Table {
+    pub(crate) async fn stage_by_key(
+        &self,
+        stager: Stager,
+        rows: Rows,
+        deleted: Option<&str>,
+    ) -> Result<Staged> {
+        let write = Keyed::Apply { deleted }.stage(stager, rows).await?;
+        let (mut chunks, mut all) = (Vec::new(), Vec::new());
+        for Written { keys, files, revision, omissions } in write.chunks {
+            let (filter, bounds) = (keys.filter().clone(), keys.bounds().clone());
+            let keys = keys.hashes().iter().copied().collect();
+            chunks.push(Chunk { keys, filter, bounds, files: files.len(), revision, omissions });
+            all.extend(files);
+        }
+        let names = self.lake.writer().data_names(self.id).await?;
+        let by_key = Some(StagedKeys { chunks, name: all.is_empty().then(names) });
+        Ok(Staged { by_key, ..Staged::of(self, all) })
+    }
+}
+
+impl Draft {
+    /// Takes in staged writes in their order: all of them, or after an error none.
+    pub async fn add_staged(&mut self, staged: Vec<Staged>, since: Option<Version>) -> Result<()> {
+        if staged.iter().all(|it| it.by_key.is_none()) {
+            return self.add(staged);
+        }
+        self.check_ours(&staged)?;
+        let mut draft = self.clone();
+        for mut one in staged {
+            let Some(StagedKeys { chunks, name }) = one.by_key.take() else {
+                draft.add(vec![one])?;
+                continue;
+            };
+            for name in names_of(one.files.clone()).into_iter().chain(name) {
+                if !draft.staged.insert(name) {
+                    return Err(invalid("the same staged rows are given twice"));
+                }
+            }
+            let mut files = one.files.into_iter();
+            let written = |chunk: Chunk| Written {
+                keys: Arc::new(
+                    Keys::new(chunk.keys.as_slice().to_vec(), chunk.filter).within(chunk.bounds),
+                ),
+                files: files.by_ref().take(chunk.files).collect(),
+                revision: chunk.revision,
+                omissions: chunk.omissions,
+            };
+            let chunks = chunks.into_iter().map(written).collect();
+            let write = KeyedWrite { operation: Operation::Merge, chunks };
+            Box::pin(draft.add_by_key(write, since)).await?;
+        }
+        *self = draft;
+        Ok(())
+    }
+
+    /// The files that its commit uses up without adding them, so that none can be committed later.
+    pub(super) fn all_spent(&self) -> Vec<FileName> {
+        let mut spent = self.spent.clone();
+        if !self.staged.is_empty() {
+            let mut known = names_of(self.overlay.added.iter().map(|it| it.file.clone()).collect());
+            known.extend(&self.spent);
+            spent.extend(self.staged.difference(&known));
+        }
+        spent
+    }
+}
+
+fn names_of(files: Vec<DataFile>) -> BTreeSet<FileName> {
+    Change::from(files).new_names().collect()
+}
