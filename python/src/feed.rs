@@ -12,14 +12,13 @@ use arrow::array::RecordBatch;
 use futures::future::{self, BoxFuture};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline::{Error, Rows};
+use ledgerline_ffi::{Receiver, copy};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 
 use crate::capsule::import_stream;
-use crate::copy::copy;
 use crate::errors::invalid;
 use crate::read::Source;
-use crate::receive::Receiver;
 use crate::runtime::{Local, Threads, run};
 
 /// What a call returned, ready to be made an object.

@@ -3,7 +3,6 @@
 mod allocator;
 mod capsule;
 mod command;
-mod copy;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod daemon;
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
@@ -16,7 +15,6 @@ mod feed;
 mod interrupt;
 mod lake;
 mod read;
-mod receive;
 mod runtime;
 mod sql;
 mod table;

@@ -3,12 +3,12 @@
 use ledgerline::{Expression, Staged, Table, TransactionTable, Version};
 use ledgerline_expr::datafusion::common::ScalarValue;
 use ledgerline_expr::sql;
+use ledgerline_ffi::Receiver;
 use pyo3::prelude::*;
 
 use crate::capsule::import_stream;
 use crate::errors::{invalid, raise};
 use crate::feed::Feed;
-use crate::receive::Receiver;
 use crate::runtime::{Local, run};
 use crate::values::{Commit, commit};
 

@@ -3,14 +3,14 @@
 //! A `path` is a column's name, or names joined by dots for a field within one. The parts of lists
 //! and maps are called `element`, `key` and `value`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field as ArrowField};
 use ledgerline_format::{ColumnId, Definition, Error, Field, FormerName, Result, Type};
 
 use crate::types::{Numbering, is_nested, leaf_type};
-use crate::{arrow_type, define, extension, invalid, uuids, widens};
+use crate::{arrow_type, check_property_name, define, extension, invalid, uuids, widens};
 
 /// The next revision, after `edit`.
 pub fn revise(
@@ -92,6 +92,18 @@ pub fn widen_like(next: &mut Definition, path: &str, to: &ArrowField) -> Result<
         )));
     }
     widen(next, path, to.data_type())
+}
+
+/// Sets some properties. One with no value is removed.
+pub fn set_properties(
+    next: &mut Definition,
+    given: BTreeMap<String, Option<String>>,
+) -> Result<()> {
+    let mut unknown = given.keys().filter(|it| !next.properties.contains_key(*it));
+    unknown.try_for_each(|name| check_property_name(name))?;
+    next.properties.retain(|name, _| !given.contains_key(name));
+    next.properties.extend(given.into_iter().filter_map(|(name, value)| Some((name, value?))));
+    Ok(())
 }
 
 /// Brings back the columns of an earlier revision. Only that revision's files may stay.

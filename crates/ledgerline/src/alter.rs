@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field};
 use ledgerline_commit::Edit;
-use ledgerline_data::{check_property_name, evolve};
+use ledgerline_data::evolve;
 use ledgerline_format::{Basis, Change};
 
 use crate::{Commit, Definition, Error, Isolation, Operation, Reason, Result, Table};
@@ -50,11 +50,7 @@ impl Table {
             next.retention = retention.unwrap_or(next.retention);
             next.grace = grace.unwrap_or(next.grace);
             next.isolation = isolation.unwrap_or(next.isolation);
-            let mut unknown = properties.keys().filter(|it| !next.properties.contains_key(*it));
-            unknown.try_for_each(|name| check_property_name(name))?;
-            next.properties.retain(|name, _| !properties.contains_key(name));
-            next.properties.extend(properties.into_iter().filter_map(|(k, v)| Some((k, v?))));
-            Ok(())
+            evolve::set_properties(next, properties)
         };
         self.alter(edit).await
     }

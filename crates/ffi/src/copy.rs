@@ -15,6 +15,7 @@ use arrow_select::dictionary::garbage_collect_any_dictionary;
 
 type Result<T> = std::result::Result<T, ArrowError>;
 
+/// The same rows, in memory of their own.
 pub fn copy(batch: &RecordBatch) -> Result<RecordBatch> {
     let columns = batch.columns().iter().map(|column| copy_array(column).map(make_array));
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));

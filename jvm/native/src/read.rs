@@ -1,0 +1,162 @@
+//! Versions, snapshots, scans and splits.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use ledgerline::{
+    Batches, Expression, Lake, Scan, Settings, Split, TableView, Target, Time, Version,
+};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::c_data::{ArrayAt, SchemaAt};
+use crate::condition::Given;
+use crate::failure::{Failure, Result};
+use crate::handles::{Handle, Held};
+use crate::runtime::Caller;
+use crate::table::Named;
+use crate::values::{Blob, blob};
+
+impl Held for TableView {
+    const NAME: &str = "view";
+}
+
+/// Rows that are being read. It is empty after a failure, which must not pass for their end.
+pub struct Cursor(Mutex<Option<Batches>>);
+
+impl Held for Cursor {
+    const NAME: &str = "reader";
+}
+
+impl Cursor {
+    fn new(batches: Batches) -> Self {
+        Self(Mutex::new(Some(batches.fuse().boxed())))
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Asked {
+    view: Handle<TableView>,
+    columns: Option<Vec<String>>,
+    condition: Option<Given>,
+}
+
+impl Asked {
+    fn scan(&mut self) -> Result<Scan> {
+        let condition = self.condition.take().map(Given::convert).transpose()?;
+        let condition = condition.map(|it| Arc::new(it) as Expression);
+        Ok(self.view.get()?.scan(self.columns.take(), condition)?)
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Call {
+    View {
+        table: Named,
+        version: Option<Version>,
+        as_of: Option<Time>,
+    },
+    Snapshot {
+        lake: Handle<Lake>,
+        names: Option<Vec<String>>,
+        as_of: Option<Time>,
+        pin: Option<String>,
+    },
+    Settings {
+        view: Handle<TableView>,
+    },
+    Schema {
+        scan: Asked,
+        schema: SchemaAt,
+    },
+    Count {
+        scan: Asked,
+    },
+    Splits {
+        scan: Asked,
+        target_bytes: u64,
+    },
+    Open {
+        scan: Asked,
+        schema: SchemaAt,
+    },
+    OpenSplit {
+        lake: Handle<Lake>,
+        split: Blob,
+        schema: SchemaAt,
+    },
+    /// Says whether there was another batch.
+    Next {
+        cursor: Handle<Cursor>,
+        array: ArrayAt,
+    },
+}
+
+impl Call {
+    pub fn run(self, caller: &mut Caller<'_>) -> Result<Value> {
+        match self {
+            Self::View { table: named, version, as_of } => {
+                let target = version.map(Target::Version).or(as_of.map(Target::AsOf));
+                let view = match (named.joined()?, named.table()?) {
+                    (Some(table), _) => caller.wait(async move { table.view().await }),
+                    (_, table) => {
+                        caller.wait(async move { table.view(target.unwrap_or_default()).await })
+                    }
+                };
+                hold(&named.lake, view?)
+            }
+            Self::Snapshot { lake: handle, names, as_of, pin } => {
+                let lake = handle.get()?;
+                let snapshot = caller.wait(async move {
+                    match pin {
+                        Some(pin) => lake.pinned(&pin, names.as_deref()).await,
+                        None => lake.snapshot(names.as_deref(), as_of).await,
+                    }
+                })?;
+                let views = snapshot.tables().iter();
+                views.map(|(name, view)| Ok((name, hold(&handle, view.clone())?))).collect()
+            }
+            Self::Settings { view } => Ok(json!(Settings::of(view.get()?.definition()))),
+            Self::Schema { mut scan, schema } => Ok(schema.write(scan.scan()?.schema())?.into()),
+            Self::Count { mut scan } => {
+                let scan = scan.scan()?;
+                caller.wait(async move { scan.count().await.map(Value::from) })
+            }
+            Self::Splits { mut scan, target_bytes } => {
+                let scan = scan.scan()?;
+                let describe =
+                    |it: &Split| json!({ "split": blob(it.to_bytes()), "bytes": it.bytes() });
+                caller.wait(async move {
+                    Ok(scan.splits(target_bytes).await?.iter().map(describe).collect())
+                })
+            }
+            Self::Open { scan: mut asked, schema } => {
+                let scan = asked.scan()?;
+                schema.write(scan.schema())?;
+                asked.view.hold(Cursor::new(scan.stream()))
+            }
+            Self::OpenSplit { lake, split, schema } => {
+                let split = Split::from_bytes(&split.0)?;
+                schema.write(&*split.schema()?)?;
+                lake.hold(Cursor::new(split.read(&*lake.get()?)?))
+            }
+            Self::Next { cursor, array } => next(&*cursor.get()?, &array, caller).map(Value::from),
+        }
+    }
+}
+
+fn hold(lake: &Handle<Lake>, view: TableView) -> Result<Value> {
+    let (version, timestamp) = (view.version(), view.timestamp());
+    Ok(json!({ "version": version, "timestamp": timestamp, "handle": lake.hold(view)? }))
+}
+
+fn next(cursor: &Cursor, array: &ArrayAt, caller: &mut Caller<'_>) -> Result<bool> {
+    let mut slot = cursor.0.lock();
+    let mut batches = slot.take().ok_or(Failure::Closed(Cursor::NAME))?;
+    let (batch, rest) = caller.wait(async move { Ok((batches.try_next().await?, batches)) })?;
+    let is_more = batch.map(|batch| array.write(batch)).transpose()?.is_some();
+    *slot = Some(rest);
+    Ok(is_more)
+}

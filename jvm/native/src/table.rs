@@ -1,0 +1,171 @@
+//! A table, but for its rows. Java holds no handle on one: each call names it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline::{
+    Definition, Destination, Isolation, Lake, Settings, Table, TableId, Token, Transaction,
+    TransactionTable, Version,
+};
+use ledgerline_data::evolve;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::c_data::SchemaAt;
+use crate::failure::{Result, invalid};
+use crate::handles::Handle;
+use crate::runtime::Caller;
+use crate::values::{self, Blob, blob};
+
+#[derive(Deserialize)]
+pub struct Named {
+    pub lake: Handle<Lake>,
+    id: i64,
+    name: String,
+    token: Option<Token>,
+    since: Option<Version>,
+    transaction: Option<Handle<Transaction>>,
+}
+
+impl Named {
+    pub fn table(&self) -> Result<Table> {
+        let table = self.lake.get()?.table_by_id(TableId(self.id.cast_unsigned()), &self.name);
+        let table = self.token.iter().fold(table, |table, token| table.once(token.clone()));
+        Ok(self.since.iter().fold(table, |table, version| table.since(*version)))
+    }
+
+    /// The table within its transaction, if it has one.
+    pub fn joined(&self) -> Result<Option<TransactionTable>> {
+        let Some(transaction) = &self.transaction else { return Ok(None) };
+        Ok(Some(transaction.get()?.join(&self.table()?)?))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Call {
+    Version {
+        table: Named,
+    },
+    History {
+        table: Named,
+        limit: usize,
+    },
+    WriterState {
+        table: Named,
+        writer: String,
+    },
+    ClaimWriter {
+        table: Named,
+        writer: String,
+    },
+    Offsets {
+        table: Named,
+        writer: String,
+    },
+    Alter {
+        table: Named,
+        edits: Vec<Alteration>,
+        fields: SchemaAt,
+    },
+    Destination {
+        table: Named,
+    },
+    /// Gives a destination's table and settings, and writes its schema.
+    Describe {
+        lake: Handle<Lake>,
+        destination: Blob,
+        schema: SchemaAt,
+    },
+    Check {
+        lake: Handle<Lake>,
+        destination: Blob,
+        schema: SchemaAt,
+    },
+}
+
+/// A `field` is the place of one among the call's `fields`.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Alteration {
+    Add { within: Option<String>, field: usize },
+    Rename { path: String, name: String },
+    Drop { path: String },
+    Widen { path: String, field: usize },
+    Retention(Duration),
+    Grace(Duration),
+    Isolation(Isolation),
+    Property { name: String, value: Option<String> },
+}
+
+impl Call {
+    pub fn run(self, caller: &mut Caller<'_>) -> Result<Value> {
+        match self {
+            Self::Version { table } => {
+                let table = table.table()?;
+                caller.wait(async move { table.version().await.map(Value::from) })
+            }
+            Self::History { table, limit } => {
+                let table = table.table()?;
+                caller.wait(async move { Ok(json!(table.history(limit).await?)) })
+            }
+            Self::WriterState { table, writer } => {
+                let table = table.table()?;
+                caller.wait(async move { Ok(json!(table.writer(&writer).await?)) })
+            }
+            Self::ClaimWriter { table, writer } => {
+                let table = table.table()?;
+                caller.wait(async move { Ok(json!(table.claim_writer(&writer).await?)) })
+            }
+            Self::Offsets { table, writer } => {
+                let table = table.table()?;
+                caller.wait(async move { Ok(json!(table.offsets(&writer).await?)) })
+            }
+            Self::Alter { table, edits, fields } => {
+                let (table, fields) = (table.table()?, fields.read()?);
+                let edit = move |next: &mut Definition| {
+                    edits.into_iter().try_for_each(|edit| edit.apply(next, &fields))
+                };
+                caller.wait(async move { table.alter(edit).await.map(values::commit) })
+            }
+            Self::Destination { table } => {
+                let table = table.table()?;
+                caller.wait(async move { Ok(blob(table.destination().await?.to_bytes())) })
+            }
+            Self::Describe { lake, destination, schema } => {
+                let destination = Destination::from_bytes(&*lake.get()?, &destination.0)?;
+                schema.write(destination.schema())?;
+                Ok(json!(Settings::of(destination.definition())))
+            }
+            Self::Check { lake, destination, schema } => {
+                let destination = Destination::from_bytes(&*lake.get()?, &destination.0)?;
+                let schema = schema.read()?.into();
+                caller.wait(async move { destination.check(schema).map(Value::from) })
+            }
+        }
+    }
+}
+
+impl Alteration {
+    fn apply(
+        self,
+        next: &mut Definition,
+        fields: &arrow::datatypes::Schema,
+    ) -> ledgerline::Result<()> {
+        let field =
+            |at: usize| fields.fields().get(at).ok_or_else(|| invalid("a field is missing"));
+        match self {
+            Self::Add { within, field: at } => evolve::add(next, within.as_deref(), field(at)?)?,
+            Self::Rename { path, name } => evolve::rename(next, &path, &name)?,
+            Self::Drop { path } => evolve::remove(next, &path)?,
+            Self::Widen { path, field: at } => evolve::widen_like(next, &path, field(at)?)?,
+            Self::Retention(span) => next.retention = span,
+            Self::Grace(span) => next.grace = span,
+            Self::Isolation(isolation) => next.isolation = isolation,
+            Self::Property { name, value } => {
+                evolve::set_properties(next, BTreeMap::from([(name, value)]))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,111 @@
+//! Writes, to a table or to a table within a transaction.
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use itertools::Itertools;
+use ledgerline::{Destination, Lake, Missing, Offsets, Rows, Staged, Table, TransactionTable};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::c_data::{ArrayAt, SchemaAt};
+use crate::failure::{Result, invalid};
+use crate::feed::Feed;
+use crate::handles::Handle;
+use crate::runtime::Caller;
+use crate::table::Named;
+use crate::values::{Blob, blob, commit};
+
+type Work = BoxFuture<'static, ledgerline::Result<Value>>;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Call {
+    Begin { table: Named, how: How, deleted: Option<String>, missing_as_null: bool },
+    BeginStaging { lake: Handle<Lake>, destination: Blob, by_key: bool, deleted: Option<String> },
+    Give { feed: Handle<Feed>, schema: SchemaAt, array: ArrayAt },
+    Finish { feed: Handle<Feed> },
+    Commit { table: Named, staged: Vec<Blob> },
+    MoveOffsets { table: Named, offsets: Offsets },
+    StagedRows { staged: Blob },
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum How {
+    Append,
+    Upsert,
+    DeleteKeys,
+    Apply,
+    Overwrite,
+}
+
+/// Where a write goes.
+struct To(Table, Option<TransactionTable>);
+
+/// The work of a method that both kinds of table have. Within a transaction it gives no commit.
+macro_rules! either {
+    ($to:ident.$($call:tt)*) => {
+        async move {
+            match $to {
+                To(table, None) => table.$($call)*.await.map(commit),
+                To(_, Some(table)) => table.$($call)*.await.map(Value::from),
+            }
+        }
+        .boxed()
+    };
+}
+
+impl Call {
+    pub fn run(self, caller: &mut Caller<'_>) -> Result<Value> {
+        match self {
+            Self::Begin { table, how, deleted, missing_as_null } => {
+                let to = To(table.table()?, table.joined()?);
+                let missing = if missing_as_null { Missing::Null } else { Missing::Keep };
+                table.lake.hold(Feed::new(|rows| write(to, how, rows.missing(missing), deleted)))
+            }
+            Self::BeginStaging { lake, destination, by_key, deleted } => {
+                let to = Destination::from_bytes(&*lake.get()?, &destination.0)?;
+                lake.hold(Feed::new(|rows| stage(to, by_key, rows, deleted).boxed()))
+            }
+            Self::Give { feed, schema, array } => {
+                let batch = schema.read().and_then(|schema| array.take(&schema));
+                feed.get()?.give(batch, caller).map(Value::from)
+            }
+            Self::Finish { feed } => feed.get()?.finish(caller),
+            Self::Commit { table, staged } => {
+                let to = To(table.table()?, table.joined()?);
+                let staged: Vec<_> =
+                    staged.iter().map(|it| Staged::from_bytes(&it.0)).try_collect()?;
+                caller.wait(either!(to.commit(staged)))
+            }
+            Self::MoveOffsets { table, offsets } => {
+                let table = table.joined()?.ok_or_else(|| invalid("offsets need a transaction"))?;
+                caller.wait(async move { table.move_offsets(offsets).await.map(Value::from) })
+            }
+            Self::StagedRows { staged } => Ok(Staged::from_bytes(&staged.0)?.rows().into()),
+        }
+    }
+}
+
+fn write(to: To, how: How, rows: Rows, deleted: Option<String>) -> Work {
+    match how {
+        How::Append => either!(to.append(rows)),
+        How::Upsert => either!(to.upsert(rows)),
+        How::DeleteKeys => either!(to.delete_keys(rows)),
+        How::Apply => either!(to.apply(rows, deleted.as_deref())),
+        How::Overwrite => either!(to.overwrite(rows, None)),
+    }
+}
+
+async fn stage(
+    to: Destination,
+    by_key: bool,
+    rows: Rows,
+    deleted: Option<String>,
+) -> ledgerline::Result<Value> {
+    let staged = match by_key {
+        true => to.stage_changes(rows, deleted.as_deref()).await?,
+        false => to.stage(rows).await?,
+    };
+    Ok(blob(staged.to_bytes()))
+}
