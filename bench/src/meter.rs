@@ -158,4 +158,16 @@ impl Bucket for Metered {
     fn is_remote(&self) -> bool {
         self.inner.is_remote()
     }
+
+    fn dates_replies(&self) -> bool {
+        self.inner.dates_replies()
+    }
+
+    fn date(&self) -> Option<ledgerline::Time> {
+        self.inner.date()
+    }
+
+    fn location(&self) -> Option<String> {
+        self.inner.location()
+    }
 }

@@ -60,6 +60,16 @@ impl Reading {
         self.skew() <= ERROR
     }
 
+    /// Whether it was quick, and left the wall clock as it was, which now says `wall`.
+    pub fn confirms(&self, wall: Time) -> bool {
+        self.store == self.wall && !self.is_slow() && !self.has_jumped(wall, Instant::now())
+    }
+
+    /// Whether it was taken a moment ago.
+    pub fn is_new(&self) -> bool {
+        self.at.elapsed() < SHORTEST_LIFETIME
+    }
+
     /// Whether it may be more than two seconds slow.
     pub fn is_slow(&self) -> bool {
         !self.doubt.is_zero()

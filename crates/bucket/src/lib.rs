@@ -94,8 +94,19 @@ pub trait Bucket: Debug + Send + Sync + 'static {
         Ok(())
     }
 
+    /// Whether its replies should bear dates.
+    fn dates_replies(&self) -> bool {
+        false
+    }
+
     /// The date on the store's last reply, rounded down to a second. Makes no request.
     fn date(&self) -> Option<Time> {
+        None
+    }
+
+    /// Where it is: its address, with any endpoint. One bucket may have several, and two that are
+    /// far apart may have the same.
+    fn location(&self) -> Option<String> {
         None
     }
 

@@ -5,6 +5,7 @@ use std::ops::{Bound, Range};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use ledgerline_format::Time;
 use parking_lot::Mutex;
 
 use crate::{Bucket, Creation, Env, Failure, Listed, Object};
@@ -15,13 +16,19 @@ const PAGE: usize = 1000;
 #[derive(Debug)]
 pub struct Memory {
     env: Env,
+    dates_replies: bool,
     objects: Mutex<BTreeMap<String, Object>>,
 }
 
 impl Memory {
     /// An empty bucket that dates its objects by `env`'s clock.
     pub fn new(env: Env) -> Self {
-        Self { env, objects: Mutex::default() }
+        Self { env, dates_replies: false, objects: Mutex::default() }
+    }
+
+    /// One that also dates its replies, as a store does over HTTP.
+    pub fn dating_replies(env: Env) -> Self {
+        Self { dates_replies: true, ..Self::new(env) }
     }
 }
 
@@ -72,5 +79,17 @@ impl Bucket for Memory {
 
     fn is_remote(&self) -> bool {
         false
+    }
+
+    fn dates_replies(&self) -> bool {
+        self.dates_replies
+    }
+
+    fn date(&self) -> Option<Time> {
+        self.dates_replies.then(|| Time(self.env.now().0 / 1_000_000 * 1_000_000))
+    }
+
+    fn location(&self) -> Option<String> {
+        Some(format!("memory://{self:p}"))
     }
 }

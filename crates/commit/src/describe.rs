@@ -1,11 +1,11 @@
 //! What a writer must know of a table before it writes files: its id and its definition.
 //!
-//! A route may know both without this process reading the table's log.
+//! A relay may give both without this process reading any log.
 
 use std::sync::Arc;
 
 use ledgerline_format::{Definition, Error, Result, TableId};
-use ledgerline_log::{Description, Need, check_name};
+use ledgerline_log::check_name;
 
 use crate::Writer;
 
@@ -28,7 +28,8 @@ impl Writer {
 
     async fn confirmed_guess(&self, name: &str) -> Result<Option<TableId>> {
         let Some(table) = self.logs().guess_table(name).await? else { return Ok(None) };
-        Ok((self.describe(table).await?.name.as_deref() == Some(name)).then_some(table))
+        let description = self.logs().describe(table).await?;
+        Ok((description.name.as_deref() == Some(name)).then_some(table))
     }
 
     /// A table's definition as last seen, read afresh only if it has never been seen.
@@ -42,16 +43,6 @@ impl Writer {
     /// A table's definition as it is now, for a process that is about to write to it.
     pub async fn latest_definition(&self, table: TableId) -> Result<Arc<Definition>> {
         self.route().expect(self, table.into());
-        Ok(self.describe(table).await?.definition)
-    }
-
-    async fn describe(&self, table: TableId) -> Result<Description> {
-        let log = self.logs().log(table);
-        let description = match self.route().describe(table).await {
-            Some(description) => description,
-            None => self.logs().describe(&log, log.head(Need::Summary).await?).await?,
-        };
-        log.note_definition(description.definition.clone());
-        Ok(description)
+        Ok(self.logs().describe(table).await?.definition)
     }
 }

@@ -4,8 +4,8 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use ledgerline_format::{Answer, LogId, Request, Result, TableId, Time};
-use ledgerline_log::Description;
+use ledgerline_format::{Answer, LogId, Request, Result, Time};
+use ledgerline_log::Remote;
 use parking_lot::Mutex;
 
 use crate::Writer;
@@ -33,8 +33,8 @@ pub trait Route: Debug + Send + Sync + 'static {
         tokio::spawn(async move { objects.check_put_if_absent().await });
     }
 
-    /// A table's name and definition as they are now, if the far end has the table's log open.
-    async fn describe(&self, _table: TableId) -> Option<Description> {
+    /// A way to read through the far end, which has the logs open.
+    fn remote(&self) -> Option<Arc<dyn Remote>> {
         None
     }
 

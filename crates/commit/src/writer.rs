@@ -83,6 +83,7 @@ pub(crate) struct Shared {
 impl Writer {
     /// Does no I/O.
     pub fn new(logs: Logs, route: Arc<dyn Route>, options: Options) -> Self {
+        route.remote().into_iter().for_each(|remote| logs.read_through(remote));
         Self(Arc::new(Shared {
             clients: Clients::default(),
             turns: Turns::default(),

@@ -89,9 +89,24 @@ pub fn kept(log: LogId) -> String {
     format!("{}/floor/kept", home(log))
 }
 
-/// One of the objects that writers use to test the bucket and to read its clock.
+/// One of the objects that writers use to test the bucket, and to read a folder's clock.
 pub fn probe(choice: u64) -> String {
     format!("lake/probes/{:x}/probe", choice % SHARDS)
+}
+
+/// One of the objects that a writer overwrites to read a store's clock. There are so many because a
+/// store may allow a key one write a second.
+pub fn clock_probe(choice: u64) -> String {
+    format!("lake/probes/{:x}/{:02x}", choice % SHARDS, choice / SHARDS % 256)
+}
+
+/// The folder of the passes, with a trailing slash.
+pub const PASSES: &str = "lake/passes/";
+
+/// The pass of the caller of relays that has this public key.
+pub fn pass(holder: &[u8; 32]) -> String {
+    let name = String::from_iter(holder.iter().map(|byte| format!("{byte:02x}")));
+    format!("{PASSES}{}/{name}", &name[..1])
 }
 
 /// The hint.

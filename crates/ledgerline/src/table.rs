@@ -66,12 +66,16 @@ impl Table {
 
     /// Its latest version.
     pub async fn version(&self) -> Result<Version> {
-        Ok(self.head().await?.state.table.mark.version)
+        let logs = self.lake.logs();
+        Ok(self.unless_dropped(logs.glance(&logs.log(self.id)).await?)?.state.table.mark.version)
     }
 
     /// Its latest schema and settings.
     pub async fn definition(&self) -> Result<Arc<Definition>> {
-        self.head().await?.state.table.definition.clone().ok_or_else(|| self.gone())
+        match self.lake.logs().describe(self.id).await {
+            Err(Error::NotFound(_)) => Err(self.gone()),
+            description => Ok(description?.definition),
+        }
     }
 
     /// Its latest schema.
@@ -221,7 +225,10 @@ impl Table {
     /// Its log, with every commit acknowledged before this call.
     pub(crate) async fn head(&self) -> Result<Arc<Head>> {
         let logs = self.lake.logs();
-        let head = logs.settled(&logs.log(self.id)).await?;
+        self.unless_dropped(logs.settled(&logs.log(self.id)).await?)
+    }
+
+    fn unless_dropped(&self, head: Arc<Head>) -> Result<Arc<Head>> {
         if head.state.table.exists() { Ok(head) } else { Err(self.gone()) }
     }
 

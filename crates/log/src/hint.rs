@@ -14,8 +14,7 @@ use bytes::Bytes;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::codec;
 use ledgerline_format::{
-    Checkpoint, Checkpoints, Definition, Hint, LogId, Manifest, Position, Result, State, Stretch,
-    Tail, layout,
+    Checkpoints, Definition, Hint, LogId, Manifest, Position, Result, State, Stretch, Tail, layout,
 };
 use ledgerline_manifest::CommitColumns;
 use serde::{Deserialize, Serialize};
@@ -25,7 +24,7 @@ use crate::{Base, Head, Log};
 const MOST_BYTES: usize = 2 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Summary {
+pub(crate) struct Summary {
     log: LogId,
     /// Abridged.
     state: State,
@@ -58,23 +57,28 @@ impl Log {
         let Some(hint) = Hint::new(&head.state.checkpoints, self.known_floors().count) else {
             return Ok(None);
         };
-        let summary = if with_summary && !head.is_heavy() {
-            self.summary_of(head, hint.checkpoint).await?
-        } else {
-            None
+        // Older releases would take a summary that begins with version 0 for a damaged one.
+        let has_base = async || {
+            let base = self.base(Some(hint.checkpoint)).await?;
+            Result::<_>::Ok(self.id == LogId::Lake || base.definition.is_some())
         };
+        let summary =
+            if with_summary && has_base().await? { self.summary_of(head).await? } else { None };
         Ok(Some(
             [codec::encode_padded(&hint, Hint::BYTES), summary.unwrap_or_default()].concat().into(),
         ))
     }
 
-    async fn summary_of(&self, head: &Head, checkpoint: Checkpoint) -> Result<Option<Bytes>> {
-        let Some(commits) = head.tail.after(checkpoint.mark.version) else { return Ok(None) };
-        let base = self.base(Some(checkpoint)).await?;
-        if self.id != LogId::Lake && base.definition.is_none() {
-            // The checkpoint is from before the table's creation, so version 0 would be left out.
+    /// The summary of a confirmed head, encoded, unless it would be too long.
+    pub async fn summary_of(&self, head: &Head) -> Result<Option<Bytes>> {
+        let checkpoint = head.state.checkpoints.newest();
+        let covered = checkpoint.map_or(0, |checkpoint| checkpoint.mark.version);
+        let Some(commits) = head.tail.after(covered).filter(|_| !head.is_heavy()) else {
             return Ok(None);
-        }
+        };
+        let base = self.base(checkpoint).await?;
+        // A base from before the table's creation does not cover version 0.
+        let commits = if base.definition.is_some() { &commits } else { head.tail.commits() };
         let summary = codec::encode(&Summary {
             log: self.id,
             state: head.state.abridged(),
@@ -102,18 +106,21 @@ impl Log {
         Ok((codec::decode(hint).ok(), codec::decode(summary).ok().and_then(|it| self.head_of(it))))
     }
 
-    fn head_of(&self, summary: Summary) -> Option<Head> {
+    pub(crate) fn head_of(&self, summary: Summary) -> Option<Head> {
         let Summary { log, state, manifest, definition, earlier, stretch, commits } = summary;
-        let (checkpoint, commits) = (state.checkpoints.newest()?, commits.into_commits()?);
-        let versions = (checkpoint.mark.version..=state.table.mark.version).skip(1);
+        let (checkpoint, commits) = (state.checkpoints.newest(), commits.into_commits()?);
+        let covered = checkpoint.map_or(0, |checkpoint| checkpoint.mark.version);
+        let has_creation = definition.is_none() && state.table.definition.is_some();
+        let versions = (covered..=state.table.mark.version).skip(usize::from(!has_creation));
         let is_whole = commits.iter().map(|commit| commit.mark.version).eq(versions);
         if log != self.id || !is_whole || state.position == Position::MAX {
             return None;
         }
-        let mut tail = Tail::new(checkpoint.mark.version);
+        let mut tail = Tail::new(covered);
         tail.extend(commits);
-        let checkpoint = Some(checkpoint);
-        self.keep(Base { checkpoint, manifest, definition, earlier, pin: None, stretch });
+        if checkpoint.is_some() {
+            self.keep(Base { checkpoint, manifest, definition, earlier, pin: None, stretch });
+        }
         Some(Head { state, tail, is_abridged: true, ..Head::default() })
     }
 }

@@ -14,10 +14,13 @@ mod hint;
 mod log;
 mod logs;
 mod read;
+mod remote;
 
+pub use ledgerline_manifest::PieceSource;
 pub use log::{Base, Log};
 pub use logs::Logs;
 pub use read::{
     Cut, Description, Floors, Head, Need, Observed, Reach, Replay, Run, Target, View, check_name,
     long_away, trimmed,
 };
+pub use remote::{Remote, Report};

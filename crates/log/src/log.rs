@@ -22,7 +22,7 @@ use crate::read::{Floors, Head, Need, Observed, long_away, on_own_task, stopping
 /// sign of that: it takes one look to open a table and another to read it.
 const POLLING: Duration = Duration::from_secs(2);
 /// A log with a segment this young may well have another by now.
-const LIVELY: Duration = Duration::from_millis(250);
+pub(crate) const LIVELY: Duration = Duration::from_millis(250);
 
 /// What a reader needs of a checkpoint's root.
 #[derive(Debug, Default)]
@@ -179,10 +179,7 @@ impl Log {
             self.objects.require_lake().await?;
         }
         if head.is_abridged {
-            self.hear_of(&head);
-            let tail = Tail::new(head.state.table.mark.version);
-            let kept = Head { state: head.state.clone(), tail, unchecked: Vec::new(), ..head };
-            *self.skimmed.lock() = Some(Arc::new(kept));
+            self.keep_abridged(&head);
             *skims = [skims[1], Some(Instant::now())];
             return Ok(Arc::new(head));
         }
@@ -190,6 +187,13 @@ impl Log {
         let head = self.publish(Arc::new(head));
         self.refreshed_for.store(calls, Ordering::SeqCst);
         Ok(head)
+    }
+
+    /// Remembers a confirmed head that is abridged.
+    pub(crate) fn keep_abridged(&self, head: &Head) {
+        self.hear_of(head);
+        let tail = Tail::new(head.state.table.mark.version);
+        *self.skimmed.lock() = Some(Arc::new(Head { tail, ..head.clone() }));
     }
 
     /// A head that was the newest no more than `age` ago.

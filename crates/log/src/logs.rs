@@ -1,7 +1,7 @@
 //! The handle on all of a lake's logs.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledgerline_bucket::Objects;
@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::Log;
 use crate::read::{Head, Observed};
+use crate::{Log, Remote};
 
 /// A log that nothing has used for this long is forgotten.
 const IDLE: Duration = Duration::from_secs(600);
@@ -30,6 +30,7 @@ pub(crate) struct Shared {
     pub observed: Observed,
     /// The labels read by a process that has not read the lake log.
     pub labels: Mutex<BTreeMap<String, TableId>>,
+    pub remote: OnceLock<Arc<dyn Remote>>,
     wide_looks: Arc<Semaphore>,
     open: Mutex<Open>,
 }
@@ -53,6 +54,7 @@ impl Logs {
             objects,
             observed,
             labels: Mutex::default(),
+            remote: OnceLock::new(),
             wide_looks: Arc::new(Semaphore::new(WIDE_LOOKS)),
             open: Mutex::new(Open { logs: BTreeMap::new(), pruned: Instant::now() }),
         }))
@@ -86,6 +88,11 @@ impl Logs {
         let (log, used) = open.logs.entry(id).or_insert_with(new);
         *used = now;
         log.clone()
+    }
+
+    /// Whether this process has a whole head of a log. Makes no request.
+    pub fn has_read(&self, id: impl Into<LogId>) -> bool {
+        self.0.open.lock().logs.get(&id.into()).is_some_and(|(log, _)| log.cached().is_some())
     }
 
     /// The newest head that this process has seen of each log. Makes no request.

@@ -44,6 +44,7 @@ use crate::wanted::Wanted;
 
 pub use commits::CommitColumns;
 pub use ledgerline_format::Totals;
+pub use pieces::PieceSource;
 pub use sets::{
     attach_edit, attach_file, attach_ids, attach_keys, detach_large_sets, fetch, holds_large_sets,
 };
@@ -89,6 +90,11 @@ impl Manifests {
     /// One that writes manifests of another shape.
     pub fn with_shape(objects: Objects, shape: Shape) -> Self {
         Self(Arc::new(Shared::new(objects, shape)))
+    }
+
+    /// Asks `source` for pieces from now on, before the bucket. Only the first call counts.
+    pub fn read_through(&self, source: Arc<dyn PieceSource>) {
+        let _ = self.0.source.set(source);
     }
 
     /// Writes the manifest that results from `commits`. It shares what it can with `base`.

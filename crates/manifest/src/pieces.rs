@@ -1,9 +1,11 @@
 //! Reading frames out of pieces, through a cache, and writing new pieces.
 
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::{CacheShare, Hedging, Objects};
 use ledgerline_format::codec::{self, Framed};
@@ -33,11 +35,23 @@ const READS: usize = 256;
 /// Where a frame lies in its piece.
 pub type Span = Range<u64>;
 
+/// Another way to the files among a table's checkpoints, which never change.
+pub trait PieceSource: std::fmt::Debug + Send + Sync + 'static {
+    /// A file or a range of it, unless the caller must read the bucket.
+    fn get(
+        &self,
+        table: TableId,
+        name: FileName,
+        range: Option<Span>,
+    ) -> BoxFuture<'_, Option<Bytes>>;
+}
+
 /// What all of a lake's tables share.
 #[derive(Debug)]
 pub struct Shared {
     pub objects: Objects,
     pub shape: Shape,
+    pub source: OnceLock<Arc<dyn PieceSource>>,
     cache: Mutex<Cache>,
     reads: Semaphore,
 }
@@ -46,7 +60,7 @@ impl Shared {
     pub fn new(objects: Objects, shape: Shape) -> Self {
         let (frames, share) = (LruCache::unbounded(), objects.cache_share());
         let cache = Mutex::new(Cache { frames, bytes: 0, share });
-        Self { objects, shape, cache, reads: Semaphore::new(READS) }
+        Self { objects, shape, source: OnceLock::new(), cache, reads: Semaphore::new(READS) }
     }
 
     pub fn cached_bytes(&self) -> usize {
@@ -147,13 +161,23 @@ impl Pieces<'_> {
         let key = self.key(piece);
         let turn = async { Ok(self.shared.reads.acquire().await) };
         let _turn = self.shared.objects.in_time(turn).await?;
-        let object = self.shared.objects.get(&key, Some(first.start..last.end), Hedging::Normal);
-        let bytes = object.await?.ok_or_else(|| Error::missing(&key))?.bytes;
+        let bytes = self.get(piece, first.start..last.end).await?;
         if bytes.len() as u64 != last.end - first.start {
             return Err(Error::corrupt(&key, "it was cut short"));
         }
         let within = |offset| (offset - first.start) as usize;
         Ok(spans.iter().map(|span| bytes.slice(within(span.start)..within(span.end))).collect())
+    }
+
+    async fn get(self, piece: &Piece, span: Span) -> Result<Bytes> {
+        if let Some(source) = self.shared.source.get()
+            && let Some(bytes) = source.get(self.table, piece.name, Some(span.clone())).await
+        {
+            return Ok(bytes);
+        }
+        let key = self.key(piece);
+        let object = self.shared.objects.get(&key, Some(span), Hedging::Normal).await?;
+        Ok(object.ok_or_else(|| Error::missing(&key))?.bytes)
     }
 
     fn recall(self, piece: &Piece, spans: &[Span]) -> Option<Vec<Bytes>> {

@@ -31,6 +31,7 @@ impl Call {
             Self::Submit { request: Request::Coordinate(_), forwarded: false, .. }
             | Self::Announce(_)
             | Self::Describe(_) => Priority::Commit,
+            Self::Read(read) if read.is_for_writer() => Priority::Commit,
             Self::Submit { .. } | Self::Ping | Self::News(_) | Self::Busiest => Priority::Urgent,
             _ => Priority::Read,
         }
@@ -95,7 +96,7 @@ impl Relays {
             return None;
         }
         let reply = match call {
-            Call::Close(..) => self.network.call_as_reader(relay, bytes).await,
+            Call::Close(..) | Call::Read(_) => self.network.call_as_reader(relay, bytes).await,
             _ => self.network.call(relay, bytes).await,
         };
         let reply = reply.inspect_err(|error| {

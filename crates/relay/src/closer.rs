@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::Reply;
+use crate::reads::Reads;
 
 /// A log keeps its place for at least this long.
 pub const REST: Duration = Duration::from_secs(1);
@@ -26,15 +27,21 @@ pub struct Closer {
 }
 
 impl Closer {
-    pub async fn close(&self, writer: &Writer, log: LogId, time: Time) -> Reply {
+    pub async fn close(
+        &self,
+        writer: &Writer,
+        reads: &Arc<Reads>,
+        log: LogId,
+        time: Time,
+    ) -> Reply {
         if !self.take_place(log) {
             return Reply::Busy;
         }
-        let (writer, places, (tell, told)) =
-            (writer.clone(), self.places.clone(), oneshot::channel());
+        let (writer, reads, places) = (writer.clone(), reads.clone(), self.places.clone());
+        let (tell, told) = oneshot::channel();
         // A task of its own, so that a caller frees no place by hanging up.
         tokio::spawn(async move {
-            let work = async { drop(tell.send(close_if_known(&writer, log, time).await)) };
+            let work = async { drop(tell.send(close_if_known(&writer, &reads, log, time).await)) };
             tokio::join!(work, sleep(REST));
             places.lock().remove(&log);
         });
@@ -52,10 +59,7 @@ impl Closer {
 }
 
 /// Opens no log for an id that was made up.
-async fn close_if_known(writer: &Writer, log: LogId, time: Time) -> Result<bool> {
+async fn close_if_known(writer: &Writer, reads: &Reads, log: LogId, time: Time) -> Result<bool> {
     let LogId::Table(table) = log else { return writer.close_log(log, time).await };
-    let lake = writer.logs().lake();
-    let is_known = lake.cached().is_some_and(|lake| lake.state.catalog.knows(table))
-        || lake.refresh().await?.state.catalog.knows(table);
-    Ok(is_known && writer.close_log(log, time).await?)
+    Ok(reads.knows(table).await? && writer.close_log(log, time).await?)
 }

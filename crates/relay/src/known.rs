@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_bucket::Objects;
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::Delivery;
 use ledgerline_format::{LogId, Result};
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use super::calls::PING_AFTER;
 use super::contact::Contact;
 use super::fallback::Fallback;
 use super::news::Informants;
+use super::reads::Nonce;
 use super::roster::Roster;
 use super::{Call, Member, Network, News};
 
@@ -79,9 +80,14 @@ impl Relays {
         self.me.is_some()
     }
 
-    /// Whether this process has begun to write.
-    pub fn is_in_use(&self) -> bool {
-        !self.known.lock().announced.is_empty()
+    /// Whether any relay that is trusted serves readers, once the roster has been read.
+    pub(super) fn serve_readers(&self) -> Option<bool> {
+        let known = self.known.lock();
+        known.read_at.map(|_| !known.roster.nonces.is_empty() && known.trusted().next().is_some())
+    }
+
+    pub(super) fn nonces(&self) -> Vec<Nonce> {
+        self.known.lock().roster.nonces.clone()
     }
 
     /// Has the log's relay open it, while the caller is still uploading.
@@ -188,12 +194,15 @@ impl Relays {
     }
 
     pub(super) async fn read_roster(&self) -> Result<Roster> {
-        let roster = Roster::read(&self.objects).await?;
+        // A new process's first call waits for it.
+        let is_first = self.known.lock().read_at.is_none();
+        let hedging = if is_first { Hedging::Copies(2) } else { Hedging::Normal };
+        let roster = Roster::read(&self.objects, hedging).await?;
         let mut known = self.known.lock();
         known.suspects.retain(|suspect, _| roster.relays.contains(suspect));
         known.contacts.retain(|relay, _| roster.relays.contains(relay));
         known.read_at = Some(Instant::now());
-        if std::mem::replace(&mut known.roster, roster.clone()) != roster {
+        if std::mem::replace(&mut known.roster, roster.clone()).relays != roster.relays {
             self.changed.notify_waiters();
         }
         Ok(roster)

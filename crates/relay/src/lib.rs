@@ -21,10 +21,12 @@ mod membership;
 mod news;
 mod pacer;
 mod pings;
+mod reads;
 mod room;
 mod roster;
 mod route;
 mod server;
+mod sharing;
 
 use std::fmt::Debug;
 use std::time::Duration;
@@ -38,6 +40,7 @@ use serde::{Deserialize, Serialize};
 
 use self::known::Relays;
 pub use self::news::News;
+use self::reads::{Findings, Read};
 pub use self::room::{Place, Room};
 pub use self::roster::{Member, roster};
 pub use self::route::{Router, Via};
@@ -110,10 +113,12 @@ enum Call {
     Busiest,
     /// A commit to this log is coming.
     Announce(LogId),
-    /// What are this table's name and definition?
+    /// What are this table's name and definition? Writers of 0.1.0 ask so.
     Describe(TableId),
-    /// Close this log up to this time (R14). It is the only call that a reader may make.
+    /// Close this log up to this time (R14). It needs no pass.
     Close(LogId, Time),
+    /// It needs no pass either.
+    Read(Read),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
     Submit { log: LogId, request: Request, forwarded: bool },
 }
@@ -124,6 +129,9 @@ enum Reply {
     Ready,
     Answer(Answer),
     Description(Description),
+    Findings(Findings),
+    /// The reader has shown no nonce that is in force.
+    Stranger,
     /// Come back soon.
     Busy,
     /// Come back after so long, and send nothing new until then.

@@ -185,7 +185,8 @@ impl Relay {
             listed.relays.iter().filter(is_kept).chain([&self.me]).cloned().collect();
         relays.sort();
         relays.dedup();
-        let roster = Roster { relays };
+        let rank = relays.partition_point(|member| *member < self.me);
+        let roster = Roster { relays, nonces: self.reads.renew_nonces(&listed.nonces, rank) };
         if roster != listed {
             roster.write(objects).await?;
             self.relays.read_roster().await?;

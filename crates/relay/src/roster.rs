@@ -6,6 +6,8 @@ use ledgerline_format::{LogId, Result, layout};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::reads::Nonce;
+
 /// A relay.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Member {
@@ -36,13 +38,16 @@ impl Member {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Roster {
     pub relays: Vec<Member>,
+    /// What readers must show, the newest last. Relays that serve none write none.
+    #[serde(default)]
+    pub nonces: Vec<Nonce>,
 }
 
 codec::kinds!(b'L' => Roster);
 
 impl Roster {
-    pub async fn read(objects: &Objects) -> Result<Self> {
-        Ok(objects.read_advice(layout::ROSTER, Hedging::Normal).await?.unwrap_or_default())
+    pub async fn read(objects: &Objects, hedging: Hedging) -> Result<Self> {
+        Ok(objects.read_advice(layout::ROSTER, hedging).await?.unwrap_or_default())
     }
 
     /// Relays overwrite each other's edits freely: each puts itself back when it finds itself missing.
@@ -53,5 +58,5 @@ impl Roster {
 
 /// The relays that were running a moment ago.
 pub async fn roster(objects: &Objects) -> Result<Vec<Member>> {
-    Ok(Roster::read(objects).await?.relays)
+    Ok(Roster::read(objects, Hedging::Normal).await?.relays)
 }

@@ -7,14 +7,15 @@ use std::time::Duration;
 use async_trait::async_trait;
 use ledgerline_bucket::Objects;
 use ledgerline_commit::{Delivery, MOST_LISTED_BYTES, Route, Writer};
-use ledgerline_format::{Action, Answer, Error, LogId, Request, Result, TableId, Time};
+use ledgerline_format::{Action, Answer, Error, LogId, Request, Result, Time};
 use ledgerline_inbox::{Inbox, Use};
-use ledgerline_log::Description;
+use ledgerline_log::Remote;
 use tokio::time::Instant;
 
 use crate::admission::{LONGEST_ABSENCE, Priority};
 use crate::calls::{CALL_TIMEOUT, PING_AFTER};
 use crate::closer::REST;
+use crate::reads::Reader;
 use crate::{Call, Network, Relays, Reply};
 
 /// How long a request stays with the bucket before it goes back to a relay that answers again.
@@ -109,13 +110,10 @@ impl Route for Router {
         }
     }
 
-    /// A call needs a pass, so a process asks only if it writes, or says that it will by its `Via`.
-    async fn describe(&self, table: TableId) -> Option<Description> {
-        self.relays.as_ref().filter(|relays| self.via == Via::Relay || relays.is_in_use())?;
-        match self.ask(table.into(), &Call::Describe(table), &Delivery::default()).await {
-            Asked::Replied(Reply::Description(description)) => Some(description),
-            _ => None,
-        }
+    /// A folder is as quick to read as a relay is to call.
+    fn remote(&self) -> Option<Arc<dyn Remote>> {
+        let relays = self.relays.clone().filter(|relays| !relays.is_one())?;
+        (!self.objects.bucket().is_folder()).then(|| Reader::new(self.objects.clone(), relays) as _)
     }
 
     async fn ask_to_close(&self, log: LogId, time: Time) -> bool {
@@ -207,7 +205,14 @@ impl Router {
                     return Err(Error::NotFound("the table was dropped".to_owned()));
                 }
                 Asked::Failed(why) if must => return Err(Error::Unavailable(why)),
-                Asked::Nobody if must => self.objects.pause(PING_AFTER).await,
+                Asked::Nobody if must => {
+                    // No relay will ever answer a process that may not write its pass.
+                    if let Err(denial @ Error::Denied(_)) = self.objects.check_put_if_absent().await
+                    {
+                        return Err(denial);
+                    }
+                    self.objects.pause(PING_AFTER).await;
+                }
                 asked => return Ok(asked),
             }
         }

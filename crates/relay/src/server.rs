@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_commit::{Delivery, Options, Route, Writer};
-use ledgerline_format::{Answer, Error, Request, Result, Transaction, Write, codec};
+use ledgerline_format::{Answer, Error, LogId, Request, Result, Time, Transaction, Write, codec};
 use ledgerline_log::Logs;
 
 use super::admission::{Admission, Priority, Turn};
@@ -13,11 +13,12 @@ use super::closer::Closer;
 use super::intake::Intake;
 use super::lookout::Traffic;
 use super::membership::Membership;
+use super::reads::Reads;
 use super::{Call, Member, Network, Place, Relays, Reply};
 use crate::{Router, Via};
 
 /// The most bytes in a reader's call, packed or not.
-pub(crate) const LARGEST_READERS_CALL: usize = 256;
+pub(crate) const LARGEST_READERS_CALL: usize = 1024;
 
 /// A relay, without its sockets.
 #[derive(Debug)]
@@ -31,6 +32,7 @@ pub struct Relay {
     admission: Admission,
     intake: Intake,
     closer: Closer,
+    pub(crate) reads: Arc<Reads>,
 }
 
 fn refusal(error: Error) -> Reply {
@@ -52,6 +54,7 @@ impl Relay {
         let writer = Writer::new(logs, router.clone(), Options { is_server: true, ..options });
         Self {
             admission: Admission::new(writer.objects().clone()),
+            reads: Reads::new(writer.logs().clone()),
             writer,
             router,
             relays,
@@ -118,9 +121,14 @@ impl Relay {
     /// Answers a call from someone who has shown only that they have read the roster.
     pub async fn serve_reader(&self, call: &[u8]) -> Bytes {
         codec::encode(&match codec::decode_within(call, LARGEST_READERS_CALL as u64) {
-            Ok((Call::Close(log, time), _)) => self.closer.close(&self.writer, log, time).await,
-            _ => Reply::Failed("a reader may only have a time closed".to_owned()),
+            Ok((Call::Close(log, time), _)) => self.close(log, time).await,
+            Ok((Call::Read(read), _)) => self.reads.answer(read).await.unwrap_or_else(refusal),
+            _ => Reply::Failed("a reader may only have a time closed, or read".to_owned()),
         })
+    }
+
+    async fn close(&self, log: LogId, time: Time) -> Reply {
+        self.closer.close(&self.writer, &self.reads, log, time).await
     }
 
     /// The reply that has a writer wait and call again.
@@ -137,15 +145,14 @@ impl Relay {
             Call::News(known) => return Ok(Reply::News(self.news(&known).await)),
             Call::Busiest => return Ok(Reply::Logs(self.traffic.busiest())),
             Call::Announce(log) => {
-                let log = self.writer.logs().log(log);
-                tokio::spawn(async move { log.recent(Duration::from_secs(3600)).await });
+                self.reads.open_soon(log);
                 return Ok(Reply::Ready);
             }
             Call::Describe(table) => {
-                let (logs, log) = (self.writer.logs(), self.writer.logs().log(table));
-                return logs.describe(&log, log.recheck().await?).await.map(Reply::Description);
+                return self.reads.describe(table).await.map(Reply::Description);
             }
-            Call::Close(log, time) => return Ok(self.closer.close(&self.writer, log, time).await),
+            Call::Close(log, time) => return Ok(self.close(log, time).await),
+            Call::Read(read) => return self.reads.answer(read).await,
             Call::Submit { log, request, forwarded } => (log, request, forwarded),
         };
         let writer = &self.writer;
@@ -155,6 +162,10 @@ impl Relay {
             writer.objects().hear_of(id.stamp);
         }
         writer.objects().prepare_to_write().await?;
+        // Or its committer would open the log a second time, and wait for no turn.
+        if !writer.logs().has_read(log) && (forwarded || self.relays.owner(log).await.is_none()) {
+            self.reads.open(log).await;
+        }
         let answer = match request {
             Request::Coordinate(txn) => self.coordinate(txn, place).await,
             _ if forwarded => {

@@ -31,6 +31,8 @@ pub struct Wires {
     pub queue: Mutex<Duration>,
     pub pings: AtomicU64,
     pub calls: AtomicU64,
+    /// The calls that need no pass.
+    pub reads: AtomicU64,
 }
 
 impl Wires {
@@ -86,6 +88,11 @@ impl Network for Wires {
             sleep(queue).await;
         }
         Ok(self.carry(&to.address, async |relay| relay.serve(&call).await).await)
+    }
+
+    async fn call_as_reader(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        self.reads.fetch_add(1, Ordering::Relaxed);
+        Ok(self.carry(&to.address, async |relay| relay.serve_reader(&call).await).await)
     }
 }
 

@@ -45,6 +45,11 @@ impl World {
         }
     }
 
+    /// Gives it an empty bucket that dates its replies, as a store does over HTTP.
+    pub fn dating_replies(self) -> Self {
+        Self { memory: Arc::new(Memory::dating_replies(Env::simulated(0, self.began))), ..self }
+    }
+
     pub fn env(&self) -> Env {
         Env::simulated(self.seed.fetch_add(1, Ordering::Relaxed), self.began)
     }

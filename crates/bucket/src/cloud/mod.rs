@@ -45,7 +45,8 @@ pub fn open(
     let (mut options, heard) = (options.to_vec(), Heard::default());
     let trusts_minio = minio::take_trust(&mut options)?;
     let endpoints = Endpoints::new(clients::build(url, &options, &heard)?, Env::system().random());
-    Ok(Arc::new(Cloud { root, endpoints, heard, trusts_minio }))
+    let location = settings::location(url, &root, &options)?;
+    Ok(Arc::new(Cloud { location, root, endpoints, heard, trusts_minio }))
 }
 
 /// A provider's client.
@@ -54,6 +55,7 @@ trait Client: ObjectStore + PaginatedListStore {}
 impl<T: ObjectStore + PaginatedListStore> Client for T {}
 
 struct Cloud {
+    location: String,
     /// Empty, or ends in a slash.
     root: String,
     endpoints: Endpoints<Arc<dyn Client>>,
@@ -73,8 +75,16 @@ impl Cloud {
 
 #[async_trait]
 impl Bucket for Cloud {
+    fn dates_replies(&self) -> bool {
+        true
+    }
+
     fn date(&self) -> Option<Time> {
         self.heard.date()
+    }
+
+    fn location(&self) -> Option<String> {
+        Some(self.location.clone())
     }
 
     fn check_safe_to_write(&self) -> ledgerline_format::Result<()> {

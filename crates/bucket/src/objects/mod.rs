@@ -366,10 +366,11 @@ impl Objects {
         T: Send + 'static,
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
+        let sent = Instant::now();
         let answer = race(&self.env, plan, attempt).await;
         let answer = answer.inspect_err(|failure| self.note_failure(key, failure.to_string()))?;
         *self.last_answer.lock() = Some(Instant::now());
-        self.hear_reply();
+        self.hear_reply(sent);
         Ok(answer)
     }
 

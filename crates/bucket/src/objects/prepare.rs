@@ -63,21 +63,42 @@ impl Objects {
         .await
     }
 
+    /// Most clocks are right, and the date on any reply can show that, with no write.
+    async fn confirm_wall_clock(&self) -> Result<Option<Reading>> {
+        self.require_lake().await?;
+        let confirmed = || self.reading_of_reply().filter(|it| it.confirms(self.env.now()));
+        // A process that has a time already reads again because it doubts the replies so far.
+        let is_first = self.clock.lock().is_none();
+        if let Some(reading) = confirmed().filter(|reading| is_first && reading.is_new()) {
+            return Ok(Some(reading));
+        }
+        if self.bucket.dates_replies() {
+            self.get(&layout::probe(self.env.random()), None, Hedging::Prompt).await?;
+        }
+        Ok(confirmed().filter(Reading::is_new))
+    }
+
     async fn read_clock(&self) -> Result<Reading> {
+        if let Some(reading) = self.confirm_wall_clock().await? {
+            return self.bucket.check_safe_to_write().map(|()| reading);
+        }
         let mut readings = vec![self.probe(self.env.random()).await?];
         if readings[0].is_slow() {
             readings.push(self.probe(self.env.random()).await?);
         }
         if !readings.iter().any(Reading::agrees) {
             // The store has many nodes, and one wrong node dates only some of the probes.
-            let probes = FuturesUnordered::from_iter((0..layout::SHARDS).map(|at| self.probe(at)));
+            let first = self.env.random() >> 1;
+            let probes = (first..first + layout::SHARDS).map(|choice| self.probe(choice));
+            let probes = FuturesUnordered::from_iter(probes);
             readings = probes.take(PROBES_AWAITED).try_collect().await?;
         }
         Reading::choose(&readings).ok_or_else(too_slow)
     }
 
     async fn probe(&self, choice: u64) -> Result<Reading> {
-        let (key, sent) = (layout::probe(choice), Instant::now());
+        let key = if self.bucket.is_remote() { layout::clock_probe } else { layout::probe };
+        let (key, sent) = (key(choice), Instant::now());
         self.put(&key, Bytes::new(), Hedging::Normal).await?;
         let probe = self.get(&key, None, Hedging::Normal).await?;
         // Another writer's probe may have replaced ours, so the window ends only now.
@@ -87,7 +108,7 @@ impl Objects {
 
     /// Whether one harmless write is refused outright. It is not tried again.
     pub async fn refuses_a_write(&self) -> bool {
-        let key = layout::probe(self.env.random());
+        let key = layout::clock_probe(self.env.random());
         let put = timeout(LASTING_REFUSAL, self.bucket.put(&key, Bytes::new()));
         matches!(put.await, Ok(Err(Failure::Rejected(_))))
     }

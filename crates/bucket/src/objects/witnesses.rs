@@ -8,13 +8,14 @@ use ledgerline_format::{FileName, Result, Time, layout};
 use tokio::time::Instant;
 
 use super::{Hedging, Objects};
-use crate::clock::{ERROR, ROUNDING};
+use crate::clock::{ERROR, ROUNDING, Reading};
 use crate::leaps::Starts;
 
 /// What they last said, each with when.
 #[derive(Debug, Default)]
 pub struct Witnesses {
     reply: Option<(Time, Instant)>,
+    reading: Option<Reading>,
     /// In a folder, the time by the wall clock less the leaps that are in doubt.
     unleapt: Option<(Time, Instant)>,
     /// The highest fence that was ahead of this process's time.
@@ -33,10 +34,18 @@ fn since(said: Option<(Time, Instant)>) -> Time {
 }
 
 impl Objects {
-    pub(super) fn hear_reply(&self) {
+    /// Takes in the date on the reply to a request that was sent then.
+    pub(super) fn hear_reply(&self, sent: Instant) {
         let Some(date) = self.bucket.date() else { return };
         self.hear_of(date);
-        self.witnesses.lock().reply = Some((date + ROUNDING, Instant::now()));
+        let mut witnesses = self.witnesses.lock();
+        witnesses.reply = Some((date + ROUNDING, Instant::now()));
+        witnesses.reading = Some(Reading::new(sent, self.env.now(), date));
+    }
+
+    /// The store's clock by the date on the last reply.
+    pub(super) fn reading_of_reply(&self) -> Option<Reading> {
+        self.witnesses.lock().reading
     }
 
     /// A log has this fence. Should it be ahead, it was chosen while every witness was wrong. Time

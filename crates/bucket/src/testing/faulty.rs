@@ -301,8 +301,16 @@ impl Bucket for Faulty {
         self.faults.lock().profile != Profile::None || self.inner.is_remote()
     }
 
+    fn dates_replies(&self) -> bool {
+        self.inner.dates_replies()
+    }
+
     fn date(&self) -> Option<Time> {
         self.inner.date()
+    }
+
+    fn location(&self) -> Option<String> {
+        self.inner.location()
     }
 
     fn uptime(&self) -> Option<crate::Uptime> {

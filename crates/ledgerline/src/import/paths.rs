@@ -43,7 +43,13 @@ pub fn is_reserved(uri: &str) -> bool {
         | [.., "lake", "probes", "starts"]
         | [.., "lake", "probes", _, "probe"] => true,
         [.., "lake", "late", name]
-        | [.., "lake", "inbox" | "log" | "ends" | "checkpoints" | "sets" | "passes", _, name]
+        | [
+            ..,
+            "lake",
+            "inbox" | "log" | "ends" | "checkpoints" | "sets" | "passes" | "probes",
+            _,
+            name,
+        ]
         | [.., "lake", "labels", _, _, name] => {
             name.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')
         }

@@ -29,9 +29,13 @@ impl Logs {
     /// What a name's label says.
     pub async fn label<T: Labelled>(&self, name: &str) -> Result<Option<T>> {
         let (objects, key) = (self.objects().clone(), layout::label(T::FOLDER, name));
+        // A second copy is wasted if a relay turns up meanwhile.
+        let remote = self.remote().filter(|remote| remote.is_present().is_none());
+        let hedging = if remote.is_some() { Hedging::Prompt } else { Hedging::Copies(2) };
+        remote.inspect(|remote| remote.expect());
         let read = on_own_task(async move {
             let _turn = objects.turn_to_read(Instant::now()).await?;
-            objects.read(&key, Hedging::Copies(2)).await
+            objects.read(&key, hedging).await
         });
         Ok(short_cut(read.await)?.flatten())
     }

@@ -10,7 +10,7 @@ use ledgerline_format::{
 use super::names::may_be_redescribed;
 use super::pinned::only_pin;
 use super::{Head, Reach, Replay, Target, View, dropped};
-use crate::{Log, Logs, Need};
+use crate::{Log, Logs};
 
 /// Commits do not come evenly, and a second round costs more than a few requests.
 const SPARE_POSITIONS: u64 = 6;
@@ -64,16 +64,17 @@ impl Logs {
             let limit = Limit { target, lake: Position::MAX };
             let is_past = |head: &Head| !limit.includes(head.state.table.mark);
             // The past cannot change, so there the head is needed only to learn whether it has expired.
-            let (early, mut head) = match log.last_seen().filter(|head| is_past(head)) {
+            let (early, skimmed) = match log.last_seen().filter(|head| is_past(head)) {
                 Some(known) => {
                     let (view, head) =
-                        futures::join!(self.assemble(log, &known, limit), log.head(Need::Summary));
+                        futures::join!(self.assemble(log, &known, limit), self.skim(log));
                     (view.ok(), head?)
                 }
-                None => (None, log.head(Need::Summary).await?),
+                None => (None, self.skim(log).await?),
             };
+            let mut head = skimmed.head.clone();
             if !is_past(&head) || may_be_redescribed(&head.state) {
-                head = self.with_latest_verdicts(log, head).await?;
+                head = self.settle(log, skimmed).await?;
             }
             let state = &head.state;
             match early.filter(|view| view.mark.version >= state.fence.oldest) {

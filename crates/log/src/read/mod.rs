@@ -24,6 +24,7 @@ pub use head::{Head, Need};
 pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};
+pub(crate) use verdicts::noted;
 pub use view::{Cut, Reach, Target, View};
 
 /// How many tables a read of several asks for at once.

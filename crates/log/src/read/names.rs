@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use ledgerline_format::{
     Action, Definition, Error, NamedPin, Operation, Result, State, TableId, Time,
 };
@@ -24,6 +25,10 @@ pub struct Description {
     pub name: Option<Arc<str>>,
     /// Its columns and settings.
     pub definition: Arc<Definition>,
+    /// The time of its newest commit or change of name, which the writer's commits must follow (R9).
+    pub newest: Time,
+    /// No request or file may be stamped before this (R2).
+    pub fence: Time,
 }
 
 impl Logs {
@@ -84,35 +89,67 @@ impl Logs {
 
     /// The table that had this name a while ago, which is good only as a guess.
     pub(crate) async fn last_table_named(&self, name: &str) -> Result<Option<TableId>> {
-        if let Some(lake) = self.lake().cached() {
-            return Ok(lake.state.catalog.names.get(name).copied());
+        let known = self.lake().cached().map(|lake| lake.state.catalog.names.get(name).copied());
+        if let Some(table) = known.filter(|table| table.is_some() || !self.has_remote()) {
+            return Ok(table);
         }
         if let Some(&table) = self.0.labels.lock().get(name) {
             return Ok(Some(table));
         }
-        let table = self.label(name).await?;
+        let table = self.ask_for_table(name).await?;
         self.0.labels.lock().extend(table.map(|table| (name.to_owned(), table)));
         Ok(table)
+    }
+
+    /// Takes a relay's guess or the label's. Until it is known whether there is a relay, asks both.
+    async fn ask_for_table(&self, name: &str) -> Result<Option<TableId>> {
+        let Some(remote) = self.remote() else { return self.label(name).await };
+        let (mut label, mut guess) = (Box::pin(self.label(name)), remote.guess(name));
+        let guess = match remote.is_present() {
+            Some(_) => guess.await,
+            None => tokio::select! {
+                biased;
+                label = &mut label => return label,
+                guess = &mut guess => guess,
+            },
+        };
+        if guess.is_some() { Ok(guess) } else { label.await }
     }
 
     /// The table that had this name a while ago, unless the lake log is quiet enough to just read.
     pub async fn guess_table(&self, name: &str) -> Result<Option<TableId>> {
         let (lake, now) = (self.lake(), self.objects().now());
-        if lake.cached().is_some_and(|head| head.positions_in(lake.staleness(), now) <= FEW) {
+        let is_quiet = |head: Arc<Head>| head.positions_in(lake.staleness(), now) <= FEW;
+        if !self.has_remote() && lake.cached().is_some_and(is_quiet) {
             return Ok(None);
         }
         self.last_table_named(name).await
     }
 
+    /// A table's name and definition as they are now. The definition is kept for later writes.
+    pub async fn describe(&self, table: TableId) -> Result<Description> {
+        let log = self.log(table);
+        let told = OptionFuture::from(self.remote().map(|remote| remote.describe(table)));
+        let description = match told.await.flatten() {
+            Some(description) => description,
+            None => self.describe_by(&log, log.head(Need::Summary).await?).await?,
+        };
+        self.observed().note(description.newest);
+        self.objects().hear_of_fence(description.fence);
+        log.note_definition(description.definition.clone());
+        Ok(description)
+    }
+
     /// A table's name and definition, by a head of its log and any verdicts that bear on them.
-    pub async fn describe(&self, log: &Log, mut head: Arc<Head>) -> Result<Description> {
+    pub async fn describe_by(&self, log: &Log, mut head: Arc<Head>) -> Result<Description> {
         if may_be_redescribed(&head.state) {
             head = self.with_latest_verdicts(log, head).await?;
         }
         let table = &head.state.table;
         let definition = table.definition.clone().filter(|_| table.exists());
         let definition = definition.ok_or_else(super::dropped)?;
-        Ok(Description { name: table.name.clone(), definition })
+        let (newest, fence) = (head.state.newest_time(), head.state.fence.stamp);
+        Ok(Description { name: table.name.clone(), definition, newest, fence })
     }
 }
 

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Error, LogId, Pin, Pinned, Result, TableId, Version};
+use ledgerline_format::{Error, LogId, Pin, Pinned, Result, TableId, Version, codec};
 
 use super::{Head, Target, View};
-use crate::{Base, Log, Logs, Need};
+use crate::{Base, Log, Logs};
 
 /// The pin on a version that the log no longer offers.
 pub(super) fn only_pin(head: &Head, target: Target) -> Option<&Pin> {
@@ -26,12 +26,17 @@ impl Logs {
         let pin_in = |head: &Head| {
             head.state.table.pins.get(&id).filter(|pin| pin.mark.version == version).cloned()
         };
-        let open = async |pin: Option<Pin>| self.pinned(&log, &pin?).await.ok();
-        let (early, head) = futures::join!(
-            open(log.last_seen().as_deref().and_then(pin_in)),
-            log.head(Need::Summary)
-        );
-        let view = match (pin_in(&*head?), early) {
+        let open = async |pin: Option<Pin>| {
+            let pin = pin?;
+            let Some(remote) = self.remote() else { return self.pinned(&log, &pin).await.ok() };
+            match remote.get(table, pin.snapshot, None).await {
+                Some(bytes) => self.view_of(&log, &pin, codec::decode(&bytes).ok()?).ok(),
+                None => self.pinned(&log, &pin).await.ok(),
+            }
+        };
+        let (early, skimmed) =
+            futures::join!(open(log.last_seen().as_deref().and_then(pin_in)), self.skim(&log));
+        let view = match (pin_in(&skimmed?.head), early) {
             (Some(_), Some(early)) => Some(early),
             (pin, _) => open(pin).await,
         };
@@ -44,8 +49,13 @@ impl Logs {
     /// The version that a pin holds. It needs no segment and no checkpoint.
     pub async fn pinned(&self, log: &Log, pin: &Pin) -> Result<View> {
         let key = layout::file(log.id, Area::Checkpoints, pin.snapshot);
-        let Pinned { table, mark, definition, manifest } = self.objects().read_named(&key).await?;
+        self.view_of(log, pin, self.objects().read_named(&key).await?)
+    }
+
+    fn view_of(&self, log: &Log, pin: &Pin, snapshot: Pinned) -> Result<View> {
+        let Pinned { table, mark, definition, manifest } = snapshot;
         if LogId::Table(table) != log.id || mark != pin.mark {
+            let key = layout::file(log.id, Area::Checkpoints, pin.snapshot);
             return Err(Error::corrupt(&key, "it is the snapshot of another pin"));
         }
         definition.check_readable()?;

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::check_name;
 use super::{Need, TABLES_AT_ONCE, on_own_task, short_cut};
+use crate::remote::Skimmed;
 use crate::{Head, Log, Logs, Reach, Target, View};
 
 /// For more names than this, one read of the lake log is cheaper than a guess at each.
@@ -213,7 +214,7 @@ impl<'a> Snapshot<'a> {
     ) -> Result<Arc<Head>> {
         let head = match last {
             // The process does not keep an abridged head, and would open the log anew.
-            Some((head, read)) if head.is_abridged => {
+            Some((head, read)) if head.is_abridged && !self.logs.has_remote() => {
                 let (log, from) = (log.clone(), Some((Head::clone(head), read.elapsed())));
                 Arc::new(
                     on_own_task(async move {
@@ -223,7 +224,10 @@ impl<'a> Snapshot<'a> {
                     .await?,
                 )
             }
-            _ => log.head(Need::Summary).await?,
+            _ => match self.logs.skim(log).await? {
+                Skimmed { head, is_settled: true } => return Ok(head),
+                Skimmed { head, .. } => head,
+            },
         };
         match self.naming {
             // All the tables can share one read of a lake log that is being followed anyway.

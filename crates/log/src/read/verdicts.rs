@@ -31,7 +31,7 @@ impl Logs {
         self.with_latest_verdicts(log, log.refresh().await?).await
     }
 
-    pub(super) fn with_latest_verdicts<'a>(
+    pub(crate) fn with_latest_verdicts<'a>(
         &'a self,
         log: &'a Log,
         head: Arc<Head>,
@@ -208,7 +208,7 @@ async fn search(log: &Arc<Log>, lake: &Head, part: Undecided) -> Result<Option<V
     Ok(None)
 }
 
-fn noted(log: &Log, mut head: Arc<Head>, verdicts: &[Verdict]) -> Arc<Head> {
+pub(crate) fn noted(log: &Log, mut head: Arc<Head>, verdicts: &[Verdict]) -> Arc<Head> {
     for verdict in verdicts {
         let head = Arc::make_mut(&mut head);
         head.state.note(verdict, &mut head.tail);

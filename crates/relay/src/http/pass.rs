@@ -5,36 +5,33 @@
 //! the public keys but not use them, and a writer whose credentials are revoked is shut out when its pass runs out.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_bucket::{Hedging, Objects};
+use ledgerline_format::layout::{self, PASSES};
 use ledgerline_format::{Result, Time};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::seal::{Identity, PublicKey};
+use crate::sharing::{Sharing, Until};
 
-const FOLDER: &str = "lake/passes/";
 pub const LIFETIME: Duration = Duration::from_secs(3600);
 /// Keeps strangers from turning the relay's bucket budget against it.
 const CHECKS_AT_ONCE: usize = 256;
 
-fn key(holder: PublicKey) -> String {
-    let name = hex::encode(holder);
-    format!("{FOLDER}{}/{name}", &name[..1])
-}
-
 /// Anything else in the folder is another program's, and may have been imported.
 fn is_pass(found: &str) -> bool {
     let holder = found.rsplit('/').next().and_then(|name| hex::decode(name).ok()?.try_into().ok());
-    holder.is_some_and(|holder| key(holder) == found)
+    holder.is_some_and(|holder| layout::pass(&holder) == found)
 }
 
-/// Makes a new pass, and returns its key pair.
+/// Makes a new pass, and returns its key pair. A process's first commit waits for this, and for the check.
 pub async fn issue(objects: &Objects) -> Result<Identity> {
     let holder = Identity::generate();
-    objects.put(&key(holder.public_key()), Bytes::new(), Hedging::Normal).await?;
+    objects.put(&layout::pass(&holder.public_key()), Bytes::new(), Hedging::Copies(2)).await?;
     Ok(holder)
 }
 
@@ -43,12 +40,14 @@ pub struct Gate {
     objects: Objects,
     /// When each pass that has been checked runs out.
     admitted: Mutex<HashMap<PublicKey, Time>>,
-    checking: Semaphore,
+    checks: Sharing<PublicKey, Option<Time>>,
+    checking: Arc<Semaphore>,
 }
 
 impl Gate {
     pub fn new(objects: Objects) -> Self {
-        Self { objects, admitted: Mutex::default(), checking: Semaphore::new(CHECKS_AT_ONCE) }
+        let checking = Arc::new(Semaphore::new(CHECKS_AT_ONCE));
+        Self { objects, admitted: Mutex::default(), checks: Sharing::new(1), checking }
     }
 
     /// What [`Self::admits`] says, if that needs no request.
@@ -60,11 +59,15 @@ impl Gate {
         if let Some(is_valid) = self.recalls(holder) {
             return Ok(is_valid);
         }
-        let _turn = self.checking.acquire().await;
-        let Some(pass) = self.objects.get(&key(holder), None, Hedging::Prompt).await? else {
+        let (objects, checking) = (self.objects.clone(), self.checking.clone());
+        let check = async move {
+            let _turn = checking.acquire().await;
+            let pass = objects.get(&layout::pass(&holder), None, Hedging::Copies(2)).await?;
+            Ok(pass.map(|pass| pass.modified + LIFETIME))
+        };
+        let (Some(expires), _) = self.checks.run(holder, Until::ItEnds, check).await? else {
             return Ok(false);
         };
-        let expires = pass.modified + LIFETIME;
         self.admitted.lock().insert(holder, expires);
         Ok(self.objects.now() < expires)
     }
@@ -75,7 +78,7 @@ impl Gate {
         self.admitted.lock().retain(|_, expires| now < *expires);
         let mut after = None;
         loop {
-            let page = self.objects.list(FOLDER, after.as_deref()).await?;
+            let page = self.objects.list(PASSES, after.as_deref()).await?;
             let Some(last) = page.last() else { return Ok(()) };
             after = Some(last.key.clone());
             let old =
@@ -87,8 +90,6 @@ impl Gate {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use ledgerline_bucket::{Env, Memory, Policy};
     use tokio::time::{Instant, sleep};
 
@@ -98,12 +99,12 @@ mod tests {
     async fn only_passes_are_tidied_away() {
         let env = Env::simulated(0, Instant::now());
         let objects = Objects::new(Arc::new(Memory::new(env.clone())), env, Policy::default());
-        let other = format!("{FOLDER}a/rows.parquet");
+        let other = format!("{PASSES}a/rows.parquet");
         objects.put(&other, "rows".into(), Hedging::Idle).await.unwrap();
         issue(&objects).await.unwrap();
         sleep(LIFETIME * 2).await;
         Gate::new(objects.clone()).tidy().await.unwrap();
-        let left = objects.list(FOLDER, None).await.unwrap();
+        let left = objects.list(PASSES, None).await.unwrap();
         assert_eq!(Vec::from_iter(left.into_iter().map(|it| it.key)), [other]);
     }
 }

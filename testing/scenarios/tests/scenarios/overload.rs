@@ -78,15 +78,6 @@ async fn an_overloaded_relay_sends_each_segment_once_until_its_queue_ends() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_lookup_of_a_quiet_table_costs_its_relay_four_gets() {
-    let (world, me, [table]) = in_use(5).await;
-    sleep(Duration::from_secs(3)).await;
-    let requests = world.count_requests(Verb::Get, table);
-    assert_eq!(me.writer.table_id("t").await, Ok(table));
-    assert_eq!(requests.load(Relaxed), 4);
-}
-
 /// A relay gives the room of such a call to the next, so it must not keep the call.
 #[tokio::test(start_paused = true)]
 async fn a_committer_that_is_stuck_keeps_no_request_whose_caller_has_gone() {

@@ -1,0 +1,269 @@
+//! The caller's end of a read. Whatever a relay cannot do, the caller does in the bucket.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use ledgerline_bucket::{Hedging, Objects};
+use ledgerline_commit::Delivery;
+use ledgerline_format::{Error, FileName, LogId, Result, TableId, layout};
+use ledgerline_log::{Description, PieceSource, Remote, Report};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Challenge, Findings, Found, LARGEST_RANGE, Query, Read};
+use crate::admission::Priority;
+use crate::{Call, Member, Relays, Reply};
+
+/// The least that a read waits for the roster.
+const ROSTER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a read waits for a relay that answers pings.
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+/// A process that has yet to hear from any relay pings after this long, and then waits so long.
+/// A firewall may keep it from them all.
+const FIRST_PING_AFTER: Duration = Duration::from_millis(100);
+const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(250);
+/// How often a process that reads, and has no relay to ask, looks for one.
+const SEARCH_EVERY: Duration = Duration::from_secs(15);
+/// A relay that seems to serve another lake is not asked for this long.
+const SHUN: Duration = Duration::from_secs(60);
+const BUSY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Reads through relays.
+#[derive(Debug)]
+pub(crate) struct Reader {
+    me: Weak<Self>,
+    objects: Objects,
+    relays: Arc<Relays>,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// When it last looked for a relay.
+    searched: Option<Instant>,
+    /// Whether any relay answers this process, once that is known.
+    reaches: Option<bool>,
+    standings: BTreeMap<Member, Standing>,
+    /// Stands for a log, whose relay is the one that this process asks for names.
+    home: Option<TableId>,
+}
+
+/// Whether a relay serves this process's bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    Proven,
+    Shunned(Instant),
+}
+
+impl Reader {
+    pub fn new(objects: Objects, relays: Arc<Relays>) -> Arc<Self> {
+        Arc::new_cyclic(|me| Self { me: me.clone(), objects, relays, state: Mutex::default() })
+    }
+
+    /// Reads the roster in the background, and pings a relay if none has answered.
+    fn search(&self) {
+        let mut state = self.state.lock();
+        if state.searched.is_some_and(|at| at.elapsed() < SEARCH_EVERY) {
+            return;
+        }
+        state.searched = Some(Instant::now());
+        let (Some(me), is_cut_off) = (self.me.upgrade(), state.reaches == Some(false)) else {
+            return;
+        };
+        tokio::spawn(async move {
+            if let Some(relay) = me.relays.owner(LogId::Lake).await.filter(|_| is_cut_off)
+                && me.relays.ping(&relay).await.is_up
+            {
+                me.state.lock().reaches = Some(true);
+            }
+        });
+    }
+
+    /// Asks the relay of `log`, and then the next, until one answers or the bucket is the better way.
+    async fn ask(&self, log: TableId, query: Query) -> Option<Found> {
+        let (patience, slow) = (self.objects.policy().patience, self.objects.usual_read() * 16);
+        if self.is_present().is_none() {
+            self.search();
+            let roster = self.relays.owner(log.into());
+            timeout(ROSTER_PATIENCE.max(slow).min(patience / 4), roster).await.ok()?;
+        }
+        if self.is_present() != Some(true) {
+            self.search();
+            return None;
+        }
+        // A writer that left a relay which is only slow would come back to it with its commit.
+        let most = if query.is_for_writer() { patience } else { READ_PATIENCE };
+        timeout(most.min(patience / 2), Box::pin(self.ask_in_turn(log, query))).await.ok()?
+    }
+
+    async fn ask_in_turn(&self, log: TableId, query: Query) -> Option<Found> {
+        let mut is_roster_new = false;
+        loop {
+            let relay = self.relays.owner(log.into()).await?;
+            let is_proven = match self.state.lock().standings.get(&relay) {
+                Some(Standing::Shunned(at)) if at.elapsed() < SHUN => return None,
+                standing => standing == Some(&Standing::Proven),
+            };
+            // Whoever takes a guess checks it.
+            let needs_proof = !is_proven && !matches!(query, Query::Name(_));
+            let challenge = needs_proof.then(|| Challenge::of(&self.objects));
+            let call =
+                Call::Read(Read { query: query.clone(), nonces: self.relays.nonces(), challenge });
+            let delivery = Delivery::default();
+            let reply = tokio::select! {
+                biased;
+                reply = self.relays.call(&relay, &call, &delivery) => reply,
+                () = self.find_cut_off(&relay) => return None,
+            };
+            if reply.is_some() {
+                self.state.lock().reaches = Some(true);
+            }
+            match reply {
+                Some(Reply::Findings(Findings { found, echo })) => {
+                    return (!needs_proof || self.judge(&relay, echo).await).then_some(found);
+                }
+                Some(Reply::Stranger) if is_roster_new => {
+                    self.note(&relay, Standing::Shunned(Instant::now()));
+                }
+                Some(Reply::Stranger) => {
+                    self.relays.read_roster().await.ok()?;
+                    is_roster_new = true;
+                }
+                Some(Reply::Busy) if query.is_for_writer() => self.objects.pause(BUSY_PAUSE).await,
+                Some(_) => return None,
+                None => tokio::task::yield_now().await,
+            }
+        }
+    }
+
+    /// Waits until a read that no relay has answered may go to the bucket. It may not while its relay
+    /// is overloaded, since it would cost the store many times as much there.
+    async fn await_fallback(&self, table: TableId) -> Result<()> {
+        if self.is_present() == Some(true)
+            && let Some(relay) = self.relays.owner(table.into()).await
+            && let Some(until) = self.relays.contact(&relay).full_until(Priority::Read)
+        {
+            return Err(Error::Unavailable(format!(
+                "the table's relay has too many reads; try again in {:.1} s",
+                (until - Instant::now()).as_secs_f64()
+            )));
+        }
+        while self.relays.serve_readers() == Some(false) && !self.relays.may_fall_back(table.into())
+        {
+            self.objects.pause(BUSY_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// Ends if no relay has ever answered this process, and this one does not answer a ping.
+    async fn find_cut_off(&self, relay: &Member) {
+        let is_unsure = || self.state.lock().reaches != Some(true);
+        if is_unsure() {
+            sleep(FIRST_PING_AFTER).await;
+            let within = FIRST_PING_TIMEOUT.max(self.objects.usual_read() * 4);
+            let is_silent = timeout(within, self.relays.ask_health(relay)).await.is_err();
+            if is_silent && is_unsure() {
+                let mut state = self.state.lock();
+                (state.reaches, state.searched) = (Some(false), None);
+                return;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Whether a relay's answer to a challenge shows that it serves this process's bucket.
+    async fn judge(&self, relay: &Member, echo: Option<[u8; 32]>) -> bool {
+        let is_proven = match echo {
+            Some(name) => match self.objects.get(&layout::pass(&name), None, Hedging::Prompt).await
+            {
+                Ok(found) => found.is_some(),
+                Err(_) => return false,
+            },
+            None => true,
+        };
+        self.note(
+            relay,
+            if is_proven { Standing::Proven } else { Standing::Shunned(Instant::now()) },
+        );
+        is_proven
+    }
+
+    fn note(&self, relay: &Member, standing: Standing) {
+        let listed = self.relays.listed();
+        let standings = &mut self.state.lock().standings;
+        standings.retain(|other, _| listed.contains(other));
+        standings.insert(relay.clone(), standing);
+    }
+}
+
+impl Remote for Reader {
+    fn expect(&self) {
+        if self.is_present().is_none() {
+            self.search();
+        }
+    }
+
+    fn is_present(&self) -> Option<bool> {
+        let reaches = self.state.lock().reaches != Some(false);
+        self.relays.serve_readers().map(|serve| serve && reaches)
+    }
+
+    fn guess<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Option<TableId>> {
+        Box::pin(async move {
+            let pick = || TableId(self.objects.env().random());
+            let home = *self.state.lock().home.get_or_insert_with(pick);
+            let Found::Table(table) = self.ask(home, Query::Name(name.to_owned())).await? else {
+                return None;
+            };
+            table
+        })
+    }
+
+    fn describe(&self, table: TableId) -> BoxFuture<'_, Option<Description>> {
+        Box::pin(async move {
+            let found = self.ask(table, Query::Description(table)).await?;
+            if let Found::Description(description) = found { Some(description) } else { None }
+        })
+    }
+
+    fn report(&self, table: TableId) -> BoxFuture<'_, Result<Option<Report>>> {
+        Box::pin(async move {
+            // With no relay, to wait for a roster that is not yet on its way would add a round.
+            if self.is_present().is_none() && self.state.lock().searched.is_none() {
+                self.search();
+                return Ok(None);
+            }
+            match self.ask(table, Query::Head { table }).await {
+                Some(Found::Head(report)) => Ok(Some(report)),
+                _ => self.await_fallback(table).await.map(|()| None),
+            }
+        })
+    }
+}
+
+impl PieceSource for Reader {
+    fn get(
+        &self,
+        table: TableId,
+        name: FileName,
+        range: Option<Range<u64>>,
+    ) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(async move {
+            let is_short = range.as_ref().is_none_or(|it| it.end - it.start <= LARGEST_RANGE);
+            if !is_short || self.is_present() != Some(true) {
+                return None;
+            }
+            // A read that has been let in should end soon.
+            let relay = self.relays.owner(table.into()).await?;
+            if self.relays.contact(&relay).full_until(Priority::Read).is_some() {
+                return None;
+            }
+            let found = self.ask(table, Query::File { table, name, range }).await?;
+            if let Found::File(bytes) = found { Some(bytes.into()) } else { None }
+        })
+    }
+}

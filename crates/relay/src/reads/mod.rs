@@ -1,0 +1,99 @@
+//! Reading through a relay, which needs no right to write.
+//!
+//! A relay answers only from a look at the bucket that began after the call arrived. So an answer is
+//! as fresh as the bucket's, however long the relay was frozen or cut off, and whoever commits.
+//!
+//! Each side first needs a proof. The caller shows a [nonce](nonces) from the roster, so it can read
+//! the lake. The relay shows that it serves the caller's bucket, and not the original of a copy.
+
+mod cache;
+mod client;
+mod looks;
+mod nonces;
+mod server;
+
+use std::ops::Range;
+
+use ledgerline_bucket::Objects;
+use ledgerline_format::{FileName, TableId};
+use ledgerline_log::{Description, Report};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::client::Reader;
+pub(crate) use self::nonces::Nonce;
+pub(crate) use self::server::Reads;
+
+/// The most bytes of an object that one call may ask for.
+const LARGEST_RANGE: u64 = 1 << 20;
+
+/// A call to read.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Read {
+    query: Query,
+    /// Those of the caller's roster.
+    nonces: Vec<Nonce>,
+    /// Present until the caller knows that this relay serves its bucket.
+    challenge: Option<Challenge>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Query {
+    /// Which table had this name a while ago? Any relay may be asked.
+    Name(String),
+    /// What are this table's name and definition?
+    Description(TableId),
+    /// What is this table's head?
+    Head { table: TableId },
+    /// What does this file among a table's checkpoints hold?
+    File { table: TableId, name: FileName, range: Option<Range<u64>> },
+}
+
+/// Asks a relay to show that it serves the caller's bucket.
+///
+/// A copy of a lake has every byte that the original had, the roster too. So the relay writes an
+/// *echo*, an empty object that the caller must find. That is spared if both reach their bucket at
+/// the same address, and the caller's roster is so recent that no copy can have been put in service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Challenge {
+    /// A hash of that address.
+    location: Option<u64>,
+}
+
+impl Challenge {
+    fn of(objects: &Objects) -> Self {
+        let hash = |location: String| xxhash_rust::xxh3::xxh3_64(location.as_bytes());
+        Self { location: objects.bucket().location().map(hash) }
+    }
+}
+
+/// The answer to a [`Read`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Findings {
+    found: Found,
+    /// Names the echo, as a public key names a pass.
+    #[serde(with = "serde_bytes")]
+    echo: Option<[u8; 32]>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Found {
+    Table(Option<TableId>),
+    Description(Description),
+    Head(Report),
+    File(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+impl Read {
+    /// Whether a commit may be waiting for it. A writer opens its table before it has a pass.
+    pub fn is_for_writer(&self) -> bool {
+        self.query.is_for_writer()
+    }
+}
+
+impl Query {
+    fn is_for_writer(&self) -> bool {
+        matches!(self, Self::Name(_) | Self::Description(_))
+    }
+}

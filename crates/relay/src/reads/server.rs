@@ -1,0 +1,188 @@
+//! The relay's end of a read.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_bucket::Hedging;
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{Error, FileName, LogId, Result, TableId};
+use ledgerline_log::{Description, Head, Log, Logs, Report};
+use tokio::sync::Semaphore;
+
+use super::cache::{Cache, Key};
+use super::looks::{Caller, Looks};
+use super::nonces::Nonces;
+use super::{Challenge, Findings, Found, LARGEST_RANGE, Nonce, Query, Read};
+use crate::Reply;
+use crate::sharing::{Sharing, Until};
+
+/// More reads than this are refused at once. Those that writers wait for do not count.
+const READS_AT_ONCE: usize = 1024;
+const ABSENCE: Duration = Duration::from_secs(1);
+/// A roster with a nonce this young is not that of a copy in service.
+const RECENT: Duration = Duration::from_secs(30);
+const ECHOES_AT_ONCE: usize = 2;
+const ECHO_GAP: Duration = Duration::from_millis(50);
+/// A relay that is asked for names reads the lake log at least this often.
+const NAMES_LIFE: Duration = Duration::from_secs(2);
+
+/// Answers reads, and opens the logs that commits need.
+#[derive(Debug)]
+pub(crate) struct Reads {
+    logs: Logs,
+    looks: Looks,
+    cache: Cache,
+    nonces: Nonces,
+    echoes: Sharing<(), [u8; 32]>,
+    places: Semaphore,
+}
+
+impl Reads {
+    pub fn new(logs: Logs) -> Arc<Self> {
+        Arc::new(Self {
+            logs,
+            looks: Looks::new(),
+            cache: Cache::new(),
+            nonces: Nonces::default(),
+            echoes: Sharing::new(ECHOES_AT_ONCE),
+            places: Semaphore::new(READS_AT_ONCE),
+        })
+    }
+
+    /// What the roster should hold in place of `listed`, by the relay that has this rank in it.
+    pub fn renew_nonces(self: &Arc<Self>, listed: &[Nonce], rank: usize) -> Vec<Nonce> {
+        // Every first call needs the lake's names.
+        self.open_soon(LogId::Lake);
+        self.nonces.renew(listed, rank, self.logs.objects().env())
+    }
+
+    /// Opens a log in its turn, unless it is open. Whoever goes on to use it will meet any error.
+    pub async fn open(&self, log: LogId) {
+        let _ = self.looks.any(&self.logs.log(log)).await;
+    }
+
+    /// The same, in the background.
+    pub fn open_soon(self: &Arc<Self>, log: LogId) {
+        if self.logs.log(log).cached().is_none() {
+            let reads = self.clone();
+            tokio::spawn(async move { reads.open(log).await });
+        }
+    }
+
+    pub async fn answer(self: &Arc<Self>, read: Read) -> Result<Reply> {
+        let Some(age) = self.nonces.age(&read.nonces) else { return Ok(Reply::Stranger) };
+        let is_limited = !read.is_for_writer();
+        let place = is_limited.then(|| self.places.try_acquire().ok()).flatten();
+        if is_limited && (place.is_none() || self.has_no_room_to_open(&read.query)) {
+            return Ok(Reply::Full(self.logs.objects().env().jitter(ABSENCE)));
+        }
+        let is_met = |challenge: Challenge| {
+            let is_mine = challenge == Challenge::of(self.logs.objects());
+            challenge.location.is_some() && is_mine && age < RECENT
+        };
+        let echo = async {
+            if read.challenge.is_none_or(is_met) { Ok(None) } else { self.echo().await.map(Some) }
+        };
+        let (found, echo) = futures::try_join!(Box::pin(self.find(read.query)), echo)?;
+        Ok(Reply::Findings(Findings { found, echo }))
+    }
+
+    fn has_no_room_to_open(&self, query: &Query) -> bool {
+        matches!(query, Query::Head { table } if self.looks.is_full() && !self.logs.has_read(*table))
+    }
+
+    async fn find(self: &Arc<Self>, query: Query) -> Result<Found> {
+        match query {
+            Query::Name(name) => self.guess(&name).await.map(Found::Table),
+            Query::Description(table) => self.describe(table).await.map(Found::Description),
+            Query::Head { table } => self.report(table).await.map(Found::Head),
+            Query::File { table, name, range } => {
+                self.file(table, name, range).await.map(|bytes| Found::File(bytes.into()))
+            }
+        }
+    }
+
+    /// Writes an object that was not there when this call began. It is tidied away as a pass is.
+    async fn echo(&self) -> Result<[u8; 32]> {
+        let objects = self.logs.objects().clone();
+        let write = async move {
+            let name = std::array::from_fn(|_| objects.env().random() as u8);
+            objects.put(&layout::pass(&name), Bytes::new(), Hedging::Prompt).await.map(|()| name)
+        };
+        Ok(self.echoes.run((), Until::ItBegins(ECHO_GAP), write).await?.0)
+    }
+
+    async fn guess(self: &Arc<Self>, name: &str) -> Result<Option<TableId>> {
+        let (lake, named) = (self.logs.lake(), |it: Arc<Head>| it.state.catalog.table(name).ok());
+        let Some(table) = named(self.looks.any(&lake).await?) else {
+            return self.looks.fresh(&lake, Caller::Writer).await.map(named);
+        };
+        if lake.staleness() > NAMES_LIFE {
+            let reads = self.clone();
+            tokio::spawn(async move { reads.looks.fresh(&lake, Caller::Reader).await });
+        }
+        Ok(Some(table))
+    }
+
+    pub async fn describe(&self, table: TableId) -> Result<Description> {
+        let (log, head) = self.look(table, Caller::Writer).await?;
+        self.logs.describe_by(&log, head).await
+    }
+
+    async fn report(&self, table: TableId) -> Result<Report> {
+        let (log, mut head) = self.look(table, Caller::Reader).await?;
+        let mut verdicts = Vec::new();
+        if head.state.undecided().next().is_some() {
+            let lake = self.looks.fresh(&self.logs.lake(), Caller::Reader).await?;
+            (head, verdicts) = self.logs.verdicts_for(&log, head, &lake).await?;
+        }
+        let (key, summed) =
+            (Key::Summary(table, head.state.position, head.state.segment), head.clone());
+        let too_long = || Error::Unsupported("the head is too long for a reply".to_owned());
+        let summary = async move { log.summary_of(&summed).await?.ok_or_else(too_long) };
+        Ok(Report::new(&head, &self.cache.get(key, summary).await?, verdicts))
+    }
+
+    /// A fresh head of a table, unless it has a feature whose fields this release would drop.
+    async fn look(&self, table: TableId, caller: Caller) -> Result<(Arc<Log>, Arc<Head>)> {
+        if !self.logs.has_read(table) && !self.knows(table).await? {
+            return Err(Error::NotFound("there is no such table".to_owned()));
+        }
+        let log = self.logs.log(table);
+        let head = self.looks.fresh(&log, caller).await?;
+        head.state.check_writable()?;
+        Ok((log, head))
+    }
+
+    /// Whether the lake has this table. No log is opened for an id that was made up.
+    pub async fn knows(&self, table: TableId) -> Result<bool> {
+        let (lake, knows) = (self.logs.lake(), |it: Arc<Head>| it.state.catalog.knows(table));
+        Ok(knows(self.looks.any(&lake).await?)
+            || knows(self.looks.fresh(&lake, Caller::Writer).await?))
+    }
+
+    async fn file(
+        &self,
+        table: TableId,
+        name: FileName,
+        range: Option<Range<u64>>,
+    ) -> Result<Bytes> {
+        let (objects, ends) = (self.logs.objects().clone(), range.map(|it| (it.start, it.end)));
+        let read = async move {
+            let key = layout::file(table.into(), Area::Checkpoints, name);
+            // One byte too many shows that a file is too long, without fetching it all.
+            let (start, end) = ends.unwrap_or((0, u64::MAX));
+            let range = start..end.min(start.saturating_add(LARGEST_RANGE + 1));
+            let found = match range.is_empty() {
+                true => None,
+                false => objects.get(&key, Some(range), Hedging::Normal).await?,
+            };
+            let fits = |bytes: &Bytes| bytes.len() as u64 <= LARGEST_RANGE;
+            let none = || Error::NotFound("the file is gone, or too long".to_owned());
+            found.map(|object| object.bytes).filter(fits).ok_or_else(none)
+        };
+        self.cache.get(Key::File(table, name, ends), read).await
+    }
+}
