@@ -349,6 +349,7 @@ fn describe(
         stored_ids: None,
         amends: false,
         seal: None,
+        within: None,
     }
 }
 

@@ -118,6 +118,7 @@ class Table:
         isolation: str | None,
         properties: dict[str, str | None],
     ) -> _Commit: ...
+    def upgrade(self) -> _Commit | None: ...
 
 # Each method gives a `_Commit`, or None within a transaction.
 @final

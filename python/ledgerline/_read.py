@@ -126,7 +126,10 @@ class Scan(Result):
         return self._source.version()
 
     def files(self) -> list[str]:
-        """The paths or URIs of the files that may hold its rows. They hold deleted rows too."""
+        """The paths or URIs of the files that may hold its rows. They hold deleted rows too.
+
+        Small files that share an object are first copied out of it, which takes the right to write.
+        """
         return self._source.files()
 
     def to_lazy_polars(self) -> polars.LazyFrame:

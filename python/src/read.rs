@@ -123,8 +123,7 @@ impl Source {
 
     fn files(&self, py: Python<'_>) -> PyResult<Vec<String>> {
         let Origin::Scan(scan) = self.origin.get()? else { return Err(invalid("this is no scan")) };
-        let (table, files) = (scan.view().table(), run(py, scan.files())?);
-        Ok(files.iter().map(|live| table.lake().path(table.id(), &live.file.location)).collect())
+        run(py, scan.paths())
     }
 
     fn __arrow_c_schema__<'py>(&self, py: Python<'py>) -> PyResult<Capsule<'py>> {

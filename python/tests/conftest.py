@@ -19,6 +19,8 @@ os.environ["LEDGERLINE_CREATE"] = "1"
 os.environ["LEDGERLINE_NO_TOKEN"] = "1"
 
 SCHEMA = pa.schema([("id", pa.int64()), ("depot", pa.string()), ("kg", pa.float64())])
+# The properties of a table whose every file has an object of its own, under `data/`.
+UPLOADING = {"carry-files": "false"}
 
 
 def rows(*ids, depot="oslo"):

@@ -18,6 +18,7 @@ mod objects;
 mod open;
 mod progress;
 mod race;
+mod shared;
 #[cfg(feature = "testing")]
 pub mod testing;
 

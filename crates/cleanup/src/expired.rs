@@ -7,8 +7,8 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Change, Commit, FileId, FileName, IdSet, LiveFile, Location, Manifest, Result, State,
-    Version,
+    Action, Bounds, Change, Commit, DataFile, FileId, FileName, IdSet, LiveFile, Manifest, Result,
+    State, Version,
 };
 
 use crate::sweep::{Kind, Sweep};
@@ -29,8 +29,10 @@ pub struct Oldest {
 struct Expiry {
     /// The files that they removed and did not bring back, unless an earlier run dealt with them.
     removed: IdSet,
-    /// Where the files that they added lie, and their lengths.
-    added: BTreeMap<FileId, (Location, u64)>,
+    /// The same, whichever run dealt with them.
+    gone: IdSet,
+    /// The files that they added, without their bounds.
+    added: BTreeMap<FileId, DataFile>,
     /// The sets of those that the retained checkpoint covers.
     sets: Vec<FileName>,
     /// The rest.
@@ -43,9 +45,13 @@ impl Expiry {
         if commit.mark.version > swept {
             self.removed |= &change.remove;
         }
-        self.removed -= IdSet::from_iter(change.revive.iter().map(|live| live.id));
+        self.gone |= &change.remove;
+        let revived = IdSet::from_iter(change.revive.iter().map(|live| live.id));
+        self.removed -= &revived;
+        self.gone -= revived;
         let added = commit.added().chain(change.revive.iter().cloned());
-        self.added.extend(added.map(|live| (live.id, (live.file.location, live.file.bytes))));
+        let bare = |file| DataFile { bounds: Bounds::default(), ..file };
+        self.added.extend(added.map(|live| (live.id, bare(live.file))));
         if Some(commit.mark.version) <= covered {
             self.sets.extend(change.set_files());
         } else {
@@ -56,11 +62,12 @@ impl Expiry {
 
 impl Sweep<'_> {
     pub async fn delete_expired(&mut self, round: &Round) -> Result<Oldest> {
-        let Expiry { mut removed, added, sets, tail } = self.replay(round).await?;
+        let Expiry { mut removed, mut gone, added, sets, tail } = self.replay(round).await?;
         let retained = round.retained.as_ref().map(|retained| retained.root.manifest.clone());
         let mut oldest = Oldest { manifest: retained.unwrap_or_default(), tail };
         if round.leaves_only_pins() {
             oldest = Oldest::default();
+            gone.extend(added.keys());
             // The drop has expired, which is as if it had removed every file.
             if round.head.state.swept.oldest < round.fence.oldest {
                 let floor = self.log.base(round.head.floors.checkpoint()).await?;
@@ -69,6 +76,7 @@ impl Sweep<'_> {
             }
         }
 
+        self.copy_out_needed(round, &added, gone).await?;
         let mut done = removed.clone();
         self.spare(round, &mut removed).await?;
         let young = removed.iter().filter_map(|id| added.get(&id).cloned()).collect();
@@ -110,7 +118,7 @@ impl Sweep<'_> {
     }
 
     /// Takes out of `ids` the files that a pin holds, or that a later restore brings back.
-    async fn spare(&self, round: &Round, ids: &mut IdSet) -> Result<()> {
+    pub async fn spare(&self, round: &Round, ids: &mut IdSet) -> Result<()> {
         if ids.is_empty() {
             return Ok(());
         }
@@ -145,15 +153,19 @@ impl Sweep<'_> {
         for batch in batches(ids) {
             let files =
                 self.logs.manifests().files_by_id(round.table, manifest, &[], &batch).await?;
-            let files = files.into_iter().map(|live| (live.file.location, live.file.bytes));
-            self.delete_data(round, files.collect()).await?;
+            self.delete_data(round, files.into_iter().map(|live| live.file).collect()).await?;
         }
         Ok(())
     }
 
-    async fn delete_data(&mut self, round: &Round, files: Vec<(Location, u64)>) -> Result<()> {
+    async fn delete_data(&mut self, round: &Round, files: Vec<DataFile>) -> Result<()> {
+        // One that shares an object may have a copy, and its length counts when that object goes.
+        let length = |file: &DataFile| match file.place() {
+            Some(place) if !round.head.floors.cover(place.position) => 0,
+            _ => file.bytes,
+        };
         let doomed =
-            files.into_iter().filter_map(|(at, bytes)| Some((at.key(round.table)?, bytes)));
+            files.iter().filter_map(|it| Some((it.location.key(round.table)?, length(it))));
         self.delete(Kind::Data, doomed.collect()).await
     }
 }

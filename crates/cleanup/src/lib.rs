@@ -24,6 +24,7 @@ mod nameless;
 mod orphans;
 mod pins;
 mod repair;
+mod shared;
 mod sweep;
 mod table;
 mod trim;

@@ -137,7 +137,10 @@ impl Sweep<'_> {
             return Ok(());
         }
         let is_covered = newest.is_some_and(|newest| newest.mark == state.table.mark);
-        if is_covered && !(is_idle && self.is_full(state)) {
+        if is_covered
+            && !(is_idle && self.is_full(state))
+            && !self.may_leave_packs(state, newest).await?
+        {
             let base = self.log.base(newest).await?;
             let has_stretch = base.stretch.as_ref().is_some_and(|stretch| stretch.began.is_some());
             if !has_stretch && !base.manifest.runs.iter().any(Run::has_removals) {

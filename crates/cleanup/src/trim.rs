@@ -75,6 +75,8 @@ impl Sweep<'_> {
             |key: &str, _| number(key, 0).is_some_and(|at| layout::witness(log, at) == key);
         self.delete_listed(Kind::Metadata, witnesses, is_witness).await?;
 
+        self.delete_packs(&root.state).await?;
+
         // Whatever later checkpoints and pins use, they either made later or got from this one.
         let mut used = BTreeSet::from_iter(root.manifest.pieces());
         for pin in pins {
@@ -113,7 +115,7 @@ impl Sweep<'_> {
         self.sweep_listed(Kind::Metadata, Listing::all(log, "inbox/"), fate).await
     }
 
-    async fn delete_older(
+    pub async fn delete_older(
         &mut self,
         area: Area,
         than: Time,

@@ -324,6 +324,7 @@ impl<'a, 'f> Check<'a, 'f> {
     async fn files(&mut self, mut files: Vec<LiveFile>, imports: bool) -> Result<()> {
         files.retain(|live| imports || !matches!(live.file.location, Location::Imported(_)));
         files.retain(|live| self.seen_files.insert(live.id));
+        files.iter_mut().for_each(|live| self.head.floors.forget_trimmed_place(&mut live.file));
         self.verified.files += files.len() as u64;
         let checks = Vec::from_iter(files.into_iter().map(|live| (self.check_file)(live.file)));
         stream::iter(checks).buffered(FILES_AT_ONCE).try_collect().await

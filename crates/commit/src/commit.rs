@@ -11,7 +11,7 @@ use ledgerline_format::{
     Write, check_limits, check_write,
 };
 use ledgerline_log::check_name;
-use ledgerline_manifest::{detach_large_sets, holds_large_sets};
+use ledgerline_manifest::detach_large_sets;
 use tokio::time::{Instant, timeout};
 
 use crate::send::timed_out;
@@ -247,6 +247,7 @@ impl Writer {
                 self.route().expect(self, edit.table.into());
             }
             self.objects().prepare_to_stamp().await?;
+            self.upload_excess(&mut edits).await?;
             self.store_large_sets(&mut edits).await?;
             edits.iter().try_for_each(|edit| check_limits(&edit.action(), edit.basis.as_ref()))?;
             let deadline = Instant::now() + self.options().timeout;
@@ -296,7 +297,7 @@ impl Writer {
     /// Moves large sets of rows or keys into objects of their own. It looks for a conflict first, so
     /// that a commit which is sure to be refused leaves no such objects for cleanup.
     async fn store_large_sets(&self, edits: &mut [Edit]) -> Result<()> {
-        if !edits.iter().filter_map(|edit| edit.change.as_deref()).any(holds_large_sets) {
+        if !edits.iter().any(|edit| self.must_store_sets(edit)) {
             return Ok(());
         }
         try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;

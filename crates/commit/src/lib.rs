@@ -24,6 +24,7 @@ mod checkpoint;
 mod commit;
 mod committer;
 mod describe;
+mod enclosed;
 mod inspect;
 mod load;
 pub mod machine;

@@ -4,6 +4,8 @@ use ledgerline_format::{Action, Record};
 
 /// A segment takes no more ordinary requests once it names this many files or requests.
 const FULL: usize = 8192;
+/// Nor any with files to carry, once it carries this much.
+pub(crate) const MOST_CARRIED_BYTES: u64 = 8 << 20;
 
 /// What a segment holds so far. Beside its ordinary records it may have one giant commit.
 #[derive(Default)]

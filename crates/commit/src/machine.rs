@@ -55,6 +55,12 @@
 //! remembered, the answer is [`Answer::Forgotten`], and its writer searches the table's history.
 //! A holder skips the floor read, but cannot meet this case: its position is still filled (5).
 //!
+//! # Enclosed files
+//!
+//! A request may enclose its data files. The segment that accepts it carries them, unless the machine
+//! has been told of a pack that holds them and that no fence has passed (R17). So they are in the
+//! bucket no later than their record, and copies of one request may differ in where they put them.
+//!
 //! # Transactions
 //!
 //! A transaction writes a *part* in each of its tables, and then gets one *verdict* in the lake log.
@@ -64,13 +70,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ledgerline_format::{
-    Admission, Answer, Catalog, Change, Commit, Error, Lane, Position, Record, Request, Segment,
-    State, Time, TxnId, Undecided, Verdict, admit,
+    Admission, Answer, Catalog, Change, Commit, Error, FileName, Lane, Position, Record, Request,
+    Segment, State, Time, TxnId, Undecided, Verdict, admit,
 };
 use ledgerline_log::{Floors, Head};
 
-use crate::load::Load;
+use crate::load::{Load, MOST_CARRIED_BYTES};
 
 /// Stands for a waiting request. Two copies of one request have different numbers.
 pub type Number = u64;
@@ -82,6 +89,8 @@ pub enum Event {
     Submitted(Number, Arc<Request>),
     /// Nobody waits for this request any longer. A copy that was sent may still be saved.
     Abandoned(Number),
+    /// This pack is in the bucket. It holds the files of these requests, from these offsets on.
+    Packed(FileName, Vec<(Number, u64)>),
     /// These verdicts were found in the lake log's confirmed head.
     Decided(Vec<Verdict>),
     /// A reader in this process has confirmed this head.
@@ -199,6 +208,8 @@ pub struct Machine {
     /// The same, if that segment holds the next position and no claim of it has been made.
     hold: Option<u64>,
     requests: BTreeMap<Number, Arc<Request>>,
+    /// Those whose files are in a pack, with where they begin.
+    packed: BTreeMap<Number, (FileName, u64)>,
     /// The verdicts that it knows, for parts that the log has as undecided.
     verdicts: BTreeMap<TxnId, Verdict>,
     /// Whether some request may have an answer that has not been looked for.
@@ -216,7 +227,14 @@ impl Machine {
     pub fn handle(&mut self, event: Event) {
         match event {
             Event::Submitted(number, request) => self.submit(number, request),
-            Event::Abandoned(number) => drop(self.requests.remove(&number)),
+            Event::Abandoned(number) => {
+                self.requests.remove(&number);
+                self.packed.remove(&number);
+            }
+            Event::Packed(pack, offsets) => {
+                let waiting = offsets.into_iter().filter(|(it, _)| self.requests.contains_key(it));
+                self.packed.extend(waiting.map(|(number, offset)| (number, (pack, offset))));
+            }
             Event::Decided(verdicts) => self.learn(verdicts),
             Event::Shared(head) => self.adopt(head),
             Event::SawFloors(floors) => self.note_floors(floors),
@@ -291,6 +309,7 @@ impl Machine {
         self.requests.retain(|number, request| {
             let Some(answer) = state.answer(request) else { return true };
             self.actions.push_back(Action::Answer(*number, answer));
+            self.packed.remove(number);
             false
         });
     }
@@ -347,7 +366,7 @@ impl Machine {
         // This also searches for transactions that wait in a cycle, which is worth doing only once.
         next.push_verdicts(Catalog::due);
 
-        let NextSegment { segment, head } = next;
+        let Some((segment, head)) = self.tip().map(|tip| next.finish(tip)) else { return };
         if plan.even_if_empty || has_forgotten || segment.records.len() > notes {
             // A hold is good for one claim only. If that one seems to fail it may still have landed,
             // and cleanup does not keep a position that the holder itself filled. So a second claim
@@ -363,9 +382,15 @@ impl Machine {
         let (mut admitted, mut load) = (Vec::new(), Load::default());
         for &number in numbers {
             let Some(request) = self.requests.get(&number) else { continue };
-            match admit(&next.head.state, &next.head.tail, request) {
-                Admission::Append(record) if load.take(&record) => {
+            let state = &next.head.state;
+            let packed = self.packed.get(&number).filter(|(pack, _)| state.may_name_pack(*pack));
+            let has_files = request.change().is_some_and(|it| it.enclosed().next().is_some());
+            let has_room =
+                !has_files || packed.is_some() || next.carried_bytes < MOST_CARRIED_BYTES;
+            match admit(state, &next.head.tail, request) {
+                Admission::Append(mut record) if has_room && load.take(&record) => {
                     admitted.push(number);
+                    next.place_files(&mut record, packed.copied());
                     next.push(record);
                     next.push_verdicts(Catalog::in_turn);
                 }
@@ -525,6 +550,8 @@ impl Machine {
 struct NextSegment {
     segment: Segment,
     head: Head,
+    carried: Vec<Bytes>,
+    carried_bytes: u64,
 }
 
 impl NextSegment {
@@ -543,10 +570,35 @@ impl NextSegment {
             polled_lanes: plan.notice.polled_lanes,
             cursors: plan.notice.cursors.clone(),
             records: Vec::new(),
+            object: None,
         };
         let mut head = tip.clone();
         head.state.begin(&segment);
-        Self { segment, head }
+        Self { segment, head, carried: Vec::new(), carried_bytes: 0 }
+    }
+
+    /// Puts a record's enclosed files at this offset of a pack, or else after those that it carries.
+    fn place_files(&mut self, record: &mut Record, packed: Option<(FileName, u64)>) {
+        let position = self.segment.position;
+        if let Some((pack, offset)) = packed {
+            record.place_files(position, Some(pack), offset);
+            return;
+        }
+        for content in record.place_files(position, None, self.carried_bytes) {
+            self.carried_bytes += content.len() as u64;
+            self.carried.push(content);
+        }
+    }
+
+    /// Only a finished frame tells where its files lie, so a segment that carries any is replayed.
+    fn finish(self, tip: &Head) -> (Segment, Head) {
+        let Self { mut segment, mut head, carried, .. } = self;
+        if !carried.is_empty() {
+            head = tip.clone();
+            segment.carry(&carried);
+            head.state.apply(&segment, &mut head.tail);
+        }
+        (segment, head)
     }
 
     fn push(&mut self, record: Record) {

@@ -32,11 +32,14 @@ pub struct Options {
     pub checkpoint_every: u64,
     /// Whether this process lives long and commits for many others, as a relay does.
     pub is_server: bool,
+    /// How long a pack is. It also sets how much a segment carries before any is written.
+    pub pack_bytes: u64,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(60), checkpoint_every: 32, is_server: false }
+        let (timeout, pack_bytes) = (Duration::from_secs(60), 512 << 10);
+        Self { timeout, checkpoint_every: 32, is_server: false, pack_bytes }
     }
 }
 

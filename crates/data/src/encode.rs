@@ -31,6 +31,9 @@ const PAGE_BYTES: usize = 64 << 10;
 /// Text keeps the usual limit of four times this, as it gains far more from a dictionary.
 const NUMBERS_DICTIONARY_BYTES: usize = 256 << 10;
 
+/// About how much of a footer describes one column of one row group.
+pub const FOOTER_BYTES_A_COLUMN: usize = 256;
+
 /// A file that is being put together in memory.
 pub type OpenFile = SerializedFileWriter<Vec<u8>>;
 /// An encoded row group.
@@ -172,6 +175,7 @@ impl Encoder {
             stored_ids,
             amends: false,
             seal: None,
+            within: None,
         };
         Ok((bytes.into(), file))
     }
@@ -181,7 +185,7 @@ impl Encoder {
         mut groups: Vec<Group>,
         location: &Location,
     ) -> parquet::errors::Result<(Vec<u8>, ParquetMetaData)> {
-        let footer_guess = groups.len() * self.fields.len() * 256;
+        let footer_guess = groups.len() * self.fields.len() * FOOTER_BYTES_A_COLUMN;
         let bytes = groups.iter().map(size).sum::<u64>();
         let outlines = Vec::from_iter(groups.iter_mut().flatten().map(Outline::take));
         let lists_pages = bytes > SMALL_FILE_BYTES && self.shape.definition().has_key_index();

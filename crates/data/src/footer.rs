@@ -9,7 +9,9 @@ use bytes::{Buf, Bytes};
 use crc32c::crc32c;
 use futures::future::try_join_all;
 use ledgerline_bucket::{Hedging, Object, Objects};
-use ledgerline_format::{Bounds, ColumnBounds, DataFile, Error, Field, Location, Result, Seal};
+use ledgerline_format::{
+    Bounds, ColumnBounds, DataFile, Error, Field, Location, Result, Seal, layout,
+};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
@@ -146,7 +148,30 @@ pub struct Footer {
 impl Footer {
     /// That of a file which a commit has added.
     pub async fn of(source: Source, file: &DataFile) -> Result<Self> {
-        Self::open(source, &file.location, file.bytes, file.seal.as_ref()).await
+        if let Some(content) = file.enclosed() {
+            return Self::ending_in(source, &file.location, file.bytes, content.clone(), None)
+                .await;
+        }
+        match Self::of_shared(&source, vec![file]).await?.pop() {
+            Some(footer) => Ok(footer),
+            None => Self::open(source, &file.location, file.bytes, file.seal.as_ref()).await,
+        }
+    }
+
+    /// Those of files that one request fetches from a shared object, given the source of any of them.
+    /// Empty if they have no place in one.
+    pub async fn of_shared(source: &Source, files: Vec<&DataFile>) -> Result<Vec<Self>> {
+        let (objects, mut footers) = (&source.objects, Vec::new());
+        let is_shared = files.iter().any(|file| file.place().is_some());
+        let Some(table) = is_shared.then(|| layout::table_of(&source.key)).flatten() else {
+            return Ok(footers);
+        };
+        let found = objects.read_shared(table, files.clone()).await?;
+        for (file, (key, content)) in files.into_iter().zip(found) {
+            let source = Source { objects: objects.clone(), key };
+            footers.push(Self::ending_in(source, &file.location, file.bytes, content, None).await?);
+        }
+        Ok(footers)
     }
 
     pub async fn read(source: Source, location: &Location, length: u64) -> Result<Self> {
@@ -161,10 +186,21 @@ impl Footer {
     ) -> Result<Self> {
         let guard = seal.map(|seal| Guard::new(seal, length));
         let start = if length <= SMALL_FILE_BYTES { 0 } else { length - TAIL_BYTES };
-        let Object { bytes: mut tail, modified } = source.get(start..length, length).await?;
+        let Object { bytes: tail, modified } = source.get(start..length, length).await?;
         if let Some(guard) = &guard {
             guard.check_end(&source, &tail, modified).await?;
         }
+        Self::ending_in(source, location, length, tail, guard).await
+    }
+
+    /// Given the file's last bytes, or all of them.
+    async fn ending_in(
+        source: Source,
+        location: &Location,
+        length: u64,
+        mut tail: Bytes,
+        guard: Option<Guard>,
+    ) -> Result<Self> {
         let damaged = || Error::corrupt(&source.key, "it does not end as a Parquet file does");
         let ending = tail.last_chunk().and_then(|ending| FooterTail::try_new(ending).ok());
         let footer_bytes = ending.ok_or_else(damaged)?.metadata_length() + FOOTER_SIZE;
@@ -460,6 +496,7 @@ pub async fn describe(
         stored_ids: None,
         amends: false,
         seal,
+        within: None,
     };
     Ok((file, footer.metadata.schema().clone()))
 }

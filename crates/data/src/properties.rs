@@ -3,14 +3,23 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 
+use ledgerline_format::feature::COMPATIBLE_WITH;
 use ledgerline_format::{Definition, Result};
 
 use crate::define::column;
 use crate::invalid;
 
 /// The properties that Ledgerline acts on.
-const KNOWN: [&str; 6] =
-    ["auto-compact", "bounds-columns", "compression", "key-index", "sort-by", "target-bytes"];
+const KNOWN: [&str; 8] = [
+    "auto-compact",
+    "bounds-columns",
+    "carry-files",
+    COMPATIBLE_WITH,
+    "compression",
+    "key-index",
+    "sort-by",
+    "target-bytes",
+];
 const PARTITIONS: &str =
     "partitions are fixed when a table is created, by partition_by or PARTITION BY";
 const KEY: &str = "a key is fixed when a table is created, by key or PRIMARY KEY";
@@ -34,9 +43,12 @@ pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()>
     for (name, value) in next.properties.iter().filter(|(name, it)| before.get(*name) != Some(it)) {
         check_property_name(name)?;
         let wanted = match name.as_str() {
-            "auto-compact" | "key-index" if value.to_lowercase().parse::<bool>().is_err() => {
+            "auto-compact" | "carry-files" | "key-index"
+                if value.to_lowercase().parse::<bool>().is_err() =>
+            {
                 "true or false"
             }
+            COMPATIBLE_WITH if value != "0.1" => "0.1",
             "target-bytes" if value.parse::<NonZeroU64>().is_err() => "a positive number",
             "ledgerline.incremental-commits" if value.parse::<u64>().is_err() => "a count",
             "sort-by" if !value.is_empty() && !are_columns(value) => {

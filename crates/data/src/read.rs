@@ -10,8 +10,9 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOption
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
+use itertools::Itertools;
 use ledgerline_format::{
-    Bounds, Error, Field, FileId, Filter, IdSet, LiveFile, Result, RowId, RowIds,
+    Bounds, Error, Field, FileId, Filter, IdSet, LiveFile, Result, RowId, RowIds, by_request,
 };
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
@@ -35,6 +36,8 @@ const PACED_ROWS: usize = 8 << 10;
 const BURST_BYTES: usize = 32 << 20;
 /// A row group up to this long is fetched early.
 const EARLY_BYTES: u64 = 8 << 20;
+/// Among so many files in a row, those that share an object are fetched together.
+const FILES_IN_SIGHT: usize = 4096;
 
 /// Rows on their way from one place to another.
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
@@ -156,7 +159,7 @@ impl Reader {
         Self { is_paced: true, ..self }
     }
 
-    /// Opens this many files at once. Each may hold 2 MB, as a small file is fetched whole.
+    /// Opens this many objects at once. Each may hold a few MB, as small files are fetched whole.
     pub fn opening(self, files: usize) -> Self {
         Self { opening: files.max(1), ..self }
     }
@@ -180,8 +183,12 @@ impl Reader {
         files: impl Stream<Item = Result<(LiveFile, Source)>> + Send + 'static,
     ) -> FileBatches {
         let (ahead, opening, reader) = (self.parallelism, self.opening, Arc::new(self));
+        let together = files.try_ready_chunks(FILES_IN_SIGHT).map_err(|error| error.1);
+        let together = together.map_ok(|files| {
+            stream::iter(by_request(files, |(live, _)| &live.file)).map(Ok::<_, Error>)
+        });
         let opened =
-            files.map_ok(move |(file, source)| Task::spawn(reader.clone().open(file, source)));
+            together.try_flatten().map_ok(move |files| Task::spawn(reader.clone().open(files)));
         let groups = opened.try_buffered(opening).map_ok(|groups| stream::iter(groups).map(Ok));
         let fetched = groups.try_flatten().map_ok(|group: Group| Task::spawn(group.fetch_early()));
         let started = fetched
@@ -190,8 +197,27 @@ impl Reader {
         started.try_buffered(ahead).try_flatten().boxed()
     }
 
-    async fn open(self: Arc<Self>, file: LiveFile, source: Source) -> Result<Vec<Group>> {
-        let footer = Footer::of(source, &file.file).await?;
+    /// Opens the files that one request fetches, and gives their row groups.
+    async fn open(self: Arc<Self>, files: Vec<(LiveFile, Source)>) -> Result<Vec<Group>> {
+        let footers = match files.as_slice() {
+            [] => Vec::new(),
+            [(live, source)] => vec![Footer::of(source.clone(), &live.file).await?],
+            [(_, source), ..] => {
+                let shared = Vec::from_iter(files.iter().map(|(live, _)| &live.file));
+                Footer::of_shared(source, shared).await?
+            }
+        };
+        if let Some((_, source)) = files.get(footers.len()) {
+            return Err(Error::corrupt(
+                &source.key,
+                "only a table's own files can share an object",
+            ));
+        }
+        let opened = files.into_iter().zip(footers);
+        opened.map(|((live, _), footer)| self.clone().groups(live, footer)).flatten_ok().collect()
+    }
+
+    fn groups(self: Arc<Self>, file: LiveFile, footer: Footer) -> Result<Vec<Group>> {
         if footer.group_rows().fold(0, u64::saturating_add) != file.file.rows {
             let problem = format!("it should hold {} rows", file.file.rows);
             return Err(Error::corrupt(&footer.source.key, problem));

@@ -38,6 +38,8 @@ pub struct WriteOptions {
     pub compression: Compression,
     /// How many columns, beyond keys and partitions, get bounds in the log.
     pub bounds_columns: usize,
+    /// If all the files together are no longer than this, they are enclosed and not uploaded.
+    pub enclosed_bytes: u64,
 }
 
 impl WriteOptions {
@@ -53,7 +55,13 @@ impl WriteOptions {
         let bounds_columns = property("bounds-columns").map_or(Ok(16), str::parse);
         let bounds_columns =
             bounds_columns.map_err(|_| invalid("bounds-columns must be a count"))?;
-        Ok(Self { target_bytes: 64 << 20, store_row_ids: false, compression, bounds_columns })
+        Ok(Self {
+            target_bytes: 64 << 20,
+            store_row_ids: false,
+            compression,
+            bounds_columns,
+            enclosed_bytes: 0,
+        })
     }
 }
 
@@ -109,6 +117,7 @@ pub struct Writer {
     folder: Folder,
     shape: Shape,
     target_bytes: u64,
+    enclosed_bytes: u64,
     encoder: Arc<Encoder>,
     splitting: VecDeque<Task<Vec<Share>>>,
     rows: Piles<RecordBatch>,
@@ -126,6 +135,7 @@ impl Writer {
         Ok(Self {
             folder,
             target_bytes: options.target_bytes.max(1),
+            enclosed_bytes: options.enclosed_bytes,
             encoder: Arc::new(Encoder::new(shape.clone(), options)?),
             filled: (!shape.definition().key.is_empty()).then(BTreeSet::new),
             shape,
@@ -166,7 +176,7 @@ impl Writer {
         Ok(())
     }
 
-    /// Waits until every file is in the bucket.
+    /// Waits until every file is in the bucket, or is enclosed.
     pub async fn finish(mut self) -> Result<Vec<DataFile>> {
         while !self.splitting.is_empty() {
             self.collect_shares().await?;
@@ -177,8 +187,9 @@ impl Writer {
         while !self.encoding.is_empty() {
             self.collect_group().await?;
         }
+        let encloses = self.is_small();
         while let Some((_, rest)) = self.groups.piles.pop_first() {
-            self.upload(rest).await?;
+            if encloses { self.enclose(rest).await? } else { self.upload(rest).await? }
         }
         for (_, upload) in self.uploading {
             self.files.push(upload.await?);
@@ -227,6 +238,21 @@ impl Writer {
             Some((_, full)) => self.upload(full).await,
             None => Ok(()),
         }
+    }
+
+    /// A commit that waits for one upload gains nothing by enclosing its other files.
+    fn is_small(&self) -> bool {
+        let footers = self.groups.piles.len() * self.shape.definition().fields.len();
+        let bytes = self.groups.bytes + (footers * encode::FOOTER_BYTES_A_COLUMN) as u64;
+        bytes <= self.enclosed_bytes && self.files.is_empty() && self.uploading.is_empty()
+    }
+
+    async fn enclose(&mut self, groups: Pile<Group>) -> Result<()> {
+        let (location, encoder) = (Location::Own((self.folder.names)()), self.encoder.clone());
+        let assemble = move || encoder.assemble(groups.items, groups.partition, location);
+        let (content, file) = compute(groups.bytes, assemble).await?;
+        self.files.push(file.enclosing(content));
+        Ok(())
     }
 
     async fn upload(&mut self, groups: Pile<Group>) -> Result<()> {

@@ -219,6 +219,7 @@ fn share_a_name(a: &Change, b: &Change) -> bool {
 fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     let table = &state.table;
     require(change.is_well_formed(), Refusal::Malformed)?;
+    require(change.encloses_rightly(state), Refusal::Malformed)?;
     let is_barred = change.idempotency_key.is_some_and(|key| table.barred.contains(&key));
     require(!is_barred, Refusal::Withdrawn)?;
     let Some(definition) = &table.definition else {

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::layout::{self, Area};
 use crate::{
     Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut,
-    List, Offsets, Position, RequestId, RowId, SetEdit, Table, TableId, Time, Version,
+    List, Offsets, Position, RequestId, RowId, SetEdit, Table, TableId, Time, Version, Within,
 };
 
 /// Where a data file lies.
@@ -86,6 +86,9 @@ pub struct DataFile {
     /// For an imported file: what it was like then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seal: Option<Seal>,
+    /// Present for a small file that may not lie at its location's key yet (R17).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub within: Option<Arc<Within>>,
 }
 
 /// Tells whether a file that others can overwrite is still the one that was imported.

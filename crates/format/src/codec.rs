@@ -17,7 +17,7 @@ use zstd::zstd_safe::{DCtx, get_frame_content_size};
 pub const VERSION: u8 = 1;
 
 const MAGIC: &[u8; 4] = b"LDGL";
-const HEADER_BYTES: usize = 11;
+pub(crate) const HEADER_BYTES: usize = 11;
 const PLAIN: u8 = 0;
 const ZSTD: u8 = 1;
 const PACK_FROM_BYTES: usize = 2048;
@@ -29,6 +29,8 @@ const ONE_STEP_BYTES: u64 = 4 << 20;
 thread_local! {
     /// The bytes left to a [`decode_within`]. Serde has no way to hand them to the frames within a frame.
     static ALLOWANCE: Cell<Option<u64>> = const { Cell::new(None) };
+    /// How much of the body being encoded is compressed already. Serde has no way to hand that up.
+    static COMPRESSED: Cell<usize> = const { Cell::new(0) };
     /// Making one costs more than unpacking a segment does.
     static CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
 }
@@ -41,6 +43,16 @@ pub trait Framed: Serialize + DeserializeOwned {
     /// Reads a body that has been unpacked.
     fn from_body(body: &[u8]) -> Result<Self, DecodeError> {
         from_body(body)
+    }
+
+    /// The object to store. Only a segment may be more than its frame.
+    fn to_object(&self) -> Bytes {
+        encode_padded(self, 0)
+    }
+
+    /// Reads that object.
+    fn from_object(object: &[u8]) -> Result<Self, DecodeError> {
+        decode_frame(object)
     }
 }
 
@@ -69,19 +81,37 @@ pub enum DecodeError {
 
 /// Frames a value. No length keeps [`decode`] from reading it.
 pub fn encode<T: Framed>(value: &T) -> Bytes {
-    encode_padded(value, 0)
+    value.to_object()
 }
 
 /// Frames a small value, with zeros at the end of its body so that the frame has this length.
 pub fn encode_padded<T: Framed>(value: &T, length: usize) -> Bytes {
+    let outer = COMPRESSED.take();
     #[allow(clippy::expect_used, reason = "our types always serialise, and a Vec takes any write")]
     let mut plain = rmp_serde::to_vec_named(value).expect("metadata serialises");
     plain.resize(plain.len().max(length.saturating_sub(HEADER_BYTES)), 0);
-    let packed = may_pack(plain.len()).then(|| zstd::bulk::compress(&plain, 1).ok());
+    let is_mostly_plain = COMPRESSED.replace(outer) < plain.len() / 4;
+    let packed =
+        (may_pack(plain.len()) && is_mostly_plain).then(|| zstd::bulk::compress(&plain, 1).ok());
     let (packing, body) = packed.flatten().map_or((PLAIN, plain), |packed| (ZSTD, packed));
-    let header = [VERSION, T::KIND, packing];
-    let checksum = crc32c::crc32c_append(crc32c::crc32c(&header), &body);
-    [MAGIC.as_slice(), &checksum.to_le_bytes(), &header, &body].concat().into()
+    frame(&[VERSION, T::KIND, packing], &[&body])
+}
+
+/// A frame with this version, kind and packing, around the parts of a body.
+pub(crate) fn frame(header: &[u8; 3], body: &[&[u8]]) -> Bytes {
+    let append = |checksum, part: &&[u8]| crc32c::crc32c_append(checksum, part);
+    let checksum = body.iter().fold(crc32c::crc32c(header), append).to_le_bytes();
+    [&[MAGIC.as_slice(), &checksum, header], body].concat().concat().into()
+}
+
+/// Says that so many bytes of the body being encoded would gain nothing from packing.
+pub(crate) fn note_compressed(bytes: usize) {
+    COMPRESSED.set(COMPRESSED.get().saturating_add(bytes));
+}
+
+/// What a frame's checksum covers, or as much of that as there is.
+pub(crate) fn after_checksum(frame: &[u8]) -> Option<&[u8]> {
+    frame.strip_prefix(MAGIC)?.get(size_of::<u32>()..)
 }
 
 fn may_pack(bytes: usize) -> bool {
@@ -114,6 +144,10 @@ pub fn checksum(frame: &[u8]) -> Option<u32> {
 
 /// Reads what [`encode`] wrote.
 pub fn decode<T: Framed>(bytes: &[u8]) -> Result<T, DecodeError> {
+    T::from_object(bytes)
+}
+
+pub(crate) fn decode_frame<T: Framed>(bytes: &[u8]) -> Result<T, DecodeError> {
     let (checksum, checked) = bytes
         .strip_prefix(MAGIC)
         .and_then(<[u8]>::split_first_chunk)
@@ -193,7 +227,6 @@ macro_rules! kinds {
 pub use kinds;
 
 kinds! {
-    b'S' => crate::Segment,
     b'O' => crate::Late,
     b'R' => crate::Root,
     b'G' => crate::WriteSet,

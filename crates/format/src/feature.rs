@@ -11,8 +11,16 @@ pub const UUID: &str = "uuid";
 /// A writer feature: the table holds its writers' offsets.
 pub const OFFSETS: &str = "offsets";
 
+/// A reader feature: small data files may lie within segments and packs (R17).
+pub const CARRIED_FILES: &str = "carried-files";
+
 /// The features that this release knows.
-const KNOWN: &[&str] = &[UUID, OFFSETS];
+const KNOWN: &[&str] = &[UUID, OFFSETS, CARRIED_FILES];
+/// The reader features that a new table has, and that an upgrade gives an older one.
+const USUAL: &[&str] = &[CARRIED_FILES];
+
+/// A table that has this property, whose one value is `0.1`, takes up no feature.
+pub const COMPATIBLE_WITH: &str = "compatible-with";
 
 /// The features that a request's writer knows. A request that names none has the default.
 ///
@@ -57,6 +65,15 @@ impl Definition {
     /// Whether the table lists this feature, for readers or for writers.
     pub fn has_feature(&self, feature: &str) -> bool {
         self.reader_features.iter().chain(&self.writer_features).any(|name| name == feature)
+    }
+
+    /// Takes up the features that a new table has, unless it is to stay compatible.
+    pub fn take_up_usual_features(&mut self) {
+        for feature in USUAL {
+            if !self.has_feature(feature) && !self.properties.contains_key(COMPATIBLE_WITH) {
+                self.reader_features.push((*feature).to_owned());
+            }
+        }
     }
 
     /// Fails if the table uses a feature without which this release must not read it.

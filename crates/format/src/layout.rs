@@ -22,6 +22,8 @@ pub const STARTS: &str = "lake/probes/starts";
 pub enum Area {
     /// Parquet files of rows.
     Data,
+    /// Small Parquet files, several to an object.
+    Packs,
     /// Row and key sets too large for a segment.
     Sets,
     /// Checkpoint roots, manifest pieces and the snapshots of pins.
@@ -34,6 +36,7 @@ impl Area {
     fn folder_and_suffix(self) -> (&'static str, &'static str) {
         match self {
             Self::Data => ("data", ".parquet"),
+            Self::Packs => ("packs", ""),
             Self::Sets => ("sets", ""),
             Self::Checkpoints => ("checkpoints", ""),
             Self::Index => ("index", ""),

@@ -11,6 +11,7 @@
 mod admit;
 mod bounds;
 mod by_key;
+mod carry;
 mod catalog;
 mod change;
 mod checkpoint;
@@ -46,6 +47,7 @@ mod write_set;
 pub use admit::{Admission, CLOCK_LEAD, ORDER_LEAD, admit, check_write};
 pub use bounds::{Bounds, ColumnBounds, Filter, Value};
 pub use by_key::{ByKey, Guard, KeyHashes, Unresolved, UnresolvedPiece, backlog_weight};
+pub use carry::{Content, PACK_LEAD, Place, Within, by_request};
 pub use catalog::{
     Catalog, GENERATION, NamedPin, NamespaceEdit, Naming, Proposal, Ruling, Verdict,
 };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -44,6 +45,9 @@ pub struct Segment {
     pub cursors: Vec<(Lane, u64)>,
     /// Its records, in order.
     pub records: Vec<Record>,
+    /// In its committer: the object to put, if that carries files (R17).
+    #[serde(skip)]
+    pub object: Option<Bytes>,
 }
 
 impl Segment {

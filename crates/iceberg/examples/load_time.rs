@@ -49,6 +49,7 @@ async fn append(table: Table, numbers: std::ops::Range<i64>) -> ledgerline::Resu
             stored_ids: None,
             amends: false,
             seal: None,
+            within: None,
         }
     };
     let change = Change { add: numbers.map(file).collect(), ..Change::default() };

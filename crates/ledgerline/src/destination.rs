@@ -46,7 +46,7 @@ impl Table {
         deleted: Option<&str>,
     ) -> Result<Staged> {
         let rows = rows.into();
-        self.stage_by_key(Stager::new(self, None).await?, rows, deleted).await
+        self.stage_by_key(Stager::new(self, None).await?.uploading(), rows, deleted).await
     }
 }
 
@@ -91,7 +91,7 @@ impl Destination {
     }
 
     async fn stager(&self) -> Result<Stager> {
-        Stager::new(&self.table, Some(self.shape.clone())).await
+        Ok(Stager::new(&self.table, Some(self.shape.clone())).await?.uploading())
     }
 
     /// A form to send to workers. It holds no address and no credentials.

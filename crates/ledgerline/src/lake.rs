@@ -190,7 +190,8 @@ impl Lake {
         let outside = Outside::new(options.allow_imports, options.storage_options);
         let indexes = Indexes::new(objects.clone(), options.index_sizes);
         let router = Router::new(objects.clone(), via, network);
-        let options = ledgerline_commit::Options { timeout, checkpoint_every, is_server: false };
+        let options =
+            ledgerline_commit::Options { timeout, checkpoint_every, ..Default::default() };
         let logs = Logs::with_observed(objects, manifest_shape, observed);
         let writer = Writer::new(logs, router.clone(), options);
         let (habits, handle) = Default::default();
@@ -262,7 +263,8 @@ impl Lake {
         self.require_free(name).await?;
         let table = self.table_by_id(self.writer().reserve_table(definition.grace).await?, name);
         let stager = Stager::new(&table, Some(Shape::new(Arc::new(definition.clone())))).await?;
-        let staged = stager.stage(rows.into(), |_, _| Ok(())).await?;
+        // An older relay would save a new table, and drop the files that its request enclosed.
+        let staged = stager.uploading().stage(rows.into(), |_, _| Ok(())).await?;
         let rows_added = staged.files.iter().map(|file| file.rows).sum();
         let saved = self.writer().create_table_at(table.id, name, definition, staged.files).await?;
         Ok(Commit { rows_added, ..Commit::at(saved.id, saved.marks[0]) })
@@ -335,7 +337,9 @@ impl Lake {
         }
     }
 
-    /// The URI or path by which other tools can open a data file.
+    /// The URI or path by which other tools can open a data file, after [`TableView::copy_out`].
+    ///
+    /// [`TableView::copy_out`]: crate::TableView::copy_out
     pub fn path(&self, table: TableId, location: &Location) -> String {
         match location {
             Location::Imported(uri) => uri.clone(),

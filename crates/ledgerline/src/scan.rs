@@ -119,6 +119,15 @@ impl Scan {
         self.view.files(&self.filter).await
     }
 
+    /// The paths or URIs at which other tools can open those files.
+    ///
+    /// Small files that share an object are first copied out of it, which takes the right to write.
+    pub async fn paths(&self) -> Result<Vec<String>> {
+        let (files, table) = (self.files().await?, self.view.table());
+        self.view.copy_out(&files).await?;
+        Ok(files.iter().map(|live| table.lake().path(table.id(), &live.file.location)).collect())
+    }
+
     /// Those files, with the rows to leave out of them.
     pub async fn plan(&self) -> Result<Plan> {
         self.view.plan(&self.filter).await

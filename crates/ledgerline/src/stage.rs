@@ -16,6 +16,8 @@ use crate::draft::staged::StagedKeys;
 use crate::{Result, Rows, Table, TableId, invalid};
 
 const LOOKS_AT_ONCE: usize = 64;
+/// A write of up to this much sends its files with its commit. A longer one gains little by that.
+pub(crate) const MOST_ENCLOSED_BYTES: u64 = 256 << 10;
 /// An append lists its keys up to this many. Every reader fetches them, so they must be a small part of it.
 pub(crate) const MOST_LISTED_KEYS: usize = 16;
 
@@ -88,6 +90,9 @@ impl Table {
         let (Location::Own(name), Some(key)) = (&file.location, file.location.key(self.id)) else {
             return Err(elsewhere());
         };
+        if file.within.is_some() {
+            return Err(elsewhere());
+        }
         let last_byte = file.bytes.saturating_sub(1)..file.bytes;
         let found = self.lake.logs().objects().get(&key, Some(last_byte), Hedging::Normal).await?;
         if found.is_some_and(|found| !found.bytes.is_empty()) {
@@ -108,6 +113,7 @@ pub(crate) struct Stager {
     pub shape: Shape,
     /// Whether the shape is only the last one seen, so that rows may fit a newer one.
     may_be_stale: bool,
+    may_enclose: bool,
 }
 
 impl Stager {
@@ -122,7 +128,12 @@ impl Stager {
         };
         let (shape, folder) = futures::try_join!(shape, table.lake.folder(table.id))?;
         shape.definition().check_writable()?;
-        Ok(Self { table: table.clone(), folder, shape, may_be_stale })
+        Ok(Self { table: table.clone(), folder, shape, may_be_stale, may_enclose: true })
+    }
+
+    /// Has even the smallest files uploaded.
+    pub fn uploading(self) -> Self {
+        Self { may_enclose: false, ..self }
     }
 
     /// `inspect` sees every row, in the table's shape, before it is written.
@@ -198,7 +209,10 @@ impl Stager {
     }
 
     pub fn writer(&self) -> Result<Writer> {
-        let options = WriteOptions::of(self.shape.definition())?;
+        let mut options = WriteOptions::of(self.shape.definition())?;
+        if self.may_enclose && self.shape.definition().wants_enclosed_files() {
+            options.enclosed_bytes = MOST_ENCLOSED_BYTES;
+        }
         Writer::new(self.folder.clone(), self.shape.clone(), options)
     }
 }

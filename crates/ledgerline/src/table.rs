@@ -114,18 +114,18 @@ impl Table {
 
     /// Adds rows. This reads nothing, and conflicts with no change of rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<Commit> {
-        let append = |rows| async { self.add(vec![self.upload(rows).await?]).await };
+        let append = |rows| async {
+            let staged = Stager::new(self, None).await?.stage(rows, |_, _| Ok(())).await?;
+            self.add(vec![staged]).await
+        };
         self.or_repeat(rows.into().write(append).await).await
     }
 
     /// Uploads rows without adding them. Commit them, from any process, within the grace period.
     pub async fn stage(&self, rows: impl Into<Rows>) -> Result<Staged> {
-        let staged = self.upload(rows.into()).await?;
+        let (rows, stager) = (rows.into(), Stager::new(self, None).await?.uploading());
+        let staged = stager.stage(rows, |_, _| Ok(())).await?;
         Ok(Staged { by: Some(self.lake.handle()), ..staged })
-    }
-
-    async fn upload(&self, rows: Rows) -> Result<Staged> {
-        Stager::new(self, None).await?.stage(rows, |_, _| Ok(())).await
     }
 
     /// Saves staged writes in their order, as one commit.

@@ -8,7 +8,7 @@ use ledgerline_data::{
     Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, Superseded, Task,
     gather_ids,
 };
-use ledgerline_format::{Filter, IdSet, Location, RowId, RowIds};
+use ledgerline_format::{DataFile, Filter, IdSet, Location, RowId, RowIds};
 use ledgerline_log::View;
 use parking_lot::Mutex;
 
@@ -174,7 +174,9 @@ impl TableView {
             RowIds::Stored(_) => true,
         });
         let (table, view) = (self.table.clone(), Arc::new(self.clone()));
-        let sources = stream::iter(files).map(move |live| {
+        let floors = table.lake.logs().log(table.id).known_floors();
+        let sources = stream::iter(files).map(move |mut live| {
+            floors.forget_trimmed_place(&mut live.file);
             let source = table.lake.source_of(table.id, &live.file)?;
             Ok((live, source))
         });
@@ -184,6 +186,20 @@ impl TableView {
             async move { Err(view.explain(error).await) }
         };
         batches.or_else(explain).boxed()
+    }
+
+    /// Gives each of these files an object of its own, at its [path](crate::Lake::path), for tools that
+    /// cannot read one within a segment or a pack. Cleanup deletes it with its file.
+    pub async fn copy_out(&self, files: &[LiveFile]) -> Result<()> {
+        let (logs, table) = (self.table.lake.logs(), self.table.id);
+        let floors = logs.log(table).known_floors();
+        let may_lack_one =
+            |file: &&DataFile| !file.place().is_some_and(|it| floors.cover(it.position));
+        let files = Vec::from_iter(files.iter().map(|live| &live.file).filter(may_lack_one));
+        match logs.objects().copy_out_missing(table, files).await {
+            Err(error) => Err(self.view.explain(error).await),
+            copied => copied,
+        }
     }
 
     /// Tells damage from cleanup, which takes expired versions and a late transaction's own files.

@@ -15,6 +15,7 @@ mod log;
 mod logs;
 mod read;
 mod remote;
+mod segment;
 
 pub use ledgerline_manifest::PieceSource;
 pub use log::{Base, Log};

@@ -7,8 +7,7 @@ use std::time::Duration;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Checkpoint, Checkpoints, Definition, Error, LogId, Manifest, Pin, Position, Result, Root,
-    Segment, Stretch, Tail, codec,
+    Checkpoint, Checkpoints, Definition, Error, LogId, Manifest, Pin, Result, Root, Stretch, Tail,
 };
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -17,6 +16,7 @@ use tokio::time::Instant;
 use crate::bases::Bases;
 use crate::bookmark::Bookmarks;
 use crate::read::{Floors, Head, Need, Observed, long_away, on_own_task, stopping};
+use crate::segment::FrameGuess;
 
 /// A process that skims a log a third time within this span does better to follow it. Twice is no
 /// sign of that: it takes one look to open a table and another to read it.
@@ -65,6 +65,7 @@ pub struct Log {
     rechecking: tokio::sync::Mutex<()>,
     /// Held while the hint is written.
     pub(crate) hinting: tokio::sync::Mutex<()>,
+    pub(crate) frame_guess: FrameGuess,
     bases: Mutex<Bases>,
     told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
@@ -92,6 +93,7 @@ impl Log {
             refreshed_for: AtomicU64::default(),
             rechecking: tokio::sync::Mutex::default(),
             hinting: tokio::sync::Mutex::default(),
+            frame_guess: FrameGuess::default(),
             bases: Mutex::default(),
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),
@@ -240,15 +242,6 @@ impl Log {
     fn hear_of(&self, head: &Head) {
         self.observed.note(head.state.newest_time());
         self.objects.hear_of_fence(head.state.fence.stamp);
-    }
-
-    /// The segment at a position. It counts for nothing until a floor read confirms it.
-    pub async fn segment(&self, position: Position, hedging: Hedging) -> Result<Option<Segment>> {
-        let key = layout::segment(self.id, position);
-        let Some(object) = self.objects.get(&key, None, hedging).await? else { return Ok(None) };
-        let segment: Segment =
-            codec::decode(&object.bytes).map_err(|error| Error::undecodable(&key, &error))?;
-        Ok(Some(Segment { stored: object.modified, ..segment }))
     }
 
     /// The key of a checkpoint's root.

@@ -1,7 +1,9 @@
 //! A block: about a thousand files, stored by column.
 
 use ledgerline_format::codec;
-use ledgerline_format::{DataFile, FileId, FileName, LiveFile, Location, Seal, Time, Totals};
+use ledgerline_format::{
+    DataFile, FileId, FileName, LiveFile, Location, Place, Seal, Time, Totals, Within,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{BoundsColumns, Codes, Numbers, Strings};
@@ -9,6 +11,8 @@ use crate::columns::{BoundsColumns, Codes, Numbers, Strings};
 const OWN: u8 = 0;
 const FOREIGN: u8 = 1;
 const IMPORTED: u8 = 2;
+const IN_SEGMENT: u8 = 1;
+const IN_PACK: u8 = 2;
 
 /// Its methods give `None` only for a row that a well-formed block could not have.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -33,7 +37,49 @@ pub struct Block {
     checksums: Numbers,
     #[serde(default, skip_serializing_if = "Strings::is_empty")]
     parts: Strings,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    places: Option<Box<Places>>,
     pub bounds: BoundsColumns,
+}
+
+/// Where the files lie that share objects.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Places {
+    objects: Codes,
+    positions: Numbers,
+    offsets: Numbers,
+    checksums: Numbers,
+    pack_stamps: Numbers,
+    pack_origins: Numbers,
+    pack_numbers: Numbers,
+}
+
+impl Places {
+    fn get(&self, row: usize) -> Option<Place> {
+        let pack = match self.objects.get(row) {
+            IN_SEGMENT => None,
+            IN_PACK => Some(FileName {
+                stamp: Time(self.pack_stamps.get(row)?.cast_signed()),
+                origin: self.pack_origins.get(row)?,
+                number: self.pack_numbers.get(row)?.try_into().ok()?,
+            }),
+            _ => return None,
+        };
+        let (position, offset) = (self.positions.get(row)?, self.offsets.get(row)?);
+        Some(Place { position, pack, offset, checksum: self.checksums.get(row)?.try_into().ok()? })
+    }
+
+    fn set(&mut self, row: usize, place: &Place) {
+        self.objects.set(row, if place.pack.is_some() { IN_PACK } else { IN_SEGMENT });
+        self.positions.set(row, place.position);
+        self.offsets.set(row, place.offset);
+        self.checksums.set(row, place.checksum.into());
+        if let Some(pack) = place.pack {
+            self.pack_stamps.set(row, pack.stamp.0.cast_unsigned());
+            self.pack_origins.set(row, pack.origin);
+            self.pack_numbers.set(row, pack.number.into());
+        }
+    }
 }
 
 codec::kinds!(b'B' => Block);
@@ -60,6 +106,10 @@ impl Block {
                 parts: self.parts.get(row).unwrap_or_default().to_vec().into(),
             }),
         };
+        let within = match self.places.as_ref().filter(|places| places.objects.get(row) != 0) {
+            Some(places) => Some(Within::Shared(places.get(row)?).into()),
+            None => None,
+        };
         let file = DataFile {
             location: self.location(row)?,
             bytes: self.bytes.get(row)?,
@@ -69,6 +119,7 @@ impl Block {
             stored_ids,
             amends: self.amends.get(row) != 0,
             seal,
+            within,
         };
         Some(LiveFile { id: self.ids.get(row)?, first_row: self.first_rows.get(row)?, file })
     }
@@ -104,6 +155,9 @@ impl Block {
         }
         if file.amends {
             self.amends.set(row, 1);
+        }
+        if let Some(place) = file.place() {
+            self.places.get_or_insert_default().set(row, place);
         }
         match &file.location {
             Location::Own(name) => {

@@ -100,10 +100,15 @@ fn hash_bytes(set: &KeyHashes) -> usize {
 
 /// Whether [`detach_large_sets`] would write any file.
 pub fn holds_large_sets(change: &Change) -> bool {
+    inline_set_bytes(change).any(|bytes| bytes > INLINE_BYTES)
+}
+
+/// The length of each set that a change holds within itself.
+pub fn inline_set_bytes(change: &Change) -> impl Iterator<Item = usize> {
     let ids = [change.kill.as_ref(), change.retire.as_ref()].into_iter().filter_map(inline);
     let by_key = inline(change.by_key.as_ref().map(|by_key| &by_key.keys)).map(hash_bytes);
     let sizes = ids.map(IdSet::serialized_size).chain(inline(change.keys.as_ref()).map(key_bytes));
-    sizes.chain(by_key).any(|bytes| bytes > INLINE_BYTES)
+    sizes.chain(by_key)
 }
 
 fn inline<T>(set: Option<&Attached<T>>) -> Option<&T> {

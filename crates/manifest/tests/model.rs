@@ -68,6 +68,7 @@ fn file() -> impl Strategy<Value = DataFile> {
                 stored_ids,
                 amends,
                 seal,
+                within: None,
             }
         })
 }

@@ -115,7 +115,7 @@ def test_a_damaged_log_is_named_and_never_gives_fewer_rows(lake, table, folder, 
 
 
 def test_a_damaged_data_file_is_a_typed_error_however_it_is_read(lake, table, folder):
-    table.append(rows(1))
+    table.commit(table.stage(rows(1)))
     (file,) = folder.glob("tables/*/data/*/*")
     file.write_bytes(file.read_bytes()[:-20])
     scan = table.scan()

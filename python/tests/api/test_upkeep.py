@@ -36,7 +36,7 @@ def test_vacuum_keeps_what_is_retained_or_staged(lake, table):
 
 
 def test_verify_names_a_missing_file(lake, table, folder):
-    table.append(rows(1))
+    table.commit(table.stage(rows(1)))
     assert table.verify().files == lake.verify().files == 1
     (file,) = folder.glob("tables/*/data/*/*")
     file.unlink()

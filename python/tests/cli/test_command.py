@@ -104,7 +104,7 @@ def test_a_timeout_may_be_endless(run, table):
 
 
 def test_corruption_has_its_code_and_names_the_object(run, table, folder):
-    table.append(rows(1))
+    table.commit(table.stage(rows(1)))
     (file,) = folder.glob("tables/*/data/*/*")
     file.unlink()
     done = run("scan", "shipments")

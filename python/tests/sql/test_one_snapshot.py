@@ -7,7 +7,7 @@ import threading
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, ids, rows
+from conftest import SCHEMA, UPLOADING, ids, rows
 from gateway import gateway
 
 ORPHANS = "FROM lines WHERE id NOT IN (SELECT id FROM orders)"
@@ -272,6 +272,7 @@ def test_upkeep_between_two_reads_refuses_nothing(lake):
 def test_a_script_that_uses_busy_tables_apart_and_then_together_is_saved(shared_cluster, tmp_path):
     lake = ll.open(f"s3://corvid/{tmp_path.name}")
     create(lake)
+    lake.table("orders").configure(properties=UPLOADING)
     ordered, once = [], threading.Lock()
 
     def order_during_the_update(method, path, forward):

@@ -87,7 +87,7 @@ def test_half_of_a_copy_was_taken_before_a_transaction(lake, folder, tmp_path, e
 
 
 def test_a_dropped_table_is_checked(lake, table, folder):
-    table.append(rows(1))
+    table.commit(table.stage(rows(1)))
     lake.drop_table("shipments")
     assert lake.verify().files == 1
     lose(folder, "tables/*/data")

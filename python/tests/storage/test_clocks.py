@@ -13,7 +13,7 @@ from datetime import UTC, datetime, timedelta
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, Server, command, compiled, ids, rows
+from conftest import SCHEMA, UPLOADING, Server, command, compiled, ids, rows
 from gateway import gateway, s3_error
 
 from storage.test_lost_segments import append_to_both, lose_all_but
@@ -319,7 +319,7 @@ def test_a_file_that_is_written_again_after_a_suspension_is_read_by_its_new_name
         return status, [(k, later(v) if k.lower() in moved else v) for k, v in headers], body
 
     with opened_through(uri, leaping, hedge=False) as lake:
-        lake.create_table("t", SCHEMA).append(rows(1))
+        lake.create_table("t", SCHEMA, properties=UPLOADING).append(rows(1))
     assert (len(set(uploads)), ids(ll.open(uri).table("t").scan())) == (2, [1])
 
 

@@ -15,7 +15,7 @@ from pathlib import Path
 import ledgerline as ll
 import pyarrow as pa
 import pytest
-from conftest import SCHEMA, rows
+from conftest import SCHEMA, UPLOADING, rows
 from gateway import gateway
 
 
@@ -120,7 +120,7 @@ def test_a_transfer_that_is_moving_outlasts_its_timeout_and_is_not_sent_again(ur
 
 
 def test_behind_a_proxy_that_hides_an_uploads_progress_a_longer_timeout_is_enough(uri):
-    ll.open(uri).create_table("t", SCHEMA)
+    ll.open(uri).create_table("t", SCHEMA, properties=UPLOADING)
 
     def hold(method, path, forward):
         if method == "PUT" and "/data/" in path:

@@ -4,7 +4,7 @@ import shutil
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, ids, rows
+from conftest import SCHEMA, UPLOADING, ids, rows
 
 
 def is_named(folder, path):
@@ -15,7 +15,7 @@ def is_named(folder, path):
 
 def test_a_data_file_in_the_place_of_another(folder):
     with ll.open(folder) as lake:
-        table = lake.create_table("t", SCHEMA)
+        table = lake.create_table("t", SCHEMA, properties=UPLOADING)
         table.append(rows(1))
         table.append(rows(2))
     first, second = folder.glob("tables/*/data/*/*")

@@ -10,7 +10,7 @@ from datetime import timedelta
 import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
-from conftest import SCHEMA, ids, rows
+from conftest import SCHEMA, UPLOADING, ids, rows
 from gateway import gateway, s3_error
 from pyarrow import fs
 
@@ -54,7 +54,7 @@ def test_a_put_that_is_redirected_to_a_page_is_sent_again(uri):
         return PAGE if path == "/sorry.html" else forward()
 
     with behind(hook) as url, ll.open(uri, {"endpoint": url}, hedge=False) as lake:
-        lake.create_table("t", SCHEMA).append(rows(1))
+        lake.create_table("t", SCHEMA, properties=UPLOADING).append(rows(1))
     assert redirected.is_set() and ids(ll.open(uri).table("t").scan()) == [1]
 
 
@@ -131,7 +131,7 @@ def test_a_new_handle_begins_no_lake_in_an_empty_mount_point(tmp_path, monkeypat
 
 
 def test_an_outage_does_not_make_damage_of_a_late_transaction_s_swept_file(uri):
-    table = ll.open(uri).create_table("t", SCHEMA, grace=1)
+    table = ll.open(uri).create_table("t", SCHEMA, properties=UPLOADING, grace=1)
     uploads, outages, timeout = [], [], 6
 
     def hook(method, path, forward):

@@ -90,6 +90,7 @@ pub fn described(location: Location) -> DataFile {
         stored_ids: None,
         amends: false,
         seal: None,
+        within: None,
     }
 }
 

@@ -120,6 +120,7 @@ pub fn data_file(location: Location) -> DataFile {
         stored_ids: None,
         amends: false,
         seal: None,
+        within: None,
     }
 }
 

@@ -84,6 +84,7 @@ pub fn padding(name: String, revision: u32) -> DataFile {
         stored_ids: None,
         amends: false,
         seal: None,
+        within: None,
     }
 }
 

@@ -128,7 +128,8 @@ async fn a_drop_whose_verdict_is_late_is_not_called_a_failure() {
         (verb == Verb::Create && key.starts_with("lake/log/")).then_some(Fault::Stall(HOUR))
     });
     let router = Router::new(process.logs.objects().clone(), Via::Direct, None);
-    let options = Options { timeout: MINUTE, checkpoint_every: 6, is_server: false };
+    let options =
+        Options { timeout: MINUTE, checkpoint_every: 6, is_server: false, ..Default::default() };
     let outcome = drop_table(&Writer::new(process.logs.clone(), router, options), "t").await;
     assert!(matches!(outcome, Err(Error::Indeterminate(_))), "{outcome:?}");
     drop_table(&world.process().writer, "t").await.unwrap();

@@ -32,6 +32,8 @@ pub enum Command {
     Import(write::Import),
     /// Make a new version with the rows of an old one.
     Restore(write::Restore),
+    /// Give a table the features that a new one has. Older releases can then no longer use it.
+    Upgrade { table: String },
     /// Rename a table.
     Rename { table: String, new_name: String },
     /// Drop a table. Its files stay until its retention is over.
@@ -85,7 +87,7 @@ impl Command {
         match self {
             Sql(sql) => !sql.prompts(),
             Create(_) | Append(_) | Import(_) | Restore(_) | Rename { .. } | Drop { .. } => true,
-            Pin(_) | Unpin { .. } => true,
+            Upgrade { .. } | Pin(_) | Unpin { .. } => true,
             _ => false,
         }
     }
@@ -111,6 +113,7 @@ impl Command {
             Self::Append(command) => command.run(context).await,
             Self::Restore(command) => command.run(context).await,
             Self::Rename { table, new_name } => write::rename(context, &table, &new_name).await,
+            Self::Upgrade { table } => write::upgrade(context, &table).await,
             Self::Drop { table } => write::drop(context, &table).await,
             Self::Resolve { commit_id } => write::resolve(context, commit_id).await,
             Self::Pin(command) => command.run(context).await,

@@ -6,6 +6,7 @@
 mod claim;
 mod late;
 mod locks;
+mod packer;
 mod tactics;
 mod upkeep;
 mod watchdog;
@@ -16,15 +17,18 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_bucket::Claim;
+use ledgerline_bucket::{Claim, Hedging};
+use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Answer, Bookmark, Error, LogId, Request, Result, Segment, State, Verdict, codec, layout,
+    Answer, Bookmark, Error, FileName, LogId, PACK_LEAD, Request, Result, Segment, State, Verdict,
+    codec,
 };
 use ledgerline_log::{Floors, Head, Log};
 use tokio::time::{Instant, timeout};
 
 use self::claim::claim;
 use self::locks::Locks;
+use self::packer::Packer;
 use self::tactics::Move;
 pub use self::tactics::{Orders, Stance, Tactics, write_time};
 use self::upkeep::Upkeep;
@@ -34,6 +38,8 @@ use crate::{Delivery, Waiter, Worker, Writer};
 
 /// More waiting requests than this are turned away.
 const MOST_WAITERS: usize = 16_384;
+/// On average a step looks at no more waiters than this, to see whether they have left.
+const LOOKS_A_STEP: usize = 64;
 
 /// Commits to one log, for whoever hands it requests.
 pub struct Committer {
@@ -44,10 +50,13 @@ pub struct Committer {
     watchdog: Watchdog,
     locks: Locks,
     upkeep: Upkeep,
+    packer: Packer,
     waiters: BTreeMap<Number, Arc<Waiter>>,
     next_number: Number,
-    /// The requests whose sets of rows or keys are being fetched.
-    fetching: BTreeSet<Number>,
+    /// The steps since it last looked for waiters that have left.
+    steps: usize,
+    /// The requests that wait for their sets of rows or keys to be fetched, or for their pack.
+    unready: BTreeSet<Number>,
     /// Gives up the read that is under way.
     reading: Option<AbortHandle>,
     /// When its last read or claim began.
@@ -62,6 +71,7 @@ enum Done {
     Put(Box<Segment>, Result<Claim>),
     Floors(u64, Result<Floors>),
     Fetch(Number, Result<()>),
+    Pack(FileName, Vec<(Number, u64)>, Result<()>),
     Lookup(Result<Vec<Verdict>>),
     Abort(Option<Verdict>),
 }
@@ -95,9 +105,11 @@ impl Committer {
             watchdog: Watchdog::new(writer),
             locks: Locks::default(),
             upkeep: Upkeep::default(),
+            packer: Packer::new(writer.options().pack_bytes),
             waiters: BTreeMap::new(),
             next_number: 0,
-            fetching: BTreeSet::new(),
+            steps: 0,
+            unready: BTreeSet::new(),
             reading: None,
             asked: Instant::now(),
             work: FuturesUnordered::new(),
@@ -126,13 +138,10 @@ impl Committer {
 
     /// The first half of a step: takes in what this process's readers have seen, and gives answers.
     pub fn answer(&mut self) {
-        self.waiters.retain(|number, waiter| {
-            let is_wanted = waiter.is_wanted();
-            if !is_wanted {
-                self.machine.handle(Event::Abandoned(*number));
-            }
-            is_wanted
-        });
+        self.steps += 1;
+        if self.steps * LOOKS_A_STEP >= self.waiters.len() {
+            self.forget_abandoned();
+        }
         let floors = self.log.known_floors();
         if let Some(head) = self.log.cached().filter(|head| !floors.cover(head.state.position)) {
             let before = self.machine.tip().map(|tip| tip.state.segment);
@@ -144,6 +153,18 @@ impl Committer {
         self.tell(Event::SawFloors(floors));
     }
 
+    fn forget_abandoned(&mut self) {
+        self.steps = 0;
+        self.waiters.retain(|number, waiter| {
+            let is_wanted = waiter.is_wanted();
+            if !is_wanted {
+                self.machine.handle(Event::Abandoned(*number));
+                self.packer.remove(*number);
+            }
+            is_wanted
+        });
+    }
+
     /// The second half: reads, claims or waits. `notice` is asked what a segment on top of a given
     /// state should tell other writers. Returns whether it began a claim.
     pub fn advance(&mut self, orders: Orders, notice: impl FnOnce(&State) -> Notice) -> bool {
@@ -152,6 +173,9 @@ impl Committer {
         let lock = self.machine.tip().and_then(|tip| tip.state.table.lock);
         if self.locks.watch(lock, || self.writer.objects().now()) {
             self.tactics.try_again();
+        }
+        if orders.stance != Stance::Standby {
+            self.write_packs();
         }
         match self.tactics.next_move(&self.machine) {
             Move::Wait => {}
@@ -185,9 +209,12 @@ impl Committer {
     }
 
     fn claim(&mut self, notice: impl FnOnce(&State) -> Notice) {
+        if self.steps > 0 {
+            self.forget_abandoned();
+        }
         let Some(tip) = self.machine.tip() else { return };
         let (objects, notice) = (self.writer.objects(), notice(&tip.state));
-        let ready = self.waiters.iter().filter(|(number, _)| !self.fetching.contains(number));
+        let ready = self.waiters.iter().filter(|(number, _)| !self.unready.contains(number));
         let order = self.tactics.order(ready.map(|(number, waiter)| (*number, waiter.part())));
         let (time, latest) = objects.now_and_latest();
         self.tell(Event::Claim(Plan {
@@ -238,6 +265,7 @@ impl Committer {
                 });
             }
             Action::Answer(number, answer) => {
+                self.packer.remove(number);
                 self.waiters.remove(&number).inspect(|waiter| waiter.finish(Ok(answer)));
             }
             Action::Publish(head) => {
@@ -245,7 +273,7 @@ impl Committer {
                 self.upkeep.confirmed(&writer, &log, &head, self.tactics.wrote(&head.state));
             }
             Action::Fetch(number, changes) => {
-                self.fetching.insert(number);
+                self.unready.insert(number);
                 self.start(async move {
                     Done::Fetch(number, writer.fetch_sets(log.id(), &changes).await)
                 });
@@ -276,6 +304,8 @@ impl Committer {
         }
         let (writer, log) = (self.writer.clone(), self.log.clone());
         let (hedging, staleness) = (self.tactics.claiming(&segment), self.tactics.staleness());
+        self.packer.claiming(requests);
+        let hedging = self.packer.hedging(&segment, hedging);
         let asked = std::mem::replace(&mut self.asked, Instant::now());
         let before = unchecked(self.machine.tip());
         self.start(async move {
@@ -284,11 +314,47 @@ impl Committer {
         });
     }
 
+    fn write_packs(&mut self) {
+        let tip = self.machine.tip().filter(|tip| tip.state.shares_objects());
+        let Some(time) = tip.filter(|tip| !tip.state.table.dropped).map(|tip| tip.state.time)
+        else {
+            return;
+        };
+        while let Some(numbers) = self.packer.next_pack() {
+            let requests =
+                numbers.iter().filter_map(|it| Some((*it, &*self.waiters.get(it)?.request)));
+            let (pack, offsets) = packer::pack(requests);
+            self.unready.extend(offsets.iter().map(|(number, _)| number));
+            let objects = self.writer.objects().clone();
+            let stamp = objects.now().max(time) + PACK_LEAD;
+            let name = FileName { stamp, origin: objects.env().random(), number: 0 };
+            let key = layout::file(self.log.id(), Area::Packs, name);
+            self.start(async move {
+                Done::Pack(name, offsets, objects.put(&key, pack, Hedging::Copies(2)).await)
+            });
+        }
+    }
+
+    /// If a pack was not written, segments carry its files.
+    fn packed(&mut self, pack: FileName, offsets: Vec<(Number, u64)>, result: Result<()>) {
+        for (number, _) in &offsets {
+            self.unready.remove(number);
+        }
+        self.tactics.try_again();
+        match result {
+            Ok(()) => self.machine.handle(Event::Packed(pack, offsets)),
+            Err(error) => tracing::warn!(log = ?self.log.id(), %error, "a pack was not written"),
+        }
+    }
+
     fn start(&self, work: impl Future<Output = Done> + Send + 'static) {
         self.work.push(Box::pin(work));
     }
 
     fn finish(&mut self, done: Done) -> Result<Option<Setback>> {
+        if matches!(done, Done::Put(_, Ok(Claim::Lost(_)) | Err(_))) {
+            self.packer.missed(|number| self.waiters.contains_key(number));
+        }
         match done {
             Done::Read(head) => self.was_read(head.transpose())?,
             Done::Put(segment, Ok(Claim::Won)) => self.won(&segment),
@@ -302,12 +368,13 @@ impl Committer {
                 floors?;
             }
             Done::Fetch(number, result) => {
-                self.fetching.remove(&number);
+                self.unready.remove(&number);
                 self.tactics.try_again();
                 if let (Some(waiter), Err(error)) = (self.waiters.get(&number), result) {
                     waiter.finish(Err(error));
                 }
             }
+            Done::Pack(pack, offsets, result) => self.packed(pack, offsets, result),
             Done::Lookup(verdicts) => {
                 self.watchdog.looked_up();
                 self.learn(verdicts?);
@@ -387,6 +454,7 @@ impl Worker for Committer {
             return waiter.finish(Err(Error::Unavailable("too many commits are waiting".into())));
         }
         self.machine.handle(Event::Submitted(self.next_number, waiter.request.clone()));
+        self.packer.enter(self.next_number, &waiter.request);
         self.waiters.insert(self.next_number, waiter);
         self.next_number += 1;
         self.tactics.try_again();

@@ -45,6 +45,7 @@ fn check(history: &mut Vec<Definition>, within: Option<&str>) {
             stored_ids: None,
             amends: false,
             seal: None,
+            within: None,
         };
         assert_eq!(now.accepts(&file), !NAMES.into_iter().any(has_moved), "{revision}: {now:#?}");
     }

@@ -176,6 +176,7 @@ pub fn file(location: Location, value: i64) -> DataFile {
         stored_ids: None,
         amends: false,
         seal: None,
+        within: None,
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream, try_join};
 use itertools::Itertools;
 use ledgerline::{Definition, LiveFile, Table, TableView};
 use ledgerline_bucket::Hedging;
@@ -62,7 +62,9 @@ pub async fn of_files(view: &TableView, files: &[LiveFile]) -> Result<Copies> {
         let sound = sound_revisions(view, files).await?;
         let doubtful = files.iter().filter(|it| !is_own(it) || !sound.contains(&it.file.revision));
         let copies = stream::iter(Vec::from_iter(doubtful.map(|live| copy_if_needed(view, live))));
-        let copies: Vec<_> = copies.buffer_unordered(FILES_AT_ONCE).try_collect().await?;
+        let copies = copies.buffer_unordered(FILES_AT_ONCE).try_collect::<Vec<_>>();
+        // Engines read only whole objects.
+        let (copies, ()) = try_join!(copies, view.copy_out(files).err_into())?;
         Ok(copies.into_iter().flatten().collect())
     };
     match find.await {

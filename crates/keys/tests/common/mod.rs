@@ -74,6 +74,7 @@ impl Table {
             stored_ids: None,
             amends: false,
             seal: None,
+            within: None,
         };
         self.live.files.push(LiveFile { id: self.next_file, first_row, file });
         (self.next_file, self.live.version) = (self.next_file + 1, self.live.version + 1);

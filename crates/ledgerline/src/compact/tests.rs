@@ -21,6 +21,7 @@ fn file(first_row: u64, bytes: u64, stamp: Time) -> LiveFile {
         stored_ids: None,
         amends: false,
         seal: None,
+        within: None,
     };
     LiveFile { id: first_row, first_row, file }
 }

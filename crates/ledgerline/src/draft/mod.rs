@@ -27,12 +27,15 @@ pub use keyed::Keyed;
 pub(crate) use keyed::KeyedWrite;
 use partial::Given;
 
-use crate::stage::{MOST_LISTED_KEYS, Stager};
+use crate::stage::{MOST_ENCLOSED_BYTES, MOST_LISTED_KEYS, Stager};
 use crate::view::{Overlay, Reads};
 use crate::{
     Definition, Error, Isolation, Lake, LiveFile, Offsets, Operation, Reason, Result, Staged,
     Table, TableId, TableView, Target, Token, Version, invalid,
 };
+
+/// A draft with more files than this encloses no others.
+const MOST_ENCLOSED_FILES: usize = 256;
 
 /// The instant at which a transaction sees the lake, fixed by the first to ask.
 #[derive(Clone, Debug, Default)]
@@ -225,7 +228,14 @@ impl Draft {
     /// Once the draft has read the table, it writes the columns that it saw.
     pub(crate) async fn stager(&self) -> Result<Stager> {
         let seen = self.base.as_ref().map(|base| base.definition.clone());
-        Stager::new(&self.table, seen.map(ledgerline_data::Shape::new)).await
+        let stager = Stager::new(&self.table, seen.map(ledgerline_data::Shape::new)).await?;
+        // What it encloses stays in memory until it commits.
+        let added = &self.overlay.added;
+        let enclosed =
+            added.iter().filter_map(|live| live.file.enclosed()).map(|it| it.len() as u64);
+        let is_full =
+            added.len() > MOST_ENCLOSED_FILES || enclosed.sum::<u64>() > MOST_ENCLOSED_BYTES;
+        Ok(if is_full { stager.uploading() } else { stager })
     }
 
     fn check_ours(&self, staged: &[Staged]) -> Result<()> {

@@ -124,7 +124,7 @@ async fn a_batch_that_failed_in_a_transaction_does_not_count_as_saved() {
 #[tokio::test(start_paused = true)]
 async fn a_missing_file_of_a_retained_version_is_corruption() {
     let world = World::new(1);
-    let table = world.table("t", &[&[(1, 10)], &[(2, 20)]]).await;
+    let table = world.uploading_table("t", &[&[(1, 10)], &[(2, 20)]]).await;
     let scan = table.scan(ScanOptions::default()).await.unwrap();
     let key = table.lake().path(table.id(), &scan.files().await.unwrap()[1].file.location);
     world.bucket.delete(std::slice::from_ref(&key)).await.unwrap();

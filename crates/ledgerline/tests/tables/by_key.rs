@@ -41,7 +41,7 @@ fn is_refused_for_a_key<T>(result: &Result<T>) -> bool {
 #[tokio::test(start_paused = true)]
 async fn a_change_by_key_makes_the_requests_of_an_append() {
     let world = World::new(1);
-    world.table("t", &[&[(1, 10), (2, 20)], &[(3, 30)]]).await;
+    world.uploading_table("t", &[&[(1, 10), (2, 20)], &[(3, 30)]]).await;
     let options =
         Options { via: Via::Direct, hedge: false, checkpoint_every: 1000, ..Options::default() };
     let table =
@@ -196,7 +196,7 @@ async fn an_overwrite_is_refused_only_by_an_upsert_into_its_range_or_out_of_it()
 async fn a_delete_of_millions_reads_their_keys_only_if_it_meets_an_upsert() {
     const ROWS: i64 = 4_200_000;
     let world = World::new(1);
-    let table = world.table("t", &[]).await;
+    let table = world.uploading_table("t", &[]).await;
     table.append(rows(&Vec::from_iter((0..ROWS).map(|n| (2 * n, 0))))).await.unwrap();
     let transaction = table.lake().transaction(Isolation::default());
     let joined = transaction.join(&table).unwrap();
@@ -209,7 +209,7 @@ async fn a_delete_of_millions_reads_their_keys_only_if_it_meets_an_upsert() {
 #[tokio::test(start_paused = true)]
 async fn the_changes_of_many_upserts_take_one_pass_over_the_table() {
     let world = World::new(1);
-    let table = world.table("t", &[&[(1, 10), (2, 20), (9, 90)]]).await;
+    let table = world.uploading_table("t", &[&[(1, 10), (2, 20), (9, 90)]]).await;
     let first = table.view(Target::Latest).await.unwrap().files(&Filter::ALL).await.unwrap();
     table.upsert(rows(&[(1, 11), (3, 30)])).await.unwrap();
     table.append(rows(&[(3, 31), (4, 40)])).await.unwrap();

@@ -220,7 +220,7 @@ async fn files_read(world: &World, work: impl Future) -> BTreeSet<String> {
 #[tokio::test(start_paused = true)]
 async fn a_merge_of_old_keys_reads_no_more_as_appends_are_compacted() {
     let world = World::new(9);
-    let table = world.table("t", &[]).await;
+    let table = world.uploading_table("t", &[]).await;
     // Compaction leaves alone a run of fewer than six files, so this comes out even.
     for round in 0..36 {
         table.append(noise(1000 + round * 10..1010 + round * 10)).await.unwrap();
@@ -245,7 +245,7 @@ async fn a_merge_of_old_keys_reads_no_more_as_appends_are_compacted() {
 #[tokio::test(start_paused = true)]
 async fn a_compactor_reads_a_files_ids_once_and_still_sees_it_wear_out() {
     let world = World::new(10);
-    let table = world.table("t", &[]).await;
+    let table = world.uploading_table("t", &[]).await;
     // The ids of the upserted rows come to lie in the middle of the appended ones.
     table.append(noise(0..20_000)).await.unwrap();
     table.upsert(noise(100_000..300_000)).await.unwrap();

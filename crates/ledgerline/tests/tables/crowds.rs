@@ -14,7 +14,7 @@ use super::*;
 
 /// Twenty rows, and an upsert of each. The first is then changed once more.
 async fn upserted(world: &World) -> Table {
-    let table = world.table("t", &[&Vec::from_iter((0..20).map(|id| (id, 0)))]).await;
+    let table = world.uploading_table("t", &[&Vec::from_iter((0..20).map(|id| (id, 0)))]).await;
     for id in (0..20).chain([0]) {
         table.upsert(rows(&[(id, 1)])).await.unwrap();
     }
@@ -123,7 +123,7 @@ async fn stream_beside(maintainer: Maintainer, table: &Table) -> (usize, usize) 
 #[tokio::test(start_paused = true)]
 async fn a_maintainer_resolves_while_it_builds_an_index() {
     let world = World::new(1);
-    let table = world.table("t", &[&[(0, 0)][..]; 40]).await;
+    let table = world.uploading_table("t", &[&[(0, 0)][..]; 40]).await;
     world.bucket.script(|verb, key| {
         let is_build = verb != Verb::Get && key.contains("/index/");
         is_build.then_some(Fault::Stall(Duration::from_secs(25)))
@@ -146,7 +146,7 @@ async fn stall_a_rewrite(world: &World, table: &Table) {
 #[tokio::test(start_paused = true)]
 async fn a_maintainer_merges_small_files_during_a_long_rewrite() {
     let world = World::new(1);
-    let table = world.table("t", &[&[(-1, 0), (-2, 0)]]).await;
+    let table = world.uploading_table("t", &[&[(-1, 0), (-2, 0)]]).await;
     stall_a_rewrite(&world, &table).await;
     let (files, _) = stream_beside(world.lake().maintainer(), &table).await;
     assert!(files < 300, "{files}");
@@ -155,7 +155,7 @@ async fn a_maintainer_merges_small_files_during_a_long_rewrite() {
 #[tokio::test(start_paused = true)]
 async fn a_maintainer_merges_no_new_file_once_it_is_told_not_to_during_a_long_rewrite() {
     let world = World::new(1);
-    let table = world.table("t", &[&[(-1, 0), (-2, 0)]]).await;
+    let table = world.uploading_table("t", &[&[(-1, 0), (-2, 0)]]).await;
     stall_a_rewrite(&world, &table).await;
     let stream = async {
         sleep(Duration::from_secs(1)).await;
@@ -174,7 +174,7 @@ async fn a_maintainer_merges_no_new_file_once_it_is_told_not_to_during_a_long_re
 #[tokio::test(start_paused = true)]
 async fn a_long_timeout_lets_a_plan_wait_longer_for_its_turn() {
     let world = World::new(1);
-    let table = world.table("t", &[&[(0, 0)]]).await;
+    let table = world.uploading_table("t", &[&[(0, 0)]]).await;
     table.upsert(rows(&Vec::from_iter((0..20_000).map(|id| (id, 1))))).await.unwrap();
     let (limiter, timeout) = (Some(ReadLimiter::default()), Duration::from_mins(10));
     let options = Options { limiter, timeout, hedge: false, ..Options::default() };
@@ -193,7 +193,7 @@ async fn a_long_timeout_lets_a_plan_wait_longer_for_its_turn() {
 #[tokio::test(start_paused = true)]
 async fn only_some_plans_hold_a_heavy_backlog_at_once() {
     let world = World::new(1);
-    let table = world.table("t", &[&[(0, 0)]]).await;
+    let table = world.uploading_table("t", &[&[(0, 0)]]).await;
     table.upsert(rows(&Vec::from_iter((0..20_000).map(|id| (id, 1))))).await.unwrap();
     let (scans, _) = crowd(&world, 40).await;
     let fetched = Arc::new(Mutex::new(0));
@@ -222,7 +222,7 @@ async fn delete_many(world: &World) {
 #[tokio::test(start_paused = true)]
 async fn a_resolver_that_dies_holds_up_no_writer_and_keeps_the_backlog_only_for_its_lease() {
     let world = World::new(1);
-    let table = world.table("t", &[&[(0, 0)]]).await;
+    let table = world.uploading_table("t", &[&[(0, 0)]]).await;
     for _ in 0..3 {
         delete_many(&world).await;
     }
@@ -243,7 +243,7 @@ async fn a_resolver_that_dies_holds_up_no_writer_and_keeps_the_backlog_only_for_
 #[tokio::test(start_paused = true)]
 async fn writers_leave_a_large_backlog_to_the_one_that_is_resolving_it() {
     let world = World::new(1);
-    let table = world.table("t", &[&[(0, 0)]]).await;
+    let table = world.uploading_table("t", &[&[(0, 0)]]).await;
     let first = table.scan(ScanOptions::default()).await.unwrap().files().await.unwrap().remove(0);
     let (first, scans) = (first.file.location.key(table.id()).unwrap(), Arc::new(Mutex::new(0)));
     let seen = scans.clone();

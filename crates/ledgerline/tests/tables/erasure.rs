@@ -92,6 +92,8 @@ async fn erased(world: &World) -> Table {
     // This takes the position that the first process held.
     let table = process(world).table("people").await.unwrap();
     table.append(emails(&[SECRET])).await.unwrap();
+    let secret = ScanOptions::matching(sql(format!("email = '{SECRET}'")));
+    table.scan(secret).await.unwrap().paths().await.unwrap();
     append_quickly(&table, 120).await;
     let is_secret = only(&format!("email = '{SECRET}'"));
     table.overwrite(emails(&[]), is_secret).await.unwrap();
@@ -101,7 +103,7 @@ async fn erased(world: &World) -> Table {
     let log = table.lake().logs().log(table.id()).refresh().await.unwrap();
     assert!(!log.state.kept.is_empty());
     let everywhere =
-        ["checkpoints B", "checkpoints G", "checkpoints R", "data -", "hint H", "log S"];
+        ["checkpoints B", "checkpoints G", "checkpoints R", "data -", "hint H", "log C", "log S"];
     assert_eq!(Vec::from_iter(places(world).await), everywhere);
     table
 }
@@ -248,7 +250,7 @@ async fn a_maintainer_erases_deleted_values_by_itself() {
             path => table.drop_column(path).await,
         }
         .unwrap();
-        assert!(places(&world).await.contains("data -"));
+        assert!(places(&world).await.contains("log C"));
         process(&world).maintainer().run(sleep(2 * HOUR)).await.unwrap();
         wait_out(&table, ERASURE_DAYS, u32::MAX).await;
         assert_eq!(places(&world).await, [].into(), "{how}");
@@ -386,6 +388,8 @@ async fn a_full_compaction_outlasts_a_rival_that_is_copying_the_row_or_says_that
 async fn a_full_compaction_fails_if_it_could_not_find_the_rows_that_were_deleted_by_key() {
     let (world, second) = (World::new(10), Duration::from_secs(1));
     let table = people(&world).await;
+    let uploads = [("carry-files".to_owned(), Some("false".to_owned()))];
+    table.configure(None, None, None, uploads.into()).await.unwrap();
     table.append(emails(&["a", SECRET])).await.unwrap();
     table.configure(Some(second), None, None, [].into()).await.unwrap();
     table.delete_keys(emails(&[SECRET])).await.unwrap();

@@ -31,7 +31,7 @@ fn keys(ids: &[i64]) -> RecordBatch {
 
 /// Ten files whose bounds rule out no key from 10 to 49. The key `n` is in file `n % 10`.
 async fn scattered(world: &World) -> Table {
-    let table = reopen(world, &world.table("t", &[]).await);
+    let table = reopen(world, &world.uploading_table("t", &[]).await);
     for file in 0..10 {
         let pairs = Vec::from_iter((file..KEYS as i64).step_by(10).map(|id| (id, id)));
         table.append(rows(&pairs)).await.unwrap();

@@ -46,7 +46,7 @@ async fn slow(world: &World) -> Table {
 #[tokio::test(start_paused = true)]
 async fn an_upsert_that_leaves_out_only_empty_columns_makes_the_requests_of_an_append() {
     let world = World::new(1);
-    let other = world.table("t", &[&[(1, 10)]]).await;
+    let other = world.uploading_table("t", &[&[(1, 10)]]).await;
     // Most of these lie past the columns that have bounds, and the last is nested.
     let list = DataType::new_list(DataType::Int64, true);
     for (number, kind) in vec![DataType::Int64; 20].into_iter().chain([list]).enumerate() {
@@ -83,7 +83,7 @@ async fn an_upsert_keeps_the_value_that_a_racing_write_leaves() {
         itertools::iproduct!([&rivals[..], &others, &upkeep].concat(), [1, 3])
     {
         let world = World::new(2);
-        let table = world.table("t", &[&[(1, 10)]]).await;
+        let table = world.uploading_table("t", &[&[(1, 10)]]).await;
         table.upsert(rows(&[(1, 11)])).await.unwrap();
         let (slow, many) = (slow(&world).await, Vec::from_iter((0..3000).map(|id| (id, 7))));
         let race = async {
@@ -111,7 +111,7 @@ async fn an_upsert_keeps_the_value_that_a_racing_write_leaves() {
 #[tokio::test(start_paused = true)]
 async fn a_column_that_is_added_and_filled_during_the_upload_keeps_its_value() {
     let world = World::new(3);
-    let table = world.table("t", &[&[(1, 10)]]).await;
+    let table = world.uploading_table("t", &[&[(1, 10)]]).await;
     let slow = slow(&world).await;
     let fill = async {
         sleep(SECOND).await;
@@ -125,7 +125,7 @@ async fn a_column_that_is_added_and_filled_during_the_upload_keeps_its_value() {
 #[tokio::test(start_paused = true)]
 async fn an_upsert_that_is_always_overtaken_is_unavailable_once_its_time_runs_out() {
     let world = World::new(4);
-    let table = world.table("t", &[&[(1, 10)]]).await;
+    let table = world.uploading_table("t", &[&[(1, 10)]]).await;
     let slow = slow(&world).await;
     let stream = async {
         for kg in 0..70 {
@@ -142,7 +142,7 @@ async fn an_upsert_that_is_always_overtaken_is_unavailable_once_its_time_runs_ou
 async fn six_writers_of_their_own_columns_of_one_key_all_land() {
     for (seed, via) in itertools::iproduct!(0..2, [Via::Direct, Via::Inbox]) {
         let world = World::new(seed);
-        let table = world.table("t", &[]).await;
+        let table = world.uploading_table("t", &[]).await;
         let names = Vec::from_iter((1..=6).map(|number| format!("c{number}")));
         for name in &names {
             table.add_column(&Field::new(name, DataType::Int64, true)).await.unwrap();

@@ -5,6 +5,7 @@
 mod bad_input;
 mod basics;
 mod by_key;
+mod carried;
 mod compaction;
 mod conflicts;
 mod crowds;

@@ -34,7 +34,7 @@ pub fn count(trace: &[(Verb, String)], verb: Verb, folder: &str) -> usize {
 
 /// A warm handle with no checkpoint due.
 async fn warm(world: &World, name: &str) -> Table {
-    world.table(name, &[]).await;
+    world.uploading_table(name, &[]).await;
     let options = Options { checkpoint_every: 1000, hedge: false, ..Options::default() };
     let table =
         Lake::new(world.bucket.clone(), world.env.clone(), options).table(name).await.unwrap();
@@ -120,7 +120,7 @@ async fn a_warm_handle_learns_of_a_new_column_when_rows_need_it() {
 #[tokio::test(start_paused = true)]
 async fn a_reader_keeps_the_old_version_that_it_sought_and_not_each_that_was_the_latest() {
     let world = World::new(1);
-    world.table("t", &[]).await;
+    world.uploading_table("t", &[]).await;
     let (manifest_shape, hedge) = (Shape::TINY, false);
     let options = Options { checkpoint_every: 4, manifest_shape, hedge, ..Options::default() };
     let lake = Lake::new(world.bucket.clone(), world.env.clone(), options);

@@ -23,7 +23,7 @@ fn process(world: &World, has_ended: Arc<AtomicBool>) -> Lake {
 #[tokio::test(start_paused = true)]
 async fn a_log_is_checkpointed_though_none_of_its_writers_closes() {
     let world = World::new(1);
-    let (id, mut held_up) = (world.table("t", &[]).await.id(), 0);
+    let (id, mut held_up) = (world.uploading_table("t", &[]).await.id(), 0);
     for job in 0..100 {
         let (has_ended, began) = (Arc::<AtomicBool>::default(), Instant::now());
         let table = process(&world, has_ended.clone()).table_by_id(id, "t");

@@ -65,7 +65,7 @@ impl Bucket for Provoking {
 /// What becomes of an upsert of the key 7, and that key's rows afterwards.
 async fn upsert_beside_appends(seven: Option<usize>) -> (Result<Commit>, Vec<(i64, i64)>) {
     let world = World::new(1);
-    let table = world.table("t", &[&[(7, 0)], &evens(None)]).await;
+    let table = world.uploading_table("t", &[&[(7, 0)], &evens(None)]).await;
     let (bucket, appends) = (world.bucket.clone(), AtomicUsize::new(0));
     let bucket = Arc::new(Provoking { bucket, table: table.clone(), appends, seven });
     let options = Options { via: Via::Direct, hedge: false, ..Options::default() };

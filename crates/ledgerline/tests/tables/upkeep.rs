@@ -64,7 +64,10 @@ async fn a_pinned_version_can_be_restored_after_its_history_is_gone() {
 async fn verification_names_a_data_file_that_was_cut_short_or_altered() {
     let world = World::new(1);
     let lake = world.lake();
-    let table = lake.create_table("t", &schema(), &TableOptions::default()).await.unwrap();
+    let table = lake
+        .create_table("t", &schema(), &crate::carried::uploading(TableOptions::default()))
+        .await
+        .unwrap();
     table.append(rows(&[(1, 10)])).await.unwrap();
     assert_eq!(lake.verify(|_, _| {}).await.unwrap().files, 1);
 

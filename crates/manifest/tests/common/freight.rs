@@ -65,6 +65,7 @@ impl Freight {
             stored_ids: None,
             amends: false,
             seal: None,
+            within: None,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Which of DataFusion's partitions reads what. No I/O.
 
 use ledgerline::LiveFile;
+use ledgerline_format::by_request;
 
 /// What a request costs, in bytes' worth of time.
 const REQUEST_BYTES: u64 = 1 << 20;
@@ -28,12 +29,14 @@ pub fn deal(files: Vec<LiveFile>, hands: usize) -> Vec<Hand> {
         let shares = (live.file.bytes / fair) as usize;
         dealt.extend((0..shares).map(|share| Hand { files: vec![live.clone()], share, shares }));
     }
+    // The files of one shared object go to one reader, which fetches it once.
+    let small = by_request(small, |live| &live.file);
     let spare = hands.saturating_sub(dealt.len()).min(small.len());
     let mut piles = vec![(0, Vec::new()); spare.max(dealt.is_empty().into())];
-    for live in small {
+    for together in small {
         if let Some((load, pile)) = piles.iter_mut().min_by_key(|(load, _)| *load) {
-            *load = weight(&live).saturating_add(*load);
-            pile.push(live);
+            *load = together.iter().map(weight).fold(*load, u64::saturating_add);
+            pile.extend(together);
         }
     }
     dealt.extend(piles.into_iter().map(|(_, files)| Hand { files, share: 0, shares: 1 }));
@@ -56,7 +59,7 @@ mod tests {
             let file = |(id, megabytes): (u64, &u64)| {
                 let (location, bounds) = (Location::Imported(String::new()), Bounds::default());
                 let bytes = megabytes << 20;
-                let file = DataFile { location, bytes, rows: 1, revision: 0, bounds, stored_ids: None, amends: false, seal: None };
+                let file = DataFile { location, bytes, rows: 1, revision: 0, bounds, stored_ids: None, amends: false, seal: None, within: None };
                 LiveFile { id, first_row: id, file }
             };
             let dealt = deal((0..).zip(&megabytes).map(file).collect(), hands);

@@ -146,6 +146,7 @@ impl Client {
             stored_ids: None,
             amends: false,
             seal: None,
+            within: None,
         })
     }
 

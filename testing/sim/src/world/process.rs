@@ -143,7 +143,7 @@ impl Process {
         Options {
             timeout: settings.timeout,
             checkpoint_every: settings.checkpoint_every,
-            is_server: false,
+            ..Options::default()
         }
     }
 

@@ -1,0 +1,110 @@
+//! Which enclosed files go up in packs, and which wait for a segment to carry them (R17).
+//!
+//! A log takes one segment at a time, so each byte that a segment carries delays every commit behind
+//! it. Packs go up side by side, but their commits wait for two puts in a row. So segments carry all
+//! that they can do quickly, a burst too, and a steady flood is packed. This decides only speed.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ledgerline_bucket::Hedging;
+use ledgerline_format::{Change, Request, Segment};
+
+use crate::machine::Number;
+
+/// A log is flooded while its segments have this many packs' worth to carry, on average.
+const FLOOD: f64 = 2.0;
+/// Otherwise a segment carries this many packs' worth before any is written.
+const BURST: u64 = 6;
+
+#[derive(Debug)]
+pub(super) struct Packer {
+    pack_bytes: u64,
+    /// The requests whose files are in no pack and in no segment under way, with those files' length.
+    loose: BTreeMap<Number, u64>,
+    loose_bytes: u64,
+    /// Those that the segment under way carries.
+    carried: Vec<(Number, u64)>,
+    /// The bytes that have come since the last claim, and a running mean of that.
+    arrived: u64,
+    load: f64,
+}
+
+impl Packer {
+    pub fn new(pack_bytes: u64) -> Self {
+        let (loose, carried) = Default::default();
+        Self { pack_bytes, loose, loose_bytes: 0, carried, arrived: 0, load: 0.0 }
+    }
+
+    pub fn enter(&mut self, number: Number, request: &Request) {
+        let bytes = request.change().map_or(0, Change::enclosed_bytes);
+        self.arrived += bytes;
+        self.loosen(number, bytes);
+    }
+
+    fn loosen(&mut self, number: Number, bytes: u64) {
+        if bytes > 0 {
+            self.loose.insert(number, bytes);
+            self.loose_bytes += bytes;
+        }
+    }
+
+    /// Stops counting a request's files, and gives their length if it did.
+    pub fn remove(&mut self, number: Number) -> Option<u64> {
+        self.loose.remove(&number).inspect(|bytes| self.loose_bytes -= bytes)
+    }
+
+    /// A segment with records for these requests is about to be put.
+    pub fn claiming(&mut self, requests: &[Number]) {
+        self.carried = requests.iter().filter_map(|it| Some((*it, self.remove(*it)?))).collect();
+        self.load = 0.8 * self.load + 0.2 * std::mem::take(&mut self.arrived) as f64;
+    }
+
+    /// Each copy of a segment that carries much is a burden on the store.
+    pub fn hedging(&self, segment: &Segment, wanted: Hedging) -> Hedging {
+        let bytes = segment.object.as_ref().map_or(0, Bytes::len) as u64;
+        match wanted {
+            Hedging::Copies(copies) if bytes > 2 * self.pack_bytes => {
+                Hedging::Copies(copies.min(2))
+            }
+            wanted => wanted,
+        }
+    }
+
+    /// That segment was not saved.
+    pub fn missed(&mut self, is_waiting: impl Fn(&Number) -> bool) {
+        for (number, bytes) in std::mem::take(&mut self.carried) {
+            self.loosen(number, if is_waiting(&number) { bytes } else { 0 });
+        }
+    }
+
+    /// The requests of a pack that is due, oldest first. It leaves the oldest to the next segment.
+    pub fn next_pack(&mut self) -> Option<Vec<Number>> {
+        let is_flooded = self.load > FLOOD * self.pack_bytes as f64;
+        if self.loose_bytes < self.pack_bytes.saturating_mul(if is_flooded { 1 } else { BURST }) {
+            return None;
+        }
+        let (mut numbers, mut bytes) = (Vec::new(), 0);
+        while bytes < self.pack_bytes {
+            let (number, more) = self.loose.pop_last()?;
+            numbers.push(number);
+            bytes += more;
+        }
+        self.loose_bytes -= bytes;
+        numbers.reverse();
+        Some(numbers)
+    }
+}
+
+/// A pack of these requests' files, and where in it the files of each begin.
+pub(super) fn pack<'a>(
+    requests: impl Iterator<Item = (Number, &'a Request)>,
+) -> (Bytes, Vec<(Number, u64)>) {
+    let (mut files, mut offsets, mut length) = (Vec::<&[u8]>::new(), Vec::new(), 0);
+    for (number, change) in requests.filter_map(|(number, it)| Some((number, it.change()?))) {
+        offsets.push((number, length));
+        files.extend(change.enclosed().map(|content| &content[..]));
+        length += change.enclosed_bytes();
+    }
+    (files.concat().into(), offsets)
+}

@@ -1,0 +1,47 @@
+//! How much of its rows and keys a commit may send with its request (R17).
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use ledgerline_format::{Change, DataFile, Result, TableId};
+use ledgerline_manifest::{holds_large_sets, inline_set_bytes};
+
+use crate::{Edit, Writer};
+
+/// A relay takes a call of up to 1 MiB as an ordinary one.
+const MOST_ENCLOSED_BYTES: u64 = 768 << 10;
+/// The hashes of 4,096 keys. Every reader of the log fetches these, so they must stay far fewer.
+const MOST_SET_BYTES: usize = 64 << 10;
+
+impl Writer {
+    /// Uploads the files of those edits for which one request has no room.
+    pub(crate) async fn upload_excess(&self, edits: &mut [Edit]) -> Result<()> {
+        let (mut room, mut uploads) = (MOST_ENCLOSED_BYTES, Vec::new());
+        for Edit { table, change, .. } in edits {
+            let Some(change) = change else { continue };
+            match room.checked_sub(change.enclosed_bytes()) {
+                Some(left) => room = left,
+                None => uploads.push(self.upload(*table, Arc::make_mut(change))),
+            }
+        }
+        try_join_all(uploads).await.map(drop)
+    }
+
+    async fn upload(&self, table: TableId, change: &mut Change) -> Result<()> {
+        let is_enclosed = |file: &DataFile| file.enclosed().is_some();
+        let enclosed = Vec::from_iter(change.add.iter().filter(|file| is_enclosed(file)));
+        self.objects().copy_out(table, enclosed).await?;
+        change.add.iter_mut().filter(|file| is_enclosed(file)).for_each(|file| file.within = None);
+        Ok(())
+    }
+
+    /// Whether an edit has sets to upload. One whose rows need no put is spared one for its keys.
+    pub(crate) fn must_store_sets(&self, edit: &Edit) -> bool {
+        let rides_along = |change: &Change| {
+            let definition = self.logs().log(edit.table).last_definition();
+            inline_set_bytes(change).sum::<usize>() <= MOST_SET_BYTES
+                && definition.is_some_and(|it| it.wants_enclosed_files())
+        };
+        edit.change.as_deref().is_some_and(|it| holds_large_sets(it) && !rides_along(it))
+    }
+}
