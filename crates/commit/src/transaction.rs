@@ -4,40 +4,39 @@
 //! nothing: any number may work on one transaction, and any may die at any step. If one *attempt* is
 //! aborted, because it was slow or crossed another transaction, the next has the same request id.
 
+mod turns;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
-    Answer, Ending, Error, LogId, Naming, Part, Proposal, Request, Result, Ticket, Transaction,
-    TxnId, Undecided, Verdict,
+    Answer, Ending, Error, LogId, Naming, Part, Position, Proposal, Request, Result, Ticket,
+    Transaction, TxnId, Undecided, Verdict, Write,
 };
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
+pub(crate) use self::turns::Turns;
 use crate::{Delivery, Inspection, Writer};
 
 /// How old a lake position a part may name. The lake log remembers verdicts for much longer.
 const FRESH_ENOUGH: Duration = Duration::from_secs(5);
 /// A transaction whose writer has gone is worked on for this long.
 pub const COORDINATION_TIMEOUT: Duration = Duration::from_secs(60);
-/// How many transactions a process coordinates at once. Each lists the undecided ones ahead of it,
-/// so the cost is the square of this. The rest wait for a turn, and meanwhile hold up no table.
-const TURNS_AT_ONCE: usize = 128;
 /// A transaction that takes longer gives up its turn, so that one stuck table cannot stop them all.
 const TURN: Duration = Duration::from_secs(3);
 /// A proposal that waits this long is behind a transaction whose coordinator is gone.
 const PATIENCE: Duration = Duration::from_millis(900);
 
-/// The turns in which a process coordinates the transactions of others.
-#[derive(Debug)]
-pub(crate) struct Turns(Arc<Semaphore>);
-
-impl Default for Turns {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(TURNS_AT_ONCE)))
-    }
+/// A transaction, and how this process goes about it.
+#[derive(Clone, Copy)]
+struct Job<'a, 'b> {
+    txn: &'a Transaction,
+    inspection: Option<Inspection<'b>>,
+    delivery: &'a Delivery,
+    /// Whether to ask for brief tickets first. They pay only where many transactions meet.
+    is_brief: bool,
 }
 
 impl Writer {
@@ -46,7 +45,7 @@ impl Writer {
         &self,
         txn: Transaction,
     ) -> impl Future<Output = Result<Ending>> + use<> {
-        let (writer, turn) = (self.clone(), self.0.turns.0.clone().acquire_owned().await);
+        let (writer, turn) = (self.clone(), self.0.turns.take().await);
         async move {
             let mut work = pin!(writer.coordinate(&txn));
             if let Ok(ending) = timeout(TURN, &mut work).await {
@@ -69,7 +68,7 @@ impl Writer {
         inspection: Option<Inspection<'_>>,
         delivery: &Delivery,
     ) -> Result<Ending> {
-        let mut attempt = 0;
+        let (mut attempt, job) = (0, Job { txn, inspection, delivery, is_brief: false });
         loop {
             let offer = self.submit(LogId::Lake, Request::Coordinate(txn.clone()), delivery);
             if inspection.is_none()
@@ -77,7 +76,7 @@ impl Writer {
             {
                 return Ok(ending);
             }
-            if let Some(ending) = self.try_once(txn, &mut attempt, inspection, delivery).await? {
+            if let Some(ending) = self.try_once(job, &mut attempt).await? {
                 return Ok(ending);
             }
         }
@@ -85,9 +84,10 @@ impl Writer {
 
     /// Takes another process's transaction to its end.
     async fn coordinate(&self, txn: &Transaction) -> Result<Ending> {
-        let (mut attempt, delivery) = (0, Delivery::default());
+        let (mut attempt, delivery) = (0, &Delivery::default());
+        let job = Job { txn, inspection: None, delivery, is_brief: true };
         loop {
-            if let Some(ending) = self.try_once(txn, &mut attempt, None, &delivery).await? {
+            if let Some(ending) = self.try_once(job, &mut attempt).await? {
                 return Ok(ending);
             }
         }
@@ -95,14 +95,8 @@ impl Writer {
 
     /// Makes one attempt. If that is aborted, moves on to the next: another coordinator may have got
     /// further than this one.
-    async fn try_once(
-        &self,
-        txn: &Transaction,
-        attempt: &mut u32,
-        inspection: Option<Inspection<'_>>,
-        delivery: &Delivery,
-    ) -> Result<Option<Ending>> {
-        let answers = self.attempt(txn, *attempt, inspection, delivery).await?;
+    async fn try_once(&self, job: Job<'_, '_>, attempt: &mut u32) -> Result<Option<Ending>> {
+        let answers = self.attempt(job, *attempt).await?;
         let aborted = answers.iter().filter_map(|answer| match answer {
             Answer::Aborted(last) => Some(*last),
             _ => None,
@@ -112,44 +106,39 @@ impl Writer {
     }
 
     /// Each table's answer to one attempt, once that attempt has a verdict.
-    async fn attempt(
-        &self,
-        txn: &Transaction,
-        attempt: u32,
-        inspection: Option<Inspection<'_>>,
-        delivery: &Delivery,
-    ) -> Result<Vec<Answer>> {
-        let id = TxnId { request: txn.id, attempt };
-        let tables: Arc<[_]> = txn.writes.iter().map(|(table, ..)| *table).collect();
-        let since = self.logs().lake().recent(FRESH_ENOUGH).await?.state.since_for(id);
-        let part = Part { attempt, since, tables: tables.clone() };
-        let began = Instant::now();
-        let answers = try_join_all(txn.writes.iter().cloned().map(|(table, action, basis)| {
-            let write = txn.write(action, basis, Some(part.clone()));
-            self.submit(table.into(), Request::Write(write), delivery)
-        }))
-        .await?;
+    async fn attempt(&self, mut job: Job<'_, '_>, attempt: u32) -> Result<Vec<Answer>> {
+        let id = TxnId { request: job.txn.id, attempt };
+        let tables: Arc<[_]> = job.txn.writes.iter().map(|(table, ..)| *table).collect();
+        let part = Part { attempt, since: self.since(id).await?, tables: tables.clone() };
+        let (began, sending) = (Instant::now(), self.0.turns.send(id, tables.clone()));
+        let mut answers = self.place(job, &part, &sending.follows).await?;
+        drop(sending);
         // The transactions ahead of this one will take about as long to place their parts as it did.
-        let patience = PATIENCE.max(began.elapsed() * 3).min(PATIENCE * 8);
+        let patience = (Instant::now(), PATIENCE.max(began.elapsed() * 3).min(PATIENCE * 8));
 
-        let tickets: Vec<Ticket> = answers.iter().filter_map(ticket).collect();
-        if tickets.is_empty() {
-            return Ok(answers);
-        }
-        let naming = Box::pin(self.with_retention(txn.naming.clone())).await?;
-        let proposal = Proposal::new(id, tables.clone(), &tickets, naming);
-        let may_commit = match inspection {
-            _ if tickets.len() < tables.len() => Ok(false),
-            Some(inspection) => Box::pin(self.inspect(id, &tables, inspection)).await,
-            None => Ok(true),
-        };
-        let verdict = if answers.iter().any(|answer| matches!(answer, Answer::Saved(_))) {
-            // Another coordinator has got the verdict, and each table's committer will look it up.
-            None
-        } else if may_commit == Ok(true) {
-            self.propose(proposal, patience, delivery).await?
-        } else {
-            self.abort(proposal.subject).await?
+        let (verdict, may_commit) = loop {
+            let tickets: Vec<Ticket> = answers.iter().filter_map(ticket).collect();
+            if tickets.is_empty() {
+                return Ok(answers);
+            }
+            let naming = Box::pin(self.with_retention(job.txn.naming.clone())).await?;
+            let proposal = Proposal::new(id, tables.clone(), &tickets, naming);
+            let may_commit = match job.inspection {
+                _ if tickets.len() < tables.len() => Ok(false),
+                Some(inspection) => Box::pin(self.inspect(id, &tables, inspection)).await,
+                None => Ok(true),
+            };
+            if answers.iter().any(|answer| matches!(answer, Answer::Saved(_))) {
+                // Another coordinator has got the verdict, and each table's committer will look it up.
+                break (None, may_commit);
+            } else if may_commit != Ok(true) {
+                break (self.abort(proposal.subject).await?, may_commit);
+            }
+            match self.propose(proposal, patience, job.delivery).await? {
+                Answer::Unvouched => job.is_brief = false,
+                answer => break (verdict(answer), may_commit),
+            }
+            answers = self.place(job, &part, &[]).await?;
         };
 
         let answers =
@@ -165,6 +154,39 @@ impl Writer {
         may_commit.and(answers)
     }
 
+    /// A lake position before any verdict on this attempt (R4).
+    ///
+    /// Any earlier one is as safe, but the attempt lapses if the lake has since forgotten a later
+    /// verdict. A process that holds the lake log has seldom missed one, so it does not wait to look.
+    async fn since(&self, txn: TxnId) -> Result<Position> {
+        let lake = self.logs().lake();
+        let held = lake.cached().filter(|head| head.state.holder == Some(self.process()));
+        let Some(head) = held.filter(|_| txn.attempt == 0) else {
+            return Ok(lake.recent(FRESH_ENOUGH).await?.state.since_for(txn));
+        };
+        if lake.staleness() > FRESH_ENOUGH {
+            // Its committer is then ready for the verdict by the time that the parts are placed.
+            tokio::spawn(async move { lake.recent(FRESH_ENOUGH).await.map(drop) });
+        }
+        Ok(head.state.since_for(txn))
+    }
+
+    /// Sends all its parts at once. One that is in its log already only gets a new ticket.
+    async fn place(
+        &self,
+        Job { txn, delivery, is_brief, .. }: Job<'_, '_>,
+        part: &Part,
+        follows: &[Option<TxnId>],
+    ) -> Result<Vec<Answer>> {
+        let writes = txn.writes.iter().cloned().enumerate();
+        try_join_all(writes.map(|(index, (table, action, basis))| {
+            let follows = follows.get(index).copied().flatten();
+            let write = Write { follows, is_brief, ..txn.write(action, basis, Some(part.clone())) };
+            self.submit(table.into(), Request::Write(write), delivery)
+        }))
+        .await
+    }
+
     /// Gives a drop its table's retention. Once its part is placed, the last definition that the
     /// table will ever have is in its log.
     async fn with_retention(&self, mut naming: Option<Naming>) -> Result<Option<Naming>> {
@@ -176,27 +198,32 @@ impl Writer {
     }
 
     /// Asks for a commit verdict, which must wait for those of the transactions ahead (R5). If they
-    /// take too long, asks for their aborts.
+    /// take too long from when it `began`, asks for their aborts.
     async fn propose(
         &self,
         proposal: Proposal,
-        patience: Duration,
+        (began, patience): (Instant, Duration),
         delivery: &Delivery,
-    ) -> Result<Option<Verdict>> {
-        let ahead = proposal.ahead.clone();
+    ) -> Result<Answer> {
+        let (turns, ahead) = (&self.0.turns, Vec::from_iter(proposal.awaited()));
+        let _proposing = turns.propose(proposal.subject.txn);
         let clear_the_way = async {
-            for round in 1.. {
-                tokio::time::sleep(patience * round).await;
-                let is_due = |part: &&Undecided| part.txn.attempt.min(8) < round;
+            let (mut due, mut round) = (began, 0);
+            loop {
+                round += 1;
+                due += patience * round;
+                sleep_until(due).await;
+                // One that this process has proposed is only waiting too, and clears its own way.
+                let is_due = |part: &&Undecided| {
+                    part.txn.attempt.min(8) < round && !turns.is_proposing(part.txn)
+                };
                 join_all(ahead.iter().filter(is_due).map(|part| self.abort(*part))).await;
             }
         };
         tokio::select! {
             biased;
-            answer = self.submit(LogId::Lake, Request::Propose(proposal), delivery) => {
-                Ok(verdict(answer?))
-            }
-            () = clear_the_way => Ok(None),
+            answer = self.submit(LogId::Lake, Request::Propose(proposal), delivery) => answer,
+            never = clear_the_way => never,
         }
     }
 

@@ -1,5 +1,7 @@
 //! One task for each log that a process commits to, started on demand.
 
+mod in_order;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -11,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
+use self::in_order::InOrder;
 use crate::{Committer, Delivery, Writer};
 
 /// How often a worker that is not idle looks at its timers.
@@ -70,12 +73,13 @@ impl Writer {
         mut worker: impl Worker,
         mut arrivals: mpsc::UnboundedReceiver<Arc<Waiter>>,
     ) {
+        let mut in_order = InOrder::default();
         loop {
-            let is_idle = worker.is_idle();
+            let is_idle = worker.is_idle() && in_order.is_empty();
             tokio::select! {
                 biased;
                 () = worker.complete() => {}
-                Some(waiter) = arrivals.recv() => worker.enter(waiter),
+                Some(waiter) = arrivals.recv() => in_order.push(waiter, &mut |it| worker.enter(it)),
                 () = sleep(TICK), if !is_idle => {}
                 _ = timeout(LINGER, self.closing()), if is_idle => {
                     let mut running = self.0.workers.0.lock();
@@ -86,8 +90,9 @@ impl Writer {
                 }
             }
             while let Ok(waiter) = arrivals.try_recv() {
-                worker.enter(waiter);
+                in_order.push(waiter, &mut |it| worker.enter(it));
             }
+            in_order.release(&mut |it| worker.enter(it));
             worker.step();
         }
     }

@@ -191,6 +191,8 @@ fn request(client: u64) -> Request {
         part: None,
         after: Time::default(),
         features: Features::ALL,
+        follows: None,
+        is_brief: false,
     })
 }
 

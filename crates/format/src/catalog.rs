@@ -4,13 +4,16 @@
 //! The `horizon` makes that safe: a transaction that began before a forgotten verdict might be
 //! the forgotten one, so it is never given another (R4).
 
-use std::collections::{BTreeMap, BTreeSet};
+mod turns;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use self::turns::{Standing, Turns};
 use crate::tenure::Tenures;
 use crate::{
     Answer, Error, Position, Record, Refusal, RequestId, Result, TableId, Ticket, Time, TxnId,
@@ -51,7 +54,7 @@ pub struct Proposal {
     pub subject: Undecided,
     /// Its tables.
     pub tables: Arc<[TableId]>,
-    /// The parts that must be decided first.
+    /// The parts that must be decided first. If its own is among them, it [is brief](Self::is_brief).
     pub ahead: Vec<Undecided>,
     /// The latest [`Ticket::time`].
     pub time: Time,
@@ -76,6 +79,19 @@ impl Proposal {
         let time = tickets.iter().map(|ticket| ticket.time).max().unwrap_or_default();
         let untimed = tickets.iter().map(|ticket| ticket.untimed).max().unwrap_or(0);
         Self { subject: Undecided { txn, since }, tables, ahead, time, untimed, naming }
+    }
+
+    /// Whether it leaves out parts, for which the commit verdicts of those that it names must vouch.
+    ///
+    /// It says so by naming its own part too. A committer that does not know this rule takes that for
+    /// a cycle and aborts it, and so cannot take the rest for the whole list.
+    pub fn is_brief(&self) -> bool {
+        self.ahead.iter().any(|part| part.txn == self.subject.txn)
+    }
+
+    /// The parts of other transactions that it names.
+    pub fn awaited(&self) -> impl Iterator<Item = Undecided> {
+        self.ahead.iter().copied().filter(|part| part.txn != self.subject.txn)
     }
 }
 
@@ -175,6 +191,8 @@ pub struct Catalog {
     verdicts: OrdMap<TxnId, Verdict>,
     #[serde(with = "pairs")]
     waiting: OrdMap<TxnId, Proposal>,
+    #[serde(skip)]
+    turns: Turns,
     /// The position of the newest forgotten verdict.
     horizon: Position,
     /// Where and when the present generation of verdicts began.
@@ -237,13 +255,18 @@ impl Catalog {
         }
     }
 
+    /// Whether it has a proposal that can still get its turn.
     pub(crate) fn is_waiting(&self, txn: TxnId) -> bool {
-        self.waiting.contains_key(&txn)
+        self.waiting.get(&txn).is_some_and(|proposal| !self.is_unvouched(proposal))
+    }
+
+    pub(crate) fn is_unvouched(&self, proposal: &Proposal) -> bool {
+        self.standing(proposal) == Standing::Unvouched
     }
 
     /// The commit verdict for a proposal, or the proposal itself if it has to wait.
     pub(crate) fn consider(&self, proposal: &Proposal, position: Position, now: Time) -> Record {
-        if proposal.ahead.iter().any(|part| self.answer(*part).is_none()) {
+        if self.standing(proposal) != Standing::Ready {
             return Record::Proposal(proposal.clone());
         }
         let ruling = match proposal.naming.as_ref().and_then(|naming| self.objection(naming)) {
@@ -270,21 +293,7 @@ impl Catalog {
 
     /// The first half of [`Self::due`], which is cheap enough to ask after every record.
     pub fn in_turn(&self, position: Position, now: Time) -> Option<Record> {
-        let is_decided = |part: &Undecided| self.answer(*part).is_some();
-        let next = self.waiting.values().find(|it| it.ahead.iter().rev().all(is_decided))?;
-        Some(self.consider(next, position, now))
-    }
-
-    fn youngest_in_a_cycle(&self) -> Option<&Proposal> {
-        let (ids, proposals): (Vec<TxnId>, Vec<_>) = self.waiting.iter().unzip();
-        let index_of = |part: &Undecided| ids.binary_search(&part.txn).ok();
-        let waits_for = |it: &&Proposal| Vec::from_iter(it.ahead.iter().filter_map(index_of));
-        let edges = Vec::from_iter(proposals.iter().map(waits_for));
-        // Most wait only for older ones, and an older one waits for the youngest of a cycle.
-        let edges_from = edges.iter().enumerate();
-        let suspects = edges_from.flat_map(|(from, to)| to.iter().filter(move |to| **to >= from));
-        let mut suspects = BTreeSet::from_iter(suspects.copied()).into_iter();
-        suspects.rfind(|start| returns_to(*start, &edges)).map(|index| proposals[index])
+        Some(self.consider(self.first_ready()?, position, now))
     }
 
     fn objection(&self, naming: &Naming) -> Option<Refusal> {
@@ -299,12 +308,16 @@ impl Catalog {
     }
 
     pub(crate) fn wait(&mut self, proposal: Proposal) {
-        self.waiting.insert(proposal.subject.txn, proposal);
+        let txn = proposal.subject.txn;
+        self.waiting.insert(txn, proposal);
+        self.place(txn);
     }
 
     pub(crate) fn decide(&mut self, verdict: &Verdict) {
         self.waiting.remove(&verdict.txn);
         self.verdicts.insert(verdict.txn, verdict.clone());
+        self.place(verdict.txn);
+        self.wake_watchers(verdict.txn);
         let Ruling::Commit { time, naming } = &verdict.ruling else { return };
         self.time = *time;
         let Some(naming) = naming else { return };
@@ -339,6 +352,9 @@ impl Catalog {
 
     /// Starts a new generation when one is due, and forgets the one before last.
     pub(crate) fn age(&mut self, position: Position, now: Time) {
+        if !self.turns.is_built {
+            self.build_turns();
+        }
         let (first, began) = self.generation;
         if self.verdicts.is_empty() || now.since(began) < GENERATION {
             return;
@@ -349,15 +365,6 @@ impl Catalog {
         pairs::retain(&mut self.waiting, |proposal| proposal.subject.since >= horizon);
         self.horizon = horizon;
         self.generation = (position, now);
+        self.build_turns();
     }
-}
-
-/// Whether the edges lead from a node back to it.
-fn returns_to(start: usize, edges: &[Vec<usize>]) -> bool {
-    let (mut is_seen, mut frontier) = (vec![false; edges.len()], vec![start]);
-    while let Some(node) = frontier.pop().filter(|_| !is_seen[start]) {
-        let unseen = edges[node].iter().filter(|to| !std::mem::replace(&mut is_seen[**to], true));
-        frontier.extend(unseen);
-    }
-    is_seen[start]
 }

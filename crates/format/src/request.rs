@@ -35,6 +35,8 @@ pub enum Question {
     Place(TxnId),
     /// What is this part's verdict?
     Verdict(Undecided),
+    /// The same, unless its brief proposal is of no use.
+    Turn(Undecided),
     /// How did this transaction end, in all its tables?
     Ending(RequestId),
 }
@@ -49,6 +51,7 @@ impl Request {
             },
             Self::Withdraw(id) => Question::Outcome(*id, None),
             Self::Outcome(txn, _) => Question::Outcome(txn.request, Some(txn.attempt)),
+            Self::Propose(proposal) if proposal.is_brief() => Question::Turn(proposal.subject),
             Self::Propose(proposal) => Question::Verdict(proposal.subject),
             Self::Abort(part) => Question::Verdict(*part),
             Self::Coordinate(txn) => Question::Ending(txn.id),
@@ -61,7 +64,7 @@ impl Question {
     pub(crate) fn request(self) -> Option<RequestId> {
         match self {
             Self::Outcome(request, _) | Self::Place(TxnId { request, .. }) => Some(request),
-            Self::Verdict(_) | Self::Ending(_) => None,
+            Self::Verdict(_) | Self::Turn(_) | Self::Ending(_) => None,
         }
     }
 }
@@ -83,6 +86,13 @@ pub struct Write {
     /// What its writer knows. It is refused if its table needs more.
     #[serde(default)]
     pub features: Features,
+    /// For a part: the one that its coordinator sent to this table just before, if that had no answer
+    /// yet. It is only advice on their order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<TxnId>,
+    /// For a part: whether a brief [`Ticket`] will do.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_brief: bool,
 }
 
 impl Write {
@@ -95,7 +105,14 @@ impl Write {
             part: None,
             after: Time::default(),
             features: Features::ALL,
+            follows: None,
+            is_brief: false,
         }
+    }
+
+    /// Its transaction, if it is a part.
+    pub fn txn(&self) -> Option<TxnId> {
+        self.part.as_ref().map(|part| TxnId { request: self.id, attempt: part.attempt })
     }
 }
 
@@ -122,7 +139,7 @@ pub struct Undecided {
 pub struct Ticket {
     /// The saved part's [`Part::since`], which another copy may have chosen.
     pub since: Position,
-    /// The undecided parts ahead of it (R5).
+    /// The undecided parts ahead of it (R5). A brief ticket has only the last of them, and then its own.
     pub ahead: Vec<Undecided>,
     /// The latest time known among the commits ahead of it (R8), or its own if later (R9).
     pub time: Time,
@@ -145,6 +162,8 @@ pub enum Answer {
     Aborted(u32),
     /// The transaction's verdict.
     Decided(Verdict),
+    /// The brief proposal names a part that was not committed. Propose again, with whole tickets.
+    Unvouched,
     /// How the transaction ended. None if its writer must coordinate it, and find out.
     Coordinated(Option<Ending>),
     /// It can no longer be saved, but the log's state no longer says whether it was.

@@ -231,9 +231,15 @@ impl State {
     pub fn answer(&self, request: &Request) -> Option<Answer> {
         match request.question() {
             Question::Outcome(id, attempt) => self.answer_attempt(id, attempt),
-            Question::Place(txn) => self
-                .answer_attempt(txn.request, Some(txn.attempt))
-                .or_else(|| self.ticket(txn).map(Answer::Placed)),
+            Question::Place(txn) => {
+                let is_brief = matches!(request, Request::Write(write) if write.is_brief);
+                let ticket = || self.ticket(txn, is_brief).map(Answer::Placed);
+                self.answer_attempt(txn.request, Some(txn.attempt)).or_else(ticket)
+            }
+            Question::Turn(part) => self.catalog.answer(part).or_else(|| {
+                matches!(request, Request::Propose(it) if self.catalog.is_unvouched(it))
+                    .then_some(Answer::Unvouched)
+            }),
             Question::Verdict(part) => self.catalog.answer(part),
             Question::Ending(_) => None,
         }
@@ -287,13 +293,19 @@ impl State {
             || last.is_some_and(|last| last != id && last.sequence >= id.sequence)
     }
 
-    fn ticket(&self, txn: TxnId) -> Option<Ticket> {
+    fn ticket(&self, txn: TxnId, is_brief: bool) -> Option<Ticket> {
+        // Most who ask have yet to be admitted, and the queue may be long.
+        self.is_queued(txn.request).then_some(())?;
         let time = self.time.max(self.table.mark.time);
         let mut ticket = Ticket { since: 0, ahead: Vec::new(), time, untimed: 0 };
         for entry in &self.queue {
             ticket.time = ticket.time.max(entry.time);
             if entry.txn() == Some(txn) {
-                return Some(Ticket { since: entry.part.as_ref()?.since, ..ticket });
+                ticket.since = entry.part.as_ref()?.since;
+                if let ([_, .., last], true) = (ticket.ahead.as_slice(), is_brief) {
+                    ticket.ahead = vec![*last, Undecided { txn, since: ticket.since }];
+                }
+                return Some(ticket);
             }
             ticket.ahead.extend(entry.undecided());
             ticket.untimed += 1;

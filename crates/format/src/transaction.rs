@@ -26,7 +26,8 @@ pub struct Transaction {
 impl Transaction {
     /// The request for one of its `writes`.
     pub fn write(&self, action: Action, basis: Option<Basis>, part: Option<Part>) -> Write {
-        Write { id: self.id, action, basis, part, after: self.after, features: self.features }
+        let (after, features) = (self.after, self.features);
+        Write { basis, part, after, features, ..Write::new(self.id, action) }
     }
 }
 

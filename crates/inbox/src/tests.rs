@@ -59,6 +59,8 @@ impl Station {
             part: None,
             after: Time::default(),
             features: Features::ALL,
+            follows: None,
+            is_brief: false,
         })
     }
 
@@ -90,6 +92,8 @@ async fn a_writer_that_saw_a_board_late_can_close_with_verdicts_unnoted() {
         part,
         after: Time::default(),
         features: Features::ALL,
+        follows: None,
+        is_brief: false,
     };
     station.settle(Request::Write(write)).await;
 

@@ -265,6 +265,8 @@ impl Keys {
             part: None,
             after: Time(0),
             features: Features::ALL,
+            follows: None,
+            is_brief: false,
         });
         let next = world.table.submit(&[&request], self.rules);
         if let Some(Answer::Refused(refusal)) = next.state.answer(&request) {

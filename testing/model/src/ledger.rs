@@ -97,7 +97,10 @@ impl Contents {
     fn record(&mut self, record: &Record) {
         self.state.record(record, &mut self.commits);
         match record {
-            Record::Proposal(proposal) => self.waiting.push(proposal.clone()),
+            Record::Proposal(proposal) => {
+                self.waiting.retain(|earlier| earlier.subject.txn != proposal.subject.txn);
+                self.waiting.push(proposal.clone());
+            }
             Record::Verdict(verdict, _) => {
                 self.waiting.retain(|proposal| proposal.subject.txn != verdict.txn);
                 self.verdicts.push(verdict.clone());

@@ -108,7 +108,9 @@ impl Requests {
                 Some(commit.map_or(Heard::NotSaved, |commit| Heard::Saved(commit.mark.version)))
             }
             Answer::Aborted(_) => Some(Heard::NotSaved),
-            Answer::Placed(_) | Answer::Decided(_) | Answer::Coordinated(_) => None,
+            Answer::Placed(_) | Answer::Decided(_) | Answer::Unvouched | Answer::Coordinated(_) => {
+                None
+            }
         }
     }
 

@@ -129,6 +129,8 @@ rules! {
         AllPartsSaved,
         /// A commit verdict waits for the verdicts of the parts ahead of its own.
         VerdictsInOrder,
+        /// Only a commit verdict vouches for the parts that a brief proposal leaves out.
+        OnlyCommitVouches,
         /// The lake's committer aborts one transaction of each cycle.
         BreakCycles,
     }
@@ -292,6 +294,9 @@ fn hide_request(rule: Rule, state: &State, request: &mut Request) {
     match (rule, request) {
         (Rule::Horizon, Request::Propose(proposal)) => proposal.subject.since = Position::MAX,
         (Rule::VerdictsInOrder, Request::Propose(proposal)) => proposal.ahead.clear(),
+        (Rule::OnlyCommitVouches, Request::Propose(proposal)) => {
+            proposal.ahead = proposal.awaited().collect();
+        }
         (Rule::TimeAfterTables, Request::Propose(proposal)) => proposal.time = Time(0),
         (Rule::RoomForUntimed, Request::Propose(proposal)) => proposal.untimed = 0,
         (

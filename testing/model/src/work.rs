@@ -61,7 +61,16 @@ impl Work {
             }
             _ => None,
         };
-        Write { id, action, basis, part, after: Time::default(), features: Features::ALL }
+        Write {
+            id,
+            action,
+            basis,
+            part,
+            after: Time::default(),
+            features: Features::ALL,
+            follows: None,
+            is_brief: false,
+        }
     }
 
     fn change(self) -> Option<Change> {

@@ -59,6 +59,8 @@ fn a_fence_never_passes_the_newest_version() {
         part: None,
         after: Time::default(),
         features: Features::ALL,
+        follows: None,
+        is_brief: false,
     });
     assert!(matches!(log.admit(&request), Admission::Blocked(None)));
 }
@@ -84,6 +86,8 @@ fn a_fence_is_refused_unless_its_definition_is_in_force() {
         part: None,
         after: Time::default(),
         features: Features::ALL,
+        follows: None,
+        is_brief: false,
     };
     assert!(matches!(log.admit(&Request::Write(request)), Admission::Blocked(Some(_))));
 }

@@ -130,3 +130,58 @@ fn a_verdict_checks_the_names() {
     assert_eq!(Vec::from_iter(catalog.names.clone()), [("a".to_owned(), TableId(2))]);
     assert!(catalog.dropped.contains_key(&TableId(1)));
 }
+
+/// Proposes with a ticket that names only the part just before, as the last of several.
+fn propose_briefly(lake: &mut Log, client: u64, before: u64) -> Option<Answer> {
+    lake.submit(&Request::Propose(proposal(client, &[before, client])))
+}
+
+#[test]
+fn a_commit_verdict_vouches_for_all_that_is_ahead_of_its_part() {
+    let mut lake = Log::default();
+    for client in (2..500).rev() {
+        assert_eq!(propose_briefly(&mut lake, client, client - 1), None);
+    }
+    // A checkpoint stores only the proposals.
+    lake.state = rmp_serde::from_slice(&rmp_serde::to_vec_named(&lake.state).unwrap()).unwrap();
+    propose(&mut lake, 1, &[]);
+    assert!((1..500).map(|client| commit_time(ruling(&lake, client))).is_sorted_by(|a, b| a < b));
+}
+
+#[test]
+fn no_other_ending_does() {
+    let endings: [fn(&mut Log); 3] = [
+        |lake| drop(lake.submit(&Request::Abort(subject(2)))),
+        |lake| {
+            let naming = Some(Naming::new(TableId(1), Some("gone"), None));
+            lake.submit(&Request::Propose(Proposal { naming, ..proposal(2, &[]) }));
+        },
+        |lake| (0..2).for_each(|_| pass_generation(lake)),
+    ];
+    for end in endings {
+        let mut lake = Log::default();
+        propose(&mut lake, 9, &[]);
+        let [first, second, third] = [1, 2, 3].map(subject);
+        let [first, third] = [first, third].map(|it| Undecided { since: 1, ..it });
+        let ask = |lake: &mut Log, ahead: &[Undecided]| {
+            let ticket = Ticket { since: 1, ahead: ahead.to_vec(), ..ticket() };
+            lake.submit(&Request::Propose(Proposal::new(third.txn, [].into(), &[ticket], None)))
+        };
+        assert_eq!(ask(&mut lake, &[second, third]), None);
+        end(&mut lake);
+        assert_eq!(ask(&mut lake, &[second, third]), Some(Answer::Unvouched));
+        assert_eq!(ask(&mut lake, &[first, second]), None);
+        lake.submit(&Request::Abort(first));
+        commit_time(ruling(&lake, 3));
+    }
+}
+
+#[test]
+fn a_cycle_of_brief_proposals_costs_its_youngest_member() {
+    let mut lake = Log::default();
+    for (client, before) in [(1, 2), (3, 1), (2, 3)] {
+        propose_briefly(&mut lake, client, before);
+    }
+    assert_eq!([1, 2, 3].map(|client| ruling(&lake, client)), [None, None, Some(Ruling::Abort)]);
+    assert_eq!(propose_briefly(&mut lake, 2, 3), Some(Answer::Unvouched));
+}

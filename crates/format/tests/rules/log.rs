@@ -78,6 +78,8 @@ impl Log {
             part: None,
             after: Time::default(),
             features: Features::ALL,
+            follows: None,
+            is_brief: false,
         })) {
             Some(Answer::Saved(mark)) => Ok(mark.version),
             Some(Answer::Refused(refusal)) => Err(refusal),
@@ -143,6 +145,8 @@ fn write_as(id: RequestId, change: Change, part: Option<Part>) -> Request {
         part,
         after: Time::default(),
         features: Features::ALL,
+        follows: None,
+        is_brief: false,
     })
 }
 

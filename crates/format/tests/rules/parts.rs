@@ -2,7 +2,7 @@
 
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
-    Admission, Answer, Change, Operation, Refusal, Request, Ruling, Time, Undecided, Verdict,
+    Admission, Answer, Change, Operation, Refusal, Request, Ruling, Time, Undecided, Verdict, Write,
 };
 
 use crate::log::*;
@@ -42,6 +42,22 @@ fn a_ticket_names_the_undecided_parts_ahead() {
     let Some(Answer::Placed(ticket)) = log.submit(&part(txn(4, 0), append())) else { panic!() };
     assert_eq!(ticket.ahead, [Undecided { txn: txn(1, 0), since: 0 }]);
     assert_eq!((ticket.time, ticket.untimed), (NOW, 3));
+}
+
+/// Release 0.1.0 commits a proposal once all that it names have verdicts, which its own never has.
+#[test]
+fn a_brief_ticket_names_the_last_undecided_part_ahead_and_its_own() {
+    let mut log = Log::table();
+    let named = |log: &mut Log, client| {
+        let Request::Write(write) = part(txn(client, 0), append()) else { panic!() };
+        let answer = log.submit(&Request::Write(Write { is_brief: true, ..write }));
+        let Some(Answer::Placed(ticket)) = answer else { panic!() };
+        (Vec::from_iter(ticket.ahead.iter().map(|it| it.txn.request.client.0)), ticket.untimed)
+    };
+    let tickets = [1, 2, 3, 4].map(|client| named(&mut log, client));
+    assert_eq!(tickets, [(vec![], 0), (vec![1], 1), (vec![2, 3], 2), (vec![3, 4], 3)]);
+    log.note(aborted(txn(4, 0)));
+    assert_eq!(named(&mut log, 5), (vec![3, 5], 4));
 }
 
 #[test]

@@ -110,6 +110,8 @@ fn replay(state: &mut State, tail: &mut Tail, segment: &Segment) {
                     part,
                     after: Time::default(),
                     features: Features::ALL,
+                    follows: None,
+                    is_brief: false,
                 })
             }
             Record::Proposal(proposal) => Request::Propose(proposal),

@@ -62,6 +62,8 @@ fn requests(log: LogId, record: Record) -> Vec<Request> {
                 part,
                 after,
                 features: Features::ALL,
+                follows: None,
+                is_brief: false,
             };
             let mut requests = vec![Request::Write(write)];
             if let LogId::Table(table) = log {

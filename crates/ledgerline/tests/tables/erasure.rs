@@ -335,6 +335,8 @@ async fn leave_posts(world: World, days_ahead: &AtomicU32, by: u32) {
         part: None,
         after: id.stamp,
         features: Features::ALL,
+        follows: None,
+        is_brief: false,
     })];
     let post = codec::encode(&Post { requests, ..Post::default() });
     let slots = [LogId::Lake, table.id().into()].map(|log| layout::inbox_slot(log, 3, 0));

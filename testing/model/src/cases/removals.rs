@@ -51,6 +51,7 @@ impl Rule {
             Self::RetryAfterAbort => return ("transactions/write-skew", None),
             Self::VerdictChecksNames | Self::DropIsFinal => ("transactions/names", Conflicts),
             Self::FirstVerdictWins => ("transactions/cycle", Saved),
+            Self::OnlyCommitVouches => ("transactions/brief", AllOrNone),
             Self::BreakCycles => ("transactions/cycle", Progress),
             Self::AllPartsSaved
             | Self::VerdictsInOrder

@@ -29,7 +29,11 @@ const TWO_TABLES: Cast = Cast {
     attempts: 1,
     generations: 0,
     has_reader: true,
+    is_brief: false,
 };
+const ONE_PART: Job = transaction(&[(0, Append)]);
+const BRIEF: Cast = Cast { is_brief: true, has_reader: false, ..TWO_TABLES };
+const BOTH_ENDINGS: &[&str] = &["a brief proposal commits", "a brief proposal is not vouched for"];
 
 pub const CASES: &[Case] = &[
     Case {
@@ -98,6 +102,41 @@ pub const CASES: &[Case] = &[
             ..TWO_TABLES
         }),
         branches: &["a verdict refuses a name", "a write is refused"],
+    },
+    Case {
+        name: "transactions/brief",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, ONE_PART, APPEND_TO_BOTH],
+            has_reader: true,
+            ..BRIEF
+        }),
+        branches: BOTH_ENDINGS,
+    },
+    Case {
+        name: "transactions/brief-cycle",
+        is_short: false,
+        setup: Setup::Transactions(Cast { jobs: &[APPEND_TO_BOTH; 3], ..BRIEF }),
+        branches: &["a cycle is broken", "a brief proposal commits"],
+    },
+    Case {
+        name: "transactions/brief-chain",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, ONE_PART, ONE_PART, APPEND_TO_BOTH],
+            ..BRIEF
+        }),
+        branches: BOTH_ENDINGS,
+    },
+    Case {
+        name: "transactions/brief-forgetting",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[ONE_PART, ONE_PART, APPEND_TO_BOTH],
+            generations: 2,
+            ..BRIEF
+        }),
+        branches: &["a proposal is behind the horizon", "a brief proposal is not vouched for"],
     },
     Case {
         name: "transactions/retries",

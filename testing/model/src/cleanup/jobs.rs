@@ -61,6 +61,8 @@ impl Cleanup {
             part,
             after: Time::default(),
             features: Features::ALL,
+            follows: None,
+            is_brief: false,
         };
         world.progress[job] =
             Progress { request: Some(Digested::new(Request::Write(write))), ..progress };

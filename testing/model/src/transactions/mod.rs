@@ -6,9 +6,11 @@
 mod promises;
 mod reader;
 
+use std::collections::BTreeMap;
+
 use ledgerline_format::{
     Answer, Naming, Position, Proposal, Request, RequestId, Ruling, TableId, Ticket, Time, TxnId,
-    Undecided, Verdict,
+    Undecided, Verdict, Write,
 };
 
 use self::reader::Reader;
@@ -42,12 +44,17 @@ pub struct Cast {
     pub generations: u8,
     /// Whether someone takes a snapshot.
     pub has_reader: bool,
+    /// Whether coordinators ask for brief tickets first.
+    pub is_brief: bool,
 }
 
 pub struct Transactions {
     pub cast: Cast,
     pub rules: Rules,
 }
+
+/// By attempt and table.
+type Tickets = BTreeMap<(TxnId, usize), Digested<Ticket>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
@@ -56,8 +63,10 @@ pub struct World {
     floor: Position,
     generations: u8,
     tables: Vec<Ledger>,
-    /// The tickets that coordinators hold, sorted by attempt and table.
-    tickets: Vec<(TxnId, usize, Digested<Ticket>)>,
+    /// The tickets that coordinators hold.
+    tickets: Tickets,
+    /// The whole ones that they have asked for in place of brief ones.
+    whole_tickets: Tickets,
     reader: Reader,
 }
 
@@ -65,6 +74,8 @@ pub struct World {
 pub enum Step {
     Send { job: usize, attempt: u32, table: usize },
     Propose { job: usize, attempt: u32 },
+    SendForWhole { job: usize, attempt: u32, table: usize },
+    ProposeWhole { job: usize, attempt: u32 },
     TimeOut { job: usize, attempt: u32, table: usize },
     GiveUp { job: usize, attempt: u32 },
     Note { job: usize, attempt: u32, table: usize },
@@ -97,6 +108,10 @@ fn abort(part: Undecided) -> Verdict {
     Verdict { txn: part.txn, position: part.since + 1, ruling: Ruling::Abort }
 }
 
+fn is_brief(txn: TxnId, ticket: &Ticket) -> bool {
+    ticket.ahead.iter().any(|part| part.txn == txn)
+}
+
 fn is_commit(verdict: &Verdict) -> bool {
     matches!(verdict.ruling, Ruling::Commit { .. })
 }
@@ -124,7 +139,18 @@ impl World {
     }
 
     fn tickets_of(&self, txn: TxnId) -> impl Iterator<Item = &Ticket> {
-        self.tickets.iter().filter(move |(held, ..)| *held == txn).map(|(.., ticket)| &**ticket)
+        self.tickets.range((txn, 0)..(txn, usize::MAX)).map(|(_, ticket)| &**ticket)
+    }
+
+    /// None until it has a whole ticket for each brief one, or if it never had a brief one.
+    fn whole_tickets_of(&self, txn: TxnId) -> Option<Vec<Ticket>> {
+        self.whole_tickets.range((txn, 0)..(txn, usize::MAX)).next()?;
+        let held = self.tickets.range((txn, 0)..(txn, usize::MAX));
+        let whole = held.map(|(key, ticket)| match is_brief(txn, ticket) {
+            true => self.whole_tickets.get(key).map(|ticket| Ticket::clone(ticket)),
+            false => Some(Ticket::clone(ticket)),
+        });
+        whole.collect()
     }
 
     /// Whether the lake log has ruled that this attempt may be followed by another.
@@ -146,6 +172,9 @@ impl Transactions {
             let txn = txn(job, attempt);
             for &(table, _) in parts {
                 steps.push(Step::Send { job, attempt, table });
+                if world.tickets.get(&(txn, table)).is_some_and(|it| is_brief(txn, it)) {
+                    steps.push(Step::SendForWhole { job, attempt, table });
+                }
                 if world.undecided(txn, table).is_some() {
                     steps.push(Step::TimeOut { job, attempt, table });
                     steps.push(Step::Note { job, attempt, table });
@@ -154,6 +183,9 @@ impl Transactions {
             let needed = if self.rules.lacks(Rule::AllPartsSaved) { 1 } else { parts.len() };
             if world.tickets_of(txn).count() >= needed {
                 steps.push(Step::Propose { job, attempt });
+                steps.extend(
+                    world.whole_tickets_of(txn).map(|_| Step::ProposeWhole { job, attempt }),
+                );
             }
             if is_transaction && self.rules.lacks(Rule::AbortOnlySavedParts) {
                 steps.push(Step::GiveUp { job, attempt });
@@ -174,29 +206,37 @@ impl Transactions {
         }
     }
 
-    fn send(&self, world: &mut World, txn: TxnId, table: usize, remarks: &mut Remarks) {
+    fn send(
+        &self,
+        world: &mut World,
+        txn: TxnId,
+        table: usize,
+        is_again: bool,
+        remarks: &mut Remarks,
+    ) {
         let job = self.cast.jobs[job_of(txn.request)];
         let Some((_, work)) = job.parts.iter().find(|(at, _)| *at == table) else { return };
+        let is_brief = self.cast.is_brief && !is_again;
         let part = job.is_transaction.then(|| work::part(txn.attempt, self.since(world, txn)));
-        let request = work.request(txn.request, part);
+        let request = Request::Write(Write { is_brief, ..work.write(txn.request, part) });
         world.tables[table] = world.tables[table].submit(&[&request], self.rules);
-        let place = world.tickets.binary_search_by_key(&(txn, table), |(txn, at, _)| (*txn, *at));
-        match (world.tables[table].state.answer(&request), place) {
-            (Some(Answer::Placed(ticket)), Err(place)) => {
+        let held = if is_again { &mut world.whole_tickets } else { &mut world.tickets };
+        match world.tables[table].state.answer(&request) {
+            Some(Answer::Placed(ticket)) if !held.contains_key(&(txn, table)) => {
                 let is_late = world.lake.verdicts.iter().any(|verdict| verdict.txn == txn);
                 remarks.reach_if(is_late, "a part arrives after its verdict");
-                world.tickets.insert(place, (txn, table, Digested::new(ticket)));
+                held.insert((txn, table), Digested::new(ticket));
             }
-            (Some(Answer::Refused(_)), _) => remarks.reach("a write is refused"),
+            Some(Answer::Refused(_)) => remarks.reach("a write is refused"),
             _ => {}
         }
     }
 
-    fn propose(&self, world: &mut World, txn: TxnId, remarks: &mut Remarks) {
+    fn propose(&self, world: &mut World, txn: TxnId, tickets: &[Ticket], remarks: &mut Remarks) {
         let job = self.cast.jobs[job_of(txn.request)];
-        let tickets: Vec<Ticket> = world.tickets_of(txn).cloned().collect();
         let naming = job.naming.map(|names| naming(job.parts[0].0, names));
-        let request = Request::Propose(Proposal::new(txn, [].into(), &tickets, naming));
+        let proposal = Proposal::new(txn, [].into(), tickets, naming);
+        let (is_brief, request) = (proposal.is_brief(), Request::Propose(proposal));
         let decided = world.lake.verdicts.len();
         world.lake = world.lake.submit_to_lake(&request, self.rules);
         for verdict in &world.lake.verdicts[decided..] {
@@ -208,8 +248,16 @@ impl Transactions {
                 Ruling::Commit { .. } => continue,
             });
         }
-        let is_forgotten = world.lake.state.answer(&request) == Some(Answer::Forgotten);
-        remarks.reach_if(is_forgotten, "a proposal is behind the horizon");
+        match world.lake.state.answer(&request) {
+            Some(Answer::Forgotten) => remarks.reach("a proposal is behind the horizon"),
+            Some(Answer::Unvouched) => remarks.reach("a brief proposal is not vouched for"),
+            Some(Answer::Decided(verdict)) if is_brief && is_commit(&verdict) => {
+                remarks.reach("a brief proposal commits");
+            }
+            Some(_) => {}
+            None => remarks
+                .require(Promise::Progress, world.live_proposals().any(|it| it.subject.txn == txn)),
+        }
     }
 
     /// A committer's put succeeds only on the state that it read, which stands for a later read.
@@ -255,7 +303,9 @@ impl Transactions {
     fn drop_spent_tickets(&self, world: &mut World) {
         if self.cast.generations == 0 && self.rules == Rules::ALL {
             let verdicts = &world.lake.verdicts;
-            world.tickets.retain(|(txn, ..)| verdicts.iter().all(|verdict| verdict.txn != *txn));
+            for held in [&mut world.tickets, &mut world.whole_tickets] {
+                held.retain(|(txn, _), _| verdicts.iter().all(|verdict| verdict.txn != *txn));
+            }
         }
     }
 }
@@ -277,7 +327,8 @@ impl Protocol for Transactions {
             }
         }
         let reader = if self.cast.has_reader { Reader::Idle } else { Reader::Done };
-        World { lake, floor: 0, generations: 0, tables, tickets: Vec::new(), reader }
+        let (tickets, whole_tickets) = Default::default();
+        World { lake, floor: 0, generations: 0, tables, tickets, whole_tickets, reader }
     }
 
     fn steps(&self, world: &World) -> Vec<Step> {
@@ -299,9 +350,20 @@ impl Protocol for Transactions {
         let before = world.clone();
         match step {
             Step::Send { job, attempt, table } => {
-                self.send(world, txn(job, attempt), table, remarks)
+                self.send(world, txn(job, attempt), table, false, remarks)
             }
-            Step::Propose { job, attempt } => self.propose(world, txn(job, attempt), remarks),
+            Step::SendForWhole { job, attempt, table } => {
+                self.send(world, txn(job, attempt), table, true, remarks)
+            }
+            Step::Propose { job, attempt } => {
+                let tickets = Vec::from_iter(world.tickets_of(txn(job, attempt)).cloned());
+                self.propose(world, txn(job, attempt), &tickets, remarks)
+            }
+            Step::ProposeWhole { job, attempt } => {
+                if let Some(tickets) = world.whole_tickets_of(txn(job, attempt)) {
+                    self.propose(world, txn(job, attempt), &tickets, remarks);
+                }
+            }
             Step::TimeOut { job, attempt, table } => {
                 if let Some(part) = world.undecided(txn(job, attempt), table) {
                     self.time_out(world, part, remarks);

@@ -1,6 +1,6 @@
 //! The promises, as seen by someone who has the whole history of every log.
 
-use ledgerline_format::{Commit, Proposal, Ruling, TableId, Time, Undecided};
+use ledgerline_format::{Answer, Commit, Proposal, Ruling, TableId, Time, Undecided};
 
 use super::{Lookup, Transactions, World, is_commit, job_of, look_up};
 use crate::ledger::Ledger;
@@ -21,6 +21,17 @@ impl World {
                 Lookup::Pending | Lookup::Lost => table,
             }
         })
+    }
+
+    /// The proposals that wait, but for the brief ones that name a part which will never commit.
+    pub(super) fn live_proposals(&self) -> impl Iterator<Item = &Proposal> {
+        let catalog = &self.lake.state.catalog;
+        let may_commit = |part| match catalog.answer(part) {
+            Some(Answer::Decided(verdict)) => is_commit(&verdict) && verdict.decides(part),
+            answer => answer.is_none(),
+        };
+        let open = self.lake.waiting.iter().filter(|it| catalog.answer(it.subject).is_none());
+        open.filter(move |it| !it.is_brief() || it.awaited().all(may_commit))
     }
 
     /// The transactions with a commit verdict.
@@ -130,14 +141,14 @@ impl Transactions {
 /// Whether the lake's committer has left undone something that only it can do.
 fn is_deadlocked(world: &World) -> bool {
     let lake = &world.lake.state;
-    lake.catalog.due(lake.position, lake.time).is_some() || has_closed_circle(&world.lake)
+    lake.catalog.due(lake.position, lake.time).is_some() || has_closed_circle(world)
 }
 
 /// Whether some proposals wait for nothing but each other. The committer does all that `due` tells
 /// it to, so only this would notice if `due` itself missed a cycle.
-fn has_closed_circle(lake: &Ledger) -> bool {
-    let is_open = |part: &Undecided| lake.state.catalog.answer(*part).is_none();
-    let mut circle = Vec::from_iter(lake.waiting.iter().filter(|it| is_open(&it.subject)));
+fn has_closed_circle(world: &World) -> bool {
+    let is_open = |part: &Undecided| world.lake.state.catalog.answer(*part).is_none();
+    let mut circle = Vec::from_iter(world.live_proposals());
     loop {
         let is_outside = |part: &Undecided| circle.iter().all(|it| it.subject.txn != part.txn);
         let looks_out = |it: &&Proposal| it.ahead.iter().any(|at| is_open(at) && is_outside(at));

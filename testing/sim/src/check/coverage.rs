@@ -105,6 +105,7 @@ fn record(record: &Record) -> Option<&'static str> {
         }
         Record::Accepted { .. } | Record::Note(_) => return None,
         Record::Refused { refusal: why, .. } => return refusal(why),
+        Record::Proposal(it) if it.is_brief() => "log: brief proposal that had to wait",
         Record::Proposal(_) => "log: proposal that had to wait",
         Record::Verdict(verdict, _) => match verdict.ruling {
             Ruling::Commit { .. } => "verdict: commit",
