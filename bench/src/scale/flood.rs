@@ -8,6 +8,7 @@ use futures::future::{try_join, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use ledgerline::{Lake, Table, Version};
+use ledgerline_commit::Edit;
 use ledgerline_format::Change;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -29,6 +30,12 @@ pub struct Args {
     /// Each commit goes to any of them, with even chances.
     #[arg(long, default_value_t = 1)]
     tables: usize,
+    /// With more than 1, each commit is a transaction of so many tables.
+    #[arg(long, default_value_t = 1)]
+    parts: usize,
+    /// How many relays share the tables.
+    #[arg(long, default_value_t = 1)]
+    relays: usize,
     /// How many commits are under way at once.
     #[arg(long, default_value_t = 4000)]
     callers: usize,
@@ -45,6 +52,7 @@ pub struct Args {
 pub struct Callers {
     count: usize,
     tables: usize,
+    parts: usize,
     /// In seconds since 1970.
     until: f64,
 }
@@ -58,19 +66,20 @@ pub struct Saved {
 }
 
 pub async fn flood(args: Args, settings: &[String]) -> Result<()> {
-    let Args { tables, callers, processes, seconds } = args;
+    let Args { tables, parts, relays, callers, processes, seconds } = args;
     ensure!(
-        tables > 0 && (1..=callers).contains(&processes),
-        "give each process a caller and a table"
+        (1..=tables).contains(&parts) && (1..=callers).contains(&processes),
+        "give each process a caller, and each part a table"
     );
     let site = Site::start(&[format!("lake.tables={tables}")], settings)?;
     preload(&site.workload, site.store.connect()?).await?;
     let before = versions(&site, tables).await?;
     site.slow_down().await?;
-    let relay = Relays::start(&site, 1).await?;
+    let relay = Relays::start(&site, relays).await?;
 
     let from = wall_clock() + WARM_UP_S;
-    let job = Job::Flood(Callers { count: callers / processes, tables, until: from + seconds });
+    let job =
+        Job::Flood(Callers { count: callers / processes, tables, parts, until: from + seconds });
     let work = try_join_all((0..processes).map(|_| site.in_new_process::<Vec<Saved>>(&job)));
     let measure = async {
         sleep(Duration::from_secs_f64(WARM_UP_S)).await;
@@ -84,7 +93,7 @@ pub async fn flood(args: Args, settings: &[String]) -> Result<()> {
 
     let measured = || saved.iter().filter(|it| (from..from + seconds).contains(&it.ended));
     let wait = |share| quantile(measured().map(|it| ((it.ended - it.began) * 1e3) as u64), share);
-    let count = measured().count() as f64;
+    let count = (measured().count() / parts) as f64;
     let figures = json!({
         "tables": tables,
         "per_s": (count / seconds) as u64,
@@ -125,21 +134,27 @@ impl Callers {
         let tables: std::sync::Arc<[_]> = tables.try_collect::<Vec<_>>().await?.into();
         let callers = JoinSet::from_iter((0..self.count).map(|_| {
             let tables = tables.clone();
-            async move { call(&tables, self.until).await }
+            async move { call(&tables, self.parts, self.until).await }
         }));
         callers.join_all().await.into_iter().flatten_ok().collect()
     }
 }
 
-async fn call(tables: &[(Phantoms, Table)], until: f64) -> Result<Vec<Saved>> {
+async fn call(tables: &[(Phantoms, Table)], parts: usize, until: f64) -> Result<Vec<Saved>> {
     let mut saved = Vec::new();
     while wall_clock() < until {
-        let (table, began) = (rand::random_range(0..tables.len()), wall_clock());
-        let (phantoms, handle) = &tables[table];
-        let add = vec![phantoms.numbered(rand::random::<u32>().into(), 0)].into();
-        let version =
-            handle.commit_change(Change { add, ..Change::default() }, None).await?.version;
-        saved.push(Saved { table, version, began, ended: wall_clock() });
+        let chosen = rand::seq::index::sample(&mut rand::rng(), tables.len(), parts).into_vec();
+        let edit = |rank: &usize| {
+            let (phantoms, table) = &tables[*rank];
+            let add = vec![phantoms.numbered(rand::random::<u32>().into(), 0)].into();
+            let change = Some(Change { add, ..Change::default() }.into());
+            Edit { table: table.id(), name: table.name().to_owned(), change, basis: None }
+        };
+        let (began, writer) = (wall_clock(), tables[0].1.lake().writer());
+        let marks = writer.commit(chosen.iter().map(edit).collect()).await?.marks;
+        let ended = wall_clock();
+        let each = chosen.into_iter().zip(marks);
+        saved.extend(each.map(|(table, it)| Saved { table, version: it.version, began, ended }));
     }
     Ok(saved)
 }

@@ -116,6 +116,11 @@ impl World {
         sleep(span).await;
     }
 
+    /// From now on every request takes this much longer.
+    pub fn slow_down(&self, by: Duration) {
+        self.buckets.lock().iter().for_each(|it| it.script(move |_, _| Some(Fault::Stall(by))));
+    }
+
     /// From now on the store serves so many requests a second, and the rest wait their turn.
     pub fn limit(&self, rate: f64) {
         let free = Arc::new(Mutex::new(Instant::now()));

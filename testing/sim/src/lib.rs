@@ -23,7 +23,8 @@ use std::thread;
 
 pub use check::{Checker, Violation};
 pub use plan::{
-    FIRST_AIMED_SEED, FIRST_CLOCK_SEED, FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_WIDE_SEED,
+    FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_ENGINE_SEED, FIRST_KEYED_SEED,
+    FIRST_WIDE_SEED,
 };
 use tokio::task::LocalSet;
 

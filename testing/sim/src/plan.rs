@@ -20,6 +20,8 @@ pub const FIRST_ENGINE_SEED: u64 = 1 << 40;
 pub const FIRST_CLOCK_SEED: u64 = 1 << 41;
 /// Seeds from here on take each [`Aim`] in turn.
 pub const FIRST_AIMED_SEED: u64 = 1 << 42;
+/// The seeds from this one to twice it have long queues of transactions.
+pub const FIRST_CHAINED_SEED: u64 = 1 << 50;
 
 /// A meeting of events that chance alone seldom brings about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -198,6 +200,9 @@ impl Hazards {
 
 impl Plan {
     pub fn new(dice: &Dice, seed: u64) -> Self {
+        if (FIRST_CHAINED_SEED..FIRST_CHAINED_SEED * 2).contains(&seed) {
+            return Self::new(dice, 0).chained(dice);
+        }
         let aim = seed.checked_sub(FIRST_AIMED_SEED).map(|at| AIMS[at as usize % AIMS.len()]);
         let is_keyed = (FIRST_KEYED_SEED..FIRST_CLOCK_SEED).contains(&seed)
             || aim == Some(Aim::Overtaking)
@@ -359,6 +364,19 @@ impl Plan {
             self.work.extend([Work::Append, Work::Append, Work::Compact].repeat(4));
             self.work.push(Work::Pin);
         }
+    }
+
+    /// Has many transactions wait behind each other, while some of their coordinators die or stall.
+    fn chained(mut self, dice: &Dice) -> Self {
+        (self.tables, self.relays, self.think) = (3, dice.one_of([1, 2]), millis(50));
+        self.writers =
+            vec![(Via::Auto, 5), (Via::Auto, 5), (dice.one_of([Via::Direct, Via::Auto]), 2)];
+        (self.mergers, self.compactors, self.neglects_tables) = (Vec::new(), Vec::new(), false);
+        self.work = [Work::Transaction, Work::Transaction, Work::Append].into();
+        self.rounds = vec![(seconds(2), seconds(dice.one_of([0, 20]))); 3];
+        self.hazards.longest = self.hazards.longest.min(seconds(40));
+        self.hazards.bucket.late_by = self.hazards.bucket.late_by.min(seconds(40));
+        self
     }
 
     /// Adds a burst that takes one table past its 64th checkpoint, where a stretch of write sets ends.

@@ -6,8 +6,8 @@ use std::thread;
 
 use ledgerline_kit::on_each_seed;
 use ledgerline_sim::{
-    FIRST_AIMED_SEED, FIRST_CLOCK_SEED, FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_WIDE_SEED,
-    Report, run,
+    FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_ENGINE_SEED, FIRST_KEYED_SEED,
+    FIRST_WIDE_SEED, Report, run,
 };
 
 const SEEDS: u64 = 240;
@@ -52,6 +52,11 @@ fn so_too_while_the_store_is_behind() {
 #[test]
 fn so_too_in_the_races_that_chance_seldom_brings_about() {
     check(FIRST_AIMED_SEED..FIRST_AIMED_SEED + AIMED_SEEDS, AIMED_BRANCHES);
+}
+
+#[test]
+fn so_too_with_long_queues_of_transactions() {
+    check(FIRST_CHAINED_SEED..FIRST_CHAINED_SEED + 12, "log: brief proposal that had to wait");
 }
 
 fn check(seeds: Range<u64>, branches: &str) {

@@ -19,6 +19,7 @@ mod refused_posts;
 mod relays;
 mod summaries;
 mod thin;
+mod transactions;
 
 /// Runs a scenario on 24 seeds. It gives an error if it misses its limit, and panics on anything worse.
 fn meets_its_limit_on_every_seed(scenario: impl AsyncFn(u64) -> Result<(), String> + Sync) {

@@ -139,7 +139,7 @@ async fn a_backlog_of_transactions_is_not_begun_all_at_once() {
     world.start_relay("a").await;
     let me = world.process(Via::Auto);
     let tables = [me.create("a").await, me.create("b").await];
-    futures::future::try_join_all((0..500).map(|_| me.append(&tables))).await.unwrap();
+    futures::future::try_join_all((0..2500).map(|_| me.append(&tables))).await.unwrap();
 
     let log = me.logs.log(tables[0]);
     let (mut state, mut most) = (State::default(), 0);
@@ -147,5 +147,5 @@ async fn a_backlog_of_transactions_is_not_begun_all_at_once() {
         state.apply(&segment, &mut Vec::new());
         most = most.max(state.undecided().count());
     }
-    assert!((2..=128).contains(&most), "{most} were undecided at once");
+    assert!((1000..=2048).contains(&most), "{most} were undecided at once");
 }
