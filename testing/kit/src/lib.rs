@@ -3,6 +3,7 @@
 
 #![allow(missing_docs, clippy::unwrap_used, reason = "only tests and examples use it")]
 
+mod passes;
 mod process;
 mod seeds;
 mod wires;

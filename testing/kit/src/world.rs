@@ -14,6 +14,7 @@ use ledgerline_relay::{Member, Network, Relay, Via};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::passes::WithPass;
 use crate::{Process, Wires};
 
 /// The public settings apply to the processes that are started from then on.
@@ -63,6 +64,14 @@ impl World {
 
     pub fn process(&self, via: Via) -> Process {
         self.process_ahead(via, Duration::ZERO)
+    }
+
+    /// One with the default settings, which pays for a pass as it would over HTTP.
+    pub fn newcomer(&self) -> Process {
+        let bucket = self.bucket();
+        let logs = self.logs(&bucket, self.env());
+        let network = Arc::new(WithPass::new(self.wires.clone(), logs.objects().clone()));
+        Process::over(logs, bucket, Via::Auto, Some(network), self.options.clone())
     }
 
     /// One whose clock is fast by so much.

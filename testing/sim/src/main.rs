@@ -22,6 +22,7 @@ struct Args {
     /// The first seed. Those from 4294967296 add namespaces, CREATE TABLE AS and long lists of files.
     /// Those from 8589934592 add changes by key instead, and from 1099511627776 engines' commits too.
     /// In those from 2199023255552 the store is behind. Those from 4398046511104 aim at rare races.
+    /// Those from 35184372088832 have crowds that read through relays.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// How many to run at once. By default, one for each core.

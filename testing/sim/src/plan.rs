@@ -23,6 +23,9 @@ pub const FIRST_AIMED_SEED: u64 = 1 << 42;
 /// The seeds from this one to twice it have long queues of transactions.
 pub const FIRST_CHAINED_SEED: u64 = 1 << 50;
 
+/// The 2^32 seeds from here on always have relays, and crowds that read through them.
+pub const FIRST_CROWD_SEED: u64 = 1 << 45;
+
 /// A meeting of events that chance alone seldom brings about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Aim {
@@ -101,6 +104,8 @@ pub struct Plan {
     /// The way of one that only creates, renames, swaps and drops tables, and appends to them.
     pub renamer: Option<Via>,
     pub readers: u64,
+    /// How many processes read in crowds. If any do, a copy of the lake is read at the end.
+    pub crowds: u64,
     pub relays: u64,
     pub cleaners: u64,
     /// Whether each burst ends with every process killed, and only the lake log is cleaned.
@@ -165,6 +170,9 @@ pub struct Hazards {
     pub wrong_clock: Option<(WrongClock, i64)>,
     /// Whether the store rounds its times down to a second.
     pub rounds_times: bool,
+    /// Whether its replies bear dates, and whether all reach it at one address.
+    pub dates_replies: bool,
+    pub has_one_address: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -200,6 +208,31 @@ impl Hazards {
 
 impl Plan {
     pub fn new(dice: &Dice, seed: u64) -> Self {
+        let mut plan = match seed >> 32 == FIRST_CROWD_SEED >> 32 {
+            true => Self::draw(dice, 0).with_crowds(dice),
+            false => Self::draw(dice, seed),
+        };
+        (plan.hazards.dates_replies, plan.hazards.has_one_address) = (seed & 1 > 0, seed & 2 > 0);
+        plan
+    }
+
+    /// A look can be out of date only if another committer goes on while it is held up.
+    fn with_crowds(mut self, dice: &Dice) -> Self {
+        (self.relays, self.crowds, self.readers) = (dice.one_of([1, 1, 2, 3]), 2, 1);
+        self.writers.truncate(2);
+        self.writers.push((dice.one_of([Via::Direct, Via::Direct, Via::Auto]), 1));
+        self.renamer = dice.chance(0.6).then_some(Via::Direct);
+        self.work.extend([Work::Append, Work::Transfer].repeat(3));
+        (self.think, self.neglects_tables) = (millis(400), false);
+        self.rounds = vec![(seconds(4), seconds(dice.one_of([0, 3, 20]))); 3];
+        let hazards = &mut self.hazards;
+        hazards.longest = hazards.longest.min(seconds(dice.one_of([2, 10])));
+        hazards.bucket.late_by = hazards.bucket.late_by.min(hazards.longest * 2);
+        hazards.blows_every = Some(millis(dice.one_of([500, 2000])));
+        self
+    }
+
+    fn draw(dice: &Dice, seed: u64) -> Self {
         if (FIRST_CHAINED_SEED..FIRST_CHAINED_SEED * 2).contains(&seed) {
             return Self::new(dice, 0).chained(dice);
         }
@@ -237,6 +270,7 @@ impl Plan {
             padder: None,
             renamer: None,
             readers: dice.within(1..3),
+            crowds: 0,
             relays,
             neglects_tables: age.is_some() && dice.chance(0.35),
             cleaners: dice.one_of([0, 1, 1, 2, 2]),
@@ -458,6 +492,8 @@ impl Hazards {
             skew: millis(dice.one_of([0, 300, 5_000, 600_000])),
             wrong_clock: None,
             rounds_times: dice.chance(0.5),
+            dates_replies: false,
+            has_one_address: false,
         }
     }
 }

@@ -41,6 +41,7 @@ enum Job {
     Pad,
     Rename,
     Read,
+    Crowd,
     Clean,
 }
 
@@ -71,6 +72,7 @@ pub async fn play(world: &Arc<World>) {
         .chain(plan.padder.map(|via| (Role::Writer(via), Job::Pad)))
         .chain(plan.renamer.map(|via| (Role::Writer(via), Job::Rename)))
         .chain((0..plan.readers).map(|_| (Role::Reader, Job::Read)))
+        .chain((0..plan.crowds).map(|_| (Role::Reader, Job::Crowd)))
         .chain((0..plan.cleaners).map(|_| (Role::Cleaner, Job::Clean)));
     let clients = clients.map(|(role, job)| spawn_local(keep(world.clone(), role, job)));
     let mut clients: Vec<_> = clients.collect();
@@ -81,6 +83,12 @@ pub async fn play(world: &Arc<World>) {
         let stuck = world.living().into_iter().filter(|p| !matches!(p.role, Role::Relay(_)));
         let stuck = Vec::from_iter(stuck);
         world.violate(Checker::Progress, format!("{stuck:?} not done {limit:?} after the storm"));
+    }
+    if plan.crowds > 0 {
+        let copier = Client::new(&Process::start(world, Role::Writer(Via::Auto)));
+        if timeout(limit, insist(&copier, || Box::pin(copier.meet_a_copy()))).await.is_err() {
+            world.violate(Checker::Progress, "a copy of the lake was never read".to_owned());
+        }
     }
     clients.iter().chain(&relays).for_each(JoinHandle::abort);
     world.living().iter().for_each(|process| process.stop());
@@ -194,6 +202,7 @@ async fn live(client: &Client, job: Job) {
             futures::join!(client.read(), client.read_together());
             insist(client, || client.read_cut(client.banks(), Target::Latest)).await;
         }
+        Job::Crowd => Box::pin(client.read_in_crowds()).await,
         Job::Clean => {
             client.clean().await;
             insist(client, || client.clean_lake(ledgerline_cleanup::Options::default())).await;

@@ -6,8 +6,8 @@ use std::thread;
 
 use ledgerline_kit::on_each_seed;
 use ledgerline_sim::{
-    FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_ENGINE_SEED, FIRST_KEYED_SEED,
-    FIRST_WIDE_SEED, Report, run,
+    FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_CROWD_SEED, FIRST_ENGINE_SEED,
+    FIRST_KEYED_SEED, FIRST_WIDE_SEED, Report, run,
 };
 
 const SEEDS: u64 = 240;
@@ -15,6 +15,7 @@ const WIDE_SEEDS: u64 = 24;
 const KEYED_SEEDS: u64 = 80;
 const ENGINE_SEEDS: u64 = 24;
 const CLOCK_SEEDS: u64 = 12;
+const CROWD_SEEDS: u64 = 32;
 const AIMED_SEEDS: u64 = 30;
 
 /// Nearly all are reached by one seed in twenty or more, so that no change of timing loses them.
@@ -57,6 +58,12 @@ fn so_too_in_the_races_that_chance_seldom_brings_about() {
 #[test]
 fn so_too_with_long_queues_of_transactions() {
     check(FIRST_CHAINED_SEED..FIRST_CHAINED_SEED + 12, "log: brief proposal that had to wait");
+}
+
+#[test]
+fn so_too_with_crowds_that_read_through_relays() {
+    let branches = "relay: answered a reader late\nread: a copy of the lake";
+    check(FIRST_CROWD_SEED..FIRST_CROWD_SEED + CROWD_SEEDS, branches);
 }
 
 fn check(seeds: Range<u64>, branches: &str) {

@@ -3,10 +3,14 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_bucket::testing::{Profile, Verb};
-use ledgerline_kit::World;
+use futures::future::join_all;
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_format::layout::{PASSES, ROSTER};
+use ledgerline_format::{Error, Filter, TableId};
+use ledgerline_kit::{Process, World};
+use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::meets_its_limit_on_every_seed;
 
@@ -28,4 +32,163 @@ fn a_lookup_of_a_quiet_table_costs_its_relay_four_gets() {
         assert_eq!(me.writer.table_id("t").await, Ok(table));
         at_most(4, requests.load(Relaxed), "gets")
     });
+}
+
+/// A lake whose table "t" has three commits and has long been quiet, and two relays that have yet
+/// to open it.
+async fn quiet_lake(seed: u64, hedge: bool) -> (World, TableId) {
+    let mut world = World::new(Profile::S3, seed).dating_replies();
+    world.policy.hedge = hedge;
+    let owner = world.process(Via::Direct);
+    let table = owner.create("t").await;
+    for _ in 0..3 {
+        owner.append(&[table]).await.unwrap();
+    }
+    sleep(Duration::from_mins(5)).await;
+    world.start_relay("a").await;
+    world.start_relay("b").await;
+    sleep(Duration::from_secs(2)).await;
+    (world, table)
+}
+
+/// Gives the table enough checkpoints that its manifest has pieces, and keeps it busy.
+async fn make_busy(world: &World, table: TableId) {
+    for _ in 0..30 {
+        let writer = world.process(Via::Auto);
+        tokio::spawn(async move { while writer.append(&[table]).await.is_ok() {} });
+    }
+    sleep(Duration::from_secs(6)).await;
+}
+
+fn requests(process: &Process) -> u64 {
+    let counts = process.bucket.take_counts();
+    counts.gets + counts.creates + counts.puts + counts.deletes + counts.lists
+}
+
+fn read_only(world: &World) -> Process {
+    let reader = world.newcomer();
+    reader.bucket.script(|verb, key| {
+        assert_eq!(verb, Verb::Get, "{key}");
+        None
+    });
+    reader
+}
+
+async fn version(reader: &Process) -> u64 {
+    reader.writer.view_named("t", Target::Latest).await.unwrap().mark.version
+}
+
+#[test]
+fn a_new_writer_reads_no_log_and_writes_nothing_but_its_pass() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, true).await;
+        let me = world.newcomer();
+        me.bucket.script(|verb, key| {
+            let is_guess = verb == Verb::Get && (key == ROSTER || key.starts_with("lake/labels/"));
+            assert!(is_guess || key.starts_with(PASSES), "{verb:?} {key}");
+            None
+        });
+        assert_eq!(me.writer.table_id("t").await, Ok(table));
+        me.writer.definition(table).await.unwrap();
+        assert_eq!(me.append(&[table]).await.unwrap().marks[0].version, 4);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_cold_read_and_its_plan_make_four_requests_at_most() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, true).await;
+        let quiet = read_only(&world);
+        assert_eq!(quiet.writer.table_id("t").await, Ok(table));
+        let view = quiet.logs.view(table, Target::Latest).await.unwrap();
+        assert_eq!(view.files(&Filter::ALL).await.unwrap().len(), 3);
+        at_most(4, requests(&quiet), "requests for a quiet table")?;
+
+        make_busy(&world, table).await;
+        let busy = read_only(&world);
+        let view = busy.writer.view_named("t", Target::Latest).await.unwrap();
+        assert!(!view.base.manifest.runs.is_empty());
+        assert_eq!(view.files(&Filter::ALL).await.unwrap().len() as u64, view.mark.version);
+        at_most(4, requests(&busy), "requests for a busy table")
+    });
+}
+
+#[test]
+fn a_crowd_shares_one_opening_and_its_looks() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, false).await;
+        let crowd = Vec::from_iter((0..300).map(|_| world.newcomer()));
+        let gets = world.count_requests(Verb::Get, table);
+        let write = async |me: &Process| {
+            assert_eq!(version(me).await, 3);
+            me.writer.table_id("t").await.unwrap()
+        };
+        join_all(crowd.iter().map(write)).await;
+        at_most(150, gets.load(Relaxed), "gets for 600 calls")
+    });
+}
+
+#[test]
+fn a_read_sees_what_was_committed_behind_its_relays_back() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, true).await;
+        let (writer, reader) = (world.process(Via::Direct), read_only(&world));
+        let other = writer.create("other").await;
+        for round in 0..10 {
+            let tables = &[table, other][..1 + round % 2];
+            let (saved, _) = tokio::join!(writer.append(tables), version(&reader));
+            assert_eq!(version(&reader).await, saved.unwrap().marks[0].version);
+        }
+        assert!(reader.logs.log(table).cached().is_none(), "it read the log itself");
+        Ok(())
+    });
+}
+
+#[test]
+fn reads_go_on_while_relays_freeze_and_come_back_to_a_new_one() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, _) = quiet_lake(seed, true).await;
+        let reader = read_only(&world);
+        for relay in ["a", "b"] {
+            assert_eq!(version(&reader).await, 3);
+            world.wires.freeze(relay);
+            for reader in [&reader, &read_only(&world)] {
+                assert_eq!(timeout(Duration::from_secs(3), version(reader)).await, Ok(3));
+            }
+        }
+        world.start_relay("c").await;
+        for _ in 0..3 {
+            sleep(Duration::from_secs(16)).await;
+            version(&reader).await;
+        }
+        reader.bucket.script(|_, key| key.starts_with("tables/").then_some(Fault::Rejected));
+        assert_eq!(version(&reader).await, 3);
+        Ok(())
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_whose_credentials_are_revoked_is_soon_told_nothing() {
+    let (world, table) = quiet_lake(1, true).await;
+    let (revoked, idle) = (world.newcomer(), world.newcomer());
+    assert_eq!((version(&revoked).await, version(&idle).await), (3, 3));
+    revoked.bucket.script(|_, _| Some(Fault::Rejected));
+    idle.bucket.script(|_, key| key.starts_with("tables/").then_some(Fault::Rejected));
+    sleep(Duration::from_mins(16)).await;
+    assert!(matches!(revoked.logs.view(table, Target::Latest).await, Err(Error::Denied(_))));
+    assert!(matches!(revoked.logs.describe(table).await, Err(Error::Denied(_))));
+    assert_eq!(version(&idle).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_right_clock_is_confirmed_with_no_write_and_a_wrong_one_is_corrected() {
+    let world = World::new(Profile::S3, 1).dating_replies();
+    for (lead, writes) in [(0, false), (20, true), (600, true)] {
+        let me = world.process_ahead(Via::Direct, Duration::from_secs(lead));
+        let objects = me.logs.objects();
+        objects.prepare_to_stamp().await.unwrap();
+        assert_eq!(me.bucket.take_counts().puts > 0, writes);
+        assert!(objects.now().since(world.env().now()) <= Duration::from_secs(2));
+    }
 }

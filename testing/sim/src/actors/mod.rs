@@ -3,6 +3,7 @@
 mod by_key;
 mod catalog;
 mod compactor;
+mod crowd;
 mod definer;
 mod draft;
 mod edits;

@@ -19,6 +19,26 @@ const EXPOSURE: f64 = 0.1;
 #[async_trait]
 impl Network for Process {
     async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        self.send(to, Call { bytes: call, has_pass: true }).await
+    }
+
+    async fn call_as_reader(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        let sent = Instant::now();
+        let reply = self.send(to, Call { bytes: call, has_pass: false }).await?;
+        self.world.count("relay: answered a reader");
+        self.world.add("relay: answered a reader late", (sent.elapsed() > millis(500)).into());
+        Ok(reply)
+    }
+}
+
+#[derive(Clone)]
+struct Call {
+    bytes: Bytes,
+    has_pass: bool,
+}
+
+impl Process {
+    async fn send(&self, to: &Member, call: Call) -> Result<Bytes, Unreachable> {
         let (world, rate) = (&self.world, self.world.plan.hazards.bad_calls);
         let broken =
             |may_have_arrived| Unreachable { reason: "simulated".into(), may_have_arrived };
@@ -73,13 +93,16 @@ fn is_severed(from: &Process, to: &Process) -> bool {
     mute.max(to.troubles.lock().deaf) > Instant::now()
 }
 
-async fn serve(process: Arc<Process>, call: Bytes) -> Option<Bytes> {
+async fn serve(process: Arc<Process>, call: Call) -> Option<Bytes> {
     let relay = process.relay.get()?.upgrade()?;
     process.has_served.fetch_or(relay.is_ready(), Relaxed);
     let serving = async {
         process.stall(EXPOSURE).await;
         process.runs(EXPOSURE).await.then_some(())?;
-        let reply = relay.serve(&call).await;
+        let reply = match call.has_pass {
+            true => relay.serve(&call.bytes).await,
+            false => relay.serve_reader(&call.bytes).await,
+        };
         process.runs(EXPOSURE).await.then_some(reply)
     };
     process.crashed.run_until_cancelled(serving).await?

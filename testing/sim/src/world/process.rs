@@ -73,6 +73,8 @@ pub struct Process {
     /// A far greater error of that clock, and one in the dates that the store tells it.
     machine_error: ClockError,
     replies_error: ClockError,
+    /// The date on the last reply to it.
+    date: Mutex<Option<Time>>,
 }
 
 impl Process {
@@ -99,6 +101,7 @@ impl Process {
             skew: AtomicI64::default(),
             machine_error: ClockError::default(),
             replies_error: ClockError::default(),
+            date: Mutex::default(),
         });
         process.set_clock();
         process.risk_wrong_clock();
@@ -246,6 +249,10 @@ impl Process {
         let sent = Instant::now();
         self.stall(exposure).await;
         let mut reply = request.await;
+        let date = hazards.dates_replies.then(|| {
+            let micros = world.now().0 + world.store.clock_error(key) + self.reply_error();
+            Time(micros / 1_000_000 * 1_000_000)
+        });
         if world.strikes(hazards.expiries * exposure) {
             world.count("fault: refused after its effect");
             self.troubles.lock().refused = Instant::now() + world.fault_span();
@@ -254,7 +261,11 @@ impl Process {
         self.stall(exposure).await;
         let brief = reply.as_ref().map_or("failed", Brief::brief);
         self.trace(format_args!("  {verb:?} {key}: {brief} after {:?}", sent.elapsed()));
-        if self.runs(exposure).await { reply } else { Err(Failure::Rejected("dead".to_owned())) }
+        if !self.runs(exposure).await {
+            return Err(Failure::Rejected("dead".to_owned()));
+        }
+        *self.date.lock() = date;
+        reply
     }
 
     /// Holds up one request or one reply, while the process runs on.
@@ -362,6 +373,18 @@ impl Bucket for Process {
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
         self.pass(Verb::List, prefix, self.world.bucket.list(prefix, after)).await
+    }
+
+    fn dates_replies(&self) -> bool {
+        self.world.plan.hazards.dates_replies
+    }
+
+    fn date(&self) -> Option<Time> {
+        *self.date.lock()
+    }
+
+    fn location(&self) -> Option<String> {
+        self.world.plan.hazards.has_one_address.then(|| "the store".to_owned())
     }
 }
 

@@ -65,6 +65,11 @@ impl Store {
         xxh3_64(key.as_bytes()).is_multiple_of(3)
     }
 
+    /// Microseconds by which the clock of the node that takes this key is ahead.
+    pub fn clock_error(&self, key: &str) -> i64 {
+        if Self::is_on_node(key) { &self.node_error } else { &self.others_error }.micros()
+    }
+
     fn witness(&self, key: &str, bytes: &[u8]) {
         let digest = &mut self.past().digest;
         *digest = xxh3_64_with_seed(key.as_bytes(), *digest ^ self.env.now().0.cast_unsigned());
@@ -76,8 +81,7 @@ impl Store {
     }
 
     fn wrote(&self, key: &str, first: Bytes) {
-        let error = if Self::is_on_node(key) { &self.node_error } else { &self.others_error };
-        self.misdated.lock().insert(key.to_owned(), error.micros());
+        self.misdated.lock().insert(key.to_owned(), self.clock_error(key));
         let life = Life { first, written: self.env.now(), deleted: None, reborn: false };
         let mut past = self.past();
         let life = past.lives.entry(key.to_owned()).or_insert(life);
