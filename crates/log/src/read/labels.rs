@@ -31,7 +31,7 @@ impl Logs {
         let (objects, key) = (self.objects().clone(), layout::label(T::FOLDER, name));
         // A second copy is wasted if a relay turns up meanwhile.
         let remote = self.remote().filter(|remote| remote.is_present().is_none());
-        let hedging = if remote.is_some() { Hedging::Prompt } else { Hedging::Copies(2) };
+        let hedging = if remote.is_some() { Hedging::Normal } else { Hedging::Copies(2) };
         remote.inspect(|remote| remote.expect());
         let read = on_own_task(async move {
             let _turn = objects.turn_to_read(Instant::now()).await?;

@@ -88,8 +88,10 @@ impl Reader {
         let (patience, slow) = (self.objects.policy().patience, self.objects.usual_read() * 16);
         if self.is_present().is_none() {
             self.search();
-            let roster = self.relays.owner(log.into());
-            timeout(ROSTER_PATIENCE.max(slow).min(patience / 4), roster).await.ok()?;
+            // On a task of its own, or a caller that gave up would have the next begin again.
+            let relays = self.relays.clone();
+            let roster = tokio::spawn(async move { relays.owner(log.into()).await });
+            timeout(ROSTER_PATIENCE.max(slow).min(patience / 4), roster).await.ok()?.ok()?;
         }
         if self.is_present() != Some(true) {
             self.search();
