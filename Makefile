@@ -6,6 +6,7 @@ LIBRARY := lib_native.$(if $(filter Darwin,$(shell uname)),dylib,so)
 BENCH := $(TARGET)/release/ledgerline-bench
 PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/bin/python bench/peers
 WORKLOAD ?= storm
+MAVEN := mvn --quiet --batch-mode --file jvm/pom.xml
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
 SHELL := bash
@@ -18,7 +19,7 @@ SUITES := $(sort $(basename $(notdir $(SUITES:/main.rs=))))
 .PHONY: build wheel check-wheel demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway
-.PHONY: small-core compile packages test-units test-docs test-buckets
+.PHONY: jvm test-jvm small-core compile packages test-units test-docs test-buckets
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
 build:
@@ -34,6 +35,12 @@ wheel: .tools/ready
 ## Installs that wheel, and the last commit by its git URL, outside the checkout, and uses each.
 check-wheel: wheel
 	$(PYTHON) scripts/check-wheel.py dist/ledgerline-*.whl git+file://$(CURDIR)
+
+## The Java library and the connectors in dist/, each with the native library for this machine.
+jvm:
+	cargo build --locked --release -p ledgerline-jni
+	rm -f dist/ledgerline-*.jar
+	$(MAVEN) -Pdist -Dnative=$(TARGET)/release -DskipTests package
 
 ## Half a minute of the main job on a small cluster, which loses a relay and a store node.
 demo:
@@ -77,7 +84,7 @@ bench/peers/.venv/ready: bench/peers/requirements.txt
 ## Runs one stage for each four cores, and prints the output of each when it ends.
 test:
 	$(MAKE) --jobs $$((($(CORES) + 3) / 4)) --output-sync --keep-going --no-print-directory \
-		test-python test-checks lint test-rust
+		test-python test-checks test-jvm lint test-rust
 
 # Clippy has a folder of its own, so that it does not wait for the build.
 lint: .tools/ready small-core
@@ -88,9 +95,9 @@ lint: .tools/ready small-core
 	.tools/bin/ruff check
 	.tools/bin/mypy
 
-## Neither the library nor the benchmark may link a SQL planner.
+## The library, its Java half and the benchmark may not link a SQL planner.
 small-core:
-	crates=$$(cargo tree --locked -p ledgerline -p ledgerline-bench --all-features --edges no-dev --prefix none) \
+	crates=$$(cargo tree --locked -p ledgerline -p ledgerline-bench -p ledgerline-jni --all-features --edges no-dev --prefix none) \
 		&& ! grep -E '^(datafusion|sqlparser)' <<<"$$crates"
 
 test-rust: $(SUITES:%=suite-%) test-units test-docs test-buckets
@@ -114,6 +121,10 @@ test-python test-checks: export OPENBLAS_NUM_THREADS := 1
 test-python: develop engines packages
 	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native
 	time .tools/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal --durations 10
+
+## Lints the Java, and tests it against the debug library. Two runs of Maven must not download at once.
+test-jvm: compile | engines
+	time $(MAVEN) -Dnative=$(TARGET)/debug --fail-at-end spotless:check checkstyle:check test
 
 ## Trino and Iceberg's compatibility kit. Trino needs Java 25.
 test-engines: export JAVA25_HOME ?= $(firstword $(wildcard /usr/lib/jvm/*-25-*))
@@ -203,9 +214,10 @@ format: .tools/ready
 	cargo fmt --all
 	.tools/bin/ruff check --fix-only
 	.tools/bin/ruff format
+	$(MAVEN) spotless:apply
 
 clean:
-	rm -rf .tools .venv bench/peers/.venv target python/ledgerline/_native.abi3.so
+	rm -rf .tools .venv bench/peers/.venv target jvm/target jvm/*/target python/ledgerline/_native.abi3.so
 
 .tools/ready: python/requirements-dev.txt
 	$(PYTHON) -m venv .tools

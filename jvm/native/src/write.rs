@@ -36,7 +36,6 @@ pub enum How {
     Upsert,
     DeleteKeys,
     Apply,
-    Overwrite,
 }
 
 /// Where a write goes.
@@ -93,7 +92,6 @@ fn write(to: To, how: How, rows: Rows, deleted: Option<String>) -> Work {
         How::Upsert => either!(to.upsert(rows)),
         How::DeleteKeys => either!(to.delete_keys(rows)),
         How::Apply => either!(to.apply(rows, deleted.as_deref())),
-        How::Overwrite => either!(to.overwrite(rows, None)),
     }
 }
 

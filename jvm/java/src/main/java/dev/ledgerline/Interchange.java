@@ -1,0 +1,81 @@
+package dev.ledgerline;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.apache.arrow.c.ArrowArray;
+import org.apache.arrow.c.ArrowSchema;
+import org.apache.arrow.c.Data;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.dictionary.DictionaryProvider;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** Schemas and batches, by Arrow's C data interface. The native half gets a struct's address. */
+final class Interchange {
+  /** Holds only structs and schemas, for the length of a call. */
+  private static final BufferAllocator STRUCTS = new RootAllocator();
+
+  private Interchange() {}
+
+  /** Makes a call that reads a schema from the argument with this name. */
+  static JsonNode give(Call call, String name, Schema schema) {
+    try (ArrowSchema struct = ArrowSchema.allocateNew(STRUCTS)) {
+      struct.markReleased();
+      try {
+        Data.exportSchema(STRUCTS, schema, null, struct);
+        return call.with(name, struct.memoryAddress()).run();
+      } finally {
+        struct.release();
+      }
+    }
+  }
+
+  /** Makes a call that copies a batch. */
+  static void give(Call call, VectorSchemaRoot rows, DictionaryProvider dictionaries) {
+    // Buffers can be lent only within the tree of allocators that they came from.
+    List<FieldVector> columns = rows.getFieldVectors();
+    BufferAllocator allocator = columns.isEmpty() ? STRUCTS : columns.get(0).getAllocator();
+    try (ArrowSchema schema = ArrowSchema.allocateNew(allocator);
+        ArrowArray array = ArrowArray.allocateNew(allocator)) {
+      schema.markReleased();
+      array.markReleased();
+      try {
+        Data.exportVectorSchemaRoot(allocator, rows, dictionaries, array, schema);
+        call.with("schema", schema.memoryAddress()).with("array", array.memoryAddress()).run();
+      } finally {
+        array.release();
+        schema.release();
+      }
+    }
+  }
+
+  /** Makes a call that writes a schema, and combines that with its value. */
+  static <T> T take(Call call, BiFunction<Schema, JsonNode, T> combine) {
+    try (ArrowSchema struct = ArrowSchema.allocateNew(STRUCTS)) {
+      struct.markReleased();
+      JsonNode value;
+      try {
+        value = call.with("schema", struct.memoryAddress()).run();
+      } catch (RuntimeException error) {
+        struct.release();
+        throw error;
+      }
+      return combine.apply(Data.importSchema(STRUCTS, struct, null), value);
+    }
+  }
+
+  /** Makes a call that may write a batch, and says whether it did. */
+  static boolean take(Call call, BufferAllocator allocator, VectorSchemaRoot into) {
+    try (ArrowArray array = ArrowArray.allocateNew(allocator)) {
+      array.markReleased();
+      boolean isThere = call.with("array", array.memoryAddress()).run().asBoolean();
+      if (isThere) {
+        Data.importIntoVectorSchemaRoot(allocator, array, into, null);
+      }
+      return isThere;
+    }
+  }
+}

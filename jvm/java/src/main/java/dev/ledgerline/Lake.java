@@ -1,0 +1,121 @@
+package dev.ledgerline;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/**
+ * A handle on a lake. It holds connections and caches, so keep it, and let threads share it.
+ *
+ * <p>Every call waits for its outcome. An interrupt ends it with {@link InterruptedCallException},
+ * or with {@link CommitUnknownException} if its commit has left. After {@link #close}, the lake and
+ * all that came from it throw {@link IllegalStateException}.
+ */
+public final class Lake implements AutoCloseable {
+  final Handle handle;
+  private final String address;
+
+  private Lake(JsonNode opened) {
+    handle = new Handle(opened.get("handle"), null);
+    address = opened.get("address").asText();
+  }
+
+  /** Opens {@code s3://}, {@code gs://}, {@code az://}, {@code memory://} or a folder. */
+  public static Lake open(String uri) {
+    return open(uri, LakeOptions.DEFAULT);
+  }
+
+  /** The same, with options. It makes no request, unless it may have to start the lake. */
+  public static Lake open(String uri, LakeOptions options) {
+    return new Lake(
+        new Call("lake", "open").with("uri", uri).with("options", options.given()).run());
+  }
+
+  /** The same for all handles on this lake, however its URI was spelt. It is for comparing. */
+  public String address() {
+    return address;
+  }
+
+  /** Creates a table with no key, whose version 0 is empty. */
+  public Table createTable(String name, Schema schema) {
+    return createTable(name, schema, TableOptions.DEFAULT);
+  }
+
+  /** Creates a table, whose version 0 is empty. */
+  public Table createTable(String name, Schema schema, TableOptions options) {
+    Call create = call("create_table").with("name", name).with("options", options.given());
+    return new Table(this, Interchange.give(create, "schema", schema).asLong(), name);
+  }
+
+  /** The table that has this name now. The handle stays with it if it is renamed. */
+  public Table table(String name) {
+    return new Table(this, call("table").with("name", name).run().asLong(), name);
+  }
+
+  /** The names of all the tables. */
+  public List<String> tables() {
+    return Values.list(call("tables").run(), JsonNode::asText);
+  }
+
+  /** Renames a table. Its history and its files stay as they are. */
+  public void renameTable(String from, String to) {
+    call("rename_table").with("from", from).with("to", to).run();
+  }
+
+  /** Drops a table. Cleanup removes its files once its retention is over. */
+  public void dropTable(String name) {
+    call("drop_table").with("name", name).run();
+  }
+
+  /** Settles an unknown outcome: the commit if it is saved, or nothing if it never will be. */
+  public Optional<Commit> resolve(String commitId) {
+    return Optional.of(call("resolve").with("id", commitId).run())
+        .filter(JsonNode::isObject)
+        .map(Commit::of);
+  }
+
+  /** Begins a transaction that only other writes of its rows can refuse. Makes no request. */
+  public Transaction transaction() {
+    return transaction(Isolation.WRITE_SERIALIZABLE);
+  }
+
+  /** Begins a transaction. A table's own isolation applies if it is stricter. */
+  public Transaction transaction(Isolation isolation) {
+    return new Transaction(
+        this, new Handle(call("begin").with("isolation", isolation).run(), handle));
+  }
+
+  /** These tables as they are now, with every transaction in all of them or in none. */
+  public Snapshot snapshot(List<String> tables) {
+    return new Snapshot(this, new Call("read", "snapshot").with("names", List.copyOf(tables)));
+  }
+
+  /** The tables that had these names at a time, as they were then. */
+  public Snapshot snapshot(List<String> tables, Instant asOf) {
+    Call call = new Call("read", "snapshot").with("names", List.copyOf(tables));
+    return new Snapshot(this, call.with("as_of", Values.micros(asOf)));
+  }
+
+  /** The snapshot that a pin holds. */
+  public Snapshot pinned(String pin) {
+    return new Snapshot(this, new Call("read", "snapshot").with("pin", requireNonNull(pin, "pin")));
+  }
+
+  /** Waits briefly for background work, and frees the lake and all that came from it. */
+  @Override
+  public void close() {
+    try (handle) {
+      call("close").run();
+    } catch (IllegalStateException | InterruptedCallException expected) {
+      // It was closed before, or this thread is in a hurry. Others will finish that work.
+    }
+  }
+
+  private Call call(String name) {
+    return new Call("lake", name).with("lake", handle);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.ledgerline;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowReader;
+
+/**
+ * Rows to write. Columns are matched by name, and values are cast if nothing is lost.
+ *
+ * <p>A write copies them, so their vectors stay the caller's to fill again and to close.
+ */
+public final class Rows {
+  private final Consumer<Feed> source;
+  private final boolean missingAsNull;
+
+  private Rows(Consumer<Feed> source, boolean missingAsNull) {
+    this.source = source;
+    this.missingAsNull = missingAsNull;
+  }
+
+  /** One batch. */
+  public static Rows of(VectorSchemaRoot batch) {
+    requireNonNull(batch, "batch");
+    return new Rows(feed -> feed.give(batch, null), false);
+  }
+
+  /**
+   * The batches that a reader has left, which may be more than fit in memory. They serve one write.
+   */
+  public static Rows of(ArrowReader reader) {
+    requireNonNull(reader, "reader");
+    var isTaken = new AtomicBoolean();
+    return new Rows(
+        feed -> {
+          if (isTaken.getAndSet(true)) {
+            throw new InvalidInputException("another write has taken this reader's rows");
+          }
+          try {
+            while (reader.loadNextBatch()) {
+              feed.give(reader.getVectorSchemaRoot(), reader);
+            }
+          } catch (IOException error) {
+            throw new UncheckedIOException(error);
+          }
+        },
+        false);
+  }
+
+  /**
+   * Has an upsert make null the columns that these rows leave out. By default they keep their
+   * values.
+   */
+  public Rows missingAsNull() {
+    return new Rows(source, true);
+  }
+
+  /** Hands them to the call that this begins, and gives its result. */
+  JsonNode write(Call begin, Handle lake) {
+    try (var feed = new Feed(begin.with("missing_as_null", missingAsNull), lake)) {
+      source.accept(feed);
+      return feed.finish();
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.ledgerline;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.ipc.ArrowReader;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** Some rows and columns of one version. It may be read any number of times. */
+public final class Scan {
+  private final Handle lake;
+  private final Asked asked;
+
+  record Asked(Handle view, List<String> columns, Where condition) {}
+
+  Scan(Handle lake, Asked asked) {
+    this.lake = lake;
+    this.asked = asked;
+  }
+
+  /** These columns of the same rows, in this order. */
+  public Scan columns(String... names) {
+    return new Scan(lake, new Asked(asked.view, List.of(names), asked.condition));
+  }
+
+  /** Those of its rows that also meet a condition. */
+  public Scan where(Where condition) {
+    requireNonNull(condition, "condition");
+    Where both = asked.condition == null ? condition : Where.and(asked.condition, condition);
+    return new Scan(lake, new Asked(asked.view, asked.columns, both));
+  }
+
+  /**
+   * The schema of its batches. It makes no request, and fails if a column or a constant is wrong.
+   */
+  public Schema schema() {
+    return Interchange.take(call("schema"), (schema, nothing) -> schema);
+  }
+
+  /** How many rows it gives. */
+  public long count() {
+    return call("count").run().asLong();
+  }
+
+  /** Its rows, in bounded memory. Close the reader before its allocator. */
+  public ArrowReader read(BufferAllocator allocator) {
+    return Cursor.open(call("open"), lake, allocator);
+  }
+
+  /**
+   * Cuts it into parts that read about so many bytes of files each. Together they give its rows.
+   */
+  public List<Split> splits(long targetBytes) {
+    return Values.list(
+        call("splits").with("target_bytes", targetBytes).run(),
+        it -> new Split(Values.bytes(it.get("split")), it.get("bytes").asLong()));
+  }
+
+  private Call call(String name) {
+    return new Call("read", name).with("scan", asked);
+  }
+}

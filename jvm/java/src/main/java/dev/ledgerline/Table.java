@@ -1,0 +1,134 @@
+package dev.ledgerline;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** A table, always at its latest version. Every write makes one version. It needs no closing. */
+public final class Table {
+  final TableName table;
+
+  Table(Lake lake, long id, String name) {
+    this(new TableName(lake.handle, id, name, null, null, null));
+  }
+
+  private Table(TableName table) {
+    this.table = table;
+  }
+
+  /** Its identity, which outlives its name. */
+  public long id() {
+    return table.id();
+  }
+
+  /** The name that it was opened by. */
+  public String name() {
+    return table.name();
+  }
+
+  /** Its latest version. */
+  public long version() {
+    return table.call("table", "version").run().asLong();
+  }
+
+  /** Its latest columns. */
+  public Schema schema() {
+    try (TableView view = latest()) {
+      return view.schema();
+    }
+  }
+
+  /** Its last commits, newest first. */
+  public List<HistoryEntry> history(int limit) {
+    return Values.list(table.call("table", "history").with("limit", limit).run(), HistoryEntry::of);
+  }
+
+  /** Its latest version, to read. */
+  public TableView latest() {
+    return TableView.open(table, null, null);
+  }
+
+  /** One of its versions, to read. */
+  public TableView at(long version) {
+    return TableView.open(table, version, null);
+  }
+
+  /** The table that had its name at a time, as it was then. */
+  public TableView at(Instant time) {
+    return TableView.open(table, null, Values.micros(time));
+  }
+
+  /** Adds rows. This reads nothing, and conflicts with no change of rows. */
+  public Commit append(Rows rows) {
+    return Commit.of(table.write("append", rows, null));
+  }
+
+  /** Writes rows in place of those with the same keys. No key may be given twice. */
+  public Commit upsert(Rows rows) {
+    return Commit.of(table.write("upsert", rows, null));
+  }
+
+  /** Deletes the rows with these keys. Columns other than the key's are ignored. */
+  public Commit deleteKeys(Rows keys) {
+    return Commit.of(table.write("delete_keys", keys, null));
+  }
+
+  /**
+   * Upserts rows and deletes keys as one commit. A key's last row wins.
+   *
+   * @param deleted a boolean column beside the table's, which is true in the rows that delete; or
+   *     null
+   */
+  public Commit apply(Rows rows, String deleted) {
+    return Commit.of(table.write("apply", rows, deleted));
+  }
+
+  /** The table with its latest columns, for workers to stage rows for. */
+  public Destination destination() {
+    return new Destination(id(), name(), Values.bytes(table.call("table", "destination").run()));
+  }
+
+  /** Saves staged writes in their order, as one commit. */
+  public Commit commit(List<Staged> staged) {
+    return Commit.of(table.commit(staged));
+  }
+
+  /** A handle whose write is applied exactly once, however often it is made. */
+  public Table once(Token token) {
+    return new Table(table.once(token));
+  }
+
+  /** A handle whose changes by key are refused if any of their keys has changed after a version. */
+  public Table since(long version) {
+    return new Table(table.since(version));
+  }
+
+  /** Where a named writer has got to. */
+  public WriterState writerState(String writer) {
+    return WriterState.of(table.call("table", "writer_state").with("writer", writer).run());
+  }
+
+  /**
+   * Shuts out earlier instances of a named writer. Write with its epoch, and resume after its
+   * sequence.
+   */
+  public WriterState claimWriter(String writer) {
+    return WriterState.of(table.call("table", "claim_writer").with("writer", writer).run());
+  }
+
+  /** A writer's offsets, by source, as {@link TransactionTable#moveOffsets} has left them. */
+  public Map<String, Long> offsets(String writer) {
+    return Values.map(table.call("table", "offsets").with("writer", writer).run(), Values::count);
+  }
+
+  /** Changes its columns or settings, as one commit. No data is rewritten. */
+  public Commit alter(List<Alteration> alterations) {
+    var fields = new ArrayList<Field>();
+    List<Object> edits = alterations.stream().map(it -> it.given(fields)).toList();
+    Call alter = table.call("table", "alter").with("edits", edits);
+    return Commit.of(Interchange.give(alter, "fields", new Schema(fields)));
+  }
+}

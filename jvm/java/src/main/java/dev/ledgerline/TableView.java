@@ -1,0 +1,55 @@
+package dev.ledgerline;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** A table at one version. It never moves. Closing it frees its memory at once, and is optional. */
+public final class TableView implements AutoCloseable {
+  private final Handle lake;
+  private final Handle handle;
+  private final long version;
+  private final Instant timestamp;
+
+  TableView(JsonNode opened, Handle lake) {
+    this.lake = lake;
+    handle = new Handle(opened.get("handle"), lake);
+    version = opened.get("version").asLong();
+    timestamp = Values.time(opened.get("timestamp"));
+  }
+
+  static TableView open(TableName table, Long version, Long asOf) {
+    Call call = table.call("read", "view").with("version", version).with("as_of", asOf);
+    return new TableView(call.run(), table.lake());
+  }
+
+  /** Its version. */
+  public long version() {
+    return version;
+  }
+
+  /** The time of that version. */
+  public Instant timestamp() {
+    return timestamp;
+  }
+
+  /** The columns of that version. */
+  public Schema schema() {
+    return scan().schema();
+  }
+
+  /** The key and the other settings of that version. */
+  public TableOptions settings() {
+    return TableOptions.of(new Call("read", "settings").with("view", handle).run());
+  }
+
+  /** All its rows and columns. Makes no request. */
+  public Scan scan() {
+    return new Scan(lake, new Scan.Asked(handle, null, null));
+  }
+
+  @Override
+  public void close() {
+    handle.close();
+  }
+}
