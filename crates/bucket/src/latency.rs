@@ -50,6 +50,22 @@ impl Latency {
     }
 }
 
+/// Where the times of requests of one size are noted.
+#[derive(Clone, Debug)]
+pub struct Gauge {
+    pub latency: Arc<Latency>,
+    /// What is left out of each sample.
+    pub less: Duration,
+    /// What the rest is divided by.
+    pub units: f64,
+}
+
+impl Gauge {
+    pub fn observe(&self, took: Duration) {
+        self.latency.observe(took.saturating_sub(self.less).div_f64(self.units));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::time::advance;

@@ -5,6 +5,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod address;
+mod budget;
 mod clock;
 #[cfg(feature = "cloud")]
 mod cloud;
@@ -16,6 +17,7 @@ mod limiter;
 mod memory;
 mod objects;
 mod open;
+mod places;
 mod progress;
 mod race;
 mod shared;
@@ -179,6 +181,12 @@ pub enum Failure {
     /// Trying again may work.
     #[error("the bucket did not answer: {0}")]
     Transient(String),
+    /// The store has too much to do, and asks for fewer requests.
+    #[error("the bucket is throttling requests: {0}")]
+    Throttled(String),
+    /// The same of a write, but perhaps only because its key was written less than a second ago.
+    #[error("the bucket is throttling writes: {0}")]
+    TooOften(String),
     /// The store said no, as to wrong credentials. Another node, or a later try, may say yes. Nor
     /// does it prove that a write had no effect: a proxy may have sent it twice.
     #[error("the bucket refused the request: {0}")]

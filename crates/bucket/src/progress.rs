@@ -2,9 +2,11 @@
 //! nor sent again. A copy's transport reports to the [`Progress`] of the task that it runs on.
 #![cfg_attr(not(feature = "cloud"), allow(dead_code, reason = "only a network reports progress"))]
 
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -19,27 +21,47 @@ tokio::task_local! {
     static CURRENT: Arc<Progress>;
 }
 
+/// What the copies of a request share, for as long as its answer is wanted.
+#[derive(Debug, Default)]
+struct Shared {
+    /// Whether two have been under way at once.
+    has_twins: AtomicBool,
+    /// A body, and its digest.
+    digest: OnceLock<(Bytes, [u8; 32])>,
+}
+
 /// One copy of a request.
 #[derive(Debug)]
 pub struct Progress {
-    began: Instant,
     /// None if it is in no race.
-    wanted: Option<Weak<()>>,
+    wanted: Option<Weak<Shared>>,
     /// How long its sender waits for more bytes.
     pub patience: Duration,
     state: Mutex<State>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 struct State {
+    began: Instant,
+    queue: Queue,
     bytes: u64,
     moved: Option<Instant>,
     has_ended: bool,
 }
 
+/// Whether a copy had to wait for a place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Queue {
+    Never,
+    Waiting,
+    Left,
+}
+
 impl Progress {
-    fn new(wanted: Option<Weak<()>>, patience: Duration) -> Arc<Self> {
-        Arc::new(Self { began: Instant::now(), wanted, patience, state: Mutex::default() })
+    fn new(wanted: Option<Weak<Shared>>, patience: Duration) -> Arc<Self> {
+        let (began, queue) = (Instant::now(), Queue::Never);
+        let state = Mutex::new(State { began, queue, bytes: 0, moved: None, has_ended: false });
+        Arc::new(Self { wanted, patience, state })
     }
 
     /// That of the copy which this task is sending.
@@ -54,11 +76,40 @@ impl Progress {
         result
     }
 
+    /// Waits for the copy's place. It begins only then.
+    pub async fn queue<T>(&self, place: impl Future<Output = T>) -> T {
+        self.state.lock().queue = Queue::Waiting;
+        let place = place.await;
+        let mut state = self.state.lock();
+        (state.began, state.queue) = (Instant::now(), Queue::Left);
+        place
+    }
+
+    pub fn has_queued(&self) -> bool {
+        self.state.lock().queue != Queue::Never
+    }
+
+    /// Whether it is wanted, and its request has never had two copies under way.
+    pub fn is_alone(&self) -> bool {
+        self.shared().is_some_and(|shared| !shared.has_twins.load(Relaxed))
+    }
+
+    /// The digest of a body, which is computed once for all the copies that carry it.
+    pub fn digest(&self, body: &Bytes, compute: impl Fn(&[u8]) -> [u8; 32]) -> [u8; 32] {
+        let Some(shared) = self.shared() else { return compute(body) };
+        let (known, digest) = shared.digest.get_or_init(|| (body.clone(), compute(body)));
+        if std::ptr::eq(&known[..], &body[..]) { *digest } else { compute(body) }
+    }
+
+    fn shared(&self) -> Option<Arc<Shared>> {
+        self.wanted.as_ref()?.upgrade()
+    }
+
     /// So many more bytes have come or gone.
     pub fn note(&self, bytes: usize) {
         let (now, mut state) = (Instant::now(), self.state.lock());
         state.bytes += bytes as u64;
-        state.moved = Some(now).filter(|now| *now > self.began + FILLING);
+        state.moved = Some(now).filter(|now| *now > state.began + FILLING);
     }
 
     /// When bytes last moved, if they have.
@@ -74,7 +125,7 @@ impl Progress {
 
 /// All the copies of one request. They are wanted until it is dropped.
 pub struct Transfers {
-    wanted: Arc<()>,
+    wanted: Arc<Shared>,
     patience: Duration,
     /// Those under way, each with how far it had got at the last look.
     copies: Vec<(Arc<Progress>, u64)>,
@@ -87,22 +138,34 @@ pub struct Transfers {
 
 impl Transfers {
     pub fn new(deadline: Instant, patience: Duration) -> Self {
-        let (wanted, copies) = (Arc::new(()), Vec::new());
+        let (wanted, copies) = (Arc::default(), Vec::new());
         Self { wanted, patience, copies, furthest: 0, last_start: deadline }
     }
 
     /// For one more copy.
     pub fn begin(&mut self) -> Arc<Progress> {
         let progress = Progress::new(Some(Arc::downgrade(&self.wanted)), self.patience);
+        let is_twin = self.copies.iter().any(|(copy, _)| !copy.state.lock().has_ended);
+        self.wanted.has_twins.fetch_or(is_twin, Relaxed);
         self.copies.push((progress.clone(), 0));
         progress
+    }
+
+    /// Until when a copy that is under way has waited for a place, if any has had to.
+    pub fn queued_until(&self) -> Option<Instant> {
+        let until = |(copy, _): &(Arc<Progress>, u64)| match *copy.state.lock() {
+            State { has_ended: true, .. } | State { queue: Queue::Never, .. } => None,
+            State { queue: Queue::Waiting, .. } => Some(Instant::now()),
+            State { began, .. } => Some(began),
+        };
+        self.copies.iter().filter_map(until).max()
     }
 
     /// When to give up, unless more bytes move by then.
     pub fn deadline(&mut self) -> Instant {
         let mut deadline = self.last_start;
         self.copies.retain(|(copy, _)| {
-            let State { bytes, moved, has_ended } = *copy.state.lock();
+            let State { bytes, moved, has_ended, .. } = *copy.state.lock();
             if let Some(until) = moved.map(|moved| moved + self.patience) {
                 if bytes > self.furthest.max(STRIDE) {
                     (self.furthest, self.last_start) = (bytes, self.last_start.max(until));
@@ -120,16 +183,16 @@ impl Transfers {
         let mut later = (now >= self.last_start).then_some(deadline);
         let under_way = self.copies.len() as u32;
         for (copy, seen) in &mut self.copies {
-            let State { bytes, moved, .. } = *copy.state.lock();
+            let State { began, bytes, moved, .. } = *copy.state.lock();
             let has_strode = bytes - std::mem::replace(seen, bytes) >= STRIDE;
             if let Some(moved) = moved.filter(|_| has_strode) {
                 // The slower the link, the longer its buffers hide what it carries.
-                let hidden = (moved - copy.began).min(stuck * 8).min(self.patience / 2);
+                let hidden = (moved - began).min(stuck * 8).min(self.patience / 2);
                 later = later.max(Some(moved + stuck.max(hidden)));
             }
             if bytes > LONG && under_way > 1 {
                 // A second long copy has been no quicker, so it is hardly a server that froze.
-                later = later.max(Some(copy.began + stuck * 3u32.pow(under_way)));
+                later = later.max(Some(began + stuck * 3u32.pow(under_way)));
             }
         }
         later.filter(|later| *later > now)

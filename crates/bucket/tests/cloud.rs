@@ -54,13 +54,14 @@ async fn each_reply_is_understood_and_nothing_is_resent() {
         assert!(why.contains(&key[4..]) && !why.contains("secret"), "{why}");
         assert!(why.ends_with("It's so"), "{why}");
     }
-    for key in ["500/InternalError", "503/SlowDown", "429/Busy", "400/RequestTimeout"] {
-        assert!(
-            matches!(bucket.create(key, "x".into()).await, Err(Failure::Transient(_))),
-            "{key}"
-        );
+    let failure = async |key| bucket.create(key, "x".into()).await.unwrap_err();
+    for key in ["500/InternalError", "400/RequestTimeout"] {
+        assert!(matches!(failure(key).await, Failure::Transient(_)), "{key}");
     }
-    assert_eq!(requests.load(Ordering::SeqCst), 11);
+    assert!(matches!(failure("503/SlowDown").await, Failure::Throttled(_)));
+    assert!(matches!(failure("429/Busy").await, Failure::TooOften(_)));
+    assert!(matches!(bucket.get("429/Busy", None).await, Err(Failure::Throttled(_))));
+    assert_eq!(requests.load(Ordering::SeqCst), 12);
 }
 
 /// A forged segment can name any path, and cleanup would hand it to the bucket.

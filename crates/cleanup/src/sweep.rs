@@ -117,7 +117,7 @@ impl<'a> Sweep<'a> {
     pub async fn delete(&mut self, kind: Kind, doomed: Vec<(String, u64)>) -> Result<()> {
         let (keys, lengths): (Vec<_>, Vec<_>) = doomed.into_iter().unzip();
         if !self.options.dry_run {
-            let deletes = keys.chunks(KEYS_PER_DELETE).map(|keys| self.objects.delete(keys));
+            let deletes = keys.chunks(KEYS_PER_DELETE).map(|keys| self.objects.delete_slowly(keys));
             stream::iter(Vec::from_iter(deletes)).buffered(DELETES).try_collect::<()>().await?;
         }
         *match kind {

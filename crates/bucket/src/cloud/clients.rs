@@ -3,45 +3,62 @@
 use std::sync::Arc;
 
 use ledgerline_format::Result;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as S3Key};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as S3Key};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::client::{HttpClient, HttpConnector};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
-use object_store::{ClientConfigKey, RetryConfig};
+use object_store::{ClientConfigKey, ClientOptions, RetryConfig};
+use parking_lot::Mutex;
 use url::Url;
 
-use super::Client;
 use super::heard::{Heard, Listening};
-use super::settings::{invalid, parse, settings};
+use super::pool::Pool;
+use super::s3::S3;
+use super::settings::{Key, invalid, parse, settings};
 use super::transport::Connector;
-use crate::open::{not_a_lake, refuse_credentials};
+use super::{Client, Store};
+use crate::open::{not_a_lake, refuse_credentials, switch};
 
 /// As good as none. A request is given up for its silence, and never for its length.
 const TIMEOUT: &str = "365days";
 
-/// Opening a log takes dozens of connections at once, which the store should soon get back.
+/// S3 closes an idle connection after about 20 s, and a request that met that would fail.
 const IDLE_TIMEOUT: &str = "15s";
+
+/// Makes HTTP clients that share a handle's connections, and remembers the last that it made.
+#[derive(Clone, Debug)]
+struct Connecting(Arc<Listening<Connector>>, Arc<Mutex<Option<HttpClient>>>);
+
+impl HttpConnector for Connecting {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(self.1.lock().insert(self.0.connect(options)?).clone())
+    }
+}
 
 /// One client for each endpoint, and at least one.
 pub fn build(
     url: &Url,
     options: &[(String, String)],
     heard: &Heard,
-) -> Result<Vec<Arc<dyn Client>>> {
+    pool: &Arc<Pool>,
+) -> Result<Vec<Client>> {
+    let http = Connecting(Listening(Connector(pool.clone()), heard.clone()).into(), Arc::default());
+    let only = |store| Ok(vec![Client { store, s3: None }]);
     match url.scheme() {
         _ if !url.has_host() => Err(not_a_lake(url.as_str(), "it names no bucket")),
-        "s3" | "s3a" => s3(url, options, heard),
-        "gs" => Ok(vec![google(url, options, heard)?]),
-        "az" | "abfs" | "abfss" => Ok(vec![azure(url, options, heard)?]),
+        "s3" | "s3a" => s3(url, options, &http),
+        "gs" => only(google(url, options, &http)?),
+        "az" | "abfs" | "abfss" => only(azure(url, options, &http)?),
         _ => Err(not_a_lake(url.as_str(), "use s3://, gs://, az://, memory:// or a folder")),
     }
 }
 
 /// The three builders have the same methods, but no common trait.
 macro_rules! configured {
-    ($builder:ident, $key:ident, $url:expr, $options:expr, $heard:expr) => {{
+    ($builder:ident, $key:ident, $url:expr, $options:expr, $http:expr) => {{
         let builder = $builder::new()
             .with_url($url.as_str())
-            .with_http_connector(Listening(Connector, $heard.clone()))
+            .with_http_connector($http.clone())
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         let ours = [("timeout", TIMEOUT), ("pool_idle_timeout", IDLE_TIMEOUT)];
         let ours = ours.map(|(key, value)| (key.to_owned(), value.to_owned()));
@@ -51,8 +68,16 @@ macro_rules! configured {
     }};
 }
 
-fn s3(url: &Url, options: &[(String, String)], heard: &Heard) -> Result<Vec<Arc<dyn Client>>> {
-    let mut builder = configured!(AmazonS3Builder, S3Key, url, options, heard);
+fn s3(url: &Url, options: &[(String, String)], http: &Connecting) -> Result<Vec<Client>> {
+    let mut builder = configured!(AmazonS3Builder, S3Key, url, options, http);
+    let is_plain = settings::<S3Key>(options)?.iter().all(|(key, _)| leaves_requests_plain(key));
+    let build = |builder: AmazonS3Builder, endpoint: Option<&str>| {
+        let store = builder.clone().build().map_err(invalid)?;
+        // The client for the bucket itself is made last, after those for credentials.
+        let http = http.1.lock().take().filter(|_| is_plain);
+        let s3 = http.and_then(|http| own_client(http, url, &builder, endpoint, &store));
+        Ok((store.credentials().clone(), Client { store: Box::new(store), s3 }))
+    };
     let given = parse::<S3Key>(options)?.into_iter().find_map(|(key, value)| {
         matches!(key, S3Key::Endpoint | S3Key::S3Endpoint).then_some(value)
     });
@@ -60,15 +85,46 @@ fn s3(url: &Url, options: &[(String, String)], heard: &Heard) -> Result<Vec<Arc<
         .or_else(|| builder.get_config_value(&S3Key::S3Endpoint))
         .or_else(|| builder.get_config_value(&S3Key::Endpoint));
     let Some(endpoints) = endpoints.filter(|endpoints| !endpoints.is_empty()) else {
-        return Ok(vec![Arc::new(builder.build().map_err(invalid)?)]);
+        return build(builder, None).map(|(_, client)| vec![client]);
     };
-    let mut clients: Vec<Arc<dyn Client>> = Vec::new();
+    let mut clients = Vec::new();
     for endpoint in endpoints.split(',').map(str::trim) {
-        let client = at_endpoint(builder.clone(), endpoint)?.build().map_err(invalid)?;
-        builder = builder.with_credentials(client.credentials().clone());
-        clients.push(Arc::new(client));
+        let (credentials, client) = build(at_endpoint(builder.clone(), endpoint)?, Some(endpoint))?;
+        builder = builder.with_credentials(credentials);
+        clients.push(client);
     }
     Ok(clients)
+}
+
+/// Any other setting, such as one for encryption, leaves gets and puts to `object_store`.
+fn leaves_requests_plain(key: &S3Key) -> bool {
+    use S3Key::*;
+    match key {
+        Client(key) => *key != ClientConfigKey::DefaultContentType,
+        Region | DefaultRegion | Endpoint | S3Endpoint | VirtualHostedStyleRequest => true,
+        SkipSignature | RoleSessionName | StsEndpoint | MetadataEndpoint | ImdsV1Fallback => true,
+        key => key.is_credential(),
+    }
+}
+
+fn own_client(
+    http: HttpClient,
+    url: &Url,
+    builder: &AmazonS3Builder,
+    endpoint: Option<&str>,
+    store: &AmazonS3,
+) -> Option<S3> {
+    let is_set = |key| switch(&builder.get_config_value(&key)?);
+    let region = builder.get_config_value(&S3Key::Region).unwrap_or("us-east-1".to_owned());
+    let name = url.host_str()?;
+    let bucket = match (endpoint, is_set(S3Key::VirtualHostedStyleRequest)?) {
+        (Some(endpoint), true) => endpoint.to_owned(),
+        (Some(endpoint), false) => format!("{}/{name}", endpoint.trim_end_matches('/')),
+        (None, true) => format!("https://{name}.s3.{region}.amazonaws.com"),
+        (None, false) => format!("https://s3.{region}.amazonaws.com/{name}"),
+    };
+    let credentials = (!is_set(S3Key::SkipSignature)?).then(|| store.credentials().clone());
+    Some(S3::new(http, &bucket.parse().ok()?, region, credentials))
 }
 
 fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder> {
@@ -88,12 +144,12 @@ fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Build
     }
 }
 
-fn google(url: &Url, options: &[(String, String)], heard: &Heard) -> Result<Arc<dyn Client>> {
-    let builder = configured!(GoogleCloudStorageBuilder, GoogleConfigKey, url, options, heard);
-    Ok(Arc::new(builder.build().map_err(invalid)?))
+fn google(url: &Url, options: &[(String, String)], http: &Connecting) -> Result<Box<dyn Store>> {
+    let builder = configured!(GoogleCloudStorageBuilder, GoogleConfigKey, url, options, http);
+    Ok(Box::new(builder.build().map_err(invalid)?))
 }
 
-fn azure(url: &Url, options: &[(String, String)], heard: &Heard) -> Result<Arc<dyn Client>> {
-    let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, options, heard);
-    Ok(Arc::new(builder.build().map_err(invalid)?))
+fn azure(url: &Url, options: &[(String, String)], http: &Connecting) -> Result<Box<dyn Store>> {
+    let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, options, http);
+    Ok(Box::new(builder.build().map_err(invalid)?))
 }

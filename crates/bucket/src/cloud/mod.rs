@@ -1,12 +1,17 @@
 //! S3, Google Cloud Storage and Azure, through `object_store` with its own retries turned off.
 
+mod bodies;
 mod clients;
-mod draining;
+mod connection;
+mod dial;
 mod endpoints;
+mod general;
 mod heard;
 mod minio;
+mod pool;
 mod proof;
 mod raw_keys;
+mod s3;
 mod settings;
 mod transport;
 mod triage;
@@ -29,6 +34,7 @@ use url::Url;
 use crate::{Bucket, Creation, Env, Failure, ListStep, Listed, Object, Undeleted, is_plain_key};
 use endpoints::Endpoints;
 use heard::Heard;
+use pool::Pool;
 use triage::{AnObject, Deletion, deletion, failure, is_missing, is_past_the_end, turned_away};
 
 /// One request carries about 80 MB a second, so anything larger than two parts goes in parts.
@@ -36,29 +42,57 @@ const PART_BYTES: usize = 8 << 20;
 const MOST_PARTS: usize = 10_000;
 const PARTS_AT_ONCE: usize = 16;
 
+const NO_OBJECT: &str = "the reply is a page, and no object of the store";
+
 /// `url` names the bucket. `root` is the lake's prefix, which is empty or ends in a slash.
 pub fn open(
     url: &Url,
     root: String,
     options: &[(String, String)],
 ) -> ledgerline_format::Result<Arc<dyn Bucket>> {
-    let (mut options, heard) = (options.to_vec(), Heard::default());
+    let (mut options, heard, pool) = (options.to_vec(), Heard::default(), Pool::new());
     let trusts_minio = minio::take_trust(&mut options)?;
-    let endpoints = Endpoints::new(clients::build(url, &options, &heard)?, Env::system().random());
+    let clients = clients::build(url, &options, &heard, &pool)?;
+    let endpoints = Endpoints::new(clients, Env::system().random());
     let location = settings::location(url, &root, &options)?;
-    Ok(Arc::new(Cloud { location, root, endpoints, heard, trusts_minio }))
+    Ok(Arc::new(Cloud { location, root, endpoints, pool, heard, trusts_minio }))
 }
 
 /// A provider's client.
-trait Client: ObjectStore + PaginatedListStore {}
+trait Store: ObjectStore + PaginatedListStore {}
 
-impl<T: ObjectStore + PaginatedListStore> Client for T {}
+impl<T: ObjectStore + PaginatedListStore> Store for T {}
+
+/// The way to one endpoint.
+struct Client {
+    store: Box<dyn Store>,
+    /// Takes the gets and puts, if it can.
+    s3: Option<s3::S3>,
+}
+
+impl Client {
+    /// Also gives the length of the whole object.
+    async fn get(&self, path: &Path, range: Option<Range<u64>>) -> Result<(Object, u64), Error> {
+        match &self.s3 {
+            Some(s3) => s3.get(path, range).await,
+            None => Box::pin(fetch(&*self.store, path, range)).await,
+        }
+    }
+
+    async fn put(&self, path: &Path, bytes: Bytes, mode: PutMode) -> Result<(), Error> {
+        match &self.s3 {
+            Some(s3) => s3.put(path, bytes, mode == PutMode::Create).await,
+            None => self.store.put_opts(path, bytes.into(), mode.into()).await.map(drop),
+        }
+    }
+}
 
 struct Cloud {
     location: String,
     /// Empty, or ends in a slash.
     root: String,
-    endpoints: Endpoints<Arc<dyn Client>>,
+    endpoints: Endpoints<Client>,
+    pool: Arc<Pool>,
     heard: Heard,
     trusts_minio: bool,
 }
@@ -92,8 +126,10 @@ impl Bucket for Cloud {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
-        let (path, store) = (self.path(key)?, self.endpoints.choose(key));
-        let found = match read(&**store, &path, range).await {
+        let bytes = range.as_ref().map_or(0, |range| range.end.saturating_sub(range.start));
+        let (path, _turn) = (self.path(key)?, self.pool.turn(bytes).await);
+        let store = self.endpoints.choose(key);
+        let found = match read(&store, &path, range).await {
             Err(error) if is_missing(&error) => Ok(None),
             found => found.map(Some),
         };
@@ -101,22 +137,24 @@ impl Bucket for Cloud {
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
-        let (path, store) = (self.path(key)?, self.endpoints.choose(key));
-        let creation = match store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
-            Ok(_) => Ok(Creation::Created),
+        let (path, _turn) = (self.path(key)?, self.pool.turn(bytes.len() as u64).await);
+        let store = self.endpoints.choose(key);
+        let creation = match store.put(&path, bytes, PutMode::Create).await {
+            Ok(()) => Ok(Creation::Created),
             Err(error) => turned_away(&error).ok_or_else(|| failure(error)),
         };
         store.finish(creation)
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
-        let path = self.path(key)?;
+        let (path, _turn) = (self.path(key)?, self.pool.turn(bytes.len() as u64).await);
         if bytes.len() > 2 * PART_BYTES {
             let store = self.endpoints.choose_idlest(key);
-            return store.finish(write_in_parts(&**store, &path, bytes).await.map_err(failure));
+            let written = Box::pin(write_in_parts(&*store.store, &path, bytes)).await;
+            return store.finish(written.map_err(failure));
         }
         let store = self.endpoints.choose(key);
-        store.finish(store.put(&path, bytes.into()).await.map(drop).map_err(failure))
+        store.finish(store.put(&path, bytes, PutMode::Overwrite).await.map_err(failure))
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
@@ -127,8 +165,9 @@ impl Bucket for Cloud {
         let Some(first) = keys.first() else { return Ok(()) };
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>();
         let paths = paths.map_err(|why| Undeleted { keys: keys.to_vec(), why })?;
+        let _turn = self.pool.turn(0).await;
         let store = self.endpoints.choose(first);
-        let mut results = store.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let mut results = store.store.delete_stream(stream::iter(paths).map(Ok).boxed());
         let (mut gone, mut failures) = (BTreeSet::new(), Vec::new());
         while let Some(result) = results.next().await {
             match result.map(String::from) {
@@ -171,8 +210,9 @@ impl Bucket for Cloud {
         let folder = Some([&self.root, prefix].concat()).filter(|folder| !folder.is_empty());
         let offset = after.map(|key| [&self.root, key].concat());
         let options = PaginatedListOptions { offset, page_token, ..Default::default() };
+        let _turn = self.pool.turn(0).await;
         let store = self.endpoints.choose(prefix);
-        let page = store.list_paginated(folder.as_deref(), options).await;
+        let page = store.store.list_paginated(folder.as_deref(), options).await;
         let page = store.finish(page.map_err(failure))?;
         let mut listed: Vec<Listed> = Vec::new();
         for object in page.result.objects {
@@ -202,18 +242,18 @@ impl std::fmt::Debug for Cloud {
     }
 }
 
-async fn read(store: &dyn Client, path: &Path, range: Option<Range<u64>>) -> Result<Object, Error> {
-    let Some(range) = range else { return Ok(fetch(store, path, None).await?.0) };
+async fn read(store: &Client, path: &Path, range: Option<Range<u64>>) -> Result<Object, Error> {
+    let Some(range) = range else { return Ok(store.get(path, None).await?.0) };
     // HTTP has no empty range, and no answer but an error to one that starts past the end.
     if !range.is_empty() {
-        match fetch(store, path, Some(range.clone())).await {
+        match store.get(path, Some(range.clone())).await {
             Err(error) if is_past_the_end(&error) => {}
             found => return found.map(|(object, _)| object),
         }
     }
     // Not a HEAD, whose 404 has no body and so may be anybody's.
-    let (object, length) = match fetch(store, path, Some(0..1)).await {
-        Err(error) if is_past_the_end(&error) => fetch(store, path, None).await?,
+    let (object, length) = match store.get(path, Some(0..1)).await {
+        Err(error) if is_past_the_end(&error) => store.get(path, None).await?,
         found => found?,
     };
     if range.start < range.end.min(length) {
@@ -222,15 +262,14 @@ async fn read(store: &dyn Client, path: &Path, range: Option<Range<u64>>) -> Res
     Ok(Object { bytes: Bytes::new(), ..object })
 }
 
-/// Also gives the length of the whole object.
 async fn fetch(
-    store: &dyn Client,
+    store: &dyn Store,
     path: &Path,
     range: Option<Range<u64>>,
 ) -> Result<(Object, u64), Error> {
     let found = store.get_opts(path, GetOptions::new().with_range(range)).await?;
     if found.extensions.get::<AnObject>().is_none() {
-        return Err(unproven("the reply is a page, and no object of the store"));
+        return Err(unproven(NO_OBJECT));
     }
     let (modified, length, sent) = (time(&found.meta), found.meta.size, found.range.clone());
     let bytes = found.bytes().await?;
@@ -244,7 +283,7 @@ fn unproven(why: &'static str) -> Error {
     Error::Generic { store: "bucket", source: why.into() }
 }
 
-async fn write_in_parts(store: &dyn Client, path: &Path, bytes: Bytes) -> Result<(), Error> {
+async fn write_in_parts(store: &dyn Store, path: &Path, bytes: Bytes) -> Result<(), Error> {
     let mut upload = store.put_multipart(path).await?;
     let parts: Vec<_> = bytes
         .chunks(PART_BYTES.max(bytes.len().div_ceil(MOST_PARTS)))

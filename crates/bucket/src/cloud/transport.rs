@@ -3,206 +3,154 @@
 //! No redirect is followed, since whatever it leads to is not the bucket that was asked.
 
 use std::error::Error;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
-use futures::{TryStreamExt, stream};
-use http::header::CONTENT_LENGTH;
+use bytes::Bytes;
+use http::header::{CONTENT_LENGTH, HOST, USER_AGENT};
 use http::response::Parts;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
-};
+use http::uri::Scheme;
+use http::{HeaderValue, Uri};
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest};
 use object_store::{ClientConfigKey as Key, ClientOptions};
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Body, Certificate, Client, NoProxy, Proxy, redirect};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
-use super::draining;
+use super::bodies::{UNWANTED, Upload};
+use super::dial::{Dialer, Names};
+use super::general;
+use super::pool::Pool;
 use super::triage::Triage;
 use crate::Env;
 use crate::open::switch;
-use crate::progress::{LONG, Progress};
+use crate::progress::Progress;
 
 /// A request that moves no byte for this long is dropped, unless its sender is more patient still.
 const SILENCE: Duration = Duration::from_secs(120);
-/// A long upload is handed to its socket in pieces of this size, to see how fast they go.
-const PIECE: usize = 64 << 10;
-/// The most memory that is set aside on the word of a header.
-const MOST_RESERVED: u64 = 256 << 20;
+/// One that nobody waits for keeps its connection for no longer than this.
+const ABANDONED: Duration = Duration::from_secs(3);
+const FOREVER: Duration = Duration::from_hours(365 * 24);
 
-type Fallible<T> = Result<T, Box<dyn Error + Send + Sync>>;
+pub type Fallible<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 /// Makes a [`Transport`], with its replies passing through [`Triage`].
 #[derive(Debug)]
-pub struct Connector;
+pub struct Connector(pub Arc<Pool>);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let failed = |source| object_store::Error::Generic { store: "HTTP client", source };
-        Ok(HttpClient::new(Triage(Transport(client(options).map_err(failed)?))))
+        Ok(HttpClient::new(Triage(Transport::new(self.0.clone(), options).map_err(failed)?)))
     }
 }
 
-#[derive(Debug)]
-pub struct Transport(Client);
+pub struct Transport {
+    options: ClientOptions,
+    pool: Arc<Pool>,
+    dialer: Dialer,
+    agent: HeaderValue,
+    allows_http: bool,
+    /// For how long an idle connection is kept, and how many are.
+    keeping: (Duration, usize),
+    is_always_general: bool,
+    general: OnceLock<reqwest::Client>,
+}
 
 impl Transport {
+    fn new(pool: Arc<Pool>, options: &ClientOptions) -> Fallible<Self> {
+        let text = |key| options.get_config_value(&key);
+        let span = |key| span(options, key).map(|span| span.unwrap_or(FOREVER));
+        let names = Names::new(is_set(options, Key::RandomizeAddresses)?.then(Env::system));
+        let is_always_general = general::is_needed(options)?;
+        let trusts_system = !is_always_general && !is_set(options, Key::NoSystemCertificates)?;
+        let agent = concat!("ledgerline/", env!("CARGO_PKG_VERSION"));
+        let most_idle = text(Key::PoolMaxIdlePerHost).map_or(Ok(usize::MAX), |it| it.parse())?;
+        let transport = Self {
+            options: options.clone(),
+            pool,
+            dialer: Dialer::new(names, trusts_system, span(Key::ConnectTimeout)?)?,
+            agent: text(Key::UserAgent).as_deref().unwrap_or(agent).parse()?,
+            allows_http: is_set(options, Key::AllowHttp)?,
+            keeping: (span(Key::PoolIdleTimeout)?, most_idle),
+            is_always_general,
+            general: OnceLock::new(),
+        };
+        if is_always_general {
+            transport.general()?;
+        }
+        Ok(transport)
+    }
+
     /// The whole reply to a request.
     pub async fn send(&self, request: HttpRequest) -> Result<(Parts, Bytes), HttpError> {
         let (began, progress) = (Instant::now(), Progress::current());
-        let quiet_until = || {
-            progress.moved().map_or(began, |moved| moved.max(began))
-                + SILENCE.max(progress.patience)
-        };
         let silence = async {
-            while Instant::now() < quiet_until() {
-                sleep_until(quiet_until()).await;
+            loop {
+                sleep(ABANDONED).await;
+                let quiet = progress.moved().map_or(began, |moved| moved.max(began)).elapsed();
+                if !progress.is_wanted() {
+                    return UNWANTED;
+                } else if quiet >= SILENCE.max(progress.patience) {
+                    return "timed out";
+                }
             }
         };
         let reply = tokio::select! {
             biased;
             reply = self.exchange(request, &progress) => reply,
-            () = silence => Err("timed out".into()),
+            why = silence => Err(why.into()),
         };
-        // A URL may hold a signature.
-        let error = |error: Box<dyn Error + Send + Sync>| match error.downcast::<reqwest::Error>() {
-            Ok(error) => HttpError::new(HttpErrorKind::Unknown, error.without_url()),
-            Err(error) => HttpError::new_boxed(HttpErrorKind::Unknown, error),
-        };
-        reply.map_err(error)
+        reply.map_err(|error| HttpError::new_boxed(HttpErrorKind::Unknown, error))
     }
 
     async fn exchange(
         &self,
-        request: HttpRequest,
+        mut request: HttpRequest,
         progress: &Arc<Progress>,
     ) -> Fallible<(Parts, Bytes)> {
-        let (head, body) = request.into_parts();
-        let mut request = reqwest::Request::new(head.method, head.uri.to_string().parse()?);
-        *request.headers_mut() = head.headers;
-        if body.content_length() > 0 {
-            request.headers_mut().insert(CONTENT_LENGTH, body.content_length().into());
+        if !self.allows_http && request.uri().scheme() != Some(&Scheme::HTTPS) {
+            return Err("an address with http:// needs the option allow_http".into());
         }
-        let (is_in_pieces, handed) = (body.content_length() > PIECE, Arc::default());
-        let port = request.url().port_or_known_default().unwrap_or_default();
-        *request.body_mut() = Some(upload(body, progress.clone(), Arc::clone(&handed)).await?);
-        let reply = tokio::select! {
-            biased;
-            reply = self.0.execute(request) => reply?,
-            never = draining::watch(port, &handed, progress), if is_in_pieces => never,
+        let (origin, length) = (self.pool.origin(request.uri())?, request.body().content_length());
+        if length > 0 {
+            request.headers_mut().insert(CONTENT_LENGTH, length.into());
+        }
+        request.headers_mut().entry(USER_AGENT).or_insert_with(|| self.agent.clone());
+        let mut request = request.map(|body| Upload::new(body, progress.clone()));
+        if self.is_always_general || origin.is_proxied {
+            return Box::pin(general::exchange(self.general()?, request, progress)).await;
+        }
+        request.headers_mut().insert(HOST, origin.host.clone());
+        let target = request.uri().path_and_query().filter(|target| *target != "/");
+        *request.uri_mut() = target.cloned().map(Uri::from).unwrap_or_default();
+        let mut connection = match origin.take() {
+            Some(connection) => connection,
+            None => self.dialer.dial(&origin.uri).await?,
         };
-        let (head, body) = http::Response::from(reply).into_parts();
+        let reply = connection.exchange(request, progress).await?;
+        self.pool.keep(&origin, connection, self.keeping);
+        Ok(reply)
+    }
 
-        let mut reply = reqwest::Response::from(http::Response::new(body));
-        let length = reply.content_length().unwrap_or_default();
-        let mut bytes = BytesMut::with_capacity(length.min(MOST_RESERVED) as usize);
-        while let Some(chunk) = reply.chunk().await? {
-            bytes.extend_from_slice(&chunk);
-            progress.note(chunk.len());
-            if length.max(bytes.len() as u64) > LONG && !progress.is_wanted() {
-                return Err(UNWANTED.into());
-            }
+    fn general(&self) -> Fallible<&reqwest::Client> {
+        if let Some(client) = self.general.get() {
+            return Ok(client);
         }
-        Ok((head, bytes.freeze()))
+        let client = general::client(&self.options, self.dialer.names.clone())?;
+        Ok(self.general.get_or_init(|| client))
     }
 }
 
-const UNWANTED: &str = "nobody waits for it any more";
-
-async fn upload(
-    body: HttpRequestBody,
-    progress: Arc<Progress>,
-    handed: Arc<AtomicUsize>,
-) -> Fallible<Body> {
-    if let Some(bytes) = body.as_bytes() {
-        return Ok(bytes.clone().into());
+impl std::fmt::Debug for Transport {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Transport").finish_non_exhaustive()
     }
-    let length = body.content_length();
-    let body = reqwest::Response::from(http::Response::new(Body::wrap(body)));
-    let frames: Vec<Bytes> = body.bytes_stream().try_collect().await?;
-    if length <= PIECE {
-        return Ok(frames.concat().into());
-    }
-    let is_long = length as u64 > LONG;
-    let pieces = frames.iter().flat_map(|frame| frame.chunks(PIECE).map(|it| frame.slice_ref(it)));
-    let hand_over = move |piece: Bytes| {
-        progress.note(piece.len());
-        handed.fetch_add(piece.len(), Ordering::Relaxed);
-        if is_long && !progress.is_wanted() { Err(UNWANTED) } else { Ok(piece) }
-    };
-    Ok(Body::wrap_stream(stream::iter(Vec::from_iter(pieces).into_iter().map(hand_over))))
 }
 
-/// A client that goes by each of `object_store`'s options.
-fn client(options: &ClientOptions) -> Fallible<Client> {
-    let text = |key| options.get_config_value(&key);
-    let span = |key| text(key).map(|text| humantime::parse_duration(&text)).transpose();
-    let is_set = |key: Key| {
-        switch(&text(key).unwrap_or_default())
-            .ok_or_else(|| format!("{} must be true or false", key.as_ref()))
-    };
-    let agent = concat!("ledgerline/", env!("CARGO_PKG_VERSION"));
-    let mut builder = Client::builder()
-        .redirect(redirect::Policy::none())
-        .user_agent(text(Key::UserAgent).unwrap_or(agent.to_owned()))
-        .https_only(!is_set(Key::AllowHttp)?)
-        .tls_danger_accept_invalid_certs(is_set(Key::AllowInvalidCertificates)?)
-        .pool_idle_timeout(span(Key::PoolIdleTimeout)?)
-        .http2_keep_alive_interval(span(Key::Http2KeepAliveInterval)?)
-        .http2_keep_alive_while_idle(is_set(Key::Http2KeepAliveWhileIdle)?)
-        .http2_max_frame_size(text(Key::Http2MaxFrameSize).map(|it| it.parse::<u32>()).transpose()?)
-        // An object's bytes are wanted as they are stored.
-        .no_gzip()
-        .no_brotli()
-        .no_zstd()
-        .no_deflate();
-    type Setter = fn(reqwest::ClientBuilder, Duration) -> reqwest::ClientBuilder;
-    let spans: [(Key, Setter); 4] = [
-        (Key::Timeout, reqwest::ClientBuilder::timeout),
-        (Key::ConnectTimeout, reqwest::ClientBuilder::connect_timeout),
-        (Key::ReadTimeout, reqwest::ClientBuilder::read_timeout),
-        (Key::Http2KeepAliveTimeout, reqwest::ClientBuilder::http2_keep_alive_timeout),
-    ];
-    for (key, set) in spans {
-        builder = span(key)?.into_iter().fold(builder, set);
-    }
-    if let Some(most) = text(Key::PoolMaxIdlePerHost) {
-        builder = builder.pool_max_idle_per_host(most.parse()?);
-    }
-    let mut certificates = Vec::new();
-    if let Some(url) = text(Key::ProxyUrl) {
-        let excluded = text(Key::ProxyExcludes).and_then(|list| NoProxy::from_string(&list));
-        builder = builder.proxy(Proxy::all(url)?.no_proxy(excluded));
-        let pem = text(Key::ProxyCaCertificate);
-        certificates.extend(pem.map(|pem| Certificate::from_pem(pem.as_bytes())).transpose()?);
-    }
-    builder = match is_set(Key::NoSystemCertificates)? {
-        true => builder.tls_certs_only(certificates),
-        false => builder.tls_certs_merge(certificates),
-    };
-    if is_set(Key::Http2Only)? {
-        builder = builder.http2_prior_knowledge();
-    } else if is_set(Key::Http1Only)? {
-        builder = builder.http1_only();
-    }
-    if is_set(Key::RandomizeAddresses)? {
-        builder = builder.dns_resolver(Arc::new(Spread(Env::system())));
-    }
-    Ok(builder.build()?)
+pub fn span(options: &ClientOptions, key: Key) -> Fallible<Option<Duration>> {
+    Ok(options.get_config_value(&key).map(|text| humantime::parse_duration(&text)).transpose()?)
 }
 
-/// Spreads connections over all the addresses of a store's name.
-struct Spread(Env);
-
-impl Resolve for Spread {
-    fn resolve(&self, name: Name) -> Resolving {
-        let env = self.0.clone();
-        Box::pin(async move {
-            let mut addresses = Vec::from_iter(tokio::net::lookup_host((name.as_str(), 0)).await?);
-            addresses.sort_by_cached_key(|_| env.random());
-            Ok(Box::new(addresses.into_iter()) as Addrs)
-        })
-    }
+pub fn is_set(options: &ClientOptions, key: Key) -> Fallible<bool> {
+    let value = switch(&options.get_config_value(&key).unwrap_or_default());
+    Ok(value.ok_or_else(|| format!("{} must be true or false", key.as_ref()))?)
 }

@@ -27,16 +27,11 @@ const KEY_REFUSED: [&str; 10] = [
     "403",
     "409",
 ];
-/// Errors that come with a 4xx status, although the same request may work next time.
-const PASSING: [&str; 7] = [
-    "BadDigest",
-    "IncompleteBody",
-    "NoSuchUpload",
-    "RequestTimeout",
-    "SlowDown",
-    "Throttling",
-    "XAmzContentSHA256Mismatch",
-];
+/// How stores ask for fewer requests, whatever the status. A batch of Azure's or Google's gives only that.
+const THROTTLING: [&str; 5] = ["SlowDown", "Throttling", "ServerBusy", "429", "503"];
+/// Other errors that come with a 4xx status, although the same request may work next time.
+const PASSING: [&str; 5] =
+    ["BadDigest", "IncompleteBody", "NoSuchUpload", "RequestTimeout", "XAmzContentSHA256Mismatch"];
 
 /// Comes with a reply that may be taken for an object. It is left to the reader to ask for, since
 /// credentials are got with the same client.
@@ -90,9 +85,22 @@ struct BadReply {
 }
 
 impl BadReply {
+    fn failure(&self) -> Failure {
+        let is_throttling =
+            [self.status.as_str(), &self.code].iter().any(|it| THROTTLING.contains(it));
+        match self.status {
+            StatusCode::TOO_MANY_REQUESTS if self.asked == Asked::Put => {
+                Failure::TooOften(self.to_string())
+            }
+            _ if is_throttling => Failure::Throttled(self.to_string()),
+            _ if self.is_final() => Failure::Rejected(self.to_string()),
+            _ => Failure::Transient(self.to_string()),
+        }
+    }
+
     fn is_final(&self) -> bool {
         match self.status.as_u16() {
-            408 | 409 | 412 | 416 | 425 | 429 | 499 => false,
+            408 | 409 | 412 | 416 | 425 | 499 => false,
             // This is how a gateway says that it has no way to the store for now.
             300..=399 | 404 if self.code.is_empty() => false,
             300..=499 | 501 => !PASSING.contains(&self.code.as_str()),
@@ -156,28 +164,25 @@ pub enum Deletion {
 pub fn deletion(error: &object_store::Error) -> Option<Deletion> {
     use object_store::Error::{PermissionDenied, Unauthenticated};
     let text = error.to_string();
-    let is_refused = match error {
+    let failure = match error {
         _ if bad_reply(error).is_some() => return is_missing(error).then_some(Deletion::Needless),
-        PermissionDenied { .. } | Unauthenticated { .. } => true,
-        _ if text.contains("Bulk delete failed for ") => false,
+        PermissionDenied { .. } | Unauthenticated { .. } => Failure::Rejected,
+        _ if text.contains("Bulk delete failed for ") => Failure::Transient,
         _ => match text.strip_suffix(')')?.rsplit_once("(code: ")?.1 {
             code if MISSING_KEY.contains(&code) => return Some(Deletion::Needless),
-            code => KEY_REFUSED.contains(&code),
+            code if KEY_REFUSED.contains(&code) => Failure::Rejected,
+            code if THROTTLING.contains(&code) => Failure::Throttled,
+            _ => Failure::Transient,
         },
     };
-    Some(Deletion::Failed(if is_refused {
-        Failure::Rejected(text)
-    } else {
-        Failure::Transient(text)
-    }))
+    Some(Deletion::Failed(failure(text)))
 }
 
 /// Whatever is not a clear refusal counts as passing, since the request may have had its effect.
 pub fn failure(error: object_store::Error) -> Failure {
     use object_store::Error::{NotFound, NotImplemented};
     match bad_reply(&error) {
-        Some(reply) if reply.is_final() => Failure::Rejected(reply.to_string()),
-        Some(reply) => Failure::Transient(reply.to_string()),
+        Some(reply) => reply.failure(),
         None if matches!(error, NotFound { .. } | NotImplemented { .. }) => {
             Failure::Rejected(error.to_string())
         }

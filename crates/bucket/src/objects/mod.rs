@@ -1,5 +1,7 @@
 //! A bucket as the rest of the code uses it: patient, hedged, and with the store's clock.
 
+mod claiming;
+mod planning;
 mod prepare;
 mod presence;
 mod waiting;
@@ -8,34 +10,31 @@ mod witnesses;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Error, Result, Time};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OnceCell, Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, OnceCell, SemaphorePermit};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::planning::Lane;
 use self::presence::Presence;
 use self::waiting::Failures;
 use self::witnesses::Witnesses;
+use crate::budget::Budget;
 use crate::clock::Clock;
-use crate::race::{Budget, Plan, race};
-use crate::{Bucket, Creation, Env, Failure, Latency, ListStep, Listed, Object, ReadLimiter};
+use crate::places::Priority;
+use crate::race::{Plan, race};
+use crate::{Bucket, Env, Failure, ListStep, Listed, Object, ReadLimiter};
 
-/// Without hedging, a request is still sent again after this long, in case its server froze.
-const STUCK: Duration = Duration::from_millis(800);
 /// A store that has refused a request for this long means it. A shorter refusal may come from one
 /// node whose clock is wrong, from a token that is being renewed, or from a throttled key service.
 const LASTING_REFUSAL: Duration = Duration::from_secs(2);
 const DISCARD_WITHIN: Duration = Duration::from_secs(1);
-/// A transfer that shows no progress is given as long as it would take at this rate.
-const SLOW_BYTES_PER_SECOND: f64 = 10e6;
-/// More wait their turn, so that a process with too much to do still has sockets, and time to answer pings.
-const REQUESTS_AT_ONCE: usize = 1024;
-const SMALL_BYTES: u64 = 256 << 10;
+/// S3 counts each deleted key as a write, and a new bucket takes 3,500 of those a second.
+const BETWEEN_DELETED_KEYS: Duration = Duration::from_millis(1);
 /// However patient a reader is, one that has had no turn for this long only adds to the crowd.
 const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 
@@ -57,7 +56,7 @@ impl Default for Policy {
 /// How much a request's wait matters, and so how many copies of it are worth paying for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hedging {
-    /// Nobody waits for it.
+    /// Nobody waits for it: it gives way to other requests, and a second copy goes only if it stalls.
     Idle,
     /// Someone waits: a second copy goes if the first is unusually slow.
     Normal,
@@ -82,15 +81,16 @@ pub struct Objects {
     bucket: Arc<dyn Bucket>,
     env: Env,
     policy: Policy,
-    reads: Arc<Latency>,
-    writes: Arc<Latency>,
+    reads: Lane,
+    writes: Lane,
+    is_low_priority: bool,
     last_answer: Arc<Mutex<Option<Instant>>>,
     failures: Arc<Mutex<Failures>>,
     /// Tells of each. A `watch` would wake its waiters in a random order, and a seed would not replay.
     has_failed: Arc<Notify>,
     budget: Arc<Budget>,
     thrifty_until: Arc<Mutex<Option<Instant>>>,
-    places: Arc<Semaphore>,
+    next_delete: Arc<Mutex<Option<Instant>>>,
     limiter: ReadLimiter,
     clock: Arc<Mutex<Option<Clock>>>,
     setting_clock: Arc<tokio::sync::Mutex<()>>,
@@ -108,14 +108,15 @@ impl Objects {
             bucket,
             env,
             policy,
-            reads: Latency::new(Duration::from_millis(30)),
-            writes: Latency::new(Duration::from_millis(60)),
+            reads: Lane::new(Duration::from_millis(30)),
+            writes: Lane::new(Duration::from_millis(60)),
+            is_low_priority: false,
             last_answer: Arc::default(),
             failures: Arc::default(),
             has_failed: Arc::default(),
             budget: Budget::new(),
             thrifty_until: Arc::default(),
-            places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
+            next_delete: Arc::default(),
             limiter: ReadLimiter::default(),
             clock: Arc::default(),
             setting_clock: Arc::default(),
@@ -129,6 +130,11 @@ impl Objects {
     /// The same, but its readers take turns with those of other handles.
     pub fn sharing(self, limiter: ReadLimiter) -> Self {
         Self { limiter, ..self }
+    }
+
+    /// The same, but its requests give way to the others of this handle when not all can be sent.
+    pub fn low_priority(&self) -> Self {
+        Self { is_low_priority: true, ..self.clone() }
     }
 
     /// Waits for the turn of a read that was asked for at `asked`. Hold it only on a task of its
@@ -175,12 +181,12 @@ impl Objects {
 
     /// The time within which most small reads finish.
     pub fn usual_read(&self) -> Duration {
-        self.reads.usual()
+        self.reads.latency.usual()
     }
 
     /// The time within which most small writes finish.
     pub fn usual_write(&self) -> Duration {
-        self.writes.usual()
+        self.writes.latency.usual()
     }
 
     /// Whether the bucket has answered any request in the last `span`.
@@ -194,9 +200,13 @@ impl Objects {
         *self.thrifty_until.lock() = Some(Instant::now() + span);
     }
 
-    /// Waits until every request that has been asked for has also been sent.
+    /// Waits until every request that has been asked for has also been sent, but those of low priority.
     pub async fn await_room(&self) {
-        drop(self.places.acquire().await);
+        for lane in [&self.writes, &self.reads] {
+            if lane.places.try_enter(Priority::Normal).is_none() {
+                drop(lane.places.enter(Priority::Normal).await);
+            }
+        }
     }
 
     /// Reads an object, or a range of it.
@@ -213,7 +223,7 @@ impl Objects {
             let (bucket, key, range) = (self.bucket.clone(), key.to_owned(), range.clone());
             async move { bucket.get(&key, range).await }
         };
-        let found = self.race(key, self.plan(&self.reads, hedging, bytes), attempt).await?;
+        let found = self.race(key, self.plan(&self.reads, key, hedging, bytes), attempt).await?;
         Ok(found.inspect(|object| {
             self.note_found(key);
             self.hear_of(object.modified);
@@ -242,36 +252,10 @@ impl Objects {
     /// Writes an object whose name nobody else uses, or whose content nobody trusts.
     pub async fn put(&self, key: &str, bytes: Bytes, hedging: Hedging) -> Result<()> {
         self.permit_write().await?;
-        let plan = self.plan(&self.writes, hedging, bytes.len() as u64);
+        let plan = self.plan(&self.writes, key, hedging, bytes.len() as u64);
         let attempt = || {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
             async move { bucket.put(&key, bytes).await }
-        };
-        Ok(self.race(key, plan, attempt).await?)
-    }
-
-    /// Puts if absent, and finds out who won. Nobody else may write the same `bytes`.
-    ///
-    /// After any error, a refusal too, the object may have landed or may yet.
-    pub async fn claim(&self, key: &str, bytes: Bytes, hedging: Hedging) -> Result<Claim> {
-        self.permit_write().await?;
-        let plan = self.plan(&self.writes, hedging, bytes.len() as u64);
-        let won = Arc::new(AtomicBool::new(false));
-        let attempt = || {
-            let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
-            let won = won.clone();
-            async move {
-                let created = bucket.create(&key, bytes.clone()).await? == Creation::Created;
-                // A copy that lost to its own twin need not read the object back.
-                if won.fetch_or(created, Ordering::Relaxed) || created {
-                    return Ok(Claim::Won);
-                }
-                match bucket.get(&key, None).await? {
-                    Some(object) if object.bytes == bytes => Ok(Claim::Won),
-                    Some(object) => Ok(Claim::Lost(object.bytes)),
-                    None => Err(overlapping(&key)),
-                }
-            }
         };
         Ok(self.race(key, plan, attempt).await?)
     }
@@ -291,10 +275,24 @@ impl Objects {
                     })
                 }
             };
-            let plan = self.plan(&self.writes, Hedging::Idle, 64 << 20);
+            let plan = self.plan(&self.writes, &keys[0], Hedging::Idle, 64 << 20);
             self.race(&keys[0], plan, attempt).await?;
         }
         Ok(())
+    }
+
+    /// As [`Self::delete`], for bulk: all of this handle's together take 1,000 keys a second.
+    pub async fn delete_slowly(&self, keys: &[String]) -> Result<()> {
+        if self.bucket.is_remote() {
+            let turn = {
+                let (now, mut next) = (Instant::now(), self.next_delete.lock());
+                let turn = next.map_or(now, |next| next.max(now));
+                *next = Some(turn + BETWEEN_DELETED_KEYS * keys.len() as u32);
+                turn
+            };
+            sleep_until(turn).await;
+        }
+        self.delete(keys).await
     }
 
     /// Tries briefly to delete objects that do no harm if they stay. A writer may lack the right.
@@ -312,7 +310,7 @@ impl Objects {
                 let (after, token) = (after.map(str::to_owned), token.clone());
                 async move { bucket.list_step(&prefix, after.as_deref(), token).await }
             };
-            let plan = self.plan(&self.writes, Hedging::Idle, 16 << 20);
+            let plan = self.plan(&self.writes, prefix, Hedging::Idle, 16 << 20);
             match self.race(prefix, plan, attempt).await? {
                 ListStep::Page(page) => break page,
                 ListStep::Further(next) if tokens.insert(next.clone()) => token = Some(next),
@@ -334,31 +332,10 @@ impl Objects {
         sleep(self.env.jitter(span)).await;
     }
 
-    /// Puts if absent, for callers who need not know whose object a contested key holds.
-    /// It tries until the store says whether the key was in use.
-    pub async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation> {
-        self.permit_write().await?;
-        self.create_anywhere(key, bytes).await
-    }
-
     /// In this order, since the look for a lake also shows what kind of store this is.
     async fn permit_write(&self) -> Result<()> {
         self.require_lake().await?;
         self.bucket.check_safe_to_write()
-    }
-
-    async fn create_anywhere(&self, key: &str, bytes: Bytes) -> Result<Creation> {
-        let plan = self.plan(&self.writes, Hedging::Normal, bytes.len() as u64);
-        let attempt = || {
-            let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
-            async move {
-                match bucket.create(&key, bytes).await? {
-                    Creation::Overlapped => Err(overlapping(&key)),
-                    creation => Ok(creation),
-                }
-            }
-        };
-        Ok(self.race(key, plan, attempt).await?)
     }
 
     async fn race<T, F>(&self, key: &str, plan: Plan, attempt: impl Fn() -> F) -> Result<T, Failure>
@@ -373,48 +350,18 @@ impl Objects {
         self.hear_reply(sent);
         Ok(answer)
     }
-
-    fn plan(&self, latency: &Arc<Latency>, hedging: Hedging, bytes: u64) -> Plan {
-        let is_small = bytes <= SMALL_BYTES;
-        let transfer = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
-        let usual = latency.usual();
-        let stuck = STUCK.max(usual * 8);
-        let is_thrifty = self.thrifty_until.lock().is_some_and(|until| Instant::now() < until);
-        let (copies, delay) = match hedging {
-            _ if !self.bucket.is_remote() => (1, self.policy.patience),
-            _ if !self.policy.hedge => (1, stuck),
-            Hedging::Idle => (1, stuck),
-            _ if is_thrifty => (1, usual * 2),
-            Hedging::Normal => (1, usual * 2),
-            Hedging::Prompt => (1, usual),
-            Hedging::Copies(copies) => (if is_small { copies.max(1) } else { 1 }, usual * 2),
-        };
-        Plan {
-            copies,
-            delay: delay + transfer,
-            budget: self.budget.clone(),
-            places: self.places.clone(),
-            stuck: stuck + transfer,
-            deadline: Instant::now() + self.policy.patience + transfer * 10,
-            patience: self.policy.patience,
-            lasting_refusal: if self.bucket.is_remote() { LASTING_REFUSAL } else { Duration::ZERO },
-            latency: is_small.then(|| latency.clone()),
-        }
-    }
 }
 
 fn crowded() -> Error {
     Error::Unavailable("too many reads are waiting; try again".to_owned())
 }
 
-fn overlapping(key: &str) -> Failure {
-    Failure::Transient(format!("overlapping writes to {key}"))
-}
-
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
         match failure {
-            Failure::Transient(_) => Self::Unavailable(format!("{failure}; try again")),
+            Failure::Transient(_) | Failure::Throttled(_) | Failure::TooOften(_) => {
+                Self::Unavailable(format!("{failure}; try again"))
+            }
             Failure::Away(_) => Self::Unavailable(failure.to_string()),
             Failure::Rejected(_) => {
                 Self::Denied(format!("{failure}; check the lake's address and credentials"))

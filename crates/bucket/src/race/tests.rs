@@ -18,12 +18,14 @@ async fn transfer(
         copies: 1,
         delay: SECOND,
         budget: Budget::new(),
-        places: Arc::new(Semaphore::new(8)),
+        places: Places::new(),
+        priority: Priority::Normal,
+        key: 0,
         stuck: SECOND,
         deadline: began + PATIENCE,
         patience: PATIENCE,
         lasting_refusal: SECOND,
-        latency: None,
+        gauge: None,
     };
     let attempt = || {
         let end = end(copies.fetch_add(1, Ordering::SeqCst));

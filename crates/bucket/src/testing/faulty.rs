@@ -20,6 +20,8 @@ pub struct Faults {
     pub profile: Profile,
     /// The rate of [`Fault::Error`]. At 1, an outage.
     pub errors: f64,
+    /// The rate of [`Fault::Throttled`].
+    pub throttles: f64,
     /// The rate of [`Fault::LostReply`] among writes.
     pub lost_replies: f64,
     /// The rate of [`Fault::Late`] among writes.
@@ -51,6 +53,10 @@ pub enum Listing {
 pub enum Fault {
     /// It fails, with no effect.
     Error,
+    /// It gets a 503, and has no effect.
+    Throttled,
+    /// It gets a 429, and has no effect.
+    TooOften,
     /// It is refused, as with wrong credentials.
     Rejected,
     /// It has its effect, and is then refused, as when a proxy has sent it twice.
@@ -157,6 +163,7 @@ impl Faulty {
         let happens = |rate| rate > 0.0 && uniform(&self.env) < rate;
         match verb {
             _ if happens(faults.errors) => Some(Fault::Error),
+            _ if happens(faults.throttles) => Some(Fault::Throttled),
             Verb::Get | Verb::List => None,
             Verb::Create if happens(faults.conflicts) => Some(Fault::Conflict),
             _ if happens(faults.lost_replies) => Some(Fault::LostReply),
@@ -194,6 +201,8 @@ impl Faulty {
         let reply = match fault {
             None | Some(Fault::Misdated(_)) => effect.await,
             Some(Fault::Error) => Err(injected()),
+            Some(Fault::Throttled) => Err(Failure::Throttled(format!("injected on {key}"))),
+            Some(Fault::TooOften) => Err(Failure::TooOften(format!("injected on {key}"))),
             Some(Fault::Rejected) => Err(rejected()),
             Some(Fault::RejectedAfterEffect) => effect.await.and_then(|_| Err(rejected())),
             Some(Fault::Conflict) => on_conflict.ok_or_else(injected),
@@ -250,8 +259,15 @@ impl Bucket for Faulty {
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
         let (inner, owned, length) = (self.inner.clone(), key.to_owned(), bytes.len());
-        self.send((Verb::Put, key, length), None, async move { inner.put(&owned, bytes).await })
-            .await
+        let (env, is_harsh) = (self.env.clone(), self.faults.lock().profile == Profile::S3Harsh);
+        let effect = async move {
+            let old = if is_harsh { inner.get(&owned, Some(0..0)).await? } else { None };
+            if old.is_some_and(|old| env.now().since(old.modified) < Duration::from_secs(1)) {
+                return Err(Failure::TooOften(format!("{owned} has just been written")));
+            }
+            inner.put(&owned, bytes).await
+        };
+        self.send((Verb::Put, key, length), None, effect).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
