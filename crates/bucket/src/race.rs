@@ -186,7 +186,8 @@ impl<'a> Schedule<'a> {
             return None;
         }
         let is_retry = now >= self.retry_from;
-        if !is_retry && !(plan.places.can_spare_one() && plan.budget.pay_for_hedge()) {
+        let pay_for_hedge = || plan.places.can_spare_one() && plan.budget.pay_for_hedge();
+        if !is_retry && !pay_for_hedge() {
             self.next = self.retry_from;
             return None;
         }

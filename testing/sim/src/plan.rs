@@ -467,10 +467,13 @@ impl Hazards {
         let longest = seconds(dice.one_of([2, 10, 40, 70]));
         let longest = age.filter(|_| dice.chance(0.7)).map_or(longest, |age| age + longest);
         let lag = Listing::Lagging(dice.span(seconds(60)));
+        let profile = dice.one_of([Profile::S3, Profile::S3, Profile::S3Narrow]);
+        let errors = rate(0.15);
         Self {
             bucket: Faults {
-                profile: dice.one_of([Profile::S3, Profile::S3, Profile::S3Narrow]),
-                errors: rate(0.15),
+                profile,
+                errors,
+                throttles: errors / 3.0,
                 lost_replies: rate(0.25),
                 late_writes: rate(0.2),
                 late_by: dice.span(longest * 2),
