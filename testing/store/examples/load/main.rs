@@ -12,9 +12,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
+use futures::future::select_ok;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
-use rand::RngCore;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::connection::Connection;
@@ -40,6 +43,15 @@ struct Load {
     prefix: String,
     #[arg(long, default_value_t = 1024)]
     bytes: usize,
+    /// Objects' sizes are spread evenly from this up to --bytes
+    #[arg(long)]
+    least_bytes: Option<usize>,
+    /// A put goes in so many copies at once, and is timed until one has won
+    #[arg(long, default_value_t = 1)]
+    copies: usize,
+    /// A get asks for so many bytes from a random place
+    #[arg(long)]
+    range: Option<usize>,
     #[arg(long, default_value_t = 10.0)]
     seconds: f64,
     /// Requests a second, each timed from when it was due; by default as fast as possible
@@ -61,9 +73,9 @@ struct Run {
 }
 
 impl Run {
-    /// The waits of one connection's requests. A failed request waits for ever. One that is told
+    /// The waits of one worker, which has a connection for each copy. A failed request waits for ever. One that is told
     /// to slow down is counted apart, and its connection rests as a client's would.
-    async fn work(self: Arc<Self>, store: AmazonS3) -> Vec<Duration> {
+    async fn work(self: Arc<Self>, stores: Vec<AmazonS3>) -> Vec<Duration> {
         let (load, mut waits) = (&self.load, Vec::new());
         loop {
             let number = self.next.fetch_add(1, Relaxed);
@@ -77,7 +89,7 @@ impl Run {
             if let Some(due) = due {
                 sleep_until(due).await;
             }
-            match self.request(&store, number).await {
+            match self.request(&stores, number).await {
                 Ok(true) => waits.push(from.elapsed()),
                 Err(error) if error.to_string().contains("SlowDown") => {
                     self.shed.fetch_add(1, Relaxed);
@@ -92,16 +104,34 @@ impl Run {
     }
 
     /// Whether the answer was the right one.
-    async fn request(&self, store: &AmazonS3, number: u64) -> object_store::Result<bool> {
-        let key = |number: u64| format!("{}/{}/{number:012}", self.load.prefix, number % 64).into();
+    async fn request(&self, stores: &[AmazonS3], number: u64) -> object_store::Result<bool> {
+        let key =
+            |number: u64| Path::from(format!("{}/{}/{number:012}", self.load.prefix, number % 64));
+        let least = self.load.least_bytes.unwrap_or(self.body.len());
+        let body = |number: u64| {
+            let spread = (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+            self.body.slice(..least + spread % (self.body.len() - least + 1))
+        };
+        let store = &stores[0];
         match self.load.verb {
             Verb::Put => {
-                let (body, mode) = (self.body.clone().into(), PutMode::Create.into());
-                store.put_opts(&key(number), body, mode).await.map(|_| true)
+                let copy = |store: &AmazonS3| {
+                    let (store, key, body) = (store.clone(), key(number), body(number).into());
+                    let mode = PutMode::Create.into();
+                    let put = tokio::spawn(async move { store.put_opts(&key, body, mode).await });
+                    Box::pin(async { put.await? })
+                };
+                select_ok(stores.iter().map(copy)).await.map(|_| true)
             }
             Verb::Get => {
-                let found = store.get(&key(rand::random_range(0..self.load.keys))).await?;
-                Ok(found.bytes().await?.len() == self.body.len())
+                let number = rand::random_range(0..self.load.keys);
+                let (key, body) = (key(number), body(number));
+                let Some(length) = self.load.range else {
+                    return Ok(store.get(&key).await?.bytes().await? == body);
+                };
+                let start = rand::random_range(0..=body.len() - length);
+                let found = store.get_range(&key, start as u64..(start + length) as u64).await?;
+                Ok(found == body[start..start + length])
             }
             Verb::Miss => match store.get(&key(!number)).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(true),
@@ -128,10 +158,12 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let stores = endpoints.split(',').cycle().take(load.connections).map(connect);
     let stores = stores.collect::<Result<Vec<_>, _>>()?;
     let mut body = vec![0; load.bytes];
-    rand::rng().fill_bytes(&mut body);
+    // The same in each run, so that a get can check what an earlier run put.
+    SmallRng::seed_from_u64(0).fill_bytes(&mut body);
     let (next, shed) = Default::default();
     let run = Arc::new(Run { load, body: body.into(), start: Instant::now(), next, shed });
-    let workers = stores.into_iter().map(|store| tokio::spawn(run.clone().work(store)));
+    let work = |stores: &[AmazonS3]| tokio::spawn(run.clone().work(stores.to_vec()));
+    let workers = stores.chunks(run.load.copies).map(work);
     let mut waits = futures::future::try_join_all(workers).await?.concat();
     let seconds = run.start.elapsed().as_secs_f64();
     waits.sort_unstable();
