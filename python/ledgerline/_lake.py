@@ -140,12 +140,20 @@ class Lake:
         """
         return Result(self, self._handle.sql(statements))
 
-    def transaction(self, isolation: Isolation = "write-serializable") -> Transaction:
+    def transaction(
+        self,
+        isolation: Isolation = "write-serializable",
+        *,
+        on_conflict: Literal["refuse", "yield"] = "refuse",
+    ) -> Transaction:
         """Begins writes to several tables that are saved together or not at all.
 
         With `"serializable"`, it is also refused if rows come or go in anything that it read.
+
+        With `on_conflict="yield"`, an upsert of whole rows or a delete by key that it missed does
+        not refuse it. It drops its own changes to those keys, and `keys_dropped` counts them.
         """
-        return Transaction(self, self._handle.transaction(isolation))
+        return Transaction(self, self._handle.transaction(isolation, on_conflict))
 
     def snapshot(
         self,

@@ -27,9 +27,11 @@ class Commit:
     """How many rows this call wrote. An update or a restore counts here and in `rows_removed`."""
     rows_removed: int | None
     """How many it deleted or replaced. None for a change by key that read nothing."""
+    keys_dropped: int = 0
+    """How many keys a transaction with `on_conflict="yield"` dropped its changes to."""
 
     @classmethod
-    def _of(cls, fields: tuple[int, int, str, bool, int, int | None]) -> Commit:
+    def _of(cls, fields: tuple[int, int, str, bool, int, int | None, int]) -> Commit:
         return cls(fields[0], _convert.time(fields[1]), *fields[2:])
 
 

@@ -117,8 +117,10 @@ impl Lake {
         Ok(run(py, self.lake.get()?.resolve(commit_id(id).map_err(raise)?))?.map(values::commit))
     }
 
-    fn transaction(&self, isolation: &str) -> PyResult<Transaction> {
-        Ok(Transaction(Local::new(self.lake.get()?.transaction(variant(isolation)?))))
+    fn transaction(&self, isolation: &str, on_conflict: &str) -> PyResult<Transaction> {
+        let on_conflict = on_conflict.parse().map_err(raise)?;
+        let transaction = self.lake.get()?.transaction_with(variant(isolation)?, on_conflict);
+        Ok(Transaction(Local::new(transaction.map_err(raise)?)))
     }
 
     fn snapshot(

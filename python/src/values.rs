@@ -7,13 +7,14 @@ use serde::de::DeserializeOwned;
 use crate::errors::invalid;
 
 /// The fields of `ledgerline.Commit`, in order.
-pub type Commit = (u64, i64, String, bool, u64, Option<u64>);
+pub type Commit = (u64, i64, String, bool, u64, Option<u64>, u64);
 /// A named writer, its epoch and its sequence.
 pub type Token = Option<(String, u64, u64)>;
 
 pub fn commit(commit: ledgerline::Commit) -> Commit {
-    let ledgerline::Commit { version, timestamp, id, replayed, rows_added, rows_removed } = commit;
-    (version, timestamp.0, id.to_string(), replayed, rows_added, rows_removed)
+    let ledgerline::Commit { version, timestamp, id, replayed, rows_added, rows_removed, .. } =
+        commit;
+    (version, timestamp.0, id.to_string(), replayed, rows_added, rows_removed, commit.keys_dropped)
 }
 
 pub fn token(token: Token) -> Option<ledgerline::Token> {

@@ -1,4 +1,4 @@
-//! Committing a write that can be brought up to date, so that streams cannot starve it (R16).
+//! Committing a write that can be brought up to date, so that streams cannot starve it (R18).
 //!
 //! Each *pass* makes up for the commits that came during the one before, so passes shrink. On a busy
 //! table they never reach nothing. For the last one the write takes the table's lock, which has
@@ -12,11 +12,12 @@ use futures::future::{BoxFuture, join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
-    Change, Commit, Error, LOCK_LEASE, Locking, NotRedone, Result, RowId, TableId, Version,
+    Attached, Change, Commit, Error, Filter, Guard, LOCK_LEASE, Locking, NotRedone, Reach, Result,
+    RowId, TableId, Version,
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{Saved, Writer, explain};
+use crate::{Edit, Saved, Writer, explain};
 
 /// A write gives up when it has been overtaken this many times.
 const MOST_ROUNDS: usize = 8;
@@ -60,33 +61,72 @@ pub struct Backlog {
     pub weight: u64,
 }
 
+impl Edit {
+    /// Has it refused by any commit that may have changed what a statement would do. It must claim
+    /// the keys within that statement's reach.
+    pub fn depend_on(&mut self, reach: Reach<'_>) {
+        let (Some(change), Some(basis)) = (&mut self.change, &mut self.basis) else { return };
+        let filter = if reach.filter.nests_too_deep() { Filter::ALL } else { reach.filter.clone() };
+        let change = Arc::make_mut(change);
+        if reach.only.is_some() {
+            (change.guard, basis.read) = (Some(Guard { keys: filter, minds_new_rows: true }), None);
+        } else {
+            (change.is_row_by_row, basis.read) = (reach.inserts.is_empty(), Some(filter));
+        }
+    }
+
+    /// Kills rows of its own files, each given by how many of their rows come before it.
+    ///
+    /// Their ids follow from `next_row`, which is that of its basis. So it is refused if any row is added first.
+    pub fn kill_own_rows(&mut self, places: impl Iterator<Item = u64>, next_row: RowId) {
+        let (Some(change), Some(basis)) = (&mut self.change, &mut self.basis) else { return };
+        let change = Arc::make_mut(change);
+        let mut kill = change.kill.as_ref().and_then(Attached::get).cloned().unwrap_or_default();
+        change.undone = places.map(|place| u64::from(kill.insert(next_row + place))).sum();
+        change.kill = Some(Attached::Inline(kill));
+        basis.read = Some(Filter::ALL);
+    }
+}
+
 impl Writer {
     /// Commits a write, with as many passes as that takes.
     pub async fn commit_redoing(&self, write: &mut dyn Redo) -> Result<Saved> {
-        let mut result = write.commit(None).await;
-        for round in 0..=MOST_ROUNDS {
-            match &result {
-                Err(Error::Conflict { table, reason, not_redone: None, .. })
-                    if !reason.is_final() && write.can_answer(table, *reason) => {}
-                _ => return result,
+        match write.commit(None).await {
+            Err(refusal) => self.redo_after(write, refusal).await,
+            saved => saved,
+        }
+    }
+
+    /// The same, for one that has just failed.
+    pub async fn redo_after(&self, write: &mut dyn Redo, mut error: Error) -> Result<Saved> {
+        for round in 0.. {
+            let Error::Conflict { table, reason, not_redone: None, .. } = &mut error else { break };
+            let can_answer = write.can_answer(table, *reason);
+            if *reason == Reason::NewRows {
+                *reason = Reason::SameKey;
             }
-            if round == MOST_ROUNDS {
+            if !can_answer {
                 break;
+            } else if round == MOST_ROUNDS {
+                return Err(error.not_redone(NotRedone::Overtaken));
             }
             let (mut before, mut weight) = (u64::MAX, write.pass().await?);
             let is_quiet = round == 0 && weight <= QUIET;
             while weight > SHORT && weight < before / 4 * 3 {
                 (before, weight) = (weight, write.pass().await?);
             }
-            result = match is_quiet {
+            let result = match is_quiet {
                 true => write.commit(None).await,
-                false => self.finish_locked(write).await,
+                false => self.commit_locked(write).await,
             };
+            let Err(next) = result else { return result };
+            error = next;
         }
-        result.map_err(|error| error.not_redone(NotRedone::Overtaken))
+        Err(error)
     }
 
-    async fn finish_locked(&self, write: &mut dyn Redo) -> Result<Saved> {
+    /// Takes the locks of a write's tables, and then makes one pass and commits.
+    pub async fn commit_locked(&self, write: &mut dyn Redo) -> Result<Saved> {
         let (id, tables) = (self.objects().env().random(), write.tables());
         let finish = async {
             for table in &tables {

@@ -6,6 +6,7 @@ use std::fmt::{Debug, Display};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
 use ledgerline_format::{Bounds, Filter, Result, Time};
 
@@ -59,6 +60,11 @@ pub trait Condition: Any + Debug + Display + Send + Sync {
 }
 
 impl dyn Condition {
+    /// The rows of a batch of which it is true.
+    pub fn select(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        filter_record_batch(batch, &self.formula(batch.schema_ref())?.test(batch)?).map_err(invalid)
+    }
+
     /// Whether it is true of every row of a batch.
     pub fn holds_for(&self, batch: &RecordBatch) -> Result<bool> {
         Ok(self.formula(batch.schema_ref())?.test(batch)?.true_count() == batch.num_rows())

@@ -26,6 +26,7 @@ mod local;
 pub mod memory;
 mod nesting;
 mod odd_floats;
+mod order;
 mod pages;
 mod partition;
 mod portable;
@@ -53,6 +54,7 @@ pub use keys::{
     KeyCollector, KeyHasher, Keys, MOST_RANGES, Superseded, cover, key_hashes, key_text,
 };
 pub use local::read_local;
+pub use order::RowOrder;
 pub use partition::{apply as apply_transform, partition_text};
 pub use portable::{
     FileForm, copy_fits, file_form, holds_odd_floats, is_inside_int32, portable_copy,
@@ -66,7 +68,7 @@ pub use text::{as_text, from_text, loosened};
 pub use types::{arrow_type, leaf_type, widens};
 pub use value::{Cell, for_each, value_at};
 pub use work::{Task, compute, decode, is_decoding};
-pub use write::{Folder, WriteOptions, Writer, slices};
+pub use write::{Folder, WriteOptions, Writer, slices, weight};
 
 use ledgerline_format::Error;
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Int64Array, RecordBatch, UInt32Array};
+use arrow::buffer::ScalarBuffer;
 use arrow::compute::take_record_batch;
 use arrow::row::{RowConverter, SortField};
 use chrono::{Datelike, NaiveDate};
@@ -117,13 +118,16 @@ pub struct Share {
     /// The values, as a file records them.
     pub bounds: Vec<ColumnBounds>,
     pub rows: RecordBatch,
+    /// Where those were in their batch. Empty if the table has no partitions.
+    pub members: ScalarBuffer<u32>,
 }
 
 /// Splits rows that are in the table's shape, keeping their order within each partition.
 pub fn split(shape: &Shape, batch: RecordBatch) -> Result<Vec<Share>> {
     let partitions = &shape.definition().partition_by;
     if partitions.is_empty() {
-        return Ok(vec![Share { key: Vec::new(), bounds: Vec::new(), rows: batch }]);
+        let members = Vec::new().into();
+        return Ok(vec![Share { key: Vec::new(), bounds: Vec::new(), rows: batch, members }]);
     }
     let values = partitions.iter().map(|partition| values(shape, partition, &batch));
     let values = values.collect::<Result<Vec<_>>>()?;
@@ -141,11 +145,12 @@ pub fn split(shape: &Shape, batch: RecordBatch) -> Result<Vec<Share>> {
             ColumnBounds { column: partition.id, min: value.clone(), max: value, nulls, values }
         };
         let bounds = partitions.iter().zip(&values).map(bound).collect();
+        let members = UInt32Array::from(members);
         let rows = match members.len() == batch.num_rows() {
             true => batch.clone(),
-            false => take_record_batch(&batch, &UInt32Array::from(members)).map_err(invalid)?,
+            false => take_record_batch(&batch, &members).map_err(invalid)?,
         };
-        Ok(Share { key: key.as_ref().to_vec(), bounds, rows })
+        Ok(Share { key: key.as_ref().to_vec(), bounds, rows, members: members.into_parts().1 })
     };
     members.into_iter().map(share).collect()
 }

@@ -17,7 +17,7 @@ use parquet::basic::{Compression, ZstdLevel};
 use crate::encode::{self, Encoder, Group};
 use crate::partition::Share;
 use crate::work::{Task, compute, parallelism};
-use crate::{Shape, checksums, invalid, partition, stats};
+use crate::{RowOrder, Shape, checksums, invalid, partition, stats};
 
 const SLICE_ROWS: usize = 64 << 10;
 const SLICE_BYTES: u64 = 8 << 20;
@@ -127,6 +127,7 @@ pub struct Writer {
     files: Vec<DataFile>,
     /// In a table with a key: the fields in which it has been given a value.
     filled: Option<BTreeSet<ColumnId>>,
+    order: Option<RowOrder>,
 }
 
 impl Writer {
@@ -145,7 +146,18 @@ impl Writer {
             groups: Piles::EMPTY,
             uploading: VecDeque::new(),
             files: Vec::new(),
+            order: None,
         })
+    }
+
+    /// Has it note where it puts each row. Call this before it is given any.
+    pub fn follow_order(&mut self) -> RowOrder {
+        self.order.insert(RowOrder::default()).clone()
+    }
+
+    /// Has it stop that, and free the memory.
+    pub fn forget_order(&mut self) {
+        self.order = None;
     }
 
     /// Writes a user's rows, after [`Shape::conform`].
@@ -188,7 +200,8 @@ impl Writer {
             self.collect_group().await?;
         }
         let encloses = self.is_small();
-        while let Some((_, rest)) = self.groups.piles.pop_first() {
+        while let Some((key, rest)) = self.groups.piles.pop_first() {
+            self.order.iter().for_each(|order| order.note_file(&key));
             if encloses { self.enclose(rest).await? } else { self.upload(rest).await? }
         }
         for (_, upload) in self.uploading {
@@ -207,7 +220,8 @@ impl Writer {
     }
 
     async fn pile_up(&mut self, shares: Vec<Share>) -> Result<()> {
-        for Share { key, bounds, rows } in shares {
+        self.order.iter().for_each(|order| order.note_rows(&shares));
+        for Share { key, bounds, rows, .. } in shares {
             let more = Pile { partition: bounds, bytes: weight(&rows), items: vec![rows] };
             if let Some(full) = self.rows.add(key, more, GROUP_BYTES.min(self.target_bytes)) {
                 self.encode(full).await?;
@@ -234,10 +248,11 @@ impl Writer {
     async fn collect_group(&mut self) -> Result<()> {
         let Some(oldest) = self.encoding.pop_front() else { return Ok(()) };
         let (key, group) = oldest.await?;
-        match self.groups.add(key, group, self.target_bytes) {
-            Some((_, full)) => self.upload(full).await,
-            None => Ok(()),
-        }
+        let Some((key, full)) = self.groups.add(key, group, self.target_bytes) else {
+            return Ok(());
+        };
+        self.order.iter().for_each(|order| order.note_file(&key));
+        self.upload(full).await
     }
 
     /// A commit that waits for one upload gains nothing by enclosing its other files.

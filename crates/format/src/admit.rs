@@ -76,7 +76,7 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
             Ok(()) => {
                 let Write { id, mut action, part, after, .. } = write.clone();
                 if let Action::Change(change) = &mut action {
-                    *change = change.accepted();
+                    *change = change.accepted(&state.table, write.basis.is_some());
                 }
                 let time = (after >= state.time).then(|| after.next());
                 Admission::Append(Record::Accepted { id, action, part, time })

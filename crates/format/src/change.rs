@@ -253,6 +253,18 @@ pub struct Change {
     /// with writes of its `keys`, and every row with one of those meets this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inserts: Option<Filter>,
+    /// How many of the rows in `kill` are its own, which no version ever shows.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub undone: u64,
+    /// In a change by key that gives each of its keys a row: the columns whose values all of them keep.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kept: Option<LeftOut>,
+    /// In a request for a change by key: it depends on the old rows only for their values in these columns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copied: Option<LeftOut>,
+    /// Its committer's word that it is a change by key which depends on nothing and leaves no column out.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub overrules: bool,
     /// In a request: the lock under which it was finished, and which it need not wait for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lock: Option<u64>,
@@ -373,6 +385,10 @@ impl Change {
             && self.replaces.is_none()
             && takes_none
     }
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// What a spent file is remembered by. Under its own name, cleanup would keep it for ever.

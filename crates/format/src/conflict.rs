@@ -68,6 +68,9 @@ pub fn check(
         return Ok(Some(Reason::ReadChanged));
     }
     let Some(mine) = mine.filter(|mine| !mine.is_blind()) else { return Ok(None) };
+    if theirs.kept.as_ref().zip(mine.copied.as_ref()).is_some_and(|(kept, it)| kept.covers(it)) {
+        return Ok(None);
+    }
     match (check_changes(mine, theirs)?, &mine.guard) {
         (None, Some(guard)) => check_guard(mine, guard, theirs),
         (reason, _) => Ok(reason),

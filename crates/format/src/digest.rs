@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, IdSet, Mark, Operation, RequestId, TableId, Token};
+use crate::{Commit, Mark, Operation, RequestId, TableId, Token};
 
 /// What history says of a commit. Its size does not depend on how much the commit did.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub struct Digest {
     pub files_added: u64,
     /// How many files it removed.
     pub files_removed: u64,
-    /// How many rows its new files hold.
+    /// How many rows its new files hold, but for those that it killed itself.
     pub rows_added: u64,
     /// How long its new files are.
     pub bytes_added: u64,
@@ -47,11 +47,16 @@ impl From<&Commit> for Digest {
             operation: change.operation,
             files_added: (change.add.len() + change.revive.len()) as u64,
             files_removed: change.remove.len(),
-            rows_added: change.add.iter().map(|file| file.rows).fold(0, u64::saturating_add),
+            rows_added: change
+                .add
+                .iter()
+                .map(|file| file.rows)
+                .fold(0, u64::saturating_add)
+                .saturating_sub(change.undone),
             bytes_added: change.add.iter().map(|file| file.bytes).fold(0, u64::saturating_add),
             rows_killed: match &change.kill {
                 None => change.by_key.is_none().then_some(0),
-                Some(ids) => ids.get().map(IdSet::len),
+                Some(ids) => ids.get().map(|ids| ids.len().saturating_sub(change.undone)),
             },
             token: change.token.clone(),
             tables: tables.clone(),

@@ -14,10 +14,13 @@ pub const OFFSETS: &str = "offsets";
 /// A reader feature: small data files may lie within segments and packs (R17).
 pub const CARRIED_FILES: &str = "carried-files";
 
+/// A reader feature: a change may kill rows of the files that it adds (R18).
+pub const OWN_KILLS: &str = "own-kills";
+
 /// The features that this release knows.
-const KNOWN: &[&str] = &[UUID, OFFSETS, CARRIED_FILES];
+const KNOWN: &[&str] = &[UUID, OFFSETS, CARRIED_FILES, OWN_KILLS];
 /// The reader features that a new table has, and that an upgrade gives an older one.
-const USUAL: &[&str] = &[CARRIED_FILES];
+const USUAL: &[&str] = &[CARRIED_FILES, OWN_KILLS];
 
 /// A table that has this property, whose one value is `0.1`, takes up no feature.
 pub const COMPATIBLE_WITH: &str = "compatible-with";

@@ -30,6 +30,11 @@ impl LeftOut {
         Self { from: self.from.min(other.from), ..self }
     }
 
+    /// Whether it has every field that `other` has.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.from <= other.from && other.fields.difference(&self.fields).all(|id| *id >= self.from)
+    }
+
     /// Those that a definition has.
     pub fn among<'a>(&self, definition: &'a Definition) -> Vec<&'a Field> {
         let mut fields = reached(&definition.fields, &|_| true);
@@ -70,14 +75,18 @@ impl Change {
     }
 
     /// What the log holds of it, once its conditions have been met.
-    pub(crate) fn accepted(self: &Arc<Self>) -> Arc<Self> {
-        let has_conditions = self.left_out.is_some() || self.guard.is_some() || self.is_row_by_row;
-        if !has_conditions && self.lock.is_none() {
+    pub(crate) fn accepted(self: &Arc<Self>, table: &Table, has_basis: bool) -> Arc<Self> {
+        let has_conditions = self.guard.is_some() || self.is_row_by_row || self.lock.is_some();
+        if self.by_key.is_none() && !has_conditions {
             return self.clone();
         }
+        let mut left_out = self.left_out.iter().zip(&table.definition);
+        let is_whole = left_out.all(|(it, definition)| it.among(definition).is_empty());
+        let overrules = self.by_key.is_some() && is_whole && !has_basis;
         let keys = self.keys.clone().filter(|_| self.left_out.is_none());
-        let (left_out, guard, lock, is_row_by_row) = Default::default();
-        Arc::new(Self { left_out, guard, lock, is_row_by_row, keys, ..Self::clone(self) })
+        let (left_out, guard, copied, lock, is_row_by_row) = Default::default();
+        let rest = Self::clone(self);
+        Arc::new(Self { left_out, guard, copied, lock, is_row_by_row, overrules, keys, ..rest })
     }
 
     /// The fields to which it may give their first values.

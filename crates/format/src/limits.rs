@@ -59,7 +59,8 @@ impl Definition {
 }
 
 impl Filter {
-    fn nests_too_deep(&self) -> bool {
+    /// Whether it is too deep for a request.
+    pub fn nests_too_deep(&self) -> bool {
         fn is_past(filter: &Filter, depth: usize) -> bool {
             let (Filter::And(parts) | Filter::Or(parts)) = filter else { return false };
             depth >= DEEPEST_FILTER || parts.iter().any(|part| is_past(part, depth + 1))

@@ -1,4 +1,4 @@
-//! How a statement has a table's other writers wait while it makes its last pass (R16).
+//! How a statement has a table's other writers wait while it makes its last pass (R18).
 //!
 //! A lock is advice to committers. The statement's commit is checked for conflicts like any other,
 //! so a lock that lapses, or that a committer ignores, costs only another pass.

@@ -1,4 +1,4 @@
-//! What a statement must undo and redo, if other commits have changed its table since it read it (R16).
+//! What a statement must undo and redo, if other commits have changed its table since it read it (R18).
 //!
 //! What the statement does to a row depends on that row alone, and whether it inserts a key depends
 //! on the rows of that key alone. So a *pass* undoes its work on the rows that have gone and on the keys
@@ -205,8 +205,15 @@ impl Effects {
         }
     }
 
+    /// Undoes its work on the keys of a change that [overrules](Change::overrules), and counts those on
+    /// which it had done any. None for any other change.
+    pub fn yield_to(&mut self, change: &Change) -> Option<u64> {
+        let keys = change.by_key.as_ref().filter(|_| change.overrules)?.keys.get()?;
+        Some(keys.as_slice().iter().filter(|key| self.undo_key(**key)).count() as u64)
+    }
+
     /// Undoes all that it did to a key. Says whether that was anything.
-    pub fn undo_key(&mut self, key: u128) -> bool {
+    fn undo_key(&mut self, key: u128) -> bool {
         let (all, before) = ((key, 0)..=(key, u64::MAX), self.dropped.len());
         let rows = Vec::from_iter(self.keys.extract_if(all.clone(), |_| true));
         let spared = rows.into_iter().filter(|(_, id)| self.undo_row(*id)).count();

@@ -1,8 +1,9 @@
 //! Changes of rows that a query engine has worked out, as for SQL's `MERGE`.
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
+use ledgerline_data::{Assignments, ROW_ID_COLUMN};
 
-use crate::{Named, Operation};
+use crate::{Alone, Filter, Named, Operation, Result};
 
 /// Some rows to take away, and some to write.
 #[derive(Clone, Debug)]
@@ -13,8 +14,21 @@ pub struct Edit {
     pub removed: RecordBatch,
     /// Whole rows to write.
     pub added: Option<RecordBatch>,
-    /// How many of those take the place of no row.
+    /// For each of those, the `_row_id` of the row whose place it takes, or null. Only a write that
+    /// stands [`Alone`] needs it.
+    pub replaced: Option<ArrayRef>,
+    /// How many of them take the place of no row.
     pub inserted: u64,
+}
+
+impl Edit {
+    /// Updates some rows, or with no values deletes them. They have the table's columns and their ids.
+    pub(crate) fn of_rows(removed: RecordBatch, values: Option<&Assignments>) -> Result<Self> {
+        let values = values.filter(|_| removed.num_rows() > 0);
+        let added = values.map(|values| values.apply(&removed)).transpose()?;
+        let replaced = removed.column_by_name(ROW_ID_COLUMN).cloned();
+        Ok(Self { removed, added, replaced, inserted: 0 })
+    }
 }
 
 /// What a run of [`Edit`]s amounts to.
@@ -27,6 +41,8 @@ pub struct Editing {
     pub claims_keys: bool,
     /// The keys that it looked for. It conflicts with keyed writes of those too.
     pub named_keys: Named,
-    /// Whether it conflicts with any change of the table's rows, whatever the isolation.
-    pub reads_all: bool,
+    /// It conflicts with any change of the rows that meet this, whatever the isolation.
+    pub reads: Option<Filter>,
+    /// Present if its transaction does nothing else, and nobody sees what it reads.
+    pub alone: Option<Alone>,
 }

@@ -49,6 +49,7 @@ mod simple;
 mod snapshot;
 mod split;
 mod stage;
+mod statement;
 mod table;
 mod transaction;
 mod upkeep;
@@ -60,6 +61,7 @@ pub use changes::Changes;
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
 pub use destination::Destination;
 pub use draft::omissions::Missing;
+pub use draft::redo::yielding::OnConflict;
 pub use draft::together::Apart;
 pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;
@@ -76,8 +78,8 @@ pub use ledgerline_data::{
 };
 pub use ledgerline_format::conflict::Reason;
 pub use ledgerline_format::{
-    Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Move, Offsets, Operation,
-    Result, TableId, Time, Token, Version,
+    Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Move, NotRedone, Offsets,
+    Operation, Result, TableId, Time, Token, Version,
 };
 pub use ledgerline_log::Target;
 pub use ledgerline_relay::Via;
@@ -89,6 +91,7 @@ pub use simple::{Comparison, Where};
 pub use snapshot::Snapshot;
 pub use split::Split;
 pub use stage::Staged;
+pub use statement::{Alone, Extent, Run, Statement};
 pub use table::{Commit, Table};
 pub use transaction::{Transaction, TransactionTable};
 pub use view::{Plan, TableView};

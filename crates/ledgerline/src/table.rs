@@ -29,12 +29,15 @@ pub struct Commit {
     pub rows_added: u64,
     /// How many rows this call deleted or replaced. None for a change by key that read nothing.
     pub rows_removed: Option<u64>,
+    /// How many keys a transaction that [yields](crate::OnConflict::Yield) dropped its changes to.
+    pub keys_dropped: u64,
 }
 
 impl Commit {
     pub(crate) fn at(id: CommitId, mark: Mark) -> Self {
         let (version, timestamp) = (mark.version, mark.time);
-        Self { version, timestamp, id, replayed: false, rows_added: 0, rows_removed: Some(0) }
+        let (rows_added, rows_removed, keys_dropped) = (0, Some(0), 0);
+        Self { version, timestamp, id, replayed: false, rows_added, rows_removed, keys_dropped }
     }
 }
 
@@ -178,22 +181,20 @@ impl Table {
         self.or_repeat(rows.write(change).await).await
     }
 
-    /// Deletes the rows for which a condition is true.
+    /// Deletes the rows for which a condition is true, at the version that it makes. If other writes
+    /// come first, it is redone on the rows that they changed.
     pub async fn delete(&self, filter: Expression) -> Result<Commit> {
-        let mut draft = Draft::alone(self);
-        let made = draft.delete(filter).await;
-        self.save(made.map(|()| draft)).await
+        self.change_where(None, Some(filter)).await
     }
 
-    /// Sets columns, in the rows for which `filter` is true or else in all.
+    /// Sets columns, in the rows for which `filter` is true or else in all. It is redone as a delete
+    /// is, unless it sets a column of the key.
     pub async fn update(
         &self,
         values: Vec<(String, Expression)>,
         filter: Option<Expression>,
     ) -> Result<Commit> {
-        let mut draft = Draft::alone(self);
-        let made = draft.update(values, filter).await;
-        self.save(made.map(|()| draft)).await
+        self.change_where(Some(values), filter).await
     }
 
     /// Replaces the rows for which `filter` is true, or else all. The new rows must meet it too.
@@ -207,7 +208,7 @@ impl Table {
         self.save(made.map(|()| draft)).await
     }
 
-    async fn save(&self, draft: Result<Draft>) -> Result<Commit> {
+    pub(crate) async fn save(&self, draft: Result<Draft>) -> Result<Commit> {
         match draft {
             Ok(draft) => draft::commit_one(draft).await,
             Err(error) => self.or_repeat(Err(error)).await,

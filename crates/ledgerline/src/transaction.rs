@@ -20,8 +20,8 @@ use crate::alter::is_out_of_date;
 use crate::draft::{self, Draft, SharedCut, together};
 use crate::stage::Stager;
 use crate::{
-    Apart, Commit, Edit, Editing, Error, Expression, Isolation, Lake, Offsets, Result, Rows, Scan,
-    Snapshot, Staged, Table, TableId, TableView, Time, Token, Version, invalid,
+    Apart, Commit, Edit, Editing, Error, Expression, Isolation, Lake, Offsets, OnConflict, Result,
+    Rows, Scan, Snapshot, Staged, Table, TableId, TableView, Time, Token, Version, invalid,
 };
 
 /// Empty once the transaction has ended.
@@ -39,6 +39,7 @@ pub struct Transaction {
     names: Arc<Names>,
     /// Whether a snapshot has fixed its versions.
     is_of_snapshot: bool,
+    on_conflict: OnConflict,
     /// None once it has ended.
     tables: Arc<Mutex<Option<BTreeMap<TableId, Slot>>>>,
 }
@@ -48,7 +49,22 @@ impl Lake {
     pub fn transaction(&self, isolation: Isolation) -> Transaction {
         let tables = Arc::new(Mutex::new(Some(BTreeMap::new())));
         let (cut, names) = Default::default();
-        Transaction { lake: self.clone(), isolation, cut, names, is_of_snapshot: false, tables }
+        let (lake, on_conflict) = (self.clone(), OnConflict::Refuse);
+        Transaction { lake, isolation, cut, names, is_of_snapshot: false, on_conflict, tables }
+    }
+
+    /// The same, for one that may [yield](OnConflict::Yield). A serializable one may not.
+    pub fn transaction_with(
+        &self,
+        isolation: Isolation,
+        on_conflict: OnConflict,
+    ) -> Result<Transaction> {
+        if (isolation, on_conflict) == (Isolation::Serializable, OnConflict::Yield) {
+            return Err(invalid(
+                "a transaction that yields is not serializable: ask for one or the other",
+            ));
+        }
+        Ok(Transaction { on_conflict, ..self.transaction(isolation) })
     }
 }
 
@@ -106,7 +122,9 @@ impl Transaction {
         }
         let terms = Terms { token: table.token.clone(), since: table.since };
         let table = self.lake.table_by_id(table.id, table.name());
-        let draft = || Draft::new(&table, Some(self.cut.clone()), self.isolation);
+        let draft = || {
+            Draft::new(&table, Some(self.cut.clone()), self.isolation).on_conflict(self.on_conflict)
+        };
         let mut tables = self.tables.lock();
         let slot = tables.as_mut().ok_or_else(ended)?.entry(table.id);
         let slot =

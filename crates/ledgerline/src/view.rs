@@ -5,8 +5,8 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{
-    Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, Superseded, Task,
-    gather_ids,
+    Assignments, Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape,
+    Superseded, Task, gather_ids,
 };
 use ledgerline_format::{DataFile, Filter, IdSet, Location, RowId, RowIds};
 use ledgerline_log::View;
@@ -29,6 +29,11 @@ pub(crate) struct Overlay {
 
 impl Overlay {
     pub const FIRST_ID: u64 = 1 << 62;
+
+    /// The id of the next row that it adds.
+    pub fn next_row(&self) -> RowId {
+        self.added.last().map_or(Self::FIRST_ID, |it| it.first_row.saturating_add(it.file.rows))
+    }
 }
 
 /// The filters of a serializable transaction's reads.
@@ -255,6 +260,10 @@ impl TableView {
     pub(crate) fn predicate(&self, filter: Option<Expression>) -> Result<Option<Predicate>> {
         let now = self.table.lake.logs().objects().now();
         filter.map(|filter| filter.condition(&self.shape, now)).transpose()
+    }
+
+    pub(crate) fn assignments(&self, values: Vec<(String, Expression)>) -> Result<Assignments> {
+        Assignments::new(&self.shape, values, self.table.lake.logs().objects().now())
     }
 
     /// Whether it belongs to a transaction whose commit depends on what is read from it.

@@ -46,8 +46,8 @@ pub use commits::CommitColumns;
 pub use ledgerline_format::Totals;
 pub use pieces::PieceSource;
 pub use sets::{
-    attach_edit, attach_file, attach_ids, attach_keys, detach_large_sets, fetch, holds_large_sets,
-    inline_set_bytes,
+    attach_edit, attach_file, attach_ids, attach_keys, attach_more, detach_large_sets, fetch,
+    holds_large_sets, inline_set_bytes,
 };
 
 /// How large the parts of new manifests are. Readers need not know.

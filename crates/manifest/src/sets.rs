@@ -174,6 +174,24 @@ pub async fn attach_file<T: Set>(objects: &Objects, table: TableId, set: T) -> R
     })
 }
 
+/// A set of keys that lies in files, with some more keys in one more.
+pub async fn attach_more(
+    objects: &Objects,
+    table: TableId,
+    stored: &Attached<KeySet>,
+    more: KeySet,
+) -> Result<Attached<KeySet>> {
+    if more.is_empty() {
+        return Ok(stored.clone());
+    }
+    let more = attach_file(objects, table, more).await?;
+    Ok(Attached::Files {
+        names: [stored.files(), more.files()].concat(),
+        checksums: [stored.checksums(), more.checksums()].concat(),
+        fetched: Arc::default(),
+    })
+}
+
 async fn put_part<T: Set>(
     objects: &Objects,
     table: TableId,

@@ -17,7 +17,7 @@ pub const TARGET: &str = "@target";
 /// A column of a merge's source, which is null where the source has no row.
 pub const IN_SOURCE: &str = "_in_source";
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Change {
     pub operation: Operation,
     pub table: String,
@@ -31,7 +31,7 @@ pub struct Change {
     pub branches: Vec<Branch>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Branch {
     pub side: Side,
     pub condition: Option<Expr>,
@@ -45,7 +45,7 @@ pub enum Side {
     TargetOnly,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Action {
     Nothing,
     Delete,

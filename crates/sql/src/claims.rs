@@ -26,12 +26,11 @@ use crate::failed;
 const MOST_KEYS: usize = 4 << 20;
 const KEYS_PER_ROW: usize = 4;
 
-/// This runs the other side of each join on the key once more.
+/// The plan must be optimized. This runs the other side of each join on the key once more.
 pub async fn named_keys(plan: &LogicalPlan, shape: &Shape, engine: &Engine) -> Result<Named> {
-    let plan = engine.optimize(plan).await?;
     let mut found = Conditions::default();
     // The values that are written say nothing of the keys, and each would repeat every condition.
-    let mut chosen = &plan;
+    let mut chosen = plan;
     while let LogicalPlan::Projection(values) = chosen {
         chosen = &values.input;
     }

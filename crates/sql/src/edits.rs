@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
-use arrow::compute::{filter_record_batch, is_not_null};
+use arrow::compute::{filter, filter_record_batch, is_not_null};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
@@ -19,53 +19,86 @@ use datafusion::logical_expr::{
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::StreamExt;
-use ledgerline::{Edit, Named, Operation, Result, TableView, TransactionTable};
+use ledgerline::{
+    Alone, Edit, Editing, Named, NotRedone, Operation, Result, Run, TableView, TransactionTable,
+};
 use ledgerline_data::ROW_ID_COLUMN;
 
 use crate::apart::Sources;
 use crate::change::{Action, Branch, Change, IN_SOURCE, Side, TARGET};
 use crate::engine::{Engine, select};
 use crate::insert::stored;
+use crate::lookups::{KeyJoin, ROOM_FOR_LOOKUPS};
+use crate::redo::Rerun;
 use crate::tables::quoted;
-use crate::{Provider, claims, failed, invalid, lookups, unsupported};
+use crate::{Provider, claims, failed, invalid, kept, redo, unsupported};
 
 const BRANCH: &str = "_branch";
 
-/// Gives the number of rows that were inserted, updated or deleted.
+/// Gives the number of rows that were inserted, updated or deleted. With a `run`, it stands alone.
 pub async fn apply(
     change: Change,
     view: TableView,
     sources: &Sources,
     table: &TransactionTable,
+    run: Option<Run>,
     engine: &Engine,
 ) -> Result<u64> {
     let (old, new) = (old_columns(&change, &view), new_columns(&change, &view));
-    let plan = plan(&change, &view, &old, &new, engine).await?;
-    // Two merges that insert the same thing meet at its key. Without one, nothing else tells.
-    let key: Vec<_> = view.shape().key().collect();
-    let mut reads_all = change.has(Side::SourceOnly) && key.is_empty();
-    for insert in change.branches.iter().filter(|branch| branch.side == Side::SourceOnly) {
-        let values = insert.values(&change, &new)?;
-        let mut keys =
-            new.iter().zip(&values).filter(|(name, _)| key.iter().any(|it| it.name == **name));
-        reads_all |= !keys.all(|(name, value)| change.joins_on(name, value));
-    }
-    let answer = engine.answer(plan.clone())?;
-    let named_keys = match !key.is_empty() && change.may_pass_over_a_key(&view.shape().key_names())
-    {
-        true => claims::named_keys(&plan, view.shape(), engine).await?,
+    let (planned, shape) = (plan(&change, &view, &old, &new, engine).await?, view.shape());
+    let (answer, mut plan) = (engine.answer(planned.clone())?, engine.optimize(&planned).await?);
+    let (key, inserts) = (shape.key_names(), change.has(Side::SourceOnly));
+    let named_keys = match !key.is_empty() && change.may_pass_over_a_key(&key) {
+        true => claims::named_keys(&plan, shape, engine).await?,
         false => Named::Keys(Vec::new()),
     };
-    let rows = match lookups::narrow(&plan, &view, engine).await? {
-        Some(narrowed) => answer.guard(engine.run_optimized(&narrowed).await?),
-        None => answer.stream(),
+    // Two merges that insert the same thing meet at its key. Otherwise only what they read tells.
+    let inserts_by_key = !key.is_empty() && change.keeps_key(Side::SourceOnly, &key, &new)?;
+    let reads = (inserts && !inserts_by_key).then(|| redo::filter_of(&plan, shape));
+
+    let join = KeyJoin::of(&plan, shape);
+    let mut redone = if !kept::scans_of(&planned, &change.table).is_empty() {
+        Err(NotRedone::ReadsTarget)
+    } else if inserts && !(inserts_by_key && join.is_some()) {
+        Err(NotRedone::InsertsWithoutKey)
+    } else if !change.keeps_key(Side::Both, &key, &new)?
+        || !change.keeps_key(Side::TargetOnly, &key, &new)?
+    {
+        Err(NotRedone::SetsKey)
+    } else {
+        Ok(())
     };
-    let edits = sources.check(rows).map(move |batch| split(&batch?, &old, &new));
+    let keeps_all = run.is_some() && redone.is_ok();
+    let mut room = if keeps_all { redo::room() } else { ROOM_FOR_LOOKUPS };
+    let source = match join.filter(|it| keeps_all || it.drops_the_rest && view.may_have_index()) {
+        Some(join) => join.keep(&mut plan, shape, &mut room, engine).await?,
+        None => None,
+    };
+    if keeps_all {
+        redone = match inserts && source.is_none() {
+            true => Err(NotRedone::TooLarge),
+            false => redo::keep_sides(&mut plan, room, engine).await?,
+        };
+    }
+    let first = match &source {
+        Some(source) => source.narrow(plan.clone(), &view).await?,
+        None => plan.clone(),
+    };
+    let (rows, layout) =
+        (answer.guard(engine.run_optimized(&first).await?), Arc::new(Layout { old, new }));
+    let edits = sources.check(rows).map(|batch| layout.split(&batch?));
+
+    let rerun = |()| {
+        let others =
+            sources.views.iter().map(|it| it.table().id()).filter(|id| *id != view.table().id());
+        let extent = redo::extent_of(&plan, shape, source.as_ref(), inserts, others.collect());
+        let (shape, layout, engine) = (shape.clone(), layout.clone(), engine.clone());
+        Arc::new(Rerun { plan, source, extent, shape, layout, answer, engine }) as _
+    };
+    let alone = run.map(|run| Alone { statement: redone.map(rerun), run });
     let sets = |name: &str| change.branches.iter().any(|branch| branch.may_set(name));
-    let is_merge = change.operation == Operation::Merge;
-    let claims_keys = key.iter().any(|field| is_merge || sets(&field.name));
-    let how =
-        ledgerline::Editing { operation: change.operation, claims_keys, named_keys, reads_all };
+    let claims_keys = key.iter().any(|name| change.operation == Operation::Merge || sets(name));
+    let how = Editing { operation: change.operation, claims_keys, named_keys, reads, alone };
     table.edit(how, edits.boxed()).await
 }
 
@@ -184,23 +217,46 @@ fn column(table: &str, name: &str) -> Expr {
     Expr::Column(Column::new(Some(datafusion::common::TableReference::bare(table)), name))
 }
 
-fn split(batch: &RecordBatch, old: &[String], new: &[String]) -> Result<Edit> {
-    let named = |names: &[String], from: usize| {
-        RecordBatch::try_from_iter(names.iter().zip(batch.columns()[from..].iter().cloned()))
-    };
-    let edit = || {
-        let removed = filter_record_batch(&named(old, 1)?, &is_not_null(batch.column(1))?)?;
-        let writes = batch.column(0).as_boolean();
-        let added = (!new.is_empty())
-            .then(|| filter_record_batch(&named(new, 1 + old.len())?, writes))
-            .transpose()?;
-        let inserted = batch.column(1).null_count() as u64;
-        Ok::<_, arrow::error::ArrowError>(Edit { removed, added, inserted })
-    };
-    edit().map_err(invalid)
+/// The columns of the row that goes, and of the row to write.
+pub struct Layout {
+    old: Vec<String>,
+    new: Vec<String>,
+}
+
+impl Layout {
+    pub fn split(&self, batch: &RecordBatch) -> Result<Edit> {
+        let (Self { old, new }, ids) = (self, batch.column(1));
+        let named = |names: &[String], from: usize| {
+            RecordBatch::try_from_iter(names.iter().zip(batch.columns()[from..].iter().cloned()))
+        };
+        let edit = || {
+            let removed = filter_record_batch(&named(old, 1)?, &is_not_null(ids)?)?;
+            let writes = batch.column(0).as_boolean();
+            let added = (!new.is_empty())
+                .then(|| filter_record_batch(&named(new, 1 + old.len())?, writes))
+                .transpose()?;
+            let (replaced, inserted) = (Some(filter(ids, writes)?), ids.null_count() as u64);
+            Ok::<_, arrow::error::ArrowError>(Edit { removed, added, replaced, inserted })
+        };
+        edit().map_err(invalid)
+    }
 }
 
 impl Change {
+    /// Whether each row that it writes on one side has the key of its old row, or the key that it joins on.
+    fn keeps_key(&self, side: Side, key: &[String], columns: &[String]) -> Result<bool> {
+        for branch in self.branches.iter().filter(|branch| branch.side == side) {
+            let values = branch.values(self, columns)?;
+            let mut set = columns.iter().zip(&values).filter(|(name, _)| {
+                key.contains(name) && (side == Side::SourceOnly || branch.may_set(name))
+            });
+            if !set.all(|(name, value)| side != Side::TargetOnly && self.joins_on(name, value)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Whether it may look for a key, and then neither write it nor take its row away.
     fn may_pass_over_a_key(&self, key: &[String]) -> bool {
         let on = |side| self.branches.iter().filter(move |branch| branch.side == side);

@@ -32,6 +32,7 @@ use crate::{
     unique, unnested,
 };
 
+#[derive(Clone)]
 pub struct Engine {
     context: SessionContext,
     /// Holds what `now()` gives, once the engine has a twin.

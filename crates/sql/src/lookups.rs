@@ -1,117 +1,190 @@
-//! Spares a change the reading of its whole table, when it joins that table on the whole key.
+//! A change that joins its table on the whole key. It need read only the rows of its source's keys,
+//! and a later pass needs only the source's rows of the keys that have changed.
 //!
 //! The other side of the join is run first and kept, so that the keys which are looked up in the
 //! key index are exactly those that the join will meet, even if that side draws them at random.
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::compute::{cast, filter_record_batch};
-use arrow::datatypes::Schema;
+use arrow::array::{BooleanArray, RecordBatch, UInt32Array};
+use arrow::compute::{cast, filter_record_batch, take_record_batch};
 use datafusion::common::DFSchemaRef;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::datasource::{MemTable, provider_as_source};
-use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, TableScan, TableScanBuilder};
-use futures::TryStreamExt;
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan};
+use datafusion::physical_plan::PhysicalExpr;
+use futures::future::try_join_all;
 use ledgerline::{Result, TableView};
-use ledgerline_data::{KeyCollector, Keys, Shape, arrow_type};
+use ledgerline_data::{KeyCollector, Keys, Shape, Task, arrow_type, compute, key_hashes};
 use ledgerline_expr::column_of;
+use tokio::sync::OnceCell;
 
 use crate::change::TARGET;
 use crate::edits::WithIds;
 use crate::engine::Engine;
+use crate::kept::{self, Room};
 use crate::{failed, invalid};
 
-/// If the other side is larger than this, the plan is left as it is.
-const MOST_ROWS: usize = 1 << 20;
-const MOST_BYTES: usize = 256 << 20;
+/// The name of the other side, once it is kept.
+pub const SOURCE: &str = "@source";
+/// The index is asked for no more keys than this.
+const MOST_LOOKUPS: usize = 1 << 20;
+/// What is worth keeping for the index's sake alone.
+pub const ROOM_FOR_LOOKUPS: Room = Room { rows: MOST_LOOKUPS, bytes: 256 << 20 };
 
-/// A join that drops each row of the target whose key the other side does not give.
-struct KeyJoin<'a> {
-    other_side: &'a LogicalPlan,
+/// A join in which a row of the target meets only those of the other side that give its key.
+pub struct KeyJoin {
+    other_side: LogicalPlan,
     /// For each column of the key, what it must equal.
-    values: Vec<&'a Expr>,
+    values: Vec<Expr>,
+    /// Whether it drops each row of the target whose key the other side does not give.
+    pub drops_the_rest: bool,
 }
 
-/// An optimized plan with the same result, which reads from `view` only the rows that it joins.
-/// None if the index cannot help.
-pub async fn narrow(
-    plan: &LogicalPlan,
-    view: &TableView,
-    engine: &Engine,
-) -> Result<Option<LogicalPlan>> {
-    if !view.may_have_index() {
-        return Ok(None);
-    }
-    let plan = engine.optimize(plan).await?;
-    let (mut node, shape) = (&plan, view.shape());
-    while let [input] = node.inputs()[..] {
-        node = input;
-    }
-    let LogicalPlan::Join(join) = node else { return Ok(None) };
-    let Some(by_key) = KeyJoin::of(join, shape) else {
-        return Ok(None);
-    };
-    let Some(rows) = collect(by_key.other_side, engine).await? else { return Ok(None) };
-    let keys = by_key.keys(&rows, shape, engine)?;
-    let target = WithIds::new(&view.narrowed(keys.hashes(), keys.filter()).await?);
-    let target = provider_as_source(Arc::new(target));
-
-    let other_side = by_key.other_side.clone();
-    let kept = scan_of(rows, other_side.schema())?;
-    let replaced = plan.transform_down(|node| {
-        Ok(match node {
-            LogicalPlan::TableScan(scan) if scan.table_name.table() == TARGET => {
-                Transformed::yes(LogicalPlan::TableScan(TableScan {
-                    source: target.clone(),
-                    ..scan
-                }))
-            }
-            node if node == other_side => Transformed::yes(kept.clone()),
-            node => Transformed::no(node),
-        })
-    });
-    replaced.map(|replaced| Some(replaced.data)).map_err(failed)
-}
-
-impl<'a> KeyJoin<'a> {
-    fn of(join: &'a Join, shape: &Shape) -> Option<Self> {
-        use JoinType::{Inner, Left, LeftSemi, Right, RightSemi};
-        let pairs = join.on.iter();
-        let (other_side, pairs): (_, Vec<_>) = match join.join_type {
-            Inner | Right | LeftSemi | RightSemi if is_target(&join.left) => {
-                (&join.right, pairs.map(|(left, right)| (left, right)).collect())
-            }
-            Inner | Left | LeftSemi | RightSemi if is_target(&join.right) => {
-                (&join.left, pairs.map(|(left, right)| (right, left)).collect())
-            }
+impl KeyJoin {
+    /// The one that an optimized plan ends with, if any.
+    pub fn of(plan: &LogicalPlan, shape: &Shape) -> Option<Self> {
+        use JoinType::{Full, Inner, Left, LeftSemi, Right, RightSemi};
+        let mut node = plan;
+        while let [input] = node.inputs()[..] {
+            node = input;
+        }
+        let LogicalPlan::Join(join) = node else { return None };
+        let is_left = is_target(&join.left);
+        let (own, other) =
+            if is_left { (&join.left, &join.right) } else { (&join.right, &join.left) };
+        let drops_the_rest = match (join.join_type, is_left) {
+            (Inner | LeftSemi | RightSemi, _) | (Right, true) | (Left, false) => true,
+            (Full | Left | Right, _) => false,
             _ => return None,
         };
         let values = shape.key().map(|field| {
+            let pairs = join.on.iter().map(|(a, b)| if is_left { (a, b) } else { (b, a) });
             let is_it = |mine| column_of(shape, mine).is_some_and(|column| column.id == field.id);
-            pairs.iter().find(|(mine, value)| is_it(mine) && !value.is_volatile()).map(|it| it.1)
+            let mut pairs = pairs.filter(|(mine, value)| is_it(mine) && !value.is_volatile());
+            pairs.next().map(|(_, value)| value.clone())
         });
-        Some(Self { other_side, values: values.collect::<Option<_>>()? })
+        let values = values.collect::<Option<Vec<_>>>().filter(|values| !values.is_empty())?;
+        let is_apart = kept::scans_of(other, TARGET).is_empty();
+        let other_side = (is_target(own) && is_apart).then(|| (**other).clone())?;
+        Some(Self { other_side, values, drops_the_rest })
     }
 
-    /// A value that is null, or out of its column's range, is no row's key.
-    fn keys(&self, rows: &[RecordBatch], shape: &Shape, engine: &Engine) -> Result<Keys> {
-        let compile = |value: &&Expr| engine.compile(value, self.other_side.schema());
-        let values = self.values.iter().map(compile).collect::<Result<Vec<_>>>()?;
-        let mut keys = KeyCollector::new(shape)?;
-        for batch in rows {
-            let mut columns = Vec::new();
-            for (field, value) in shape.key().zip(&values) {
-                let given = value.evaluate(batch).and_then(|it| it.into_array(batch.num_rows()));
-                let column = cast(&given.map_err(failed)?, &arrow_type(&field.kind));
-                columns.push((&field.name, column.map_err(invalid)?));
-            }
-            let all = RecordBatch::try_from_iter(columns).map_err(invalid)?;
-            let is_whole = |row| Some(all.columns().iter().all(|column| column.is_valid(row)));
-            let whole = filter_record_batch(&all, &(0..all.num_rows()).map(is_whole).collect());
-            keys.add(shape, &whole.map_err(invalid)?)?;
+    /// Runs the other side, and has `plan` read it from memory. None if there is no room for it.
+    pub async fn keep(
+        self,
+        plan: &mut LogicalPlan,
+        shape: &Shape,
+        room: &mut Room,
+        engine: &Engine,
+    ) -> Result<Option<Source>> {
+        let Some(rows) = room.fill(&self.other_side, engine).await? else { return Ok(None) };
+        let schema = self.other_side.schema().clone();
+        let values = self.values.iter().map(|value| engine.compile(value, &schema));
+        let keying = Keying { shape: shape.clone(), values: values.collect::<Result<_>>()? };
+        let keys = Arc::new(keying.keys(&rows).await?);
+        let scan = kept::scan_of(SOURCE, rows.clone(), &schema)?;
+        *plan = kept::replace(plan.clone(), &self.other_side, &scan)?;
+        let (drops_the_rest, places) = (self.drops_the_rest, OnceCell::new());
+        Ok(Some(Source { keys, drops_the_rest, rows, schema, keying, places }))
+    }
+}
+
+/// The other side of a [`KeyJoin`], in memory.
+#[derive(Debug)]
+pub struct Source {
+    pub keys: Arc<Keys>,
+    pub drops_the_rest: bool,
+    rows: Vec<RecordBatch>,
+    schema: DFSchemaRef,
+    keying: Keying,
+    /// The key of each row, with its batch and its place in that, ascending.
+    places: OnceCell<Vec<(u128, u32, u32)>>,
+}
+
+impl Source {
+    /// A plan with the same result, which reads from `view` only the rows that the index finds.
+    pub async fn narrow(&self, plan: LogicalPlan, view: &TableView) -> Result<LogicalPlan> {
+        let Self { keys, drops_the_rest, .. } = self;
+        if !drops_the_rest || keys.hashes().len() > MOST_LOOKUPS {
+            return Ok(plan);
         }
-        Ok(keys.distinct())
+        let target = WithIds::new(&view.narrowed(keys.hashes(), keys.filter()).await?);
+        kept::redirect(plan, TARGET, Arc::new(target))
+    }
+
+    /// A plan in which it has only the rows of these keys, which must differ.
+    pub async fn cut_down(&self, plan: LogicalPlan, keys: &[u128]) -> Result<LogicalPlan> {
+        let places = self.places.get_or_try_init(|| self.find_places()).await?;
+        let of_key = |key: &u128| {
+            let first = places.partition_point(|(other, ..)| other < key);
+            places[first..]
+                .iter()
+                .take_while(|it| it.0 == *key)
+                .map(|it| (it.1, it.2))
+                .collect::<Vec<_>>()
+        };
+        let mut wanted = Vec::from_iter(keys.iter().flat_map(of_key));
+        wanted.sort_unstable();
+        let batches = wanted.chunk_by(|a, b| a.0 == b.0).map(|of_batch| {
+            let rows = UInt32Array::from_iter_values(of_batch.iter().map(|(_, row)| *row));
+            take_record_batch(&self.rows[of_batch[0].0 as usize], &rows).map_err(invalid)
+        });
+        let schema = self.rows.first().map_or(self.schema.inner(), RecordBatch::schema_ref);
+        kept::redirect(plan, SOURCE, kept::table_of(batches.collect::<Result<_>>()?, schema)?)
+    }
+
+    async fn find_places(&self) -> Result<Vec<(u128, u32, u32)>> {
+        let each = self.rows.iter().cloned().zip(0..).map(|(batch, number)| {
+            let keying = self.keying.clone();
+            Task::spawn(compute(ledgerline_data::weight(&batch), move || {
+                let (keys, is_whole) = keying.of(&batch)?;
+                let rows = key_hashes(&keying.shape, &keys)?
+                    .into_iter()
+                    .zip(is_whole.values().set_indices());
+                Ok(Vec::from_iter(rows.map(|(key, row)| (key, number, row as u32))))
+            }))
+        });
+        let mut places = try_join_all(Vec::from_iter(each)).await?.concat();
+        compute(size_of_val(&places[..]) as u64, move || {
+            places.sort_unstable();
+            Ok(places)
+        })
+        .await
+    }
+}
+
+/// Works out which key each row of the other side gives.
+#[derive(Clone, Debug)]
+struct Keying {
+    shape: Shape,
+    values: Vec<Arc<dyn PhysicalExpr>>,
+}
+
+impl Keying {
+    /// The keys that a batch gives, and which of its rows give them. A value that is null, or out of
+    /// its column's range, is no row's key.
+    fn of(&self, batch: &RecordBatch) -> Result<(RecordBatch, BooleanArray)> {
+        let mut columns = Vec::new();
+        for (field, value) in self.shape.key().zip(&self.values) {
+            let given = value.evaluate(batch).and_then(|it| it.into_array(batch.num_rows()));
+            let column = cast(&given.map_err(failed)?, &arrow_type(&field.kind));
+            columns.push((&field.name, column.map_err(invalid)?));
+        }
+        let all = RecordBatch::try_from_iter(columns).map_err(invalid)?;
+        let is_whole = |row| Some(all.columns().iter().all(|column| column.is_valid(row)));
+        let is_whole = (0..all.num_rows()).map(is_whole).collect();
+        Ok((filter_record_batch(&all, &is_whole).map_err(invalid)?, is_whole))
+    }
+
+    async fn keys(&self, rows: &[RecordBatch]) -> Result<Keys> {
+        let (this, rows) = (self.clone(), rows.to_vec());
+        compute(rows.iter().map(ledgerline_data::weight).sum(), move || {
+            let mut keys = KeyCollector::new(&this.shape)?;
+            for batch in &rows {
+                keys.add(&this.shape, &this.of(batch)?.0)?;
+            }
+            Ok(keys.distinct())
+        })
+        .await
     }
 }
 
@@ -127,34 +200,4 @@ fn is_target(plan: &LogicalPlan) -> bool {
         }
         _ => false,
     }
-}
-
-/// None if there are too many rows.
-async fn collect(plan: &LogicalPlan, engine: &Engine) -> Result<Option<Vec<RecordBatch>>> {
-    let (mut batches, mut kept) = (engine.run_optimized(plan).await?, Vec::new());
-    let (mut rows, mut bytes) = (0, 0);
-    while let Some(batch) = batches.try_next().await.map_err(failed)? {
-        (rows, bytes) = (rows + batch.num_rows(), bytes + batch.get_array_memory_size());
-        if rows > MOST_ROWS || bytes > MOST_BYTES {
-            return Ok(None);
-        }
-        kept.push(batch);
-    }
-    Ok(Some(kept))
-}
-
-/// A plan that gives some rows again, under the names that they had.
-fn scan_of(rows: Vec<RecordBatch>, schema: &DFSchemaRef) -> Result<LogicalPlan> {
-    // DataFusion's plans do not always agree with their batches on what may be null.
-    let given = rows.first().map_or_else(|| schema.inner().clone(), RecordBatch::schema);
-    let fields = given.fields().iter().map(|field| (**field).clone().with_nullable(true));
-    let table = MemTable::try_new(Schema::new(Vec::from_iter(fields)).into(), vec![rows]);
-    let source = provider_as_source(Arc::new(table.map_err(failed)?));
-    let bare = TableScanBuilder::new("@kept", source).with_projection(Some(Vec::new())).build();
-    let projected_schema = schema.clone();
-    Ok(LogicalPlan::TableScan(TableScan {
-        projection: None,
-        projected_schema,
-        ..bare.map_err(failed)?
-    }))
 }

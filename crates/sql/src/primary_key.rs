@@ -20,9 +20,10 @@ pub async fn insert(table: &TransactionTable, batches: Batches) -> Result<()> {
         removed: RecordBatch::new_empty(Arc::new(Schema::empty())),
         inserted: rows.num_rows() as u64,
         added: Some(rows),
+        replaced: None,
     });
     let (operation, named_keys) = (Operation::Append, Named::Keys(Vec::new()));
-    let how = Editing { operation, claims_keys: true, named_keys, reads_all: false };
+    let how = Editing { operation, claims_keys: true, named_keys, reads: None, alone: None };
     table.edit(how, edits.boxed()).await.map(drop)
 }
 

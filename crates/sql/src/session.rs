@@ -10,7 +10,7 @@ use datafusion::logical_expr::dml::InsertOp;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use ledgerline::{
-    Batches, Error, Lake, Reason, Result, Rows, Snapshot, Transaction, TransactionTable,
+    Batches, Error, Lake, Reason, Result, Rows, Run, Snapshot, Transaction, TransactionTable,
 };
 
 use crate::apart::Sources;
@@ -161,13 +161,20 @@ impl Session {
                 dropped => dropped.map(|()| Answer::nothing()),
             },
             (write, Scope::Transaction(transaction)) => {
-                let rows = stage(write, &wanted, transaction, &engine).await?;
+                let rows = stage(write, &wanted, transaction, None, &engine).await?;
                 Answer::report([("rows", numbers([rows]))])
             }
             (Kind::Insert(insert), Scope::Latest) if insert.how == InsertOp::Append => {
                 insert_alone(insert, &wanted, lake, engine).await
             }
-            (write, Scope::Latest) => write_alone(write, &wanted, lake, &engine).await,
+            (Kind::Change(change), Scope::Latest) => {
+                let attempt = |run| async {
+                    let (change, engine) = (Kind::Change(change.clone()), engine.twin()?);
+                    Box::pin(write_alone(change, &wanted, lake, Some(run), &engine)).await
+                };
+                Run::until_saved(attempt).await
+            }
+            (write, Scope::Latest) => write_alone(write, &wanted, lake, None, &engine).await,
         }
     }
 }
@@ -180,25 +187,39 @@ async fn insert_alone(
     mut engine: Engine,
 ) -> Result<Answer> {
     for _ in 1..INSERT_TRIES {
-        match Box::pin(write_alone(Kind::Insert(insert.clone()), wanted, lake, &engine)).await {
+        match Box::pin(write_alone(Kind::Insert(insert.clone()), wanted, lake, None, &engine)).await
+        {
             Err(Error::Conflict { reason: Reason::SameKey | Reason::Replaced, .. }) => {
                 engine = Engine::new()?
             }
             result => return result,
         }
     }
-    Box::pin(write_alone(Kind::Insert(insert), wanted, lake, &engine)).await
+    Box::pin(write_alone(Kind::Insert(insert), wanted, lake, None, &engine)).await
 }
 
-async fn write_alone(write: Kind, wanted: &Wanted, lake: &Lake, engine: &Engine) -> Result<Answer> {
+async fn write_alone(
+    write: Kind,
+    wanted: &Wanted,
+    lake: &Lake,
+    run: Option<Run>,
+    engine: &Engine,
+) -> Result<Answer> {
     let transaction = wanted.transaction(lake).await?;
-    let rows = stage(write, wanted, &transaction, engine).await?;
+    let staged = stage(write, wanted, &transaction, run.clone(), engine).await?;
     let versions = transaction.commit().await?.into_values().map(|c| c.version);
+    let rows = run.map_or(staged, |run| run.rows.load(Ordering::Relaxed));
     Answer::report([("rows", numbers([rows])), ("version", numbers(versions))])
 }
 
 /// Makes a write within a transaction, and counts its rows.
-async fn stage(write: Kind, wanted: &Wanted, within: &Transaction, engine: &Engine) -> Result<u64> {
+async fn stage(
+    write: Kind,
+    wanted: &Wanted,
+    within: &Transaction,
+    run: Option<Run>,
+    engine: &Engine,
+) -> Result<u64> {
     let sources = Box::pin(Sources::of(&write, wanted, within, engine)).await?;
     wanted.load_with(within.lake(), &sources.views, engine).await?;
     match write {
@@ -212,7 +233,7 @@ async fn stage(write: Kind, wanted: &Wanted, within: &Transaction, engine: &Engi
                 Some(view) => view.clone(),
                 None => table.view().await?,
             };
-            edits::apply(*change, view, &sources, &table, engine).await
+            edits::apply(*change, view, &sources, &table, run, engine).await
         }
         _ => Err(invalid("this transaction is ended by whoever began it, not by SQL")),
     }

@@ -200,7 +200,11 @@ impl Changes {
             Some(by_key) => (superseded(&before, change, by_key).await?, Selection::default()),
             None => difference(&before, change, &copies).await?,
         };
-        let new = Selection { files: new, ids: None };
+        let mut new = Selection { files: new, ids: None };
+        if change.undone > 0 {
+            let live = before.row_ids(&new.files).await? - ids(&before, &change.kill).await?;
+            new.ids = Some(Arc::new(live));
+        }
         let updated = match change.operation {
             Operation::Update => Updated::All,
             Operation::Upsert | Operation::Merge if !before.definition().key.is_empty() => {

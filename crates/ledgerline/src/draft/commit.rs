@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use itertools::Itertools;
-use ledgerline_commit::Edit;
+use ledgerline_commit::{Edit, Saved};
 use ledgerline_data::Reader;
 use ledgerline_format::{
     Attached, Basis, Bounds, ByKey, Change, DataFile, Filter, IdSet, KeySet, Location,
@@ -13,7 +13,8 @@ use ledgerline_format::{
 
 use super::Draft;
 use super::offsets::upgrade_again;
-use super::partial::Tries;
+use super::partial::{Refilling, Tries};
+use super::redo::{alone, yielding};
 use super::rows::MOST_BOUNDS;
 use super::since::commit_in_doubt;
 use crate::alter::is_out_of_date;
@@ -33,7 +34,7 @@ pub async fn commit_one(draft: Draft) -> Result<Commit> {
 pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, Commit)>>> {
     Box::pin(async move {
         drafts.retain(|draft| draft.operation.is_some() || !draft.reads.lock().is_empty());
-        let Some(written) = drafts.iter().find(|draft| draft.operation.is_some()) else {
+        let Some(written) = drafts.iter().position(|draft| draft.operation.is_some()) else {
             // One table is read at one version, and so at one instant.
             if let [first, _, ..] = drafts.as_slice() {
                 let edits = drafts.iter().map(Draft::edit).try_collect()?;
@@ -42,70 +43,104 @@ pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, C
             return Ok(Vec::new());
         };
         drafts.iter().try_for_each(Draft::check_spared)?;
-        let writer = written.table.lake.writer().clone();
-        let mut tries = Tries::begin();
+        let writes = drafts.iter().filter(|draft| draft.operation.is_some()).count();
+        let alone = drafts[written].alone.take();
+        match alone.filter(|_| writes == 1 && drafts[written].offsets.is_none()) {
+            Some(it) => alone::commit(drafts.remove(written), it, drafts).await,
+            None => commit_as_they_are(drafts).await,
+        }
+    })
+}
+
+/// How the next try at a commit is made.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Way {
+    Plain,
+    /// Its writer looks at the keys of new rows.
+    InDoubt,
+    /// It copies old values while other writers wait.
+    Locked,
+}
+
+/// Commits drafts, of which the statements are not redone. At least one must have a write.
+pub(super) fn commit_as_they_are(
+    mut drafts: Vec<Draft>,
+) -> BoxFuture<'static, Result<Vec<(Table, Commit)>>> {
+    Box::pin(async move {
+        let (writer, mut tries) = (drafts[0].table.lake.writer().clone(), Tries::begin());
         try_join_all(drafts.iter_mut().map(Draft::prepare)).await?;
         try_join_all(drafts.iter_mut().map(Draft::take_up_offsets)).await?;
-        let mut is_in_doubt = false;
-        let saved = loop {
-            let result = match is_in_doubt {
-                true => Box::pin(commit_in_doubt(&writer, &drafts)).await,
-                false => writer.commit(drafts.iter().map(Draft::edit).try_collect()?).await,
+        let mut way = Way::Plain;
+        loop {
+            let result = match way {
+                Way::Plain => writer.commit(drafts.iter().map(Draft::edit).try_collect()?).await,
+                Way::InDoubt => Box::pin(commit_in_doubt(&writer, &drafts)).await,
+                Way::Locked => {
+                    Box::pin(writer.commit_locked(&mut Refilling(&writer, &mut drafts))).await
+                }
             };
-            if let Err(error) = &result
-                && Box::pin(upgrade_again(&mut drafts, error)).await?
-            {
+            let error = match result {
+                Ok(saved) => return Ok(results(drafts, saved).await),
+                Err(error) => error,
+            };
+            if Box::pin(upgrade_again(&mut drafts, &error)).await? {
                 continue;
             }
-            match result {
-                Err(Error::Conflict { reason: Reason::NewRows, .. }) if !is_in_doubt => {
-                    is_in_doubt = true
+            match error {
+                Error::Conflict { reason: Reason::NewRows, .. } if way != Way::InDoubt => {
+                    way = Way::InDoubt;
                 }
-                Err(error) if Tries::can_answer(&drafts, &error) => {
-                    Box::pin(tries.answer(&writer, &mut drafts, &error)).await?;
-                    is_in_doubt = false;
+                _ if Tries::can_answer(&drafts, &error) => {
+                    let locks = Box::pin(tries.answer(&writer, &mut drafts, &error)).await?;
+                    way = if locks { Way::Locked } else { Way::Plain };
                 }
-                Err(Error::Conflict { reason: Reason::SameFile, .. })
+                Error::Conflict { reason: Reason::SameFile, .. }
                     if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
                 {
                     drafts.iter_mut().for_each(Draft::keep_files);
                 }
+                _ if yielding::may_answer(&drafts, &error) => {
+                    return Box::pin(yielding::commit(drafts, error)).await;
+                }
                 // It may be only the bounds of the rows taken away that meet a change by key.
-                Err(Error::Conflict { reason: Reason::SameKey, .. })
+                Error::Conflict { reason: Reason::SameKey, .. }
                     if drafts.iter().any(Draft::lacks_claims) =>
                 {
                     try_join_all(drafts.iter_mut().map(Draft::claim_taken)).await?;
                 }
-                Err(error) if is_out_of_date(&error) => {
+                _ if is_out_of_date(&error) => {
                     join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
                     return Err(error);
                 }
-                Err(error) => {
+                _ => {
                     return Err(drafts
                         .iter()
                         .find_map(|it| it.lacks_room(&error))
                         .unwrap_or(error));
                 }
-                Ok(saved) => break saved,
             }
-        };
-        let written = drafts.into_iter().zip(saved.marks).filter(|(d, _)| d.operation.is_some());
-        let commits = written.map(async |(draft, mark)| {
-            let id = CommitId::new(draft.table.id, saved.id.request);
-            let mut commit = Commit { replayed: saved.replayed, ..Commit::at(id, mark) };
-            if !saved.replayed {
-                commit.rows_added = draft.overlay.added.iter().map(|live| live.file.rows).sum();
-                commit.rows_removed = Some(draft.overlay.killed.len() + draft.removed_live.len());
-            }
-            if !draft.unread.is_empty() {
-                commit.rows_removed = None;
-                let keys = draft.unread.iter().map(|(keys, _)| keys.hashes().len() as u64).sum();
-                Box::pin(draft.table.share_resolving(mark.version, keys)).await;
-            }
-            (draft.table, commit)
-        });
-        Ok(join_all(Vec::from_iter(commits)).await)
+        }
     })
+}
+
+/// What the caller is told of each saved draft that has a write.
+pub(super) async fn results(drafts: Vec<Draft>, saved: Saved) -> Vec<(Table, Commit)> {
+    let written = drafts.into_iter().zip(saved.marks).filter(|(d, _)| d.operation.is_some());
+    let commits = written.map(async |(draft, mark)| {
+        let id = CommitId::new(draft.table.id, saved.id.request);
+        let mut commit = Commit { replayed: saved.replayed, ..Commit::at(id, mark) };
+        if !saved.replayed {
+            commit.rows_added = draft.overlay.added.iter().map(|live| live.file.rows).sum();
+            commit.rows_removed = Some(draft.overlay.killed.len() + draft.removed_live.len());
+        }
+        if !draft.unread.is_empty() {
+            commit.rows_removed = None;
+            let keys = draft.unread.iter().map(|(keys, _)| keys.hashes().len() as u64).sum();
+            Box::pin(draft.table.share_resolving(mark.version, keys)).await;
+        }
+        (draft.table, commit)
+    });
+    join_all(Vec::from_iter(commits)).await
 }
 
 impl Draft {
@@ -119,10 +154,7 @@ impl Draft {
         let (mut added, files): (Vec<_>, _) =
             self.overlay.added.iter().cloned().partition(is_intact);
         let amends = files.iter().all(|live| live.file.amends);
-        self.spent.extend(files.iter().filter_map(|live| match live.file.location {
-            Location::Own(name) => Some(name),
-            _ => None,
-        }));
+        files.iter().for_each(|live| self.spend(live));
         if !amends && files.iter().any(|live| live.file.amends) {
             // Claimed rows are about to lie among the appended ones.
             self.appended = None;
@@ -139,6 +171,13 @@ impl Draft {
         overlay.added = added;
         overlay.killed.remove_range(Overlay::FIRST_ID..);
         Ok(())
+    }
+
+    /// Notes that one of its files is used up, and will not be committed.
+    pub(super) fn spend(&mut self, live: &LiveFile) {
+        if let Location::Own(name) = live.file.location {
+            self.spent.push(name);
+        }
     }
 
     /// A compaction has moved rows that an overwrite takes away. Their ids still find them.
@@ -180,6 +219,8 @@ impl Draft {
         let is_insert = operation == Operation::Append && !keys.is_empty();
         let appended = self.appended.clone().filter(|it| is_insert || is_listed && !it.is_empty());
         let guard = self.guard();
+        let keeping = self.keeping.clone().filter(|_| by_key.is_some());
+        let (copied, kept) = keeping.map(|it| (it.any, it.all)).unzip();
         Ok(Some(Change {
             operation,
             add: self.overlay.added.iter().map(|live| live.file.clone()).collect(),
@@ -191,6 +232,8 @@ impl Draft {
             by_key,
             inserts: guard.clone().filter(|_| operation == Operation::Append).map(|it| it.keys),
             guard,
+            copied: copied.filter(|_| self.may_fill_again()),
+            kept: kept.flatten(),
             appended: appended.map(KeySet::from_iter),
             spent: self.all_spent(),
             taken: taken.unwrap_or_else(|| self.taken.clone()),

@@ -153,7 +153,7 @@ impl<'a> Filler<'a> {
     }
 }
 
-fn holds_any(field: &Field, ids: &BTreeSet<ColumnId>) -> bool {
+pub fn holds_any(field: &Field, ids: &BTreeSet<ColumnId>) -> bool {
     ids.contains(&field.id)
         || matches!(&field.kind, Type::Struct(all) if all.iter().any(|it| holds_any(it, ids)))
 }

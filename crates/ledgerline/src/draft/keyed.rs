@@ -14,14 +14,11 @@ use itertools::Itertools;
 use ledgerline_data::{Batches, KeyCollector, Keys, key_hashes, slices};
 use ledgerline_format::{DataFile, IdSet, LeftOut};
 
-use super::Draft;
 use super::omissions::{Missing, Omissions};
 use super::partial::Given;
+use super::{CHUNK_BYTES, Draft};
 use crate::stage::Stager;
 use crate::{Operation, Plan, Result, Rows, Staged, Version, invalid};
-
-/// So much of a write's rows is held at a time, to pick each key's last row or to add old values.
-const CHUNK_BYTES: usize = 64 << 20;
 
 /// What the rows of a change by key mean.
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +40,12 @@ pub(super) struct Written {
     pub revision: u32,
     /// Empty if what its rows leave out is to be null.
     pub omissions: Arc<Omissions>,
+}
+
+impl Written {
+    pub fn deletes_none(&self) -> bool {
+        self.files.iter().map(|file| file.rows).sum::<u64>() == self.keys.hashes().len() as u64
+    }
 }
 
 /// A change by key whose rows are uploaded. Each chunk comes after those before it.
@@ -139,7 +142,7 @@ impl Draft {
     async fn replace_read(&mut self, write: KeyedWrite) -> Result<()> {
         for Written { keys, files, .. } in write.chunks {
             let removals = super::rows::with_keys(&self.view().await?, &keys, |_| true).await?;
-            self.kill(removals);
+            self.kill_keys(&keys, removals);
             self.by_key.push(keys);
             self.record(write.operation, files);
         }

@@ -9,6 +9,7 @@ mod keyed;
 mod offsets;
 pub mod omissions;
 mod partial;
+pub mod redo;
 mod rows;
 mod since;
 pub mod staged;
@@ -25,17 +26,20 @@ use tokio::sync::OnceCell;
 pub use commit::{commit, commit_one};
 pub use keyed::Keyed;
 pub(crate) use keyed::KeyedWrite;
-use partial::Given;
+use partial::{Given, Keeping};
+use redo::Trail;
 
 use crate::stage::{MOST_ENCLOSED_BYTES, MOST_LISTED_KEYS, Stager};
 use crate::view::{Overlay, Reads};
 use crate::{
-    Definition, Error, Isolation, Lake, LiveFile, Offsets, Operation, Reason, Result, Staged,
-    Table, TableId, TableView, Target, Token, Version, invalid,
+    Alone, Definition, Error, Isolation, Lake, LiveFile, Offsets, OnConflict, Operation, Reason,
+    Result, Staged, Table, TableId, TableView, Target, Token, Version, invalid,
 };
 
 /// A draft with more files than this encloses no others.
 const MOST_ENCLOSED_FILES: usize = 256;
+/// So much of a write's rows is held in memory at a time.
+const CHUNK_BYTES: usize = 64 << 20;
 
 /// The instant at which a transaction sees the lake, fixed by the first to ask.
 #[derive(Clone, Debug, Default)]
@@ -99,6 +103,13 @@ pub struct Draft {
     staged: BTreeSet<FileName>,
     taken: Vec<Bounds>,
     replaces: Vec<Filter>,
+    /// What its upserts keep, once they have copied that.
+    keeping: Option<Keeping>,
+    /// Present if its one write may be redone.
+    alone: Option<Alone>,
+    on_conflict: OnConflict,
+    /// Present if it may have to take some of its writes back.
+    trail: Option<Trail>,
 }
 
 impl Draft {
@@ -132,6 +143,10 @@ impl Draft {
             staged: BTreeSet::new(),
             taken: Vec::new(),
             replaces: Vec::new(),
+            keeping: None,
+            alone: None,
+            on_conflict: OnConflict::Refuse,
+            trail: None,
         }
     }
 
@@ -141,7 +156,7 @@ impl Draft {
 
     /// A new draft of the same table, in the same transaction.
     pub fn emptied(&self) -> Self {
-        Self::new(&self.table, self.cut.clone(), self.isolation)
+        Self::new(&self.table, self.cut.clone(), self.isolation).on_conflict(self.on_conflict)
     }
 
     /// Whether it has no write, and is bound to no version.
@@ -180,8 +195,9 @@ impl Draft {
             // Its own rows with these keys are dead already, or came later.
             removals.push(rows::with_keys(&view, keys, |live| live.id < Overlay::FIRST_ID).await?);
         }
-        removals.into_iter().for_each(|removals| self.kill(removals));
-        self.unread.clear();
+        for ((keys, _), removals) in std::mem::take(&mut self.unread).iter().zip(removals) {
+            self.kill_keys(keys, removals);
+        }
         self.given.clear();
         self.base = Some(view.log_view().clone());
         view.overlay = self.overlay.clone();
@@ -265,14 +281,18 @@ impl Draft {
 
     /// Notes a write and its new files.
     fn record(&mut self, operation: Operation, files: Vec<DataFile>) {
+        self.alone.take_if(|_| self.operation.is_some());
         let is_mixed = self.operation.is_some_and(|earlier| earlier != operation);
         self.operation = Some(if is_mixed { Operation::Merge } else { operation });
-        let added = &mut Arc::make_mut(&mut self.overlay).added;
         let amends = matches!(operation, Operation::Update | Operation::Upsert | Operation::Merge);
-        for file in files.into_iter().map(|file| DataFile { amends, ..file }) {
-            let next = |last: &LiveFile| last.first_row.saturating_add(last.file.rows);
-            let first_row = added.last().map_or(Overlay::FIRST_ID, next);
-            added.push(LiveFile { id: first_row, first_row, file });
+        self.add_files(files.into_iter().map(|file| DataFile { amends, ..file }));
+    }
+
+    fn add_files(&mut self, files: impl Iterator<Item = DataFile>) {
+        let overlay = Arc::make_mut(&mut self.overlay);
+        for file in files {
+            let first_row = overlay.next_row();
+            overlay.added.push(LiveFile { id: first_row, first_row, file });
         }
     }
 }

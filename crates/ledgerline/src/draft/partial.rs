@@ -3,26 +3,67 @@
 //! A draft that has read its table copies the values at once, and conflicts as any merge does. One
 //! that has not is sent as it is, on condition that those fields hold no value (R15). If they may,
 //! it copies them from the latest version, and guards its keys from there on. It keeps its writes
-//! as they were given, and so can do that again whenever the guard refuses it.
+//! as they were given, and so can do that again whenever the guard refuses it. An upsert that
+//! kept the same fields does not, so the writers of one stream never refuse each other.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::try_join_all;
-use ledgerline_commit::{Writer, explain};
-use ledgerline_format::{DataFile, LeftOut, Refusal};
+use futures::future::{BoxFuture, try_join_all};
+use futures::{FutureExt, TryFutureExt};
+use ledgerline_commit::{Redo, Saved, Writer, explain};
+use ledgerline_format::{DataFile, Field, LeftOut, Refusal};
 use ledgerline_log::View;
 use tokio::time::Instant;
 
 use super::Draft;
-use super::fill::Filler;
+use super::fill::{Filler, holds_any};
 use super::keyed::KeyedWrite;
-use crate::{Error, Operation, Reason, Result, Target};
+use crate::{Definition, Error, Operation, Reason, Result, TableId, Target};
+
+/// A lock holds up every other writer, so it is taken only by a write that has lost this often.
+const LOSSES_BEFORE_A_LOCK: u32 = 3;
+/// A write whose tries take longer than this would outlast its lock.
+const LONGEST_LOCKED_TRY: Duration = Duration::from_secs(4);
 
 /// A write of a draft that has not read its table, as it was given.
 #[derive(Clone, Debug)]
 pub(super) enum Given {
     Append(Vec<DataFile>),
     ByKey(KeyedWrite),
+}
+
+/// The columns whose values a draft's upserts have copied from the old rows.
+#[derive(Clone, Debug)]
+pub(super) struct Keeping {
+    /// Those that any row keeps, in whole or in part.
+    pub any: LeftOut,
+    /// Those that every row keeps whole. None if some key is deleted, or a row appended.
+    pub all: Option<LeftOut>,
+}
+
+impl Keeping {
+    fn of(writes: &[Given], definition: &Definition) -> Self {
+        let (mut kinds, mut are_all_rows) = (Vec::new(), true);
+        for write in writes {
+            let Given::ByKey(write) = write else {
+                are_all_rows = false;
+                continue;
+            };
+            for chunk in &write.chunks {
+                let kept = chunk.omissions.kept_in(definition);
+                are_all_rows &= chunk.deletes_none() && !kept.is_empty();
+                kinds.extend(kept);
+            }
+        }
+        let columns = |test: &dyn Fn(&Field) -> bool| LeftOut {
+            fields: definition.fields.iter().filter(|it| test(it)).map(|it| it.id).collect(),
+            from: definition.next_column,
+        };
+        let any = columns(&|column| kinds.iter().any(|kept| holds_any(column, kept)));
+        let all = columns(&|column| kinds.iter().all(|kept| kept.contains(&column.id)));
+        Self { any, all: are_all_rows.then_some(all) }
+    }
 }
 
 impl Draft {
@@ -80,6 +121,7 @@ impl Draft {
     async fn fill_from_latest(&mut self) -> Result<()> {
         let latest = self.table.lake.logs().view(self.table.id, Target::Latest).await?;
         self.filled_at = Some(latest.mark.version);
+        self.keeping = Some(Keeping::of(&self.given, &latest.definition));
         self.refill(latest).await?;
         self.drop_own_dead_rows().await
     }
@@ -95,7 +137,7 @@ impl Draft {
     }
 
     /// Whether it guards its keys only because it has copied values.
-    fn may_fill_again(&self) -> bool {
+    pub(super) fn may_fill_again(&self) -> bool {
         self.filled_at.is_some() && self.since.is_none()
     }
 
@@ -105,15 +147,44 @@ impl Draft {
     }
 }
 
+/// Drafts that copy their values again while other writers wait.
+pub(super) struct Refilling<'a>(pub &'a Writer, pub &'a mut [Draft]);
+
+impl Redo for Refilling<'_> {
+    fn tables(&self) -> Vec<TableId> {
+        self.1.iter().filter(|it| it.may_fill_again()).map(|draft| draft.table.id).collect()
+    }
+
+    fn can_answer(&self, _: &str, _: Reason) -> bool {
+        false
+    }
+
+    fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
+        let due = self.1.iter_mut().filter(|it| it.may_fill_again());
+        try_join_all(Vec::from_iter(due.map(Draft::fill_from_latest))).map_ok(|_| 0).boxed()
+    }
+
+    fn commit(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>> {
+        Box::pin(async move {
+            let mut edits = self.1.iter().map(Draft::edit).collect::<Result<Vec<_>>>()?;
+            for change in edits.iter_mut().filter_map(|edit| edit.change.as_mut()) {
+                Arc::make_mut(change).lock = lock;
+            }
+            self.0.commit(edits).await
+        })
+    }
+}
+
 /// Paces the tries of one commit.
 pub(super) struct Tries {
     first: Instant,
     last: Instant,
+    losses: u32,
 }
 
 impl Tries {
     pub fn begin() -> Self {
-        Self { first: Instant::now(), last: Instant::now() }
+        Self { first: Instant::now(), last: Instant::now(), losses: 0 }
     }
 
     /// Whether reading the latest values would answer this refusal.
@@ -121,7 +192,13 @@ impl Tries {
         drafts.iter().any(|it| it.has_unmet_condition(error) || it.has_stale_values(error))
     }
 
-    pub async fn answer(&mut self, by: &Writer, drafts: &mut [Draft], error: &Error) -> Result<()> {
+    /// Reads them, or says that the next try must do so under the lock.
+    pub async fn answer(
+        &mut self,
+        by: &Writer,
+        drafts: &mut [Draft],
+        error: &Error,
+    ) -> Result<bool> {
         if let Some(loser) = drafts.iter().find(|draft| draft.has_stale_values(error)) {
             let left = by.options().timeout.saturating_sub(self.first.elapsed());
             if left.is_zero() {
@@ -131,12 +208,17 @@ impl Tries {
                     loser.table.name()
                 )));
             }
+            self.losses += 1;
+            if self.losses >= LOSSES_BEFORE_A_LOCK && self.last.elapsed() < LONGEST_LOCKED_TRY {
+                self.last = Instant::now();
+                return Ok(true);
+            }
             // A pause that grew would favour whoever has just won.
             by.objects().pause(left.min(self.last.elapsed() / 2)).await;
         }
         self.last = Instant::now();
         let due =
             drafts.iter_mut().filter(|it| it.has_unmet_condition(error) || it.may_fill_again());
-        try_join_all(Vec::from_iter(due.map(Draft::fill_from_latest))).await.map(drop)
+        try_join_all(Vec::from_iter(due.map(Draft::fill_from_latest))).await.map(|_| false)
     }
 }

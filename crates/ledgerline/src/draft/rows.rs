@@ -1,26 +1,32 @@
 //! Writes that take rows away. They name rows by id, so they hold wherever compaction moves them.
 
+mod editor;
 mod unique;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use itertools::Itertools;
 use ledgerline_data::{
-    Assignments, Keys, Predicate, ROW_ID_COLUMN, Reader, Shape, batch_bounds, gather_ids,
-    key_hashes, slices,
+    Assignments, Keys, Predicate, ROW_ID_COLUMN, Reader, batch_bounds, gather_ids, key_hashes,
+    row_ids,
 };
-use ledgerline_format::{Bounds, FileId, Filter, IdSet, KeySet};
+use ledgerline_format::{Bounds, FileId, Filter, IdSet, KeySet, RowId};
 
-use self::unique::Rekeying;
+use self::editor::Edited;
+pub use self::editor::Editor;
+pub use self::unique::duplicate_key;
 use super::Draft;
+use super::redo::Trail;
 use crate::view::{Overlay, filter_of};
 use crate::{
-    Edit, Editing, Expression, LiveFile, Named, Operation, Plan, Result, Rows, Staged, TableView,
-    invalid,
+    Alone, Edit, Editing, Expression, LiveFile, Named, Operation, Plan, Result, Rows, Staged,
+    TableView, invalid,
 };
 
 /// A commit describes the rows that it takes away by at most this many bounds.
@@ -34,8 +40,10 @@ pub struct Removals {
     candidates: BTreeMap<FileId, Bounds>,
     ids: IdSet,
     bounds: BTreeMap<FileId, Bounds>,
-    /// The claims of their keys. None if some are missing.
-    keys: Option<Vec<u64>>,
+    /// Their keys and ids. None if some are missing.
+    keys: Option<Vec<(u128, RowId)>>,
+    /// It gathers no more keys than this.
+    most_keys: u64,
 }
 
 impl Removals {
@@ -43,16 +51,18 @@ impl Removals {
         let candidates =
             plan.files.iter().map(|live| (live.id, live.file.bounds.clone())).collect();
         let keys = (!view.definition().key.is_empty()).then(Vec::new);
-        Self { view: view.clone(), candidates, ids: IdSet::new(), bounds: BTreeMap::new(), keys }
+        let (ids, bounds) = Default::default();
+        Self { view: view.clone(), candidates, ids, bounds, keys, most_keys: MOST_CLAIMS }
     }
 
     /// Notes the ids and keys of some rows.
     fn gather(&mut self, rows: &RecordBatch) {
         gather_ids(&mut self.ids, rows);
         let shape = self.view.shape();
-        let keys = self.keys.take().filter(|keys| (keys.len() as u64) < MOST_CLAIMS);
+        let keys = self.keys.take().filter(|keys| (keys.len() as u64) < self.most_keys);
         self.keys = keys.and_then(|mut keys| {
-            keys.extend(claims(shape, &shape.conform_key(rows).ok()?).ok()?);
+            let hashes = key_hashes(shape, &shape.conform_key(rows).ok()?).ok()?;
+            keys.extend(hashes.into_iter().zip(row_ids(rows)));
             Some(keys)
         });
     }
@@ -101,11 +111,7 @@ fn with_ids(mut columns: Vec<String>) -> Vec<String> {
     columns
 }
 
-fn claims(shape: &Shape, rows: &RecordBatch) -> Result<impl Iterator<Item = u64> + use<>> {
-    Ok(key_hashes(shape, rows)?.into_iter().map(KeySet::claim))
-}
-
-/// The rows with these keys, in the files that are `wanted`. It claims every key, found or not.
+/// The rows with these keys, in the files that are `wanted`.
 pub async fn with_keys(
     view: &TableView,
     keys: &Arc<Keys>,
@@ -116,12 +122,11 @@ pub async fn with_keys(
     let reader = Reader::new(view.shape(), &with_ids(view.shape().key_names()), None)?;
     let (reader, mut plan) = (reader.with_keys(keys.clone()), view.plan(keys.filter()).await?);
     plan.files.retain(wanted);
-    let mut removals = Removals { keys: None, ..Removals::among(view, &plan) };
+    let mut removals = Removals::among(view, &plan);
     let mut batches = view.read_by_file(reader, plan);
     while let Some((file, batch)) = batches.try_next().await? {
         removals.add(file, &batch);
     }
-    removals.keys = Some(keys.hashes().iter().copied().map(KeySet::claim).collect());
     Ok(removals)
 }
 
@@ -132,15 +137,18 @@ fn named_keys(view: &TableView, predicate: Option<&Predicate>) -> Named {
 
 impl Draft {
     pub async fn delete(&mut self, filter: Expression) -> Result<()> {
-        let view = self.view().await?;
-        let predicate = view.predicate(Some(filter))?;
-        let view = view.narrowed_to(predicate.as_ref()).await?;
-        let plan = search(&view, predicate.as_ref()).await?;
+        let predicate = self.view().await?.predicate(Some(filter))?;
+        self.delete_where(predicate.as_ref()).await
+    }
+
+    pub async fn delete_where(&mut self, predicate: Option<&Predicate>) -> Result<()> {
+        let view = self.view().await?.narrowed_to(predicate).await?;
+        let plan = search(&view, predicate).await?;
         let (mut removals, dead) = (Removals::among(&view, &plan), plan.dead.clone());
-        let whole = removals.add_matching(predicate.as_ref(), plan).await?;
+        let whole = removals.add_matching(predicate, plan).await?;
         removals.ids |= view.row_ids(&whole).await? - &*dead;
         self.kill(removals);
-        self.claim(named_keys(&view, predicate.as_ref()));
+        self.claim(named_keys(&view, predicate));
         self.record(Operation::Delete, Vec::new());
         Ok(())
     }
@@ -151,33 +159,27 @@ impl Draft {
         filter: Option<Expression>,
     ) -> Result<()> {
         let view = self.view().await?;
-        let (shape, now) = (view.shape(), self.table.lake.logs().objects().now());
-        let assignments = Assignments::new(shape, values, now)?;
-        let predicate = view.predicate(filter)?;
-        let (whole, view) = (&view, view.narrowed_to(predicate.as_ref()).await?);
-        let reader = Reader::new(shape, &with_ids(shape.names()), predicate.as_ref())?;
-        let (plan, stager) = futures::try_join!(search(&view, predicate.as_ref()), self.stager())?;
+        let assignments = view.assignments(values)?;
+        self.update_where(&assignments, view.predicate(filter)?.as_ref()).await
+    }
 
-        let mut removals = Removals::among(&view, &plan);
-        let mut keys = assignments.sets_key().then(|| Rekeying::new(shape)).transpose()?;
-        let (mut batches, mut writer) = (view.read_by_file(reader, plan), stager.writer()?);
+    pub async fn update_where(
+        &mut self,
+        assignments: &Assignments,
+        predicate: Option<&Predicate>,
+    ) -> Result<()> {
+        let whole = self.view().await?;
+        let (shape, view) = (whole.shape(), whole.narrowed_to(predicate).await?);
+        let reader = Reader::new(shape, &with_ids(shape.names()), predicate)?;
+        let editor = self.editor(&whole, Operation::Update, assignments.sets_key());
+        let (plan, mut editor) = futures::try_join!(search(&view, predicate), editor)?;
+        editor.among(&view, &plan);
+        let mut batches = view.read_by_file(reader, plan);
         while let Some((file, batch)) = batches.try_next().await? {
-            removals.add(file, &batch);
-            let updated = assignments.apply(&batch)?;
-            if let Some(keys) = &mut keys {
-                keys.take(shape, &batch)?;
-                keys.write(shape, &updated)?;
-            }
-            writer.write_shaped(&updated).await?;
+            editor.add(Some(file), Edit::of_rows(batch, Some(assignments))?).await?;
         }
-        let files = writer.finish().await?;
-        if let Some(keys) = keys {
-            let keys = Box::pin(keys.finish(whole)).await?;
-            self.claim_written(keys, Operation::Update, view.version());
-        }
-        self.kill(removals);
-        self.claim(named_keys(&view, predicate.as_ref()));
-        self.record(Operation::Update, files);
+        self.take_in(editor.finish().await?, Operation::Update, named_keys(&view, predicate))
+            .await?;
         Ok(())
     }
 
@@ -222,50 +224,69 @@ impl Draft {
     pub async fn edit_rows(
         &mut self,
         how: Editing,
-        mut edits: BoxStream<'_, Result<Edit>>,
+        edits: BoxStream<'_, Result<Edit>>,
     ) -> Result<u64> {
         let view = self.view().await?;
-        let (shape, mut writer) = (view.shape(), self.stager().await?.writer()?);
-        let mut removals = Removals::among(&view, &Plan::default());
-        let mut keys = how.claims_keys.then(|| Rekeying::new(shape)).transpose()?;
-        let (mut named, mut inserted) = (0, 0);
-        while let Some(edit) = edits.try_next().await? {
-            if edit.removed.num_rows() > 0 {
-                // Their files are unknown, so each batch stands for one.
-                removals.gather(&edit.removed);
-                keys.iter_mut().try_for_each(|keys| keys.take(shape, &edit.removed))?;
-                removals.bounds.insert(named, batch_bounds(shape, &edit.removed));
-                named += edit.removed.num_rows() as u64;
-            }
-            if named > removals.ids.len() && how.operation != Operation::Delete {
-                return Err(invalid("a row would be changed twice: it matches several rows"));
-            }
-            for added in edit.added.iter().flat_map(slices) {
-                let added = shape.conform(&added)?;
-                keys.iter_mut().try_for_each(|keys| keys.write(shape, &added))?;
-                writer.write_shaped(&added).await?;
-            }
-            inserted += edit.inserted;
-        }
-        if [&self.overlay.killed, &self.removed_live].iter().any(|s| !s.is_disjoint(&removals.ids))
-        {
+        how.alone.into_iter().for_each(|alone| self.stand_alone(alone));
+        let mut editor = self.editor(&view, how.operation, how.claims_keys).await?;
+        editor.add_all(edits).await?;
+        let edited = editor.finish().await?;
+        let (ids, inserts) = (&edited.removals.ids, edited.inserted > 0);
+        if [&self.overlay.killed, &self.removed_live].iter().any(|set| !set.is_disjoint(ids)) {
             return Err(invalid("another write of this transaction changed these rows meanwhile"));
         }
-        let (files, affected) = (writer.finish().await?, removals.ids.len() + inserted);
-        if let Some(keys) = keys {
-            let keys = Box::pin(keys.finish(&view)).await?;
-            self.claim_written(keys, how.operation, view.version());
+        let affected = ids.len() + edited.inserted;
+        let written = self.take_in(edited, how.operation, how.named_keys).await?;
+        // Rows outside what it has read may have the keys that it inserts.
+        if how.operation == Operation::Append || how.reads.is_some() && inserts {
+            written.into_iter().for_each(|keys| self.guard_written(keys, view.version()));
         }
-        self.kill(removals);
-        self.claim(how.named_keys);
-        self.reads.lock().extend(how.reads_all.then_some(Filter::ALL));
-        self.record(how.operation, files);
+        self.reads.lock().extend(how.reads);
+        self.alone.iter().for_each(|alone| alone.run.rows.store(affected, Relaxed));
         Ok(affected)
+    }
+
+    /// Says that its next write is its only one.
+    pub fn stand_alone(&mut self, alone: Alone) {
+        if self.operation.is_none() && self.trail.is_none() {
+            self.trail = alone.statement.is_ok().then(Trail::new);
+            self.alone = Some(alone);
+        }
+    }
+
+    async fn editor(&self, view: &TableView, how: Operation, counts_keys: bool) -> Result<Editor> {
+        let mut editor = Editor::new(self, view, how, counts_keys).await?;
+        if self.trail.as_ref().is_some_and(|trail| trail.causes.is_some()) {
+            editor.follow_rows(Trail::most_rows());
+        }
+        Ok(editor)
+    }
+
+    /// Makes some edits a write of the draft. Gives the keys that they wrote, if those were counted.
+    async fn take_in(
+        &mut self,
+        Edited { removals, keys, files, causes, .. }: Edited,
+        operation: Operation,
+        named: Named,
+    ) -> Result<Option<Keys>> {
+        let view = self.view().await?;
+        let written = OptionFuture::from(keys.map(|keys| Box::pin(keys.finish(&view))));
+        let written = written.await.transpose()?;
+        self.keys.extend(written.iter().flat_map(Keys::hashes).copied().map(KeySet::claim));
+        self.kill(removals);
+        self.claim(named);
+        self.trail.iter_mut().zip([causes]).for_each(|(trail, causes)| trail.causes = causes);
+        self.record(operation, files);
+        Ok(written)
     }
 
     fn claim(&mut self, named: Named) {
         match named {
-            Named::Keys(hashes) => self.keys.extend(hashes.into_iter().map(KeySet::claim)),
+            Named::Keys(hashes) => {
+                let claims = || hashes.iter().copied().map(KeySet::claim);
+                self.keys.extend(claims());
+                self.trail.iter_mut().for_each(|trail| trail.named.extend(claims()));
+            }
             Named::Within(range) => self.replaces.push(range),
         }
     }
@@ -274,14 +295,9 @@ impl Draft {
     pub async fn claim_taken(&mut self) -> Result<()> {
         let Some(base) = self.base.clone().filter(|_| self.lacks_claims()) else { return Ok(()) };
         let view = TableView::new(self.table.clone(), base);
-        let (shape, ids) = (view.shape(), Arc::new(&self.overlay.killed | &self.removed_live));
-        let mut files = view.files(&Filter::within(&self.taken)).await?;
-        files.retain(|live| ids.range_cardinality(live.row_range()) > 0);
-        let reader = Reader::new(shape, &shape.key_names(), None)?.only(ids);
-        let mut batches = view.read(reader, Plan { files, ..Plan::default() });
-        while let Some(batch) = batches.try_next().await? {
-            self.keys.extend(claims(shape, &batch)?);
-        }
+        let (ids, near) = (&self.overlay.killed | &self.removed_live, Filter::within(&self.taken));
+        let claim = |(key, _)| KeySet::claim(key);
+        view.keys_of_rows(ids, &near, |keys| self.keys.extend(keys.into_iter().map(claim))).await?;
         self.claims_taken = true;
         Ok(())
     }
@@ -290,11 +306,25 @@ impl Draft {
         !self.claims_taken && self.base.as_ref().is_some_and(|base| !base.definition.key.is_empty())
     }
 
-    pub fn kill(&mut self, removals: Removals) {
-        self.claims_taken &= removals.keys.is_some();
-        self.keys.extend(removals.keys.into_iter().flatten());
-        Arc::make_mut(&mut self.overlay).killed |= removals.ids;
-        let older = removals.bounds.into_iter().filter(|(file, _)| *file < Overlay::FIRST_ID);
+    pub fn kill(&mut self, Removals { ids, bounds, keys, .. }: Removals) {
+        let claimed = keys.as_ref().filter(|keys| keys.len() as u64 <= MOST_CLAIMS);
+        self.claims_taken &= claimed.is_some();
+        self.keys.extend(claimed.into_iter().flatten().map(|(key, _)| KeySet::claim(*key)));
+        self.trail.iter_mut().zip(keys).for_each(|(trail, keys)| trail.taken.extend(keys));
+        Arc::make_mut(&mut self.overlay).killed |= ids;
+        self.bound_taken(bounds);
+    }
+
+    /// Takes away the rows of some keys, and claims every one of those, found or not.
+    pub fn kill_keys(&mut self, keys: &Keys, removals: Removals) {
+        let claims_taken = self.claims_taken;
+        self.kill(removals);
+        self.keys.extend(keys.hashes().iter().copied().map(KeySet::claim));
+        self.claims_taken = claims_taken;
+    }
+
+    fn bound_taken(&mut self, bounds: BTreeMap<FileId, Bounds>) {
+        let older = bounds.into_iter().filter(|(file, _)| *file < Overlay::FIRST_ID);
         self.taken.extend(older.map(|(_, bounds)| bounds));
         self.taken = Bounds::at_most(MOST_BOUNDS, &self.taken);
     }

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use ledgerline::arrow::datatypes::{DataType, Field};
 use ledgerline::{
-    Error, Isolation, Options, Reason, Result, ScanOptions, Table, Target, Transaction, Via,
+    Commit, Error, Isolation, Options, Reason, Result, ScanOptions, Table, Target, Transaction, Via,
 };
 use ledgerline_bucket::{Bucket, Creation, Failure, Listed, Object};
 use ledgerline_expr::sql;
@@ -60,9 +60,13 @@ fn run(table: Table, operation: &'static str, id: i64, kg: i64) -> BoxFuture<'st
     let work = async move {
         match operation {
             "append" => table.append(rows(&[(id, kg)])).await,
-            "delete" => table.delete(sql(row)).await,
-            "delete of a new key" => table.delete(sql(format!("id = {}", id + 100))).await,
-            "update" => table.update(set("kg", &kg.to_string()), only(&row)).await,
+            "delete" => in_transaction(&table, None, &row).await,
+            "delete of a new key" => {
+                in_transaction(&table, None, &format!("id = {}", id + 100)).await
+            }
+            "update" => in_transaction(&table, Some(kg), &row).await,
+            "delete alone" => table.delete(sql(row)).await,
+            "update alone" => table.update(set("kg", &kg.to_string()), only(&row)).await,
             "upsert" => table.upsert(rows(&[(id, kg)])).await,
             "insert by upsert" => table.upsert(rows(&[(id + 100, kg)])).await,
             "upsert since" => table.since(3).upsert(rows(&[(id, kg)])).await,
@@ -76,6 +80,16 @@ fn run(table: Table, operation: &'static str, id: i64, kg: i64) -> BoxFuture<'st
         }
     };
     work.map(|result| result.map(drop)).boxed()
+}
+
+/// Sets `kg` in some rows, or else deletes them.
+async fn in_transaction(table: &Table, kg: Option<i64>, filter: &str) -> Result<Commit> {
+    let transaction = table.lake().transaction(Isolation::default());
+    match (transaction.join(table)?, kg) {
+        (joined, Some(kg)) => joined.update(set("kg", &kg.to_string()), only(filter)).await?,
+        (joined, None) => joined.delete(sql(filter)).await?,
+    }
+    Ok(transaction.commit().await?[table.name()])
 }
 
 /// The rows 1 and 2 share a file. Version 1 lacks the row 3.
@@ -107,8 +121,8 @@ async fn race(isolation: Isolation, first: &'static str, second: &'static str, i
         Ok(()) => {
             assert_eq!(table.version().await.unwrap(), 5);
             let mut outcomes = vec![serially([(first, 1, 111), (second, id, 222)]).await];
-            // One that read nothing has its effect at its version, and in no other order.
-            if !second.ends_with("upsert") {
+            // One that read nothing, or is redone, has its effect at its version and in no other order.
+            if !second.ends_with("upsert") && !second.ends_with("alone") {
                 outcomes.push(serially([(second, id, 222), (first, 1, 111)]).await);
             }
             assert!(outcomes.contains(&latest(&table).await), "{first} and {second} on {id}");
@@ -144,7 +158,7 @@ async fn check_table(heading: &str, isolation: Isolation, second_row: i64) {
         section.skip_while(|line| !line.starts_with('|')).take_while(|l| l.starts_with('|'));
     let cells: Vec<Vec<_>> =
         lines.map(|line| line.trim_matches('|').split('|').map(str::trim).collect()).collect();
-    assert_eq!(cells.len(), 15);
+    assert_eq!(cells.len(), 17);
     let mut wrong = Vec::new();
     for line in &cells[2..] {
         for (first, expected) in cells[0].iter().zip(line).skip(1) {

@@ -35,9 +35,13 @@ async fn row_at(table: &Table, version: u64) -> Vec<Option<i64>> {
 
 /// Another process's handle, whose data files take two seconds to store.
 async fn slow(world: &World) -> Table {
+    slow_by(world, 2 * SECOND).await
+}
+
+async fn slow_by(world: &World, delay: Duration) -> Table {
     let slow = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
-    slow.script(|verb, key| {
-        (verb == Verb::Put && key.contains("/data/")).then_some(Fault::Stall(2 * SECOND))
+    slow.script(move |verb, key| {
+        (verb == Verb::Put && key.contains("/data/")).then_some(Fault::Stall(delay))
     });
     let lake = Lake::new(slow, world.env.clone(), Options { hedge: false, ..Options::default() });
     lake.table("t").await.unwrap()
@@ -123,10 +127,10 @@ async fn a_column_that_is_added_and_filled_during_the_upload_keeps_its_value() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_upsert_that_is_always_overtaken_is_unavailable_once_its_time_runs_out() {
+async fn an_upsert_that_is_too_slow_for_the_lock_is_unavailable_once_its_time_runs_out() {
     let world = World::new(4);
     let table = world.uploading_table("t", &[&[(1, 10)]]).await;
-    let slow = slow(&world).await;
+    let slow = slow_by(&world, 5 * SECOND).await;
     let stream = async {
         for kg in 0..70 {
             table.upsert(rows(&[(1, kg)])).await.unwrap();

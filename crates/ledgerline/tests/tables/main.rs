@@ -17,6 +17,7 @@ mod long_rows;
 mod maintain;
 mod model;
 mod offsets;
+mod redo;
 mod requests;
 mod short_lived;
 mod since;

@@ -32,7 +32,7 @@ impl Logs {
 
     async fn rows_taken(&self, table: TableId, commit: &Commit) -> Result<u64> {
         let Commit { mark, change, .. } = commit;
-        let killed = self.count(table, change.kill.as_ref()).await?;
+        let killed = self.count(table, change.kill.as_ref()).await?.saturating_sub(change.undone);
         if !Digest::from(commit).replaces_files() {
             return Ok(killed);
         }

@@ -9,20 +9,15 @@ use arrow::array::RecordBatch;
 use futures::TryStreamExt;
 use itertools::{EitherOrBoth, Itertools};
 use ledgerline_data::{KeyCollector, Keys, Reader, Shape, key_hashes, key_text};
-use ledgerline_format::KeySet;
 
 use crate::draft::Draft;
-use crate::{Operation, Result, TableView, Version, invalid};
+use crate::{Error, Result, TableView, Version, invalid};
 
 impl Draft {
-    /// Claims the keys that a write gave its rows. Those of an insert are guarded too, as with `since`,
-    /// so that an append of one refuses it.
-    pub(super) fn claim_written(&mut self, keys: Keys, operation: Operation, seen: Version) {
-        self.keys.extend(keys.hashes().iter().copied().map(KeySet::claim));
-        if operation == Operation::Append {
-            self.since = self.since.into_iter().chain([seen]).min();
-            self.by_key.push(Arc::new(keys));
-        }
+    /// Guards the keys that an insert has claimed, as with `since`, so that an append of one refuses it.
+    pub(super) fn guard_written(&mut self, keys: Keys, seen: Version) {
+        self.since = self.since.into_iter().chain([seen]).min();
+        self.by_key.push(Arc::new(keys));
     }
 }
 
@@ -51,6 +46,13 @@ impl Rekeying {
     /// The keys written. Fails if the write adds a row to a key that then has several.
     /// So keys may be swapped, and rows that appends have given one key may still be changed.
     pub async fn finish(mut self, view: &TableView) -> Result<Keys> {
+        let (new, keys) = (self.gained(view.shape())?, self.collector.distinct());
+        require_absent(view, &Arc::new(Keys::new(new, keys.filter().clone()))).await?;
+        Ok(keys)
+    }
+
+    /// The keys that get a row and lose none, ascending. Fails if any other gets more than it loses.
+    pub fn gained(&mut self, shape: &Shape) -> Result<Vec<u128>> {
         self.taken.sort_unstable();
         self.written.sort_unstable();
         let [written, taken] = [&self.written, &self.taken].map(|it| it.iter().dedup_with_count());
@@ -61,7 +63,7 @@ impl Rekeying {
                 EitherOrBoth::Both((written, _), (taken, _)) if written <= taken => {}
                 EitherOrBoth::Right(_) => {}
                 _ => {
-                    let key = view.shape().key_names().join(", ");
+                    let key = shape.key_names().join(", ");
                     return Err(invalid(format!(
                         "duplicate key: this would give several rows the same {key}, so write \
                          one row for each key"
@@ -69,9 +71,7 @@ impl Rekeying {
                 }
             }
         }
-        let keys = self.collector.distinct();
-        require_absent(view, &Arc::new(Keys::new(new, keys.filter().clone()))).await?;
-        Ok(keys)
+        Ok(new)
     }
 }
 
@@ -86,12 +86,17 @@ async fn require_absent(view: &TableView, keys: &Arc<Keys>) -> Result<()> {
     while let Some(found) = batches.try_next().await? {
         if found.num_rows() > 0 {
             view.note_read(keys.filter());
-            return Err(invalid(format!(
-                "duplicate key: {:?} already has a row with {}. To replace it, use INSERT OR REPLACE",
-                view.table().name(),
-                key_text(shape, &found, 0).unwrap_or_default()
-            )));
+            return Err(duplicate_key(&view, &found, 0));
         }
     }
     Ok(())
+}
+
+/// The error for a write that gives another row the key of this one.
+pub fn duplicate_key(view: &TableView, rows: &RecordBatch, row: usize) -> Error {
+    invalid(format!(
+        "duplicate key: {:?} already has a row with {}. To replace it, use INSERT OR REPLACE",
+        view.table().name(),
+        key_text(view.shape(), rows, row).unwrap_or_default()
+    ))
 }

@@ -1,0 +1,273 @@
+//! The commit of a statement that stands alone, whose result must be that of running it at its own version.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
+use futures::TryStreamExt;
+use futures::future::BoxFuture;
+use ledgerline_commit::{Edit, Redo, Saved};
+use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
+use ledgerline_format::{Attached, KeySet, Missed, Reach, feature};
+
+use super::{Revised, Trail, is_over_rows};
+use crate::draft::commit::{commit_as_they_are, results};
+use crate::draft::rows::{Editor, duplicate_key};
+use crate::draft::{CHUNK_BYTES, Draft};
+use crate::{
+    Alone, Commit, Error, Extent, NotRedone, Reason, Result, Statement, Table, TableId, TableView,
+    Target, Version, invalid,
+};
+
+/// Commits a statement's draft, and those of the tables that it has only read.
+pub async fn commit(
+    mut draft: Draft,
+    Alone { statement, run }: Alone,
+    sources: Vec<Draft>,
+) -> Result<Vec<(Table, Commit)>> {
+    let as_it_is = async |draft, sources: Vec<Draft>, why| {
+        let drafts = [draft].into_iter().chain(sources).collect();
+        commit_as_they_are(drafts).await.map_err(|error| match error {
+            Error::Conflict { reason, .. } if is_over_rows(reason) => error.not_redone(why),
+            error => error,
+        })
+    };
+    let has_room =
+        |trail: &Trail| trail.causes.is_some() && draft.overlay.killed.len() <= Trail::most_rows();
+    let trail = draft.trail.take().filter(has_room).ok_or(NotRedone::TooLarge);
+    let (statement, trail) = match statement.and_then(|statement| Ok((statement, trail?))) {
+        Ok(both) => both,
+        Err(why) => return as_it_is(draft, sources, why).await,
+    };
+    let (table, writer) = (draft.table.clone(), draft.table.lake.writer().clone());
+    // Writers of 0.1.0 do not wait for a lock, and may write to a table that lacks this feature.
+    let is_shared = !draft.base.iter().all(|it| it.definition.has_feature(feature::OWN_KILLS));
+    let mut work =
+        Redoing { statement, table, sources, first: Some((draft, trail)), revised: None };
+    work.claim_its_keys();
+    let result = writer.commit_redoing(&mut work).await;
+    if let Some(Revised { effects, .. }) = &work.revised {
+        run.rows.store(effects.killed.len() + effects.inserted().len() as u64, Relaxed);
+    }
+    let why = match result {
+        Ok(saved) => return Ok(work.results(saved).await),
+        Err(Error::Conflict { not_redone: Some(why), .. })
+            if (why != NotRedone::Rewritten || run.is_last)
+                && (why != NotRedone::Overtaken || is_shared) =>
+        {
+            why
+        }
+        Err(error) => return Err(error),
+    };
+    let revised = work.revised.ok_or_else(never_begun)?;
+    as_it_is(revised.into_draft().await?, work.sources, why).await
+}
+
+fn never_begun() -> Error {
+    invalid("the statement has not been run")
+}
+
+struct Redoing {
+    statement: Arc<dyn Statement>,
+    table: Table,
+    sources: Vec<Draft>,
+    /// The draft as it was made, until the first pass. Most statements never need one.
+    first: Option<(Draft, Trail)>,
+    revised: Option<Revised>,
+}
+
+impl Redo for Redoing {
+    fn tables(&self) -> Vec<TableId> {
+        vec![self.table.id]
+    }
+
+    fn can_answer(&self, table: &str, reason: Reason) -> bool {
+        table == self.table.name() && is_over_rows(reason)
+    }
+
+    fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
+        Box::pin(async move {
+            let statement = &*self.statement;
+            if let Some((draft, trail)) = self.first.take() {
+                let revised = self.revised.insert(Revised::begin(draft, trail).await?);
+                let reach = reach_of(statement.extent(), &revised.base);
+                // A value may have been rounded as it was stored.
+                if !revised.effects.inserted().all(|key| reach.may_insert(key)) {
+                    return Err(revised.stop(revised.seen, NotRedone::InsertsWithoutKey));
+                }
+            }
+            self.revised.as_mut().ok_or_else(never_begun)?.redo(statement).await
+        })
+    }
+
+    fn commit(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>> {
+        Box::pin(async move {
+            let extent = self.statement.extent();
+            let own = match (&self.first, &self.revised) {
+                (_, Some(revised)) => {
+                    revised
+                        .edit(lock, |edit| edit.depend_on(reach_of(extent, &revised.base)))
+                        .await?
+                }
+                (first, None) => {
+                    let (draft, _) = first.as_ref().ok_or_else(never_begun)?;
+                    let mut edit: Edit = draft.edit()?;
+                    edit.depend_on(reach_of(extent, &draft.peek().await?));
+                    edit
+                }
+            };
+            let edits = [Ok(own)].into_iter().chain(self.sources.iter().map(Draft::edit));
+            self.table.lake.writer().commit(edits.collect::<Result<_>>()?).await
+        })
+    }
+}
+
+impl Redoing {
+    /// A write of a key that it looked for must conflict with it, whether or not it found a row.
+    fn claim_its_keys(&mut self) {
+        let Extent { only, inserts, .. } = self.statement.extent();
+        let Some((draft, trail)) = &mut self.first else { return };
+        if let Some(keys) = only.as_ref().or(inserts.as_ref()) {
+            let claims = || keys.hashes().iter().copied().map(KeySet::claim);
+            trail.named.extend(claims());
+            draft.keys.extend(claims());
+            draft.claims_taken |= only.is_some();
+        }
+    }
+
+    async fn results(self, saved: Saved) -> Vec<(Table, Commit)> {
+        let draft = self.first.map(|(draft, _)| draft);
+        let draft = draft.or_else(|| Some(self.revised.as_ref()?.draft.clone()));
+        let mut commits = results(Vec::from_iter(draft), saved).await;
+        self.revised.iter().zip(&mut commits).for_each(|(it, (_, commit))| it.count(commit));
+        commits
+    }
+}
+
+fn reach_of<'a>(extent: &'a Extent, base: &'a TableView) -> Reach<'a> {
+    Reach {
+        fields: &base.definition().fields,
+        filter: &extent.filter,
+        only: extent.only.as_deref().map(Keys::hashes),
+        inserts: extent.inserts.as_deref().map_or(&[], Keys::hashes),
+        sources: &extent.sources,
+    }
+}
+
+/// The live rows of keys that a statement may insert.
+#[derive(Default)]
+struct Sought {
+    batches: Vec<RecordBatch>,
+    /// For each key, a batch and a row that has it.
+    keys: BTreeMap<u128, (usize, usize)>,
+}
+
+impl Sought {
+    fn add(&mut self, shape: &Shape, rows: RecordBatch) -> Result<()> {
+        let places = (0..).map(|row| (self.batches.len(), row));
+        self.keys.extend(key_hashes(shape, &rows)?.into_iter().zip(places));
+        self.batches.push(rows);
+        Ok(())
+    }
+}
+
+fn rows_where(batch: &RecordBatch, wanted: impl Iterator<Item = bool>) -> Result<RecordBatch> {
+    filter_record_batch(batch, &BooleanArray::from_iter(wanted)).map_err(invalid)
+}
+
+impl Revised {
+    fn stop(&self, version: Version, why: NotRedone) -> Error {
+        Error::conflict(self.draft.table.name(), version, Reason::ReadChanged).not_redone(why)
+    }
+
+    /// One pass. After an error the draft is as it was.
+    async fn redo(&mut self, statement: &dyn Statement) -> Result<u64> {
+        let (base, extent) = (self.base.clone(), statement.extent());
+        let (shape, reach) = (base.shape(), reach_of(extent, &base));
+        let backlog = self.backlog(&|change| reach.minds(change)).await?;
+        let missed = Missed::of(&backlog.commits, reach);
+        let missed = missed.map_err(|(commit, why)| self.stop(commit.mark.version, why))?;
+        let operation = self.draft.operation.ok_or_else(never_begun)?;
+        let mut editor =
+            Editor::new(&self.draft, &base, operation, extent.inserts.is_some()).await?;
+        editor.follow_rows(u64::MAX);
+
+        let columns = [shape.names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
+        let whole = Reader::new(shape, &columns, None)?;
+        let near = extent.only.iter().cloned().fold(whole.clone(), Reader::with_keys);
+        let near = near.skipping(extent.filter.clone());
+        let mut new = base.read_small_first(near, missed.files.clone(), Arc::default());
+        let empty = || vec![RecordBatch::new_empty(whole.schema().clone())];
+        let (mut chunk, mut bytes, mut sought) = (empty(), 0, Sought::default());
+        while let Some((_, batch)) = new.try_next().await? {
+            let keys = key_hashes(shape, &batch)?;
+            let is_keyed = !shape.definition().key.is_empty();
+            let is_live = row_ids(&batch)
+                .zip(&keys)
+                .map(|(id, key)| !missed.took(id, is_keyed.then_some(*key)));
+            let kinds = Vec::from_iter(is_live.zip(keys.iter().map(|key| reach.may_insert(*key))));
+            sought
+                .add(shape, rows_where(&batch, kinds.iter().map(|kind| *kind == (true, true)))?)?;
+            let others = rows_where(&batch, kinds.iter().map(|kind| *kind == (true, false)))?;
+            bytes += others.get_array_memory_size();
+            chunk.push(others);
+            if bytes >= CHUNK_BYTES {
+                let full = std::mem::replace(&mut chunk, empty());
+                editor.add_all(statement.edits(full, Vec::new()).await?).await?;
+                bytes = 0;
+            }
+        }
+        let changed = missed.changed_keys(sought.keys.keys().copied(), reach);
+        let unsure =
+            Vec::from_iter(changed.iter().copied().filter(|it| missed.may_have_older_rows(*it)));
+        if !unsure.is_empty() {
+            let unsure = Arc::new(Keys::new(unsure, extent.filter.clone()));
+            sought = self.with_older_rows(sought, unsure, whole.clone(), backlog.version).await?;
+        }
+        chunk.extend(sought.batches.iter().cloned());
+        chunk.retain(|batch| batch.num_rows() > 0);
+        editor.add_all(statement.edits([empty(), chunk].concat(), changed.clone()).await?).await?;
+
+        let mut edited = editor.finish().await?;
+        for key in edited.gained_keys()? {
+            if let Some((batch, row)) = sought.keys.get(&key) {
+                return Err(duplicate_key(&base, &sought.batches[*batch], *row));
+            } else if changed.binary_search(&key).is_err() {
+                return Err(self.stop(backlog.version, NotRedone::SetsKey));
+            }
+        }
+        self.effects.undo(&missed, &changed);
+        let (killed, taken, causes) = self.draft.absorb(edited, operation);
+        if let Some(stored) = self.stored.as_ref().and_then(Attached::get) {
+            let claims = taken.iter().map(|(key, _)| KeySet::claim(*key));
+            self.claims.extend(claims.filter(|claim| !stored.contains(*claim)));
+        }
+        self.effects.extend(&killed, taken, &causes);
+        self.has_made_up_for(&backlog);
+        Ok(backlog.weight)
+    }
+
+    /// Puts all the rows that a version has of some keys in the place of the new rows of those keys.
+    async fn with_older_rows(
+        &self,
+        new: Sought,
+        keys: Arc<Keys>,
+        reader: Reader,
+        version: Version,
+    ) -> Result<Sought> {
+        let (table, shape, mut all) = (self.base.table(), self.base.shape(), Sought::default());
+        for batch in new.batches {
+            all.add(shape, rows_where(&batch, keys.find(shape, &batch)?.iter().map(|is| !is))?)?;
+        }
+        let view = table.lake.logs().view(table.id, Target::Version(version)).await?;
+        let view =
+            TableView::new(table.clone(), view).narrowed(keys.hashes(), keys.filter()).await?;
+        let mut found = view.read(reader.with_keys(keys.clone()), view.plan(keys.filter()).await?);
+        while let Some(batch) = found.try_next().await? {
+            all.add(shape, batch)?;
+        }
+        Ok(all)
+    }
+}
