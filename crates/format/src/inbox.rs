@@ -32,6 +32,9 @@ pub struct Board {
     pub time: Time,
     /// How many lanes the leader polls. Zero if the leader has resigned.
     pub polled_lanes: Lane,
+    /// In every how many ticks its leader writes to the ring of keys. Zero if it has only the one key.
+    #[serde(default)]
+    pub stride: u8,
     /// The next slot of each lane that has been used.
     pub cursors: Vec<(Lane, u64)>,
     /// The answers of the last moments.

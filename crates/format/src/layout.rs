@@ -152,6 +152,11 @@ pub fn board(log: LogId) -> String {
     format!("{}/inbox/board", home(log))
 }
 
+/// One of the keys that a leader's boards go to in turn.
+pub fn ring_board(log: LogId, number: u8) -> String {
+    format!("{}/inbox/boards/{number}", home(log))
+}
+
 /// The folder, within a table's home, of the Iceberg metadata that is derived from its log.
 pub const CACHE: &str = "iceberg/";
 

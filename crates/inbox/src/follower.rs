@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::board::SHOWN_FOR;
 use crate::lanes::{Lanes, Letter, Slot};
+use crate::ring::{Aim, Look, Sighting};
 
 /// A leader that lives is seldom silent for this many writes.
 const LONG_SILENCE: u32 = 5;
@@ -36,6 +37,7 @@ pub(crate) struct Follower {
     next_number: u64,
     /// The newest board, or what the log's last segment said in place of one.
     board: Board,
+    aim: Aim,
     lanes: Lanes,
     /// When it last looked for a sign of the leader, and since when it has been waiting for one.
     checked: Option<Instant>,
@@ -77,6 +79,7 @@ impl Follower {
             requests: BTreeMap::new(),
             next_number: 0,
             board: Board::default(),
+            aim: Aim::new(write_time(&objects)),
             lanes: Lanes::default(),
             checked: None,
             expecting: now,
@@ -257,13 +260,15 @@ impl Follower {
         }
     }
 
-    /// False if a read of the board is under way already. Otherwise call [`Self::was_read`] after it.
-    pub fn begin_read(&mut self) -> bool {
-        !std::mem::replace(&mut self.is_reading, true)
+    /// None if a read of the board is under way already. Otherwise call [`Self::was_read`] after it.
+    pub fn begin_read(&mut self) -> Option<Look> {
+        let is_keen = self.requests.values().any(|pending| pending.posted.is_some());
+        let look = self.aim.look(self.objects.now(), self.board.polled_lanes > 0, is_keen);
+        (!std::mem::replace(&mut self.is_reading, true)).then_some(look)
     }
 
     /// A read of the board that began then has ended. Gives out the answers on it, and returns them.
-    pub fn was_read(&mut self, began: Instant, board: Option<Board>) -> Vec<Answer> {
+    pub fn was_read(&mut self, began: Instant, sighting: Sighting) -> Vec<Answer> {
         let (now, write_time) = (Instant::now(), write_time(&self.objects));
         self.read_took = now - began;
         // Whatever held up this read held up the leader too.
@@ -271,10 +276,14 @@ impl Follower {
             (self.expecting, self.held_up) = (now, now);
         }
         let waited = self.requests.values().next().map_or(Duration::ZERO, |it| now - it.arrived);
-        self.next_read = now + POLL_WITHIN.min((waited / 16).clamp(write_time / 2, write_time * 4));
+        let time = self.objects.now();
+        let pause = self.aim.until_next(time - self.read_took, time);
+        let slack = (waited / 16).min(write_time * 4).saturating_sub(write_time / 2);
+        self.next_read = now + POLL_WITHIN.min(pause + slack);
+        self.aim.learn(&sighting);
         (self.is_reading, self.is_outdated, self.checked) = (false, false, Some(now));
 
-        let Some(board) = board else { return Vec::new() };
+        let Some(board) = sighting.board else { return Vec::new() };
         let answers = Vec::from_iter(self.requests.values().filter_map(|pending| {
             let answer = board.answer(pending.waiter.request.question())?;
             pending.waiter.finish(Ok(answer.clone()));

@@ -52,6 +52,11 @@ impl Leader {
         self.width
     }
 
+    /// Whether posts come so often that most boards would have news.
+    pub fn is_busy(&self) -> bool {
+        self.rate >= 1.0
+    }
+
     /// Whether it has started, or found a post, within `span`.
     pub fn was_used_within(&self, span: Duration) -> bool {
         self.last_use.is_some_and(|used| used.elapsed() < span)

@@ -6,7 +6,7 @@
 //!
 //! 1. A follower *posts* its requests: it puts them in the first free *slot* of a random *lane*.
 //! 2. The leader polls the next slot of every lane, and commits what it finds.
-//! 3. It overwrites one object, the *board*, with its latest answers and how far it has polled.
+//! 3. It keeps writing a *board*, with its latest answers and how far it has polled.
 //! 4. The follower polls the board until its answer is there.
 //!
 //! Leadership is no lock. A leader is one more racing committer, so there may be two or none, and a
@@ -21,6 +21,7 @@ mod board;
 mod follower;
 mod lanes;
 mod leader;
+mod ring;
 mod station;
 
 use std::sync::Arc;

@@ -19,10 +19,11 @@ use ledgerline_format::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::board::{Publisher, SHOWN_FOR};
+use crate::board::{Issue, Publisher, SHOWN_FOR};
 use crate::follower::{Errand, Follower};
 use crate::lanes::Slot;
 use crate::leader::{Leader, NARROWEST};
+use crate::ring::{self, Sighting};
 use crate::{Shared, Use};
 
 /// After this many races lost in a row, the winner is too quick to beat, and is asked to lead.
@@ -60,11 +61,12 @@ pub(crate) struct Station {
 /// The end of some I/O.
 enum Done {
     Post(Vec<u64>, Option<Slot>),
-    ReadBoard(Instant, Result<Option<Board>>),
+    ReadBoard(Instant, Result<Sighting>),
     /// A damaged post has no requests.
     Poll(Slot, Result<Option<Post>>),
     Coordination(RequestId, Option<Ending>),
-    WriteBoard,
+    /// True if it was to the fixed key.
+    WriteBoard(bool),
 }
 
 impl Worker for Station {
@@ -154,7 +156,7 @@ impl Station {
                     self.publisher.add(Question::Ending(id), Answer::Coordinated(ending));
                 }
             }
-            Done::WriteBoard => self.publisher.published(),
+            Done::WriteBoard(is_fixed) => self.publisher.published(is_fixed),
         }
     }
 
@@ -298,20 +300,17 @@ impl Station {
     }
 
     fn read_board(&mut self) {
-        if self.follower.begin_read() {
-            let (objects, key) = (self.writer.objects().clone(), layout::board(self.log));
-            let began = Instant::now();
-            self.start(async move {
-                Done::ReadBoard(began, objects.read_advice(&key, Hedging::Normal).await)
-            });
+        if let Some(look) = self.follower.begin_read() {
+            let (objects, log, began) = (self.writer.objects().clone(), self.log, Instant::now());
+            self.start(async move { Done::ReadBoard(began, look.read(&objects, log).await) });
         }
     }
 
-    fn board_was_read(&mut self, began: Instant, board: Result<Option<Board>>) {
+    fn board_was_read(&mut self, began: Instant, board: Result<Sighting>) {
         let board = board.unwrap_or_else(|error| {
             self.committer.fail(&error);
             self.failed(&error);
-            None
+            Sighting::default()
         });
         let promised = self.follower.promised();
         let answers = self.follower.was_read(began, board);
@@ -351,21 +350,27 @@ impl Station {
             return self.publisher.abandon();
         }
 
-        // A coordinator is costly to replace, so it never leaves its followers in doubt.
-        let is_awaited = !self.guests.is_empty() || self.log == LogId::Lake;
-        let polled_lanes = self.leader.width();
-        if self.publisher.is_due(polled_lanes, is_awaited && polled_lanes > 0, write_time) {
-            let (objects, key) = (self.writer.objects().clone(), layout::board(self.log));
+        let (polled_lanes, time) = (self.leader.width(), self.writer.objects().now());
+        let stride = ring::stride(write_time, self.leader.is_busy());
+        if self.publisher.is_due(polled_lanes, time, stride) {
             let (position, cursors) = (tip.state.position, self.leader.cursors(&tip.state));
-            let board =
-                Board { position, time: objects.now(), polled_lanes, cursors, ..Board::default() };
+            let board = Board { position, time, polled_lanes, stride, cursors, ..Board::default() };
             let commits = self.committer.machine().confirmed().map(|head| &head.tail);
-            let board = self.publisher.publish(board, commits, write_time);
+            let issue = self.publisher.publish(board, commits, write_time);
+            self.write_board(issue, write_time);
+        }
+    }
+
+    fn write_board(&self, Issue { board, tick, is_for_fixed_key }: Issue, write_time: Duration) {
+        let bytes = codec::encode(&board);
+        let fixed = is_for_fixed_key.then(|| (layout::board(self.log), true));
+        for (key, is_fixed) in [(ring::key(self.log, tick), false)].into_iter().chain(fixed) {
+            let (objects, bytes) = (self.writer.objects().clone(), bytes.clone());
             self.start(async move {
-                // By then a later board has the same answers, and this one would only hide it.
-                let put = objects.put(&key, codec::encode(&board), Hedging::Prompt);
+                // No copies: a later board has the same answers, and this one would only hide it.
+                let put = objects.put(&key, bytes, Hedging::Idle);
                 let _ = timeout(write_time * SHOWN_FOR, put).await;
-                Done::WriteBoard
+                Done::WriteBoard(is_fixed)
             });
         }
     }

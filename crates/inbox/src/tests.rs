@@ -1,3 +1,6 @@
+use std::sync::atomic::AtomicBool;
+
+use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Env, Memory, Objects, Policy};
 use ledgerline_commit::{Local, Options};
 use ledgerline_format::{
@@ -12,12 +15,18 @@ use crate::Inbox;
 const TABLE: LogId = LogId::Table(TableId(1));
 
 async fn station() -> Station {
+    faulty_station().await.0
+}
+
+async fn faulty_station() -> (Station, Arc<Faulty>) {
     let env = Env::simulated(1, Instant::now());
-    let objects = Objects::new(Arc::new(Memory::new(env.clone())), env, Policy::default());
+    let bucket = Faulty::new(Arc::new(Memory::new(env.clone())), env.clone(), Faults::default());
+    let objects = Objects::new(bucket.clone(), env, Policy::default());
     objects.prepare_to_write().await.unwrap();
     let logs = Logs::new(objects, Shape::USUAL);
     let writer = Writer::new(logs, Arc::new(Local), Options::default());
-    Station::new(&writer, TABLE, Committer::new(&writer, TABLE), Inbox::new(Use::Freely).shared)
+    let (committer, shared) = (Committer::new(&writer, TABLE), Inbox::new(Use::Freely).shared);
+    (Station::new(&writer, TABLE, committer, shared), bucket)
 }
 
 impl Station {
@@ -76,7 +85,7 @@ impl Station {
     fn show_board(&mut self, position: Position, polled_lanes: u16) {
         let time = self.writer.objects().now();
         let board = Board { position, number: 1, time, polled_lanes, ..Board::default() };
-        self.board_was_read(Instant::now(), Ok(Some(board)));
+        self.board_was_read(Instant::now(), Ok(board.into()));
     }
 }
 
@@ -138,28 +147,35 @@ async fn a_follower_whose_read_hangs_does_not_turn_on_its_leader() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_board_that_the_one_before_may_have_hidden_is_written_again() {
-    let mut station = station().await;
-    station.settle(station.nothing()).await;
-
-    station.leader.start(0);
+async fn a_leader_writes_a_board_in_each_tick_and_its_last_news_twice() {
+    let station = station().await;
     let (write, id) = (write_time(station.writer.objects()), station.new_txn().request);
-    let publisher = &mut station.publisher;
-    let mut writes_board_after = async |span, has_news: bool| {
-        sleep(span).await;
+    let mut publisher = Publisher::default();
+    let mut writes_board_after = async |millis, polled_lanes, has_news: bool| {
+        sleep(Duration::from_millis(millis)).await;
         if has_news {
             publisher.add(Question::Outcome(id, None), Answer::Forgotten);
         }
-        let is_due = publisher.is_due(NARROWEST, false, write);
+        let time = station.writer.objects().now();
+        let is_due = publisher.is_due(polled_lanes, time, 1);
         if is_due {
-            publisher.publish(Board { polled_lanes: NARROWEST, ..Board::default() }, None, write);
-            publisher.published();
+            let board = Board { time, polled_lanes, stride: 1, ..Board::default() };
+            publisher.publish(board, None, write);
+            publisher.published(false);
+            publisher.published(true);
         }
         is_due
     };
-    assert!(writes_board_after(write, true).await && writes_board_after(write, true).await);
-    assert!(writes_board_after(write * 4, false).await);
-    assert!(!writes_board_after(write * 4, false).await);
+    assert!(writes_board_after(40, NARROWEST, true).await);
+    assert!(!writes_board_after(0, NARROWEST, true).await);
+    assert!(writes_board_after(40, NARROWEST, false).await);
+    assert!(writes_board_after(40, NARROWEST, false).await);
+    for has_news in [false, true] {
+        assert!(
+            writes_board_after(40, 0, has_news).await && writes_board_after(40, 0, false).await
+        );
+        assert!(!writes_board_after(40, 0, false).await);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -181,7 +197,7 @@ async fn a_leader_is_not_taken_for_dead_when_the_whole_store_slows_down() {
     for _ in 0..6 {
         let began = Instant::now();
         sleep(slow).await;
-        station.board_was_read(began, Ok(None));
+        station.board_was_read(began, Ok(Sighting::default()));
     }
     assert!(station.is_following());
 }
@@ -198,19 +214,17 @@ async fn a_leader_that_is_displaced_does_not_say_that_nobody_leads() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_resignation_outlasts_a_late_copy_of_the_board_before_it() {
-    let mut station = station().await;
-    station.leader.start(NARROWEST);
+async fn a_resignation_outlasts_a_slow_put_of_the_board_before_it() {
+    let (mut station, bucket) = faulty_station().await;
     station.settle(station.nothing()).await;
+    let is_first = AtomicBool::new(true);
+    bucket.script(move |verb, key| {
+        let is_slow = verb == Verb::Put && key.ends_with("/board") && is_first.swap(false, Relaxed);
+        is_slow.then_some(Fault::Stall(Duration::from_millis(300)))
+    });
+    station.leader.start(NARROWEST);
     station.run_for(Duration::from_millis(30)).await;
-    let promise = station.stored_board().await;
-    assert_eq!(promise.polled_lanes, NARROWEST);
-
     station.leader.abandon();
-    station.run_for(Duration::from_millis(50)).await;
-    assert_eq!(station.stored_board().await.polled_lanes, 0);
-    let key = layout::board(TABLE);
-    station.writer.objects().put(&key, codec::encode(&promise), Hedging::Idle).await.unwrap();
     station.run_for(Duration::from_millis(500)).await;
     assert_eq!(station.stored_board().await.polled_lanes, 0);
     assert!(station.is_idle());
@@ -225,7 +239,7 @@ async fn a_follower_forgets_old_verdicts() {
         let answers = vec![(Question::Outcome(txn.request, Some(0)), Answer::Aborted(0))];
         let (time, polled_lanes) = (station.writer.objects().now(), NARROWEST);
         let board = Board { position, number: 1, time, polled_lanes, answers, ..Board::default() };
-        station.board_was_read(Instant::now(), Ok(Some(board)));
+        station.board_was_read(Instant::now(), Ok(board.into()));
         station.step();
         assert!(reply.take().is_some() && station.is_following());
         sleep(Duration::from_secs(1)).await;

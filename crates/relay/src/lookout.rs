@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -137,9 +136,15 @@ impl Relay {
             }
             let mut logs = busiest.lock().clone();
             logs.retain(|log| self.relays.would_inherit(*log, peer));
-            let logs = logs.into_iter().take(MOST_WARMED).map(|log| self.writer().logs().log(log));
-            let warm = async |log: Arc<ledgerline_log::Log>| drop(log.refresh().await);
-            futures::join!(join_all(logs.map(warm)), sleep(SPAN));
+            let logs = logs.into_iter().take(MOST_WARMED);
+            futures::join!(join_all(logs.map(|log| self.warm(log))), sleep(SPAN));
+        }
+    }
+
+    async fn warm(&self, log: LogId) {
+        match self.writer().logs().has_read(log) {
+            true => drop(self.writer().logs().log(log).refresh().await),
+            false => self.reads.open(log).await,
         }
     }
 }

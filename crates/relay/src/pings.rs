@@ -25,7 +25,7 @@ const TURNS: u32 = 8;
 
 /// Sleeps for `span`, and for as much longer as this process is short of CPU or stopped. One timer
 /// would fire with the answer unread, or even with the ping unsent.
-async fn stay_awake(span: Duration) {
+pub(crate) async fn stay_awake(span: Duration) {
     for _ in 0..TURNS {
         sleep(span / TURNS).await;
     }

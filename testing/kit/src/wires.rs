@@ -1,6 +1,6 @@
 //! The network between writers and relays.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -10,6 +10,7 @@ use bytes::Bytes;
 use ledgerline_bucket::testing::Faulty;
 use ledgerline_relay::{Health, Member, Network, News, Relay, Unreachable};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -26,6 +27,9 @@ const LARGEST_CALL: usize = 64 << 20;
 #[derive(Default)]
 pub struct Wires {
     hosts: Mutex<BTreeMap<String, Host>>,
+    /// The addresses at which a call fails at once.
+    closed: Mutex<BTreeSet<String>>,
+    has_closed: Notify,
     extra_delay: Mutex<Duration>,
     /// What the relays say of their queues.
     pub queue: Mutex<Duration>,
@@ -54,7 +58,29 @@ impl Wires {
         host.bucket.set(|faults| faults.errors = 1.0);
     }
 
-    async fn carry<T>(&self, address: &str, serve: impl AsyncFnOnce(Arc<Relay>) -> T) -> T {
+    /// The same, but its callers find out at once.
+    pub fn kill(&self, address: &str) {
+        self.freeze(address);
+        self.closed.lock().insert(address.to_owned());
+        self.has_closed.notify_waiters();
+    }
+
+    /// None if the relay has been killed.
+    async fn carry<T>(&self, address: &str, serve: impl AsyncFnOnce(Arc<Relay>) -> T) -> Option<T> {
+        let refused = async {
+            while !self.closed.lock().contains(address) {
+                self.has_closed.notified().await;
+            }
+            sleep(Duration::from_millis(1)).await;
+        };
+        tokio::select! {
+            biased;
+            reply = self.deliver(address, serve) => Some(reply),
+            () = refused => None,
+        }
+    }
+
+    async fn deliver<T>(&self, address: &str, serve: impl AsyncFnOnce(Arc<Relay>) -> T) -> T {
         let relay = || self.hosts.lock().get(address).map(|host| host.relay.clone());
         let delay = Duration::from_millis(1) + *self.extra_delay.lock();
         sleep(delay).await;
@@ -70,11 +96,11 @@ impl Network for Wires {
     async fn health(&self, to: &Member) -> Option<Health> {
         self.pings.fetch_add(1, Ordering::Relaxed);
         let queue = *self.queue.lock();
-        Some(self.carry(&to.address, async |relay| relay.health(queue + relay.queue()).await).await)
+        self.carry(&to.address, async |relay| relay.health(queue + relay.queue()).await).await
     }
 
     async fn news(&self, to: &Member, known: &News) -> Option<News> {
-        self.carry(&to.address, async |relay| relay.news(known).await).await
+        self.carry(&to.address, async |relay| relay.news(known).await).await?
     }
 
     async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
@@ -87,13 +113,19 @@ impl Network for Wires {
         if !queue.is_zero() {
             sleep(queue).await;
         }
-        Ok(self.carry(&to.address, async |relay| relay.serve(&call).await).await)
+        self.carry(&to.address, async |relay| relay.serve(&call).await).await.ok_or_else(reset)
     }
 
     async fn call_as_reader(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         self.reads.fetch_add(1, Ordering::Relaxed);
-        Ok(self.carry(&to.address, async |relay| relay.serve_reader(&call).await).await)
+        self.carry(&to.address, async |relay| relay.serve_reader(&call).await)
+            .await
+            .ok_or_else(reset)
     }
+}
+
+fn reset() -> Unreachable {
+    Unreachable { reason: "the connection was reset".to_owned(), may_have_arrived: true }
 }
 
 impl std::fmt::Debug for Wires {

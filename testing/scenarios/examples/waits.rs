@@ -3,8 +3,8 @@
 //! ```text
 //! cargo run --release -p ledgerline-scenarios --example waits -- relays=2 tables=2000 multi=0.05
 //! ```
-//! Settings: writers, rate, seconds, tables, multi, relays, freeze (a second at which the hot
-//! table's relay freezes, five before a new one starts), cut_off (writers with no way to relays),
+//! Settings: writers, rate, seconds, tables, multi, relays, freeze (the hot table's relay freezes
+//! every so many seconds, and a new one starts in between), crash (1 kills it instead), cut_off (writers with no way to relays),
 //! outage (for so many seconds, from the tenth), hang (1 holds its requests, where 0 fails them),
 //! uploads (1 puts a data file for each commit), cold (1 counts the opening and upload of a writer's
 //! first), burst (1 fires all writers together), direct (so many writers), wide (1 is the black-box
@@ -25,7 +25,7 @@ use ledgerline_bucket::testing::Profile;
 use ledgerline_bucket::{Env, Hedging};
 use ledgerline_format::TableId;
 use ledgerline_kit::{Process, World, edit};
-use ledgerline_relay::Via;
+use ledgerline_relay::{Via, roster};
 use tokio::time::{Instant, sleep, sleep_until};
 
 fn setting(name: &str, default: f64) -> f64 {
@@ -141,9 +141,8 @@ async fn main() {
     let tables: Arc<[_]> =
         join_all(names.map(async |name| founder.create(&name).await)).await.into();
     founder.writer.close().await;
-    let mut relays = Vec::new();
     for number in 0..setting("relays", 0.0) as usize {
-        relays.push(world.start_relay(&format!("r{number}")).await);
+        world.start_relay(&format!("r{number}")).await;
     }
     sleep(Duration::from_secs(2)).await;
     world.take_counts();
@@ -171,12 +170,7 @@ async fn main() {
         writer.abort();
     }
     if setting("freeze", 0.0) > 0.0 {
-        sleep(Duration::from_secs_f64(setting("freeze", 0.0))).await;
-        let busiest =
-            (0..relays.len()).max_by_key(|&n| relays[n].writer().stats().records.load(Relaxed));
-        world.wires.freeze(&format!("r{}", busiest.unwrap()));
-        sleep(Duration::from_secs(5)).await;
-        world.start_relay("spare").await;
+        strike_relays(&world, &founder, tables[0], start).await;
     }
     if setting("outage", 0.0) > 0.0 {
         sleep(Duration::from_secs(10)).await;
@@ -193,17 +187,48 @@ async fn main() {
     println!("a commit: {puts:.2} puts, {gets:.1} gets; ${:.2} a million", puts * 5.0 + gets * 0.4);
 }
 
+/// The seconds at which a relay is struck.
+fn blows() -> impl Iterator<Item = f64> {
+    let every = setting("freeze", 0.0);
+    let all = (1..).map(move |number| f64::from(number) * every);
+    all.take_while(|at| *at > 0.0 && *at < setting("seconds", 60.0))
+}
+
+async fn strike_relays(world: &World, me: &Process, hottest: TableId, start: Instant) {
+    for at in blows() {
+        sleep_until(start + Duration::from_secs_f64(at)).await;
+        let relays = roster(me.logs.objects()).await.unwrap();
+        let owner = &relays.iter().max_by_key(|it| it.score(hottest.into())).unwrap().address;
+        if setting("crash", 0.0) > 0.0 {
+            world.wires.kill(owner)
+        } else {
+            world.wires.freeze(owner)
+        }
+        sleep(Duration::from_secs_f64(setting("freeze", 0.0) / 2.0)).await;
+        world.start_relay(&format!("after{at}")).await;
+    }
+}
+
+/// The longest time with no commit to the hottest table, within these seconds.
+fn longest_gap(waits: &[Wait], from: f64, to: f64) -> f64 {
+    let mut ends = Vec::from_iter(waits.iter().filter(|it| it.class == "hot").map(Wait::end));
+    ends.retain(|end| (from..to.min(setting("seconds", 60.0))).contains(end));
+    ends.sort_by(f64::total_cmp);
+    ends.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max)
+}
+
 fn report_progress(waits: &[Wait]) {
     if setting("outage", 0.0) > 0.0 {
         let last_slow = waits.iter().filter(|it| it.ms > 1e3).map(Wait::end).fold(0.0, f64::max);
         println!("drained in {:.1} s", last_slow - 10.0 - setting("outage", 0.0));
     }
     if setting("kill", 0.0) > 0.0 {
-        let mut ends = Vec::from_iter(waits.iter().filter(|it| it.class == "hot").map(Wait::end));
-        ends.retain(|end| *end < setting("seconds", 60.0));
-        ends.sort_by(f64::total_cmp);
-        let gap = ends.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max);
-        println!("longest gap on the hottest table {gap:.2} s");
+        println!("longest gap on the hottest table {:.2} s", longest_gap(waits, 0.0, f64::MAX));
+    }
+    for at in blows() {
+        let back = at + setting("freeze", 0.0) / 2.0;
+        let [lost, joined] = [at, back].map(|at| longest_gap(waits, at - 0.5, at + 2.0) * 1e3);
+        println!("gaps of {lost:.0} and, as a new relay joined, {joined:.0} ms");
     }
     let span = setting("every", 0.0);
     if span > 0.0 {
@@ -217,6 +242,7 @@ fn report_progress(waits: &[Wait]) {
 fn report_waits(waits: &[Wait]) {
     let mut classes = BTreeMap::<_, Vec<f64>>::new();
     waits.iter().for_each(|wait| classes.entry(wait.class).or_default().push(wait.ms));
+    classes.insert("all", waits.iter().map(|wait| wait.ms).collect());
     for (class, mut waits) in classes {
         waits.sort_by(f64::total_cmp);
         let [p50, p99, p999, max] =

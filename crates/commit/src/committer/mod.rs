@@ -425,7 +425,8 @@ impl Committer {
         if !self.tactics.needs_verdicts(&self.machine) {
             return;
         }
-        self.watchdog.watch(self.machine.undecided());
+        let is_held = self.machine.tip().is_some_and(|tip| tip.state.holder.is_some());
+        self.watchdog.watch(self.machine.undecided(), is_held && !self.wrote_tip());
         if let Some(parts) = self.watchdog.begin_lookup(is_hub) {
             let (logs, log) = (self.writer.logs().clone(), self.log.clone());
             self.start(async move { Done::Lookup(logs.verdicts_on(&log, &parts, is_hub).await) });

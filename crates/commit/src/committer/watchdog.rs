@@ -13,7 +13,7 @@ use crate::Writer;
 /// A first attempt that has no verdict after this long is taken for dead, unless most are slow.
 const PATIENCE: Duration = Duration::from_millis(800);
 /// A process that commits for many (a *hub*) is usually told verdicts by their coordinators. It looks
-/// for itself only after this long.
+/// for itself only after this long, unless it has inherited the part from a committer that was told.
 const HUB_LOOKS_AFTER: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_millis(60);
 /// How far the log's times may be from this process's.
@@ -31,6 +31,7 @@ pub(super) struct Watchdog {
 
 struct Watch {
     since: Instant,
+    is_inherited: bool,
     /// When it is to be aborted.
     due: Instant,
     /// When that was last asked for.
@@ -42,11 +43,13 @@ impl Watchdog {
         Self { writer: writer.clone(), watched: BTreeMap::new(), looked: None, is_looking: false }
     }
 
-    /// These are now the undecided parts, each with the time at which it was written.
-    pub fn watch(&mut self, parts: impl Iterator<Item = (Undecided, Time)>) {
+    /// These are now the undecided parts, each with the time at which it was written. Any new ones
+    /// are `inherited` if another committer was holding the log.
+    pub fn watch(&mut self, parts: impl Iterator<Item = (Undecided, Time)>, inherited: bool) {
         let mut former = std::mem::take(&mut self.watched);
         for (part, written) in parts {
-            let watch = former.remove(&part).unwrap_or_else(|| self.begin(part, written));
+            let watch =
+                former.remove(&part).unwrap_or_else(|| self.begin(part, written, inherited));
             self.watched.insert(part, watch);
         }
         for decided in former.into_values() {
@@ -54,7 +57,7 @@ impl Watchdog {
         }
     }
 
-    fn begin(&self, part: Undecided, written: Time) -> Watch {
+    fn begin(&self, part: Undecided, written: Time, is_inherited: bool) -> Watch {
         let (objects, now) = (self.writer.objects(), Instant::now());
         // Aborting transactions that are merely slow would have them all start again, and be slower.
         let patience = PATIENCE.max(self.writer.verdict_wait().usual() * 4);
@@ -62,7 +65,7 @@ impl Watchdog {
         let patience = patience * (1 + part.txn.attempt.min(8));
         let patience = patience + objects.env().jitter(patience / 8);
         let due = now + patience.saturating_sub(objects.now().since(written + SKEW));
-        Watch { since: now, due, aborted: None }
+        Watch { since: now, is_inherited, due, aborted: None }
     }
 
     /// `part` conflicts with a part of the transaction `waiting`. This is the wound-wait rule: an
@@ -70,8 +73,8 @@ impl Watchdog {
     pub fn blocks(&mut self, part: Undecided, waiting: RequestId) {
         if waiting < part.txn.request {
             let now = Instant::now();
-            self.watched.entry(part).or_insert(Watch { since: now, due: now, aborted: None }).due =
-                now;
+            let new = Watch { since: now, is_inherited: false, due: now, aborted: None };
+            self.watched.entry(part).or_insert(new).due = now;
         }
     }
 
@@ -82,7 +85,7 @@ impl Watchdog {
         let every = (longest / 4).clamp(LOOK_EVERY, PATIENCE);
         let is_wanted = !is_hub
             || longest >= HUB_LOOKS_AFTER
-            || self.watched.values().any(|watch| now >= watch.due);
+            || self.watched.values().any(|watch| watch.is_inherited || now >= watch.due);
         if !is_wanted || self.is_looking || self.looked.is_some_and(|at| now - at < every) {
             return None;
         }

@@ -152,7 +152,8 @@ async fn write_beside(board: &Bytes) -> Result<()> {
 fn no_board_keeps_a_writer_out() {
     let time = WRITTEN + crate::DAY * 30;
     let cursors = (0..16).map(|lane| (lane, 1)).collect();
-    let board = Board { position: 1, number: 1, time, polled_lanes: 16, cursors, answers: vec![] };
+    let board =
+        Board { position: 1, number: 1, time, polled_lanes: 16, cursors, ..Board::default() };
     let board = encode(&board);
     let numbers = [0, u64::from(u16::MAX), i64::MAX.cast_unsigned(), u64::MAX];
     for (field, number) in numeric_fields(&board).into_iter().cartesian_product(numbers) {

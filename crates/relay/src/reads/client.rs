@@ -12,10 +12,11 @@ use ledgerline_commit::Delivery;
 use ledgerline_format::{Error, FileName, LogId, Result, TableId, layout};
 use ledgerline_log::{Description, PieceSource, Remote, Report};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::{Challenge, Findings, Found, LARGEST_RANGE, Query, Read};
 use crate::admission::Priority;
+use crate::pings::stay_awake;
 use crate::{Call, Member, Relays, Reply};
 
 /// The least that a read waits for the roster.
@@ -165,9 +166,13 @@ impl Reader {
     async fn find_cut_off(&self, relay: &Member) {
         let is_unsure = || self.state.lock().reaches != Some(true);
         if is_unsure() {
-            sleep(FIRST_PING_AFTER).await;
+            stay_awake(FIRST_PING_AFTER).await;
             let within = FIRST_PING_TIMEOUT.max(self.objects.usual_read() * 4);
-            let is_silent = timeout(within, self.relays.ask_health(relay)).await.is_err();
+            let is_silent = tokio::select! {
+                biased;
+                _ = self.relays.network.health(relay) => false,
+                () = stay_awake(within) => true,
+            };
             if is_silent && is_unsure() {
                 let mut state = self.state.lock();
                 (state.reaches, state.searched) = (Some(false), None);

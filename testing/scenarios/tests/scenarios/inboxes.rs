@@ -1,14 +1,17 @@
 //! Writers with only the bucket, in simulated time.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::Hedging;
-use ledgerline_bucket::testing::Profile;
-use ledgerline_format::TableId;
-use ledgerline_kit::{Process, World};
+use ledgerline_bucket::testing::{Profile, Verb};
+use ledgerline_format::{TableId, Time};
+use ledgerline_kit::{Process, World, on_each_seed, simulate};
 use ledgerline_relay::Via;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// Commits in order, while its uploads keep to their schedule. Gives each commit's due time and wait.
@@ -45,6 +48,67 @@ async fn no_writer_is_left_behind_after_the_store_hangs() {
     for (due, wait) in join_all(streams).await.into_iter().flat_map(Result::unwrap) {
         assert!(due + wait < drained || wait < Duration::from_secs(1), "one waited {wait:?}");
     }
+}
+
+/// The median wait of a stream after its first five seconds.
+fn usual_wait(waits: &[(Instant, Duration)]) -> Duration {
+    let mut waits = Vec::from_iter(waits[5..].iter().map(|(_, wait)| *wait));
+    waits.sort();
+    waits[waits.len() / 2]
+}
+
+#[test]
+fn no_key_of_a_busy_inbox_is_overwritten_much_more_than_once_a_second() {
+    crate::meets_its_limit_on_every_seed(async |seed| {
+        let world = World::new(Profile::S3, seed);
+        let table = world.process(Via::Direct).create("t").await;
+        let puts = Arc::<Mutex<BTreeMap<String, u32>>>::default();
+        let streams = (0..40).map(|_| {
+            let (me, puts) = (world.process(Via::Inbox), puts.clone());
+            me.bucket.script(move |verb, key| {
+                if verb == Verb::Put && key.contains("/inbox/") {
+                    *puts.lock().entry(key.to_owned()).or_default() += 1;
+                }
+                None
+            });
+            stream(me, table, 10)
+        });
+        let slowest = join_all(streams).await.iter().map(|waits| usual_wait(waits)).max().unwrap();
+        let most = puts.lock().values().copied().max().unwrap();
+        let is_met = most <= 15 && slowest < Duration::from_millis(600);
+        if is_met { Ok(()) } else { Err(format!("{most} puts to a key; a wait of {slowest:?}")) }
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_whose_clock_is_off_learns_where_the_newest_board_is() {
+    let world = World::new(Profile::S3, 1);
+    let table = world.process(Via::Direct).create("t").await;
+    let _crowd =
+        Vec::from_iter((0..60).map(|_| tokio::spawn(stream(world.process(Via::Inbox), table, 70))));
+    sleep(Duration::from_secs(3)).await;
+    let off = [-1700, -400, -90, 90, 400, 1700].map(|millis: i64| {
+        let me = world.process_with(Via::Inbox, None, move |now| Time(now.0 + millis * 1000));
+        stream(me, table, 60)
+    });
+    let waits = Vec::from_iter(join_all(off).await.iter().map(|waits| usual_wait(&waits[25..])));
+    assert!(waits.iter().all(|wait| *wait < Duration::from_millis(600)), "{waits:?}");
+}
+
+#[test]
+fn four_hundred_new_writers_that_start_together_are_all_saved() {
+    let runs = on_each_seed(1..5, |seed| {
+        simulate(async {
+            let world = World::new(Profile::S3, seed);
+            let table = world.process(Via::Direct).create("t").await;
+            let (began, tables) = (Instant::now(), [table]);
+            let append = async |_| world.process(Via::Auto).append(&tables).await.unwrap().marks[0];
+            let marks = join_all((0..400).map(append)).await;
+            assert!(BTreeSet::from_iter(marks.iter().map(|it| it.version)).into_iter().eq(1..=400));
+            began.elapsed()
+        })
+    });
+    assert!(runs.iter().all(|(_, took)| *took < Duration::from_secs(3)), "{runs:?}");
 }
 
 #[tokio::test(start_paused = true)]
