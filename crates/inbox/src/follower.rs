@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::board::SHOWN_FOR;
 use crate::lanes::{Lanes, Letter, Slot};
+use crate::leader::DOORBELL;
 use crate::ring::{Aim, Look, Sighting};
 
 /// A leader that lives is seldom silent for this many writes.
@@ -216,8 +217,9 @@ impl Follower {
     /// Whether a request has yet to be posted, or has had no answer for too long.
     fn needs_post(&self, pending: &Pending) -> bool {
         let Some((at, lane)) = pending.posted else { return true };
-        // A new leader may poll fewer lanes than the one that it was posted to.
-        let is_unpolled = self.board.polled_lanes > 0 && lane >= Some(self.board.polled_lanes);
+        // A new leader may poll fewer lanes than the one that it was posted to. One that has resigned
+        // polls only the doorbell.
+        let is_unpolled = lane >= Some(self.board.polled_lanes.max(DOORBELL + 1));
         // A coordinator that has died took it along, and its tables wait until the next one has it.
         let alarm = self.expecting + self.write_time() * LONG_SILENCE;
         let is_orphan = pending.is_transaction() && at < alarm && Some(alarm) < self.checked;

@@ -111,9 +111,13 @@ fn four_hundred_new_writers_that_start_together_are_all_saved() {
     assert!(runs.iter().all(|(_, took)| *took < Duration::from_secs(3)), "{runs:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_direct_writer_is_not_starved_by_a_relay_that_never_rests() {
-    let world = World::new(Profile::S3, 1);
+#[test]
+fn a_direct_writer_is_not_starved_by_a_relay_that_never_rests() {
+    on_each_seed(1..13, |seed| simulate(direct_writer_beside_a_relay(seed)));
+}
+
+async fn direct_writer_beside_a_relay(seed: u64) {
+    let world = World::new(Profile::S3, seed);
     let table = world.process(Via::Direct).create("t").await;
     world.start_relay("a").await;
     let crowd = (0..100).map(|_| world.process(Via::Relay)).map(|me| {
