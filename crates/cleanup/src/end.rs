@@ -12,8 +12,8 @@ use crate::trim::segment_at;
 /// Fails if anything in the bucket shows a position that the log cannot be read up to.
 pub async fn check_end(logs: &Logs, log: &Log, head: &Head) -> Result<()> {
     let listed = last_listed(logs, log, head.state.position);
-    let (listed, witnessed) = futures::try_join!(listed, log.last_witnessed(head))?;
-    check_reaches(log, head, listed.max(witnessed)).await
+    let (listed, written) = futures::try_join!(listed, log.last_written(head))?;
+    check_reaches(log, head, listed.max(written)).await
 }
 
 /// The last position that a listing shows after `position`, or else no more than that.

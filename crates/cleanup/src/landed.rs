@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Checkpoint, Error, Late, Mark, Position, Record, Result, Ruling, TableId, Time, Verdict,
-    Version, layout,
+    Bookmark, Checkpoint, Error, Late, Link, Mark, Position, Receipt, Record, Result, Ruling,
+    TableId, Time, Verdict, Version, layout,
 };
 use ledgerline_log::{Head, Log, Target};
 
@@ -54,29 +54,36 @@ impl Sweep<'_> {
                 if *time == mark.time && tables.iter().any(|it| self.log.id() == (*it).into()))
         };
         match segment.filter(|it| it.landed_by() <= then && it.records.iter().any(decides)) {
-            Some(it) => Ok(!self.was_late(&self.logs.lake(), it.position, it.id, then).await?),
+            Some(it) => Ok(!self.was_late(&self.logs.lake(), it.link(), then).await?),
             None => Ok(false),
         }
     }
 
     /// Whether a segment may have landed after `then`, though its own dates say otherwise.
-    async fn was_late(&self, log: &Log, position: Position, id: u64, then: Time) -> Result<bool> {
+    async fn was_late(&self, log: &Log, segment: Link, then: Time) -> Result<bool> {
+        let Bookmark { position, segment: id } = segment.at;
         if self.now().since(then) <= Late::PAUSE {
-            // It has landed by now, and its witness may still be on its way.
+            // It has landed by now, and its receipt may still be on its way.
             return Ok(false);
         }
         let next = log.segment(position + 1, Hedging::Idle).await?;
         if next.is_some_and(|next| next.parent == id && next.landed_by() <= then) {
             return Ok(false);
         }
-        let is_vouched_for = log.witness(position).await?.is_some_and(|it| it.segment == id);
-        // Any note came before the witness, and so is read after it.
-        let key = layout::late(log.id(), position);
-        let note = self.objects.read_advice(&key, Hedging::Idle).await?;
-        Ok(note.map_or(!is_vouched_for, |Late { by }| by > then))
+        let receipt = log.receipt_for(segment).await?;
+        let is_its_own =
+            |it: &Receipt| it.names().all(|it| it.position != position || it.segment == id);
+        let Some(receipt) = receipt.filter(is_its_own) else { return Ok(true) };
+        let mut late = receipt.late();
+        if receipt.may_have_note() {
+            // Any note came before the receipt, and so is read after it.
+            let key = layout::late(log.id(), position);
+            late = self.objects.read_advice(&key, Hedging::Idle).await?.map(|Late { by }| by);
+        }
+        Ok(late.is_some_and(|by| by > then))
     }
 
-    /// Deletes those notes of segments that are trimmed.
+    /// Deletes the notes that 0.1.0 wrote of late segments, once those are trimmed.
     pub async fn sweep_late_notes(&mut self, head: &Head) -> Result<()> {
         let Some(floor) = head.floors.checkpoint() else { return Ok(()) };
         let log = self.log.id();
@@ -122,7 +129,7 @@ impl Sweep<'_> {
             for (segment, &version) in run.segments.iter().zip(&run.versions) {
                 let has_landed = segment.landed_by() <= then;
                 if has_landed {
-                    last = Some((segment.position, segment.id, before, version.min(most)));
+                    last = Some((segment.link(), before, version.min(most)));
                 }
                 if has_landed && before == most || segment.time > then || segment.position >= until
                 {
@@ -132,8 +139,8 @@ impl Sweep<'_> {
             }
         }
         // A segment is dated after its parent has landed, so only the last rests on the store's word.
-        let Some((position, id, before, version)) = last else { return Ok(None) };
-        let is_late = before < version && self.was_late(&self.log, position, id, then).await?;
+        let Some((segment, before, version)) = last else { return Ok(None) };
+        let is_late = before < version && self.was_late(&self.log, segment, then).await?;
         Ok(Some(if is_late { before } else { version }))
     }
 }

@@ -23,6 +23,7 @@ mod misdated;
 mod nameless;
 mod orphans;
 mod pins;
+mod receipts;
 mod repair;
 mod shared;
 mod sweep;

@@ -62,7 +62,7 @@ impl Sweep<'_> {
         self.raise_floor(head.floors, Floor::At(*checkpoint)).await?;
         if !self.options.dry_run {
             // It tells of the floor, and erases the summary, which would keep its commits for ever.
-            self.log.write_hint(head, false).await?;
+            self.log.write_hint(head).await?;
         }
         let fate = |found: &Listed| match segment_at(log, &found.key) {
             Some(position) => trimmed(position, head.state.keeps(position)),
@@ -70,10 +70,12 @@ impl Sweep<'_> {
         };
         self.sweep_listed(Kind::Metadata, Listing::segments(log, checkpoint.position), fate)
             .await?;
-        let witnesses = Listing::positions(log, layout::WITNESSES, checkpoint.position);
-        let is_witness =
-            |key: &str, _| number(key, 0).is_some_and(|at| layout::witness(log, at) == key);
-        self.delete_listed(Kind::Metadata, witnesses, is_witness).await?;
+        // The run that the floor lies in may go on above it.
+        let last_over = if root.state.run == 0 { checkpoint.position } else { root.state.run - 1 };
+        let receipts = Listing::positions(log, layout::RECEIPTS, last_over);
+        let is_receipt =
+            |key: &str, _| number(key, 0).is_some_and(|at| layout::receipt(log, at) == key);
+        self.delete_listed(Kind::Metadata, receipts, is_receipt).await?;
 
         self.delete_packs(&root.state).await?;
 

@@ -19,6 +19,7 @@ use serde::Serialize;
 use crate::end::{check_end, check_reaches};
 use crate::expired::batches;
 use crate::floors::check_floors;
+use crate::receipts::ReceiptCheck;
 
 const FILES_AT_ONCE: usize = 32;
 /// Cleanup that runs meanwhile takes objects away, and then the check begins again.
@@ -154,15 +155,15 @@ impl<'a, 'f> Check<'a, 'f> {
             (self.live, self.dead, self.unresolved) = self.contents(&root.manifest).await?;
             self.state = root.state;
         }
+        let mut receipts = ReceiptCheck::begin(self.logs.objects(), self.log, &self.state).await?;
         let mut replay = self.log.replay(self.head, start);
         while let Some(run) = replay.next().await? {
-            self.log.check_each_witness(&run.segments).await?;
+            receipts.segments(&run.segments).await?;
             for segment in &run.segments {
                 self.segment(segment).await?;
             }
         }
         check_end(self.logs, self.log, self.head).await?;
-        self.log.check_bookmark_is_intact().await?;
         // A transaction is saved once the lake has its verdict, which this log may have yet to note.
         let noted = self.state.table.definition.as_ref().map(|_| self.state.table.mark.version);
         let head = self.head;

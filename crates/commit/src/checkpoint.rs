@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
@@ -11,8 +12,13 @@ use ledgerline_format::{
     TableId, codec,
 };
 use ledgerline_log::{Base, Head, Log};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Writer;
+
+/// A process that is closing waits for a hint, but not through an outage.
+const HINT_WAITED_FOR: Duration = Duration::from_secs(2);
 
 impl Writer {
     /// Checkpoints a log at `head`, which must be confirmed, with no verdict that the log has not noted.
@@ -78,7 +84,10 @@ impl Writer {
         };
         // The new hint replaces the last, so a busy log's must bring a summary too.
         let is_busy = later.state.position > checkpoint.position + 2;
-        log.write_hint(&later, is_busy).await?;
+        if let Some(written) = self.renew_hint(log.id(), &later, is_busy) {
+            // It reports its own failure.
+            let _ = written.await;
+        }
         // Now and then, in case whoever named the table died before labelling it.
         if let (LogId::Table(table), Some(name)) = (log.id(), &state.table.name)
             && checkpoint.number.is_power_of_two()
@@ -86,6 +95,30 @@ impl Writer {
             self.logs().relabel(name, Some(&table)).await;
         }
         Ok(Some(checkpoint))
+    }
+
+    /// Has a log's hint overwritten by one for this confirmed head or a later one, within a second.
+    /// Gives the task that does so, if that need not wait.
+    pub(crate) fn renew_hint(
+        &self,
+        log: LogId,
+        head: &Arc<Head>,
+        with_summary: bool,
+    ) -> Option<JoinHandle<()>> {
+        let log = self.logs().log(log);
+        let due = log.want_hint(with_summary)?;
+        let (writer, head) = (self.clone(), head.clone());
+        let task = self.spawn(async move {
+            let _ = timeout_at(due, writer.closing()).await;
+            tokio::select! {
+                biased;
+                () = writer.closing().then(|()| sleep(HINT_WAITED_FOR)) => {}
+                written = log.write_hint(&head) => if let Err(error) = written {
+                    tracing::debug!(log = ?log.id(), %error, "a hint was not written");
+                },
+            }
+        });
+        (due <= Instant::now()).then_some(task)
     }
 
     /// Writes all that a table's root names.

@@ -35,7 +35,7 @@
 //!
 //! A store that loses a segment empties a position with no floor to show it. The machine's owner
 //! guards against that: it reports no claim as won, and no floor read as ended well, until the tip's
-//! [unchecked](Head::unchecked) segments have been set against their witnesses.
+//! [unchecked](Head::unchecked) segments have been set against the receipts.
 //!
 //! # Why a commit is neither lost nor doubled
 //!
@@ -162,6 +162,8 @@ pub struct Plan {
     pub latest: Option<Time>,
     /// The requests to consider, in order.
     pub requests: Vec<Number>,
+    /// See [`Segment::run`].
+    pub run: Position,
     /// Whether to hold the next position.
     pub holds: bool,
     /// Whether to write it even if no request gets a record.
@@ -565,6 +567,8 @@ impl NextSegment {
             stored: Time::default(),
             by: process,
             holds: plan.holds,
+            run: plan.run,
+            checked: tip.trail().checked().at.position,
             checkpoint: tip.state.checkpoints.newest(),
             floors: tip.floors.count,
             polled_lanes: plan.notice.polled_lanes,

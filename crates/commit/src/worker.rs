@@ -20,6 +20,8 @@ use crate::{Committer, Delivery, Writer};
 const TICK: Duration = Duration::from_millis(10);
 /// An idle worker does no I/O. It stays this long for the sake of what it knows of its log.
 const LINGER: Duration = Duration::from_secs(60);
+/// A server's workers also hold their next positions, which saves each commit a round.
+const SERVERS_LINGER: Duration = Duration::from_secs(600);
 
 /// Answers the requests for one log: a [`Committer`], or something that has one.
 pub trait Worker: Send + 'static {
@@ -74,6 +76,7 @@ impl Writer {
         mut arrivals: mpsc::UnboundedReceiver<Arc<Waiter>>,
     ) {
         let mut in_order = InOrder::default();
+        let linger = if self.options().is_server { SERVERS_LINGER } else { LINGER };
         loop {
             let is_idle = worker.is_idle() && in_order.is_empty();
             tokio::select! {
@@ -81,7 +84,7 @@ impl Writer {
                 () = worker.complete() => {}
                 Some(waiter) = arrivals.recv() => in_order.push(waiter, &mut |it| worker.enter(it)),
                 () = sleep(TICK), if !is_idle => {}
-                _ = timeout(LINGER, self.closing()), if is_idle => {
+                _ = timeout(linger, self.closing()), if is_idle => {
                     let mut running = self.0.workers.0.lock();
                     if arrivals.is_empty() {
                         running.remove(&log);

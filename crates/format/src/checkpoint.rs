@@ -41,16 +41,6 @@ pub struct Root {
     pub stretch: Option<Arc<Stretch>>,
 }
 
-/// Tells of a segment that was written, so that its loss cannot pass for the end of the log.
-/// A log's bookmark is overwritten at will, and may be old. A position's witness is not.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Bookmark {
-    /// Where the segment lay.
-    pub position: Position,
-    /// Its id.
-    pub segment: u64,
-}
-
 /// Where to start looking. Overwritten at will, and never trusted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Hint {

@@ -233,6 +233,7 @@ kinds! {
     b'F' => crate::Floor,
     b'H' => crate::Hint,
     b'M' => crate::Bookmark,
+    b'M' => crate::Receipt,
     b'Q' => crate::Post,
     b'D' => crate::Board,
     b'T' => crate::TableId,

@@ -74,7 +74,7 @@ pub fn segment_at(key: &str) -> Option<(LogId, Position)> {
     (segment(log, position) == key).then_some((log, position))
 }
 
-/// The folder, within a log's home, of the notes that segments landed late.
+/// The folder, within a log's home, of the notes by which 0.1.0 said that segments landed late.
 pub const LATE: &str = "late/";
 
 /// The note that the segment at a position landed late.
@@ -122,13 +122,13 @@ pub fn bookmark(log: LogId) -> String {
     format!("{}/end", home(log))
 }
 
-/// The folder, within a log's home, of the witnesses. It sorts before the segments, as the bookmark
-/// does, so that a copy which is made in order of key has no witness of a segment that it lacks.
-pub const WITNESSES: &str = "ends/";
+/// The folder, within a log's home, of the receipts. It sorts before the segments, as the bookmark
+/// does, so that a copy which is made in order of key has no receipt for a segment that it lacks.
+pub const RECEIPTS: &str = "ends/";
 
-/// The witness of a position: the bookmark of its segment, under a key of its own.
-pub fn witness(log: LogId, position: Position) -> String {
-    format!("{}/{WITNESSES}{:x}/{position:020}", home(log), position % SHARDS)
+/// The [receipt](crate::Receipt) for the run that begins at a position.
+pub fn receipt(log: LogId, position: Position) -> String {
+    format!("{}/{RECEIPTS}{:x}/{position:020}", home(log), position % SHARDS)
 }
 
 /// The list of a key index's runs. Overwritten at will: any copy may be old, but is true.

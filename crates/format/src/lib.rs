@@ -32,6 +32,7 @@ mod lock;
 mod manifest;
 mod offsets;
 mod pairs;
+mod receipt;
 mod record;
 mod redo;
 mod request;
@@ -54,7 +55,7 @@ pub use catalog::{
 pub use change::{
     Change, Commit, DataFile, LiveFile, Location, Mark, Operation, RowIds, Seal, Token,
 };
-pub use checkpoint::{Bookmark, Checkpoint, Checkpoints, Floor, Hint, Root, SCRUB_AGE, Step};
+pub use checkpoint::{Checkpoint, Checkpoints, Floor, Hint, Root, SCRUB_AGE, Step};
 pub use collect::{Collect, Reading};
 pub use definition::{
     Definition, Field, FormerName, Isolation, PartitionField, TimeUnit, Transform, Type,
@@ -74,6 +75,7 @@ pub use list::List;
 pub use lock::{LOCK_LEASE, Lock, Locking};
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
 pub use offsets::{LONGEST_SOURCE, MOST_OFFSETS, Move, Offsets, SavedOffsets};
+pub use receipt::{Bookmark, Link, Receipt, Trail};
 pub use record::{Action, Fence, Lane, Late, Part, Pin, Pinned, Record, Refusal, Segment, Swept};
 pub use redo::{Cause, Effects, Missed, NotRedone, Reach};
 pub use request::{Answer, Basis, Question, Request, Ticket, Undecided, Write};

@@ -35,6 +35,12 @@ pub struct Segment {
     pub by: u64,
     /// Whether that process asks that the next position never be emptied, should another take it.
     pub holds: bool,
+    /// Where the run began whose [receipt](crate::Receipt) is to cover it, or 0 for its own position.
+    #[serde(default)]
+    pub run: Position,
+    /// How far its committer had checked the log against the receipts.
+    #[serde(default)]
+    pub checked: Position,
     /// The newest checkpoint recorded before it.
     pub checkpoint: Option<Checkpoint>,
     /// How many floors its committer knew of.
@@ -52,7 +58,7 @@ pub struct Segment {
 
 impl Segment {
     /// All segments before it had landed by this time, though committers paused and one clock was
-    /// wrong. So had this one, if it has a witness and no [`Late`] note (R13).
+    /// wrong. So had this one, if its receipt does not say that it was late (R13).
     pub fn landed_by(&self) -> Time {
         const ROUNDING_AND_SKEW: Duration = Duration::from_secs(4);
         if self.stored + ROUNDING_AND_SKEW < self.time {
@@ -64,7 +70,7 @@ impl Segment {
     }
 }
 
-/// A committer's note that its segment landed well after its date, whatever the store says (R13).
+/// How 0.1.0 said that a segment landed well after its date, whatever the store says (R13).
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Late {
     /// It had landed by this time.
@@ -72,7 +78,7 @@ pub struct Late {
 }
 
 impl Late {
-    /// Any clock may be this far out, so a shorter pause is not worth a note.
+    /// Any clock may be this far out, so a shorter pause is not worth a mention.
     pub const PAUSE: Duration = Duration::from_secs(2);
 }
 

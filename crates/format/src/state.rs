@@ -23,6 +23,9 @@ pub struct State {
     pub position: Position,
     /// That segment's id.
     pub segment: u64,
+    /// That segment's [run](Segment::run).
+    #[serde(default)]
+    pub run: Position,
     /// That segment's time.
     pub time: Time,
     /// How many lanes of the inbox that segment's committer was polling.
@@ -131,6 +134,7 @@ impl State {
     pub fn begin(&mut self, segment: &Segment) {
         self.position = segment.position;
         self.segment = segment.id;
+        self.run = segment.run;
         self.time = segment.time;
         self.polled_lanes = segment.polled_lanes;
         self.kept.remove(&segment.by);

@@ -9,6 +9,7 @@
 //! goes on from it as from a root, and confirms the result by a floor.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_bucket::Hedging;
@@ -17,11 +18,26 @@ use ledgerline_format::{
     Checkpoints, Definition, Hint, LogId, Manifest, Position, Result, State, Stretch, Tail, layout,
 };
 use ledgerline_manifest::CommitColumns;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::{Base, Head, Log};
 
 const MOST_BYTES: usize = 2 << 20;
+/// Some stores take one write of a key a second, and others keep every version of it.
+const APART: Duration = Duration::from_secs(1);
+
+/// A process's writes of one log's hint.
+#[derive(Debug, Default)]
+pub(crate) struct Hints {
+    /// Held while one is under way.
+    writing: tokio::sync::Mutex<()>,
+    /// When the last one began.
+    began: Mutex<Option<Instant>>,
+    /// Present while one waits for its turn: whether it is to have a summary.
+    waiting: Mutex<Option<bool>>,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Summary {
@@ -40,10 +56,22 @@ pub(crate) struct Summary {
 codec::kinds!(b'J' => Summary);
 
 impl Log {
+    /// Asks for a new hint. Gives the time to call [`Self::write_hint`], unless another caller is
+    /// already waiting to do so.
+    pub fn want_hint(&self, with_summary: bool) -> Option<Instant> {
+        let mut waiting = self.hints.waiting.lock();
+        let earlier = *waiting;
+        *waiting = Some(with_summary || earlier == Some(true));
+        let last = self.hints.began.lock().filter(|_| self.objects.bucket().is_remote());
+        earlier.is_none().then(|| last.map_or_else(Instant::now, |began| began + APART))
+    }
+
     /// Overwrites the hint, and with it any summary, by one for this confirmed head or a later one.
-    /// A process has one such put under way for each log.
-    pub async fn write_hint(&self, head: &Head, with_summary: bool) -> Result<()> {
-        let _alone = self.hinting.lock().await;
+    /// It has a summary only if one is [wanted](Self::want_hint). One such put is under way at a time.
+    pub async fn write_hint(&self, head: &Head) -> Result<()> {
+        let _alone = self.hints.writing.lock().await;
+        *self.hints.began.lock() = Some(Instant::now());
+        let with_summary = self.hints.waiting.lock().take() == Some(true);
         let later = self.cached().filter(|it| it.state.position > head.state.position);
         let Some(hint) = self.hint_of(later.as_deref().unwrap_or(head), with_summary).await? else {
             return Ok(());

@@ -9,7 +9,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod bases;
-mod bookmark;
+mod guard;
 mod hint;
 mod log;
 mod logs;
@@ -17,11 +17,12 @@ mod read;
 mod remote;
 mod segment;
 
+pub use guard::{Look, Loss, long_away};
 pub use ledgerline_manifest::PieceSource;
 pub use log::{Base, Log};
 pub use logs::Logs;
 pub use read::{
     Cut, Description, Floors, Head, Need, Observed, Reach, Replay, Run, Target, View, check_name,
-    long_away, trimmed,
+    trimmed,
 };
 pub use remote::{Remote, Report};

@@ -14,15 +14,14 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::bases::Bases;
-use crate::bookmark::Bookmarks;
-use crate::read::{Floors, Head, Need, Observed, long_away, on_own_task, stopping};
+use crate::guard::Known;
+use crate::hint::Hints;
+use crate::read::{Floors, Head, Need, Observed, on_own_task, stopping};
 use crate::segment::FrameGuess;
 
 /// A process that skims a log a third time within this span does better to follow it. Twice is no
 /// sign of that: it takes one look to open a table and another to read it.
 const POLLING: Duration = Duration::from_secs(2);
-/// A log with a segment this young may well have another by now.
-pub(crate) const LIVELY: Duration = Duration::from_millis(250);
 
 /// What a reader needs of a checkpoint's root.
 #[derive(Debug, Default)]
@@ -62,14 +61,14 @@ pub struct Log {
     refresh_calls: AtomicU64,
     /// How many of those calls the last refresh is fresh enough for.
     refreshed_for: AtomicU64,
-    rechecking: tokio::sync::Mutex<()>,
-    /// Held while the hint is written.
-    pub(crate) hinting: tokio::sync::Mutex<()>,
     pub(crate) frame_guess: FrameGuess,
+    /// Held while the log is opened. It has the result, and when that came, until a head is confirmed.
+    pub(crate) opened: tokio::sync::Mutex<Option<(Head, Instant)>>,
+    pub(crate) hints: Hints,
     bases: Mutex<Bases>,
     told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
-    pub(crate) bookmarks: Bookmarks,
+    pub(crate) guard: Mutex<Known>,
 }
 
 impl Log {
@@ -91,13 +90,13 @@ impl Log {
             refreshing: tokio::sync::Mutex::default(),
             refresh_calls: AtomicU64::default(),
             refreshed_for: AtomicU64::default(),
-            rechecking: tokio::sync::Mutex::default(),
-            hinting: tokio::sync::Mutex::default(),
             frame_guess: FrameGuess::default(),
+            opened: tokio::sync::Mutex::default(),
+            hints: Hints::default(),
             bases: Mutex::default(),
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),
-            bookmarks: Bookmarks::default(),
+            guard: Mutex::default(),
         })
     }
 
@@ -114,26 +113,6 @@ impl Log {
     /// The whole head, without waiting behind readers. Short for [`Self::head`].
     pub async fn refresh(&self) -> Result<Arc<Head>> {
         self.head(Need::Prompt).await
-    }
-
-    /// As [`Self::refresh`], for a process that writes most of this log's segments itself. If the
-    /// log has not moved it takes four requests and not eight, and otherwise a round longer.
-    pub async fn recheck(&self) -> Result<Arc<Head>> {
-        let is_quiet = |head: &Arc<Head>| self.objects.now().since(head.state.time) > LIVELY;
-        // A crowd does better to share one refresh.
-        if let Some(head) = self.cached().filter(is_quiet)
-            && self.staleness() < long_away(&self.objects)
-            && let Ok(_alone) = self.rechecking.try_lock()
-            && let Ok((None, bookmark)) = futures::try_join!(
-                self.segment(head.state.position + 1, Hedging::Prompt),
-                self.bookmark()
-            )
-            && self.check_bookmark(&head, bookmark).await.is_ok()
-            && !self.floors_after(&head, Hedging::Prompt).await?.cover(head.state.position)
-        {
-            return Ok(head);
-        }
-        self.refresh().await
     }
 
     /// The newest head seen so far, whole or abridged. Enough to find an older version by.
@@ -230,6 +209,9 @@ impl Log {
     /// Shares a confirmed head, and returns the newest one known.
     pub fn publish(&self, head: Arc<Head>) -> Arc<Head> {
         self.hear_of(&head);
+        if let Ok(mut opened) = self.opened.try_lock() {
+            *opened = None;
+        }
         let mut known = self.known.lock();
         let newest = match known.take() {
             Some((other, _)) if other.state.position > head.state.position => other,

@@ -11,13 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::guard::WIDE_LOOKS;
 use crate::read::{Head, Observed};
 use crate::{Log, Remote};
 
 /// A log that nothing has used for this long is forgotten.
 const IDLE: Duration = Duration::from_secs(600);
-/// How many logs may look past their ends with all their gets at once.
-const WIDE_LOOKS: usize = 6;
 
 /// A lake's logs. Clones share everything.
 #[derive(Clone, Debug)]

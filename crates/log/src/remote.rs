@@ -11,7 +11,6 @@ use ledgerline_format::{Floor, LogId, Result, TableId, Verdict, codec};
 use ledgerline_manifest::PieceSource;
 use serde::{Deserialize, Serialize};
 
-use crate::log::LIVELY;
 use crate::read::noted;
 use crate::{Description, Floors, Head, Log, Logs, Need};
 
@@ -117,9 +116,6 @@ impl Log {
     /// As [`Self::refresh`], but it begins at once, beside any other read of the log.
     pub async fn look(&self) -> Result<Arc<Head>> {
         let Some(head) = self.cached() else { return self.refresh().await };
-        if self.objects.now().since(head.state.time) > LIVELY {
-            return self.recheck().await;
-        }
         let from = Some((Head::clone(&head), self.staleness()));
         Ok(self.publish(Arc::new(Box::pin(self.read_confirmed(from, Need::Prompt)).await?)))
     }

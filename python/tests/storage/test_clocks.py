@@ -328,7 +328,7 @@ def test_a_paused_commit_that_a_slow_node_dates_shortens_no_retention(uri, write
     thaw = []
 
     def paused_and_behind(method, path, forward):
-        if method == "PUT" and "/late/" in path and writer == "dies":
+        if method == "PUT" and "/end" in path and writer == "dies":
             return s3_error(403, "AccessDenied")
         if method == "PUT" and "/log/" in path:
             thaw.append(time.monotonic() + 8)

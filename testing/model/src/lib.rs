@@ -1,6 +1,6 @@
 //! Models of Ledgerline's protocol, each searched exhaustively at a small size.
 //!
-//! One model of everything would never finish, so there are eight. `log` shows that positions in
+//! One model of everything would never finish, so there are several. `log` shows that positions in
 //! a bucket behave as one sequence with atomic appends. The others take that as given, and run
 //! the shipped rules of `ledgerline-format` on it. `docs/model.md` says what each leaves out.
 
@@ -12,6 +12,7 @@ mod log;
 mod merges;
 mod order;
 mod past;
+mod receipts;
 mod requests;
 mod rules;
 mod search;

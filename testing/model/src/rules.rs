@@ -202,6 +202,26 @@ rules! {
         /// A log is not closed past anything that waits in its queue.
         QueueKeepsTimeOpen,
     }
+    R19 {
+        /// A claim counts only if no receipt names another segment there or under it.
+        JudgeClaims,
+        /// A look reads the receipt of the empty position.
+        ReadNextReceipt,
+        /// It reads the receipt of the run that its checked segment names.
+        ReadReceiptOfRun,
+        /// If that run ends earlier, it reads the receipt at that segment's own position.
+        ReadOwnReceiptNext,
+        /// It reads the receipts at all the positions that are not checked.
+        ReadUncheckedReceipts,
+        /// A segment says how far its committer had checked the log, and no further.
+        SayWhatWasChecked,
+        /// The way to a later segment counts only once a segment vouches for its first step.
+        ReadOnUntilChecked,
+        /// Cleanup keeps the receipt of the run in which the floor lies.
+        KeepReceiptOfFloor,
+        /// A receipt for a position that a floor covers shows no loss.
+        FloorExplainsReceipts,
+    }
     P3 {
         /// A late write checks each stretch that it missed.
         CheckEveryStretch,

@@ -1,8 +1,10 @@
 //! Deleting what tells of a log's lost last segments, so that readers and writers take it again.
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join_all;
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{Error, LogId, Position, Result, layout};
+use ledgerline_format::{Bookmark, Error, LogId, Position, Result, layout};
 use ledgerline_log::{Log, Logs, Need};
 use ledgerline_manifest::Shape;
 
@@ -10,7 +12,7 @@ use super::Repair;
 use crate::end::{check_end, last_listed};
 use crate::trim::segment_at;
 
-/// It looks at so many positions at once, and stops once none of them has a witness.
+/// It looks at so many positions at once, and stops once none of them has a receipt.
 const WINDOW: Position = 64;
 
 /// The end of a log that once went further.
@@ -18,8 +20,10 @@ pub struct Lost {
     log: LogId,
     /// The last position that has a segment.
     end: Position,
-    /// The positions whose witnesses name a lost segment.
-    witnesses: Vec<Position>,
+    /// Where the runs begin whose receipts name a lost segment.
+    receipts: Vec<Position>,
+    /// The first position that is known to have lost its segment.
+    first: Position,
     /// The last position that is known to have had one.
     last: Position,
 }
@@ -57,24 +61,45 @@ pub async fn find_lost(logs: &Logs, id: LogId) -> Result<Option<Lost>> {
         return Err(gap());
     }
     let bookmarked = log.bookmark().await?.map_or(0, |bookmark| bookmark.position);
-    let mut lost = Lost { log: id, end, witnesses: Vec::new(), last: bookmarked.max(place) };
+    let last = bookmarked.max(place);
+    let mut lost = Lost { log: id, end, receipts: Vec::new(), first: end + 1, last };
     let mut next = first.saturating_sub(WINDOW).max(1);
-    while next <= lost.last.max(end) + WINDOW {
+    // A run may have begun long before, and even under the floor.
+    let mut earlier = None;
+    if let Some(before) = log.segment(first - 1, Hedging::Normal).await?.map(|it| it.link()) {
+        earlier = log.receipt_for(before).await?;
+    }
+    let (mut segments, mut receipts) =
+        (BTreeMap::new(), BTreeMap::from_iter(earlier.map(|it| (it.from(), it))));
+    lost.last = lost.last.max(earlier.map_or(0, |it| it.through().position));
+    let (start, mut reach) = (next, lost.last.max(end));
+    while next <= reach + WINDOW {
         let look = async |at: Position| {
-            let found = futures::try_join!(log.segment(at, Hedging::Normal), log.witness(at))?;
-            Result::<_>::Ok((at, found.0.map(|it| it.id), found.1.map(|it| it.segment)))
+            let found = futures::try_join!(log.segment(at, Hedging::Normal), log.receipt(at))?;
+            Result::<_>::Ok((at, found.0.map(|it| it.id), found.1))
         };
         let places = Vec::from_iter((next..next + WINDOW).filter(|at| !floors.cover(*at)));
-        for (at, segment, witness) in try_join_all(places.into_iter().map(look)).await? {
+        for (at, segment, receipt) in try_join_all(places.into_iter().map(look)).await? {
             if at > end && segment.is_some() {
                 return Err(gap());
             }
-            if witness.is_some() && witness != segment {
-                lost.witnesses.push(at);
-                lost.last = lost.last.max(at);
-            }
+            segments.extend(segment.map(|id| (at, id)));
+            receipts.extend(receipt.map(|it| (at, it)));
+            reach = reach.max(receipt.map_or(0, |it| it.through().position));
         }
         next += WINDOW;
+    }
+    let is_lost = |it: &Bookmark| {
+        it.position >= start
+            && !floors.cover(it.position)
+            && segments.get(&it.position) != Some(&it.segment)
+    };
+    for (from, receipt) in receipts {
+        if let Some(named) = receipt.names().find(is_lost) {
+            lost.receipts.push(from);
+            lost.first = lost.first.min(named.position);
+            lost.last = lost.last.max(receipt.through().position);
+        }
     }
     Ok(Some(lost))
 }
@@ -95,18 +120,17 @@ async fn last_in_chain(log: &Log, from: Position) -> Result<Option<Position>> {
 
 impl Repair {
     pub(super) async fn go_on_without(&mut self, lost: Lost) -> Result<()> {
-        let (Lost { log, end, witnesses, last }, objects) = (lost, self.logs.objects());
+        let (Lost { log, end, receipts, first, last }, objects) = (lost, self.logs.objects());
         // The log stays refused until the last of these is gone, so another run would find the rest.
-        let (near, far): (Vec<_>, Vec<_>) = witnesses.iter().partition(|at| **at <= end + 1);
+        let (near, far): (Vec<_>, Vec<_>) = receipts.iter().partition(|at| **at <= end + 1);
         for (places, other) in [(far, layout::hint(log)), (near, layout::bookmark(log))] {
-            let keys = places.into_iter().map(|at| layout::witness(log, at)).chain([other]);
+            let keys = places.into_iter().map(|at| layout::receipt(log, at)).chain([other]);
             objects.delete(&Vec::from_iter(keys)).await?;
         }
         let head = self.logs.log(log).refresh().await?;
         if let LogId::Table(table) = log {
             self.heads.insert(table, head.clone());
         }
-        let first = witnesses.into_iter().fold(end + 1, Position::min);
         let table = &head.state.table;
         let version = table.exists().then(|| format!(", from version {}", table.mark.version));
         self.did(format!(

@@ -183,7 +183,7 @@ impl Repair {
             let why = "another process is writing to the lake: stop it, and repair again";
             return Err(Error::Unavailable(why.to_owned()));
         }
-        log.write_bookmark(head.end()).await;
+        log.put_bookmark(head.end()).await?;
         Ok(head)
     }
 

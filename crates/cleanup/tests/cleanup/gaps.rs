@@ -1,5 +1,7 @@
 //! A run of lost segments, of any length, does not pass for the end of a log.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::common::{FULL, HOUR, MINUTE, Process, World, adding, edit};
@@ -24,16 +26,27 @@ async fn table_of(world: &World, commits: u64) -> (TableId, Position) {
     (table, process.logs.log(table).refresh().await.unwrap().state.position)
 }
 
-/// The bookmark and the witnesses go too, so that the other proofs are tested.
-async fn lose(world: &World, log: LogId, positions: std::ops::Range<Position>) {
+/// The bookmark and the receipts go too, so that the other proofs are tested.
+async fn lose(world: &World, log: LogId, positions: Range<Position>) {
     world.bucket.delete(&[layout::bookmark(log)]).await.unwrap();
     lose_segments(world, log, positions).await;
 }
 
-/// Their witnesses go with them. Without its hint, a log is read from the start.
-async fn lose_segments(world: &World, log: LogId, positions: std::ops::Range<Position>) {
-    let keys = positions.flat_map(|at| [layout::segment(log, at), layout::witness(log, at)]);
+/// Every receipt that covers one of them goes too. Without its hint, a log is read from the start.
+async fn lose_segments(world: &World, log: LogId, positions: Range<Position>) {
+    lose_receipts(world, log, positions.clone()).await;
+    let keys = positions.map(|at| layout::segment(log, at));
     world.bucket.delete(&Vec::from_iter(keys.chain([layout::hint(log)]))).await.unwrap();
+}
+
+async fn lose_receipts(world: &World, log: LogId, positions: Range<Position>) {
+    let reader = world.process().logs.log(log);
+    for from in 1..positions.end {
+        let receipt = reader.receipt(from).await.unwrap();
+        if receipt.is_some_and(|it| it.through().position >= positions.start) {
+            world.bucket.delete(&[layout::receipt(log, from)]).await.unwrap();
+        }
+    }
 }
 
 fn is_corrupt<T>(outcome: Result<T, Error>) -> bool {
@@ -79,10 +92,9 @@ async fn the_hint_shows_that_the_last_segments_are_lost() {
     let world = World::new(1);
     let (table, last) = table_of(&world, 20).await;
     let head = world.process().logs.log(table).refresh().await.unwrap();
-    let after = head.state.checkpoints.newest().unwrap().position + 1..=last;
-    let keys =
-        after.flat_map(|at| [layout::segment, layout::witness].map(|key| key(table.into(), at)));
-    let keys = Vec::from_iter(keys);
+    let after = head.state.checkpoints.newest().unwrap().position + 1..last + 1;
+    lose_receipts(&world, table.into(), after.clone()).await;
+    let keys = Vec::from_iter(after.map(|at| layout::segment(table.into(), at)));
     world.bucket.delete(&keys).await.unwrap();
     world.bucket.delete(&[layout::bookmark(table.into())]).await.unwrap();
     assert!(is_corrupt(world.process().files(table, Target::Latest).await));
@@ -108,8 +120,14 @@ async fn cleanup_changes_nothing_behind_a_gap_and_verify_names_it() {
         let before = world.keys(table, "").await;
         assert!(is_corrupt(vacuum_table(&cleaner.writer, table, FULL).await));
         assert_eq!(world.keys(table, "").await, before);
-        let first_lost = Error::missing(&layout::segment(table.into(), last + 1));
-        assert_eq!(cleaner.verify(table).await, Err(first_lost));
+        let (first_lost, found) =
+            (layout::segment(table.into(), last + 1), cleaner.verify(table).await);
+        let is_named =
+            |key: &str, problem: &str| key == first_lost && problem.starts_with("it is missing");
+        assert!(
+            matches!(&found, Err(Error::Corrupt { key, problem }) if is_named(key, problem)),
+            "{found:?}"
+        );
     }
 }
 
@@ -206,8 +224,8 @@ async fn a_writer_that_wakes_does_not_put_the_bookmark_back() {
         let last = other.logs.log(table).refresh().await.unwrap().state.position;
         sleep(HOUR * 2).await;
         world.process().verify(table).await.unwrap();
-        let lost = [layout::segment, layout::witness].map(|key| key(table.into(), last));
-        world.bucket.delete(&lost).await.unwrap();
+        lose_receipts(&world, table.into(), last..last + 1).await;
+        world.bucket.delete(&[layout::segment(table.into(), last)]).await.unwrap();
         assert!(is_corrupt(world.process().files(table, Target::Latest).await), "{fault:?}");
     }
 }
@@ -230,8 +248,8 @@ async fn a_read_that_was_held_up_does_not_excuse_a_claim_from_the_bookmark() {
     other.append(table).await.unwrap();
     other.writer.close().await;
     let last = other.logs.log(table).refresh().await.unwrap().state.position;
-    let lost = [layout::segment, layout::witness].map(|key| key(table.into(), last));
-    world.bucket.delete(&lost).await.unwrap();
+    lose_receipts(&world, table.into(), last..last + 1).await;
+    world.bucket.delete(&[layout::segment(table.into(), last)]).await.unwrap();
     assert!(commit.await.unwrap().is_err());
     assert!(is_corrupt(world.process().files(table, Target::Latest).await));
 }
@@ -270,17 +288,17 @@ async fn nor_if_its_writer_closes_meanwhile() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_one_that_had_to_wait_for_an_earlier_one_or_for_its_note() {
+async fn nor_does_one_that_had_to_wait_for_an_earlier_one_or_for_its_segment() {
     let earlier = vec![("/end", MINUTE / 40)];
-    let note = vec![("/log/", MINUTE / 12), ("/late/", MINUTE / 12)];
-    for (stalls, appends) in [(earlier, 2), (note, 1)] {
+    let late = vec![("/log/", MINUTE / 12), ("/end", MINUTE / 12)];
+    for (stalls, appends) in [(earlier, 2), (late, 1)] {
         let world = World::new(1);
         let (table, _) = table_of(&world, 0).await;
         let (slow, other) = (world.process(), world.process());
         let left = std::sync::Mutex::new(stalls.clone());
         slow.faulty.script(move |verb, key| {
             let is_next = |(part, _): &mut (&str, _)| {
-                verb != Verb::Get && key.contains(*part) && !key.contains(layout::WITNESSES)
+                verb != Verb::Get && key.contains(*part) && !key.contains(layout::RECEIPTS)
             };
             left.lock().unwrap().extract_if(.., is_next).next().map(|it| Fault::Stall(it.1))
         });
@@ -328,7 +346,7 @@ async fn nor_one_that_is_overtaken_in_under_a_second() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_witnesses_stop_everyone_however_far_the_bookmark_was_put_back() {
+async fn the_receipts_stop_everyone_however_far_the_bookmark_was_put_back() {
     for (lost, kept) in [(1, 0), (1, 2), (3, 0), (60, 3)] {
         for (is_early, pause) in [(false, MINUTE / 600), (true, MINUTE / 6), (false, HOUR)] {
             let world = World::new(1);
@@ -398,14 +416,14 @@ async fn claim_a_lost_place(world: &World, fault: Option<Fault>) -> (Process, Ta
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writer_that_a_witness_refused_warns_others_off_its_segment() {
+async fn a_writer_that_a_receipt_refused_warns_others_off_its_segment() {
     let (next, table) = claim_a_lost_place(&World::new(1), None).await;
     assert!(is_corrupt(next.files(table, Target::Latest).await));
     assert!(next.append(table).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
-async fn if_it_dies_first_the_witness_does_once_the_log_is_quiet() {
+async fn if_it_dies_first_the_receipt_does_once_the_log_is_quiet() {
     let (next, table) = claim_a_lost_place(&World::new(1), Some(Fault::SlowReply(HOUR))).await;
     sleep(MINUTE / 30).await;
     assert!(is_corrupt(next.files(table, Target::Latest).await));
@@ -476,8 +494,10 @@ async fn a_request_that_reaches_another_committer_is_not_answered_from_its_segme
 async fn verify_finds_a_segment_in_a_lost_place_however_much_was_built_on_it() {
     let world = World::new(1);
     let (table, last) = table_of(&world, 2).await;
-    let key = layout::witness(table.into(), last);
-    let witness = world.bucket.get(&key, None).await.unwrap().unwrap().bytes;
+    let run = world.process().logs.log(table).refresh().await.unwrap().state.link().run;
+    assert!(run < last, "the receipt is to be for a run");
+    let key = layout::receipt(table.into(), run);
+    let receipt = world.bucket.get(&key, None).await.unwrap().unwrap().bytes;
     lose(&world, table.into(), last..last + 1).await;
     let writer = world.process();
     for _ in 0..20 {
@@ -485,8 +505,8 @@ async fn verify_finds_a_segment_in_a_lost_place_however_much_was_built_on_it() {
     }
     writer.writer.close().await;
     writer.verify(table).await.unwrap();
-    // The lost segment's witness lands only now.
-    world.bucket.put(&key, witness).await.unwrap();
+    // The lost segment's receipt lands only now.
+    world.bucket.put(&key, receipt).await.unwrap();
     let place = layout::segment(table.into(), last);
     let error = writer.verify(table).await.unwrap_err();
     assert!(
@@ -502,7 +522,7 @@ fn with_usual_checkpoints(process: Process) -> Process {
 
 #[tokio::test(start_paused = true)]
 async fn no_old_version_is_read_from_a_segment_in_a_lost_place() {
-    for (before, has_witness) in (32..42).flat_map(|before| [(before, true), (before, false)]) {
+    for (before, has_receipt) in (32..42).flat_map(|before| [(before, true), (before, false)]) {
         let world = World::new(1);
         let (table, _) = table_of(&world, 0).await;
         let [writer, other] = [(); 2].map(|()| with_usual_checkpoints(remote(&world)));
@@ -520,12 +540,12 @@ async fn no_old_version_is_read_from_a_segment_in_a_lost_place() {
         }
         other.writer.close().await;
         world.bucket.delete(&[layout::segment(table.into(), place)]).await.unwrap();
-        if !has_witness {
-            world.bucket.delete(&[layout::witness(table.into(), place)]).await.unwrap();
+        if !has_receipt {
+            lose_receipts(&world, table.into(), place..place + 1).await;
         }
         assert!(writer.append(table).await.is_err());
         let read = remote(&world).files(table, Target::Version(version)).await;
-        assert!(read.as_ref() == Ok(&files) || is_corrupt(read), "{before} {has_witness}");
+        assert!(read.as_ref() == Ok(&files) || is_corrupt(read), "{before} {has_receipt}");
     }
 }
 
@@ -555,7 +575,7 @@ async fn a_transaction_whose_verdict_is_lost_does_not_pass_for_undecided() {
         let world = World::new(1);
         let (_, table, key, _) = lose_a_verdict(&world).await;
         let place = key.rsplit('/').next().unwrap().parse().unwrap();
-        let proofs = [layout::bookmark(LogId::Lake), layout::witness(LogId::Lake, place)];
+        let proofs = [layout::bookmark(LogId::Lake), layout::receipt(LogId::Lake, place)];
         world.bucket.delete(proofs.get(lost_too..=lost_too).unwrap_or(&[])).await.unwrap();
         assert!(is_corrupt(remote(&world).files(table, Target::Latest).await), "{lost_too}");
     }
@@ -567,7 +587,7 @@ async fn no_table_notes_a_verdict_that_was_left_in_a_lost_place() {
         let world = World::new(1);
         let (warm, table, key, bytes) = lose_a_verdict(&world).await;
         let place = key.rsplit('/').next().unwrap().parse().unwrap();
-        let proofs = [layout::bookmark(LogId::Lake), layout::witness(LogId::Lake, place)];
+        let proofs = [layout::bookmark(LogId::Lake), layout::receipt(LogId::Lake, place)];
         world.bucket.delete(proofs.get(lost_too..=lost_too).unwrap_or(&[])).await.unwrap();
         let head = warm.logs.log(table).refresh().await.unwrap();
         let abort = Request::Abort(head.state.undecided().next().unwrap());
@@ -585,7 +605,7 @@ async fn no_table_notes_a_verdict_that_was_left_in_a_lost_place() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn witnesses_are_trimmed_with_their_segments() {
+async fn receipts_are_trimmed_with_their_segments() {
     let world = World::new(1);
     let process = world.process();
     let table = process.create("t", MINUTE, MINUTE).await;
@@ -599,7 +619,17 @@ async fn witnesses_are_trimmed_with_their_segments() {
     process.writer.close().await;
     let segments = world.keys(table, "log/").await.len();
     assert!(segments < 80, "{segments}");
-    assert_eq!(world.keys(table, layout::WITNESSES).await.len(), segments);
+    // Each segment that is left has a receipt, and each receipt but the floor's own has a segment.
+    let log = world.process().logs.log(table);
+    let head = log.refresh().await.unwrap();
+    let floor = head.floors.checkpoint().unwrap();
+    let mut runs = BTreeSet::from([log.root(floor).await.unwrap().unwrap().state.run]);
+    for at in floor.position + 1..=head.state.position {
+        let segment = log.segment(at, Hedging::Idle).await.unwrap().unwrap();
+        runs.insert(log.receipt_for(segment.link()).await.unwrap().unwrap().from());
+    }
+    let keys = BTreeSet::from_iter(runs.into_iter().map(|at| layout::receipt(table.into(), at)));
+    assert_eq!(BTreeSet::from_iter(world.keys(table, layout::RECEIPTS).await), keys);
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::common::{FULL, HOUR, MINUTE, Process, World, adding, definition, described};
 use bytes::Bytes;
 use ledgerline_bucket::Bucket;
+use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_cleanup::{Options, pin_named, vacuum_lake, vacuum_lake_log, vacuum_table};
 use ledgerline_format::layout::{self, Area};
@@ -130,26 +131,27 @@ async fn nor_does_a_node_that_is_behind_by_just_as_long_as_the_pause() {
             writer.compact(table).await.unwrap();
             table.into()
         };
-        let last = writer.logs.log(log).refresh().await.unwrap().state.position;
-        let misdated = layout::segment(log, last);
+        let link = writer.logs.log(log).refresh().await.unwrap().state.link();
+        let (last, misdated) = (link.at.position, layout::segment(log, link.at.position));
         cleaner.faulty.script(move |_, key| (key == misdated).then_some(Fault::Misdated(-360)));
 
         sleep(MINUTE * 4).await;
+        let receipt = writer.logs.log(log).receipt_for(link).await.unwrap().unwrap();
+        assert!(receipt.late().is_some(), "{home}");
         assert_eq!(vacuum_all(&cleaner).await.data_files, 0, "{home}");
         cleaner.files(table, Target::Version(first)).await.unwrap();
         sleep(MINUTE * 2).await;
         assert_eq!(vacuum_all(&cleaner).await.data_files, 1, "{home}");
 
-        // The note goes once its segment has.
-        let notes = format!("{}/{}", layout::home(log), layout::LATE);
-        assert_eq!(world.keys_under(&notes).await.len(), 1);
+        // The receipt that tells of the pause goes once its run has.
+        let (reader, run) = (world.process().logs.log(log), layout::receipt(log, receipt.from()));
         for _ in 0..4 {
             sleep(DAY * 2).await;
             vacuum_all(&cleaner).await;
         }
-        let is_trimmed = world.keys_under(&layout::segment(log, last)).await.is_empty();
-        assert_eq!(world.keys_under(&notes).await.is_empty(), is_trimmed, "{home}");
-        assert!(is_trimmed || log == LogId::Lake);
+        let floors = reader.floors(reader.known_floors(), Hedging::Idle).await.unwrap();
+        assert_eq!(world.keys_under(&run).await.is_empty(), floors.cover(last + 1), "{home}");
+        assert!(floors.cover(last + 1) || log == LogId::Lake);
     }
 }
 
@@ -165,9 +167,7 @@ async fn nor_if_its_committer_dies_before_it_can_say_so() {
         sleep(MINUTE).await;
         let thaw = Instant::now() + MINUTE * 6;
         writer.faulty.script(move |verb, key| match verb {
-            Verb::Put if key.contains(layout::LATE) || key.contains("/end") => {
-                Some(Fault::Rejected)
-            }
+            Verb::Put | Verb::Create if key.contains("/end") => Some(Fault::Rejected),
             Verb::Create if key.starts_with(home) && key.contains("/log/") => {
                 thaw.checked_duration_since(Instant::now()).map(Fault::Stall)
             }

@@ -43,12 +43,13 @@ async fn every_object_that_is_altered_or_lost_is_named() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_bookmark_or_witness_is_named_until_it_is_deleted() {
+async fn a_damaged_bookmark_or_receipt_is_named_until_it_is_deleted() {
     let world = World::new(1);
     let process = world.process();
     let table = process.create("t", HOUR, HOUR).await;
     for _ in 0..3 {
         process.append(table).await.unwrap();
+        tokio::time::sleep(HOUR / 600).await;
     }
     process.writer.close().await;
     let mut keys = world.keys(table, "").await;

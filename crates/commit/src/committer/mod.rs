@@ -4,9 +4,9 @@
 //! each action is carried out as given, and reported as it ended.
 
 mod claim;
-mod late;
 mod locks;
 mod packer;
+mod receipts;
 mod tactics;
 mod upkeep;
 mod watchdog;
@@ -20,15 +20,15 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Answer, Bookmark, Error, FileName, LogId, PACK_LEAD, Request, Result, Segment, State, Verdict,
-    codec,
+    Answer, Error, FileName, LogId, PACK_LEAD, Request, Result, Segment, State, Verdict, codec,
 };
 use ledgerline_log::{Floors, Head, Log};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
-use self::claim::claim;
+use self::claim::{Tip, claim};
 use self::locks::Locks;
 use self::packer::Packer;
+use self::receipts::Receipts;
 use self::tactics::Move;
 pub use self::tactics::{Orders, Stance, Tactics, write_time};
 use self::upkeep::Upkeep;
@@ -59,8 +59,7 @@ pub struct Committer {
     unready: BTreeSet<Number>,
     /// Gives up the read that is under way.
     reading: Option<AbortHandle>,
-    /// When its last read or claim began.
-    asked: Instant,
+    receipts: Arc<Receipts>,
     work: FuturesUnordered<BoxFuture<'static, Done>>,
 }
 
@@ -111,7 +110,7 @@ impl Committer {
             steps: 0,
             unready: BTreeSet::new(),
             reading: None,
-            asked: Instant::now(),
+            receipts: Receipts::new(writer.logs().log(log)),
             work: FuturesUnordered::new(),
         }
     }
@@ -222,6 +221,7 @@ impl Committer {
             time,
             latest,
             requests: self.locks.choose(order, |it| Some(&*self.waiters.get(&it)?.request)),
+            run: self.receipts.run_after(tip),
             holds: self.tactics.wants_to_hold(&tip.state),
             even_if_empty: !notice.cursors.is_empty() || self.tactics.must_write(&self.machine),
             notice,
@@ -251,16 +251,21 @@ impl Committer {
                     };
                     head.map(Box::new)
                 });
-                (self.reading, self.asked) = (Some(handle), Instant::now());
+                self.reading = Some(handle);
                 self.start(async move { Done::Read(read.await.ok()) });
             }
             Action::Put(segment, requests) => self.put(segment, &requests),
             Action::ReadFloors(segment, known) => {
                 let hedging = self.tactics.confirming(segment);
-                let unchecked = unchecked(self.machine.confirming(segment));
+                let unchecked =
+                    self.machine.confirming(segment).filter(|it| !it.unchecked.is_empty());
+                let trail = unchecked.map(Head::trail);
                 self.start(async move {
-                    let read =
-                        futures::try_join!(log.floors(known, hedging), log.check_run(&unchecked));
+                    let checked = async {
+                        let Some(trail) = &trail else { return Ok(()) };
+                        Box::pin(log.check(trail, None)).await
+                    };
+                    let read = futures::try_join!(log.floors(known, hedging), checked);
                     Done::Floors(segment, read.map(|(floors, ())| floors))
                 });
             }
@@ -302,14 +307,13 @@ impl Committer {
             sent.iter().for_each(Delivery::bounced);
             return self.machine.handle(Event::PutFailed);
         }
-        let (writer, log) = (self.writer.clone(), self.log.clone());
+        let (writer, receipts) = (self.writer.clone(), self.receipts.clone());
         let (hedging, staleness) = (self.tactics.claiming(&segment), self.tactics.staleness());
         self.packer.claiming(requests);
         let hedging = self.packer.hedging(&segment, hedging);
-        let asked = std::mem::replace(&mut self.asked, Instant::now());
-        let before = unchecked(self.machine.tip());
+        let tip = Tip::new(self.machine.tip(), staleness);
         self.start(async move {
-            let result = claim(&writer, log, &segment, &before, hedging, staleness, asked).await;
+            let result = claim(&writer, &receipts, &segment, tip, hedging).await;
             Done::Put(Box::new(segment), result)
         });
     }
@@ -440,10 +444,6 @@ impl Committer {
             });
         }
     }
-}
-
-fn unchecked(head: Option<&Head>) -> Vec<Bookmark> {
-    head.map(|head| head.unchecked.clone()).unwrap_or_default()
 }
 
 impl Worker for Committer {

@@ -171,8 +171,10 @@ impl Tactics {
             let patience = self.write_time() * if self.wrote(&tip.state) { 6 } else { 1 };
             return if self.staleness() > patience { Move::Read } else { Move::Wait };
         }
-        // A position that the store has lost would be won, and only a read looks beyond it.
-        if is_wanted && !self.has_looked && self.staleness() >= long_away(&self.objects) {
+        // In a folder a round costs nothing, and a claim of a lost position would leave a segment there.
+        let is_free = self.objects.bucket().is_folder();
+        if is_wanted && is_free && !self.has_looked && self.staleness() >= long_away(&self.objects)
+        {
             return Move::Read;
         }
         let may_be_behind = self.is_shared || self.has_heard_of_more();

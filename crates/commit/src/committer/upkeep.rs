@@ -27,7 +27,6 @@ pub(super) struct Upkeep {
     /// Taken before the winning segment's requests are answered.
     overdue: Option<TaskTrackerToken>,
     checkpointing: Option<JoinHandle<()>>,
-    summarising: Option<JoinHandle<()>>,
     /// Where and when it last considered writing a summary.
     last_summary: Option<(Position, Instant)>,
 }
@@ -64,12 +63,8 @@ impl Upkeep {
                 drop(overdue);
             }));
         }
-        if is_own
-            && self.summarising.as_ref().is_none_or(JoinHandle::is_finished)
-            && self.is_summary_due(head.state.position, every)
-        {
-            // Not even a process that is closing waits for it.
-            self.summarising = Some(tokio::spawn(write_summary(log.clone(), head.clone())));
+        if is_own && self.is_summary_due(head.state.position, every) {
+            writer.renew_hint(log.id(), head, true);
         }
     }
 
@@ -90,10 +85,4 @@ impl Upkeep {
 /// How many positions follow the newest checkpoint.
 fn checkpoint_lag(head: &Head) -> u64 {
     head.state.position - head.state.checkpoints.newest().map_or(0, |newest| newest.position)
-}
-
-async fn write_summary(log: Arc<Log>, head: Arc<Head>) {
-    if let Err(error) = log.write_hint(&head, true).await {
-        tracing::debug!(log = ?log.id(), %error, "a summary was not written");
-    }
 }

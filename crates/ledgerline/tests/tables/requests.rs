@@ -45,14 +45,12 @@ async fn warm(world: &World, name: &str) -> Table {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_warm_append_is_an_upload_a_claim_its_bookmark_its_witness_and_at_most_a_floor_read() {
+async fn a_warm_append_is_an_upload_a_claim_and_at_most_a_floor_read() {
     let world = World::new(1);
     let table = warm(&world, "t").await;
     let trace = trace(&world, table.append(rows(&[(1, 10)]))).await;
     assert_eq!((count(&trace, Verb::Put, "/data/"), count(&trace, Verb::Create, "/log/")), (1, 1));
-    assert_eq!((count(&trace, Verb::Put, "/ends/"), count(&trace, Verb::Get, "/ends/")), (1, 1));
-    assert_eq!(count(&trace, Verb::Put, "/end"), 2);
-    assert_eq!(trace.len(), 5 + count(&trace, Verb::Get, "/floor/").min(1), "{trace:?}");
+    assert_eq!(trace.len(), 2 + count(&trace, Verb::Get, "/floor/").min(1), "{trace:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,20 +9,26 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesOrdered, StreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Bookmark, Checkpoint, Error, Floor, Hint, Position, Result, SCRUB_AGE, Segment, State, Tail,
-    Time, layout,
+    Bookmark, Checkpoint, Error, Floor, Hint, Link, Position, Result, SCRUB_AGE, Segment, State,
+    Tail, Time, Trail, layout,
 };
+use tokio::time::Instant;
 
-use super::end::long_away;
 use super::floors::{Floors, Restarts};
 use crate::Log;
 
 /// The most positions probed at once.
 const WIDEST: u64 = 64;
 /// The head is rarely further than this from the newest checkpoint.
-pub(super) const NEAR: u64 = 44;
-/// Nor than this from the summary of a log that is still busy.
-const NEAR_SUMMARY: u64 = 9;
+pub(crate) const NEAR: u64 = 44;
+/// So many of a log's first positions are fetched beside its hint, in case it is short and has none.
+const FIRST: u64 = 4;
+/// A busy log gets a new summary within this time.
+const SUMMARY_LIFE: Duration = Duration::from_millis(1500);
+/// A log that is slower than this has few positions past its bookmark.
+const BRISK: Duration = Duration::from_secs(1);
+/// A log with a segment this young may well have another by now.
+const LIVELY: Duration = Duration::from_millis(250);
 /// After so many positions with no end, the hint was wrong, or the log is outrunning its reader.
 const FAR: u64 = 32;
 /// A checkpoint that is no further ahead than this costs more than it saves.
@@ -44,9 +50,8 @@ pub struct Head {
     pub tail: Tail,
     /// The floors.
     pub floors: Floors,
-    /// Its last segments, if they have yet to be set against their witnesses. Any of them may lie in
-    /// the place of one that was lost. A confirmed head has none.
-    pub unchecked: Vec<Bookmark>,
+    /// Its [trail](Self::trail), less its last segment. A confirmed head has none.
+    pub unchecked: Vec<Link>,
     /// Whether the state came from a summary. Only [`Need::Summary`] gets such a head, which is never shared.
     pub(crate) is_abridged: bool,
 }
@@ -65,15 +70,22 @@ pub enum Need {
 impl Head {
     /// Replays the next segment.
     pub fn apply(&mut self, segment: &Segment) {
+        let mut trail = Trail::new(std::mem::take(&mut self.unchecked), self.state.link());
+        trail.push(segment.link(), segment.checked);
+        self.unchecked = trail.into_earlier();
         self.state.apply(segment, &mut self.tail);
         self.floors.note_reported(segment.floors);
-        self.unchecked.push(self.end());
         self.drop_old_commits();
     }
 
     /// Names its last segment.
     pub fn end(&self) -> Bookmark {
-        Bookmark { position: self.state.position, segment: self.state.segment }
+        self.state.link().at
+    }
+
+    /// Its last segments, from the last that is known not to lie in the place of a lost one.
+    pub fn trail(&self) -> Trail {
+        Trail::new(self.unchecked.clone(), self.state.link())
     }
 
     /// Drops the commits that a checkpoint covers, but for some recent ones.
@@ -117,14 +129,6 @@ pub(super) struct Probed {
     pub ended: bool,
 }
 
-/// Whether to look past an empty position. A segment that the store has lost would pass for the
-/// head and hide every later commit, so a process looks unless it has only just read the log.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Gaps {
-    Detect,
-    Ignore,
-}
-
 impl Log {
     /// Reads on from a head that is so stale, or from nothing, until a floor confirms the result.
     pub(crate) async fn read_confirmed(
@@ -144,10 +148,19 @@ impl Log {
                 self.open_to(Floors::default(), need, restarts).await?
             }
             Some((head, staleness)) => self.catch_up(head, staleness, restarts).await?,
-            None => self.open_to(Floors::default(), Need::Whole, restarts).await?,
+            None => match self.open_once(Floors::default(), restarts).await? {
+                (head, Some(age)) => self.catch_up(head, age, restarts).await?,
+                (head, None) => head,
+            },
         };
         loop {
-            head.floors = self.floors_after(&head, Hedging::Copies(2)).await?;
+            let trail = head.trail();
+            let checked = Box::pin(async {
+                self.check(&trail, None).await?;
+                self.look_beyond_uncovered(&head).await
+            });
+            head.floors =
+                futures::try_join!(self.floors(head.floors, Hedging::Copies(2)), checked)?.0;
             if !head.floors.cover(head.state.position) {
                 head.unchecked.clear();
                 return Ok(head);
@@ -157,10 +170,37 @@ impl Log {
         }
     }
 
-    /// Reads on past all that was written before this call. The result is unconfirmed.
+    /// Reads on past all that was written before this call. The result is unconfirmed and unchecked.
     pub async fn read_on(&self, head: Head, staleness: Duration) -> Result<Head> {
-        let head = self.catch_up(head, staleness, &mut Restarts::default()).await?;
-        self.check_unless_busy(head).await
+        Ok(self.less_checked(self.catch_up(head, staleness, &mut Restarts::default()).await?))
+    }
+
+    /// The same with no earlier head to go by, but it may share a read that had just begun.
+    pub async fn open(&self, floors: Floors) -> Result<Head> {
+        Ok(self.less_checked(self.open_once(floors, &mut Restarts::default()).await?.0))
+    }
+
+    fn less_checked(&self, head: Head) -> Head {
+        Head { unchecked: self.shortened(&head.trail()).into_earlier(), ..head }
+    }
+
+    /// Opens the log, unless another caller has just done so. Then it also says how long ago.
+    async fn open_once(
+        &self,
+        floors: Floors,
+        restarts: &mut Restarts,
+    ) -> Result<(Head, Option<Duration>)> {
+        let mut opened = self.opened.lock().await;
+        let floors = floors.or_later(self.known_floors());
+        if let Some((head, at)) = &*opened
+            && at.elapsed() < LIVELY
+            && !floors.cover(head.state.position)
+        {
+            return Ok((head.clone(), Some(at.elapsed())));
+        }
+        let head = self.open_to(floors, Need::Whole, restarts).await?;
+        *opened = Some((head.clone(), Instant::now()));
+        Ok((head, None))
     }
 
     async fn catch_up(
@@ -169,21 +209,35 @@ impl Log {
         staleness: Duration,
         restarts: &mut Restarts,
     ) -> Result<Head> {
-        let floors = head.floors;
-        let expected = head.positions_in(staleness, self.objects.now());
-        let was_away = staleness >= long_away(&self.objects);
-        let result = async {
-            if !was_away && staleness < STALE && expected <= NEAR {
-                return self.walk(head, expected + 2, Gaps::Ignore).await;
+        let (floors, now) = (head.floors, self.objects.now());
+        let expected = head.positions_in(staleness, now);
+        // A log has seldom moved if it was long still when it was last read, or if this process writes it.
+        let unread = if self.wrote(&head) { Duration::ZERO } else { staleness.saturating_mul(2) };
+        let is_still = now.since(head.state.time) > LIVELY.saturating_add(unread);
+        let read = async {
+            let mut head = head;
+            if is_still {
+                let next = self.probe(head.state.position + 1, 1).await?;
+                match self.extend(head, next)? {
+                    (head, true) => return Ok(head),
+                    (moved, false) => head = moved,
+                }
+            }
+            if staleness < STALE && expected <= NEAR {
+                return self.walk(head, expected + 2).await;
             }
             let width = if expected > NEAR { 0 } else { expected + 2 };
-            let probe = self.probe(head.state.position + 1, width, Gaps::Detect);
+            let probe = self.probe(head.state.position + 1, width);
             let (hint, probed) = futures::try_join!(self.hint(), probe)?;
             let (head, ended) = self.extend(head, probed)?;
-            let head = if ended { head } else { self.walk_by(head, hint, Gaps::Detect).await? };
-            self.check_reaches(&head, hint).await.map(|()| head)
+            let head = if ended { head } else { self.walk_by(head, hint).await? };
+            self.require_hinted(&head, hint).await.map(|()| head)
         };
-        match self.with_bookmark(Box::pin(result), was_away).await {
+        let read = async {
+            let (head, bookmark) = futures::try_join!(Box::pin(read), self.bookmark())?;
+            self.lead_through_bookmark(&head, bookmark).await.map(|()| head)
+        };
+        match read.await {
             // Perhaps only the work of a paused writer, on positions that were trimmed.
             Err(Error::Corrupt { .. }) => {
                 self.open_to(self.floors(floors, Hedging::Normal).await?, Need::Whole, restarts)
@@ -193,19 +247,13 @@ impl Log {
         }
     }
 
-    /// Finds the head with no earlier one to go by. The result is unconfirmed.
-    pub async fn open(&self, floors: Floors) -> Result<Head> {
-        let head = self.open_to(floors, Need::Whole, &mut Restarts::default()).await?;
-        self.check_unless_busy(head).await
-    }
-
     async fn open_to(&self, floors: Floors, need: Need, restarts: &mut Restarts) -> Result<Head> {
         let mut floors = floors.or_later(*self.last_floors.lock());
         loop {
             if floors.last == Some(Floor::Gone) {
                 return Err(super::dropped());
             }
-            let result = self.with_bookmark(Box::pin(self.open_above(floors, need)), true).await;
+            let result = Box::pin(self.open_above(floors, need)).await;
             if !matches!(result, Err(Error::Corrupt { .. })) {
                 return result;
             }
@@ -219,28 +267,45 @@ impl Log {
     }
 
     async fn open_above(&self, mut floors: Floors, need: Need) -> Result<Head> {
-        let lowest = floors.checkpoint();
-        // Most logs are short and have no hint, so their first segments are fetched meanwhile.
-        // But most reads are of the busy ones.
-        let first = if need != Need::Summary && lowest.is_none() { 6 } else { 0 };
+        // Most logs are short and have no hint. But most reads are of the busy ones.
+        let first = if need != Need::Summary && floors.last.is_none() { FIRST } else { 0 };
         let hint = async {
             match need {
                 Need::Summary => self.hint_and_summary().await,
                 Need::Prompt | Need::Whole => Ok((self.hint().await?, None)),
             }
         };
-        let (hint, first) = futures::join!(hint, self.probe(1, first, Gaps::Detect));
-        let (hint, summary) = hint?;
+        let (hint, bookmark, first) = futures::join!(hint, self.bookmark(), self.probe(1, first));
+        let ((hint, summary), bookmark) = (hint?, bookmark?);
         let hint = hint.filter(|hint| !floors.cover(hint.checkpoint.position));
         floors.note_reported(hint.map_or(0, |hint| hint.floors));
-        if let Some(summary) = summary.filter(|summary| !floors.cover(summary.state.position)) {
-            return self.walk(Head { floors, ..summary }, NEAR_SUMMARY, Gaps::Detect).await;
-        }
+        let head = match summary.filter(|summary| !floors.cover(summary.state.position)) {
+            Some(summary) => {
+                let width = self.width_after_summary(&summary, hint);
+                let width = width.max(width_to(summary.state.position, bookmark));
+                self.walk(Head { floors, ..summary }, width).await?
+            }
+            None => self.open_whole(floors, hint, bookmark, first).await?,
+        };
+        self.lead_through_bookmark(&head, bookmark).await.map(|()| head)
+    }
+
+    /// Reads from the hint's checkpoint, or else from the floor's, or else on from the `first` segments.
+    async fn open_whole(
+        &self,
+        floors: Floors,
+        hint: Option<Hint>,
+        bookmark: Option<Bookmark>,
+        first: Result<Probed>,
+    ) -> Result<Head> {
         let mut start = None;
         if let Some(hint) = hint {
-            start = self.start_at(hint.checkpoint, self.width_after(hint), floors).await?;
+            let marked = width_to(hint.checkpoint.position, bookmark);
+            // A checkpoint's own record comes after it.
+            let width = self.width_after(hint).max(marked).max(2);
+            start = self.start_at(hint.checkpoint, width, floors).await?;
         }
-        let (head, probed) = match (start, lowest) {
+        let (head, probed) = match (start, floors.checkpoint()) {
             (Some(start), _) => start,
             (None, None) => (Head { floors, ..Head::default() }, first?),
             (None, Some(lowest)) => {
@@ -249,17 +314,47 @@ impl Log {
             }
         };
         let (head, ended) = self.extend(head, probed)?;
-        // A checkpoint's own record comes after it, so here a later floor has trimmed the log.
+        // So here a later floor has trimmed the log.
         if floors.cover(head.state.position) {
             return Err(self.missing_segment(head.state.position.saturating_add(1)));
         }
-        let head = if ended { head } else { self.walk(head, 20, Gaps::Detect).await? };
-        self.check_reaches(&head, hint).await.map(|()| head)
+        let is_marked = bookmark.is_some_and(|it| it.position >= head.state.position);
+        let width = if is_marked { width_to(head.state.position, bookmark) } else { 8 };
+        let head = if ended { head } else { self.walk(head, width).await? };
+        self.require_hinted(&head, hint).await.map(|()| head)
     }
 
-    /// How many positions to probe after a hint's checkpoint. A few too many save a round.
+    /// Fails if `head` stops short of the record of a checkpoint that a hint has named.
+    async fn require_hinted(&self, head: &Head, hint: Option<Hint>) -> Result<()> {
+        let Some(Hint { checkpoint, .. }) = hint else { return Ok(()) };
+        // A hint is not trusted by itself.
+        if head.state.checkpoints.next_number() > checkpoint.number
+            || self.root(checkpoint).await?.is_none()
+        {
+            return Ok(());
+        }
+        let next = head.state.position.saturating_add(1);
+        let found = self.segment(next, Hedging::Normal).await?;
+        found.map(drop).ok_or_else(|| self.missing_segment(next))
+    }
+
+    /// How many positions to probe after a hint's checkpoint, if the log is busy. A few too many
+    /// save a round. For any other log the bookmark is the better guide.
     fn width_after(&self, hint: Hint) -> u64 {
-        (hint.expected(self.objects.now()).min(NEAR) * 5 / 4 + 5).min(NEAR)
+        let expected = hint.expected(self.objects.now());
+        let is_busy = expected <= 2 * NEAR && Duration::from_micros(hint.pace) < BRISK;
+        if is_busy { (expected * 5 / 4 + 5).min(NEAR) } else { 0 }
+    }
+
+    /// The same after a summary.
+    fn width_after_summary(&self, summary: &Head, hint: Option<Hint>) -> u64 {
+        let age = self.objects.now().since(summary.state.time);
+        let pace = hint.map_or(0, |hint| hint.pace);
+        match (age.as_micros() as u64).checked_div(pace) {
+            _ if age > SUMMARY_LIFE => 1,
+            Some(expected) => (expected + expected / 8 + 3).min(NEAR),
+            None => 8,
+        }
     }
 
     /// A checkpoint's state, fetched together with so many of the segments after it.
@@ -269,7 +364,7 @@ impl Log {
         width: u64,
         floors: Floors,
     ) -> Result<Option<(Head, Probed)>> {
-        let probe = self.probe(at.position.saturating_add(1), width, Gaps::Detect);
+        let probe = self.probe(at.position.saturating_add(1), width);
         let (root, probed) = futures::try_join!(self.root(at), probe)?;
         Ok(root.map(|root| {
             let tail = Tail::new(root.state.table.mark.version);
@@ -278,25 +373,25 @@ impl Log {
     }
 
     /// Goes on to the head, by way of the hint's checkpoint if that is well ahead.
-    async fn walk_by(&self, mut head: Head, hint: Option<Hint>, gaps: Gaps) -> Result<Head> {
-        let Some(hint) = hint else { return self.walk(head, 24, gaps).await };
+    async fn walk_by(&self, mut head: Head, hint: Option<Hint>) -> Result<Head> {
+        let Some(hint) = hint else { return self.walk(head, 8).await };
         head.floors.note_reported(hint.floors);
-        let (at, width) = (hint.checkpoint, self.width_after(hint));
+        let (at, width) = (hint.checkpoint, self.width_after(hint).max(8));
         if at.position > head.state.position + WORTH_A_ROOT
             && let Some((start, probed)) = self.start_at(at, width, head.floors).await?
         {
             let (head, ended) = self.extend(start, probed)?;
-            return if ended { Ok(head) } else { self.walk(head, 16, gaps).await };
+            return if ended { Ok(head) } else { self.walk(head, 16).await };
         }
         let width = at.position.saturating_add(width).saturating_sub(head.state.position);
-        self.walk(head, width.clamp(8, WIDEST), gaps).await
+        self.walk(head, width.clamp(8, WIDEST)).await
     }
 
     /// Reads on to an empty position, or to one that was empty a while ago.
     ///
     /// A slow reader may never catch a busy log, but needs only what was there when it began. It
     /// stops at `goal` exactly, so that the floor read also shows that `goal` had not been trimmed.
-    async fn walk(&self, mut head: Head, mut width: u64, gaps: Gaps) -> Result<Head> {
+    async fn walk(&self, mut head: Head, mut width: u64) -> Result<Head> {
         let (mut walked, mut goal, mut short_cut) = (0, Position::MAX, None::<Checkpoint>);
         loop {
             let mut start = None;
@@ -307,7 +402,7 @@ impl Log {
                 Some(start) => start,
                 None => {
                     let at = head.state.position;
-                    (head, self.probe(at + 1, width.min(goal - at), gaps).await?)
+                    (head, self.probe(at + 1, width.min(goal - at)).await?)
                 }
             };
             walked += probed.segments.len() as u64;
@@ -347,7 +442,7 @@ impl Log {
     }
 
     /// Fetches up to `count` positions at once, and keeps those before the first empty one.
-    pub(super) async fn probe(&self, first: Position, count: u64, gaps: Gaps) -> Result<Probed> {
+    pub(super) async fn probe(&self, first: Position, count: u64) -> Result<Probed> {
         let hedging = if count <= NEAR { Hedging::Prompt } else { Hedging::Normal };
         let positions = first..first.saturating_add(count);
         let mut gets: FuturesOrdered<_> = positions.map(|at| self.segment(at, hedging)).collect();
@@ -355,19 +450,7 @@ impl Log {
         while let Some(found) = gets.next().await {
             match found? {
                 Some(segment) => segments.push(segment),
-                None if gaps == Gaps::Ignore => return Ok(Probed { segments, ended: true }),
-                None => {
-                    let gap = first + segments.len() as u64;
-                    let beyond = match gets.next().await {
-                        Some(beyond) => beyond?,
-                        None => self.segment(gap + 1, hedging).await?,
-                    };
-                    if beyond.is_some() {
-                        let filled = self.segment(gap, hedging).await?;
-                        segments.push(filled.ok_or_else(|| self.missing_segment(gap))?);
-                    }
-                    return Ok(Probed { segments, ended: true });
-                }
+                None => return Ok(Probed { segments, ended: true }),
             }
         }
         Ok(Probed { segments, ended: false })
@@ -392,4 +475,9 @@ impl Log {
     pub(super) fn missing_segment(&self, position: Position) -> Error {
         Error::missing(&layout::segment(self.id, position))
     }
+}
+
+/// How many positions follow `from` up to the bookmark, with the one after that.
+fn width_to(from: Position, bookmark: Option<Bookmark>) -> u64 {
+    bookmark.map_or(0, |it| it.position.saturating_sub(from)).min(WIDEST - 1) + 1
 }

@@ -1,7 +1,6 @@
 //! Reading logs. Nothing here writes, lists or waits for a writer.
 
 mod digests;
-mod end;
 mod floors;
 mod head;
 mod labels;
@@ -18,8 +17,8 @@ mod view;
 use ledgerline_format::{Error, Result};
 use tokio_util::task::AbortOnDropHandle;
 
-pub use end::long_away;
 pub use floors::Floors;
+pub(crate) use head::NEAR;
 pub use head::{Head, Need};
 pub use names::{Description, check_name};
 pub use observed::Observed;

@@ -9,7 +9,6 @@ use ledgerline_format::{
     Bookmark, Checkpoint, Commit, Error, Position, Result, Segment, State, Step, Version,
 };
 
-use super::head::Gaps;
 use super::{Floors, Head, trimmed};
 use crate::Log;
 
@@ -63,12 +62,18 @@ impl Replay {
         let first = self.from.map_or(self.state.position, |from| from.position) + 1;
         let run = self.read(first).await;
         // A caller may stop here, short of the segment that would show this run to be false.
-        let unproven = run.as_ref().ok().filter(|_| self.state.segment != self.until.segment);
-        let unproven = unproven.map_or(&[][..], |run| &run.segments);
-        let (floors, checked) = futures::join!(
-            self.log.floors(self.floors, Hedging::Prompt),
-            Box::pin(self.log.check_stretch(unproven, Some(self.until)))
-        );
+        let (last, until) = (self.state.link().at, self.until);
+        let proven = async {
+            match &run {
+                Ok(_) if last.position == until.position && last != until => {
+                    Err(self.log.replaced(last.position))
+                }
+                Ok(_) => self.log.lead_on(last, until, last.position).await,
+                Err(_) => Ok(()),
+            }
+        };
+        let (floors, checked) =
+            futures::join!(self.log.floors(self.floors, Hedging::Prompt), Box::pin(proven));
         self.floors = floors?;
         if self.floors.cover(first) {
             return Err(trimmed());
@@ -85,7 +90,7 @@ impl Replay {
             root.map(Some).ok_or_else(|| Error::missing(&log.root_key(from)))
         };
         let count = (self.until.position + 1).saturating_sub(first).min(self.width);
-        let (root, probed) = futures::try_join!(root, log.probe(first, count, Gaps::Ignore))?;
+        let (root, probed) = futures::try_join!(root, log.probe(first, count))?;
         if probed.ended {
             return Err(log.missing_segment(first + probed.segments.len() as u64));
         }

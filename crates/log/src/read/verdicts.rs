@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use futures::future::{BoxFuture, try_join};
+use futures::future::BoxFuture;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Answer, Commit, Error, GENERATION, Record, Result, Ruling, Undecided, Verdict, layout,
+    Answer, Commit, Error, GENERATION, Record, Result, Ruling, Trail, Undecided, Verdict, layout,
 };
 
-use super::head::{Gaps, Probed};
+use super::head::Probed;
 use super::{Floors, Head};
-use crate::bookmark::PUT_BACK_OR_REPAIR;
+use crate::guard::PUT_BACK_OR_REPAIR;
 use crate::{Log, Logs, Need};
 
 /// How many positions of a busy lake log pass while a transaction is undecided, with some to spare.
@@ -230,7 +230,7 @@ async fn young_verdicts(
     // The segment at `since` holds no verdict of theirs, but says where to look for the floor.
     let first = since.max(1);
     let (Probed { segments, ended }, bookmark) =
-        futures::try_join!(lake.probe(first, YOUNG, Gaps::Ignore), lake.bookmark())?;
+        futures::try_join!(lake.probe(first, YOUNG), lake.bookmark())?;
     if !segments.is_sorted_by(|parent, child| child.parent == parent.id) {
         return Ok(None);
     }
@@ -251,9 +251,10 @@ async fn young_verdicts(
     floors.note_reported(newest.floors);
     // A lost verdict must not pass for none, nor one that was left in its place for the true one.
     let needs_end = wanted == Wanted::All && found.len() < parts.len();
-    let relied_on = if found.is_empty() && !needs_end { &[][..] } else { &segments };
-    let is_last = async { if needs_end { lake.check_is_last(newest).await } else { Ok(()) } };
-    let checked = Box::pin(try_join(lake.check_stretch(relied_on, bookmark), is_last));
+    let is_relied_on = needs_end || !found.is_empty();
+    let checked = Box::pin(async {
+        if is_relied_on { lake.check(&Trail::of(&segments), bookmark).await } else { Ok(()) }
+    });
     let (floors, _) = futures::try_join!(lake.floors(floors, Hedging::Copies(2)), checked)?;
     Ok((!floors.cover(first)).then_some(found))
 }

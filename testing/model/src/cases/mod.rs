@@ -5,6 +5,7 @@ mod keys;
 mod log;
 mod merges;
 mod order;
+mod receipts;
 mod removals;
 mod requests;
 mod transactions;
@@ -15,6 +16,7 @@ use crate::log::{Log, Size};
 use crate::merges::Merges;
 use crate::order::{Script, Snapshots};
 use crate::past::Past;
+use crate::receipts::Receipts;
 use crate::requests::{Requests, Sent};
 use crate::rules::{Rule, Rules};
 use crate::search::{Order, Report, search};
@@ -38,6 +40,7 @@ enum Setup {
     Merges { rivals: &'static [Work], late: &'static [Work] },
     Order(ledgerline_format::Time, &'static [Script]),
     Past { ticks: i64 },
+    Receipts(crate::receipts::Size),
     Requests(&'static [Sent]),
     Transactions(Cast),
 }
@@ -47,6 +50,7 @@ impl Case {
     pub fn all() -> impl Iterator<Item = &'static Self> {
         [
             log::CASES,
+            receipts::CASES,
             requests::CASES,
             transactions::CASES,
             order::CASES,
@@ -80,6 +84,7 @@ impl Case {
                 search(Snapshots { writers, lead, rules }, self.branches, order)
             }
             Setup::Past { ticks } => search(Past { ticks, rules }, self.branches, order),
+            Setup::Receipts(size) => search(Receipts { size, rules }, self.branches, order),
             Setup::Requests(sent) => search(Requests::new(sent, rules), self.branches, order),
             Setup::Transactions(cast) => search(Transactions { cast, rules }, self.branches, order),
         }

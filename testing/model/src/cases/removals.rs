@@ -86,6 +86,14 @@ impl Rule {
             Self::CutAtNewestCommit | Self::KeepWhatWasRead => ("order/appends", Fresh),
             Self::NamesOfThatTime => ("transactions/names", Repeatable),
             Self::ReadOnlyClosedTimes | Self::QueueKeepsTimeOpen => ("past/stalls", Repeatable),
+            Self::JudgeClaims
+            | Self::ReadNextReceipt
+            | Self::ReadReceiptOfRun
+            | Self::SayWhatWasChecked => ("receipts/rivals", Saved),
+            Self::ReadUncheckedReceipts => ("receipts/rivals", Exact),
+            Self::ReadOnUntilChecked => ("receipts/rivals", Fresh),
+            Self::ReadOwnReceiptNext | Self::KeepReceiptOfFloor => ("receipts/trimming", Saved),
+            Self::FloorExplainsReceipts => ("receipts/trimming", Progress),
             Self::RereadTable => ("transactions/forgetting", Fresh),
         };
         (search, Some(promise))

@@ -62,40 +62,39 @@ async fn storm_of_new_processes(seed: u64) -> Result<(), String> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_quiet_writer_pays_for_a_segment_its_witness_and_its_bookmark_and_an_idle_one_nothing() {
+async fn a_quiet_writer_pays_for_a_segment_and_a_look_and_an_idle_one_nothing() {
     let mut world = World::new(Profile::S3, 3);
     world.policy.hedge = false;
     let me = world.process(Via::Inbox);
-    let bookmarks = Arc::<[[AtomicU64; 2]; 2]>::default();
-    let counted = bookmarks.clone();
+    let guards = Arc::<[AtomicU64; 3]>::default();
+    let counted = guards.clone();
     me.bucket.script(move |verb, key| {
-        let counted = &counted[usize::from(key.contains("/ends/"))];
-        counted[usize::from(verb == Verb::Get)].fetch_add(key.contains("/end").into(), Relaxed);
+        let kind = [Verb::Create, Verb::Put].iter().position(|it| *it == verb).unwrap_or(2);
+        counted[kind].fetch_add(key.contains("/end").into(), Relaxed);
         None
     });
-    // The puts and gets of the bookmark, and all other requests but those of ten witnesses.
-    let take_counts = |is_checked: bool| {
-        let [[puts, gets], [written, read]] =
-            bookmarks.each_ref().map(|it| it.each_ref().map(|it| it.swap(0, Relaxed)));
-        assert!(!is_checked || (9..=11).contains(&written) && read == 10, "{written} {read}");
-        let all = world.take_counts();
-        ((puts, gets), (all.creates, all.puts - puts - written, all.gets - gets - read))
+    // The creates, puts and gets of the receipts and the bookmark, and then all others.
+    let take_counts = || {
+        let ([creates, puts, gets], all) =
+            (guards.each_ref().map(|it| it.swap(0, Relaxed)), world.take_counts());
+        ((creates, puts, gets), (all.creates - creates, all.puts - puts, all.gets - gets))
     };
     let warm_up_and_write_quietly = async |name, idle| {
         let table = me.create(name).await;
         for _ in 0..5 {
             me.append(&[table]).await.unwrap();
         }
-        take_counts(false);
+        take_counts();
         for _ in 0..10 {
             sleep(Duration::from_millis(50)).await;
             me.append(&[table]).await.unwrap();
         }
         sleep(idle).await;
-        let ((puts, gets), others) = take_counts(true);
+        let ((creates, puts, gets), others) = take_counts();
         assert_eq!(others, (10, 0, 0));
-        // A bookmark is written after its commit has returned, so the warm-up's last may count.
-        assert!((1..=11).contains(&puts) && gets == 10, "{puts} {gets}");
+        // Each claim looks at the bookmark and at its own position's receipt. One receipt covers them
+        // all, and one is left from the creation of the table.
+        assert!(creates <= 2 && puts <= 2 && gets <= 22, "{creates} {puts} {gets}");
         table
     };
     warm_up_and_write_quietly("idle", Duration::from_secs(600)).await;
@@ -108,9 +107,9 @@ async fn a_quiet_writer_pays_for_a_segment_its_witness_and_its_bookmark_and_an_i
     }
     let polls = began.elapsed().as_millis() as u64 / 200 + 1;
     sleep(Duration::from_secs(600)).await;
-    let (bookmark, (creates, puts, gets)) = take_counts(true);
+    let (guards, (creates, puts, gets)) = take_counts();
     assert!((creates, puts) == (10, 0) && gets <= polls, "{creates} {puts} {gets}");
-    assert!(bookmark.0 <= 11 && bookmark.1 <= 1, "{bookmark:?}");
+    assert!(guards.0 == 1 && guards.1 == 1 && guards.2 <= 3, "{guards:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -210,12 +209,15 @@ async fn a_lost_segment_is_reported_and_a_lost_hint_is_not() {
     let me = world.process(Via::Direct);
     let table = me.create("short").await;
     race(&world, table, Via::Direct, 1, 12).await;
+    sleep(Duration::from_secs(5)).await;
     for position in 1..12 {
         let key = layout::segment(table.into(), position);
         let segment = world.memory.get(&key, None).await.unwrap().unwrap().bytes;
         world.memory.delete(std::slice::from_ref(&key)).await.unwrap();
         let read = world.process(Via::Direct).logs.view(table, Target::Latest).await;
-        assert_eq!(read.err(), Some(Error::missing(&key)));
+        let is_named =
+            |named: &str, problem: &str| named == key && problem.starts_with("it is missing");
+        assert!(matches!(read, Err(Error::Corrupt { key, problem }) if is_named(&key, &problem)));
         world.memory.put(&key, segment).await.unwrap();
     }
 }

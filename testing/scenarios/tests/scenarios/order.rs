@@ -174,8 +174,8 @@ async fn a_snapshot_of_tables_that_have_not_moved_reads_each_once() {
     reader.logs.snapshot(None, None).await.unwrap();
     reader.bucket.take_counts();
     reader.logs.snapshot(None, None).await.unwrap();
-    // Two positions, the bookmark, a witness and the floor, of each table and of the lake.
-    assert_eq!(reader.bucket.take_counts().gets, 4 * 5);
+    // A position, its receipt, the bookmark and the floor, of each table and of the lake.
+    assert_eq!(reader.bucket.take_counts().gets, 4 * 4);
 }
 
 #[tokio::test(start_paused = true)]

@@ -283,6 +283,8 @@ async fn a_release_that_lacks_a_writer_feature_adds_nothing_to_the_table() {
         sleep(Duration::from_secs(2)).await;
         upgrade(&world, table).await;
         world.start_relay("r").await;
+        // The receipt for the table's creation is written meanwhile.
+        sleep(Duration::from_secs(5)).await;
         let folder = format!("tables/{table}/");
         let before = world.memory.list(&folder, None).await.unwrap().len();
 

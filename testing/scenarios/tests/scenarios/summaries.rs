@@ -43,7 +43,8 @@ async fn contents(view: View) -> impl PartialEq + std::fmt::Debug {
 #[tokio::test(start_paused = true)]
 async fn a_summary_saves_requests_and_changes_nothing() {
     let (world, _, [table, _]) = busy().await;
-    sleep(Duration::from_secs(1)).await;
+    // Until then a reader must expect the log to have gone on since its last summary.
+    sleep(Duration::from_secs(2)).await;
     let read = async |target| {
         let reader = world.process(Via::Direct);
         let view = reader.logs.view(table, target).await.unwrap();
@@ -83,11 +84,11 @@ async fn nor_does_a_summary_of_segments_that_are_gone() {
     for _ in 0..20 {
         writer.append(&[table]).await.unwrap();
     }
-    sleep(Duration::from_secs(1)).await;
+    sleep(Duration::from_secs(70)).await;
     let log = table.into();
     let last = writer.logs.log(table).refresh().await.unwrap().state.position;
-    let places =
-        (last - 7..=last).flat_map(|at| [layout::segment(log, at), layout::witness(log, at)]);
+    let receipts = (1..=last).map(|at| layout::receipt(log, at));
+    let places = (last - 7..=last).map(|at| layout::segment(log, at)).chain(receipts);
     let lost = Vec::from_iter(places.chain([layout::bookmark(log)]));
     world.memory.delete(&lost).await.unwrap();
     sleep(Duration::from_secs(120)).await;

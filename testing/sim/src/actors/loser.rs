@@ -17,46 +17,57 @@ use crate::world::Process;
 
 /// By then every hedged copy of a put has landed, which would put a lost segment back.
 const SETTLED: Duration = seconds(15);
-const RIVALS: usize = 2;
+const RIVALS: u64 = 2;
 /// Where the first run of a replay from the start ends, so that it does not read the next segment.
 const FIRST_RUN: Position = 40;
 const LATER_COMMITS: u64 = 12;
 
 impl Client {
-    /// The bookmark and the witness must each keep a new reader from an old version, and a warm
+    /// The bookmark and the receipts must each keep a new reader from an old version, and a warm
     /// writer from the gap, and then everyone from what that writer has left there.
+    ///
+    /// The first lost segment may begin a run or lie within one, and either writer may be a server.
     pub async fn meet_a_lost_segment(&self) -> Result<()> {
-        let table = self.naming(None, Some("lossy"), self.create("lossy")).await?;
-        let _ = self.writer.record(table.into(), Action::Nothing).await?;
+        let dice = &self.world.dice;
+        let [warm, other] = [(); 2].map(|()| {
+            self.with_options(Options { is_server: dice.chance(0.5), ..self.process.options() })
+        });
+        let table = warm.naming(None, Some("lossy"), warm.create("lossy")).await?;
+        warm.record_nothing(table, 1).await?;
         sleep(SETTLED).await;
-        let old = self.logs.log(table).bookmark().await?.unwrap_or_default();
-        let other = Self::new(&self.process);
-        let _ = other.writer.record(table.into(), Action::Nothing).await?;
-        other.writer.close().await;
+        let old = warm.logs.log(table).bookmark().await?.unwrap_or_default();
+        other.record_nothing(table, dice.within(0..4)).await?;
+        let first = warm.logs.log(table).refresh().await?.state.position + 1;
+        // The checkers go by the first segment at each position, so a refused rival's is never that.
+        other.record_nothing(table, 1 + RIVALS).await?;
+        let has_receipts = dice.chance(0.6);
+        if !has_receipts || dice.chance(0.3) {
+            other.writer.close().await;
+        }
+        sleep(SETTLED).await;
         let last = other.logs.log(table).refresh().await?.state.position;
-        let objects = self.logs.objects();
-        let has_witness = !objects.env().random().is_multiple_of(2);
-        if has_witness {
-            self.make_room_for_rivals(table, last).await?;
+        let (log, objects) = (table.into(), self.logs.objects());
+        let segments = (first..=last).map(|at| layout::segment(log, at));
+        let receipts = (1..=last).filter(|_| !has_receipts).map(|at| layout::receipt(log, at));
+        for key in segments.chain(receipts).chain([layout::hint(log)]) {
+            self.world.store.lose(key).await;
         }
-        sleep(SETTLED).await;
-        self.world.store.lose(layout::segment(table.into(), last)).await;
-        // As a put that lands late does.
-        let key = layout::bookmark(table.into());
-        let put_back = || objects.put(&key, codec::encode(&old), Hedging::Idle);
-        if has_witness {
-            put_back().await?;
-        } else {
-            self.world.store.lose(layout::witness(table.into(), last)).await;
-        }
-        self.expect_refusals(table, self).await;
 
         // Each writer that is refused may leave a segment, on which the next one builds.
-        for _ in 0..RIVALS {
-            if has_witness {
-                put_back().await?;
+        let rivals = (0..RIVALS).map(|_| Self::new(&self.process));
+        for writer in [warm].into_iter().chain(rivals) {
+            if has_receipts {
+                // As a put that lands late does.
+                objects.put(&layout::bookmark(log), codec::encode(&old), Hedging::Idle).await?;
             }
-            self.expect_refusals(table, &Self::new(&self.process)).await;
+            self.expect_refusals(table, &writer).await;
+        }
+        Ok(())
+    }
+
+    async fn record_nothing(&self, table: TableId, times: u64) -> Result<()> {
+        for _ in 0..times {
+            let _ = self.writer.record(table.into(), Action::Nothing).await?;
         }
         Ok(())
     }
@@ -81,7 +92,7 @@ impl Client {
         sleep(SETTLED).await;
         self.world.store.lose(layout::segment(table.into(), place)).await;
         if self.world.dice.chance(0.5) {
-            self.world.store.lose(layout::witness(table.into(), place)).await;
+            self.world.store.lose(layout::receipt(table.into(), place)).await;
         }
         let _ = warm.commit(&[draft]).await;
         let reader = Self::new(&self.process);
@@ -91,8 +102,11 @@ impl Client {
     }
 
     fn with_checkpoints_every(&self, checkpoint_every: u64) -> Self {
-        let (new, options) = (Self::new(&self.process), self.process.options());
-        let options = Options { checkpoint_every, ..options };
+        self.with_options(Options { checkpoint_every, ..self.process.options() })
+    }
+
+    fn with_options(&self, options: Options) -> Self {
+        let new = Self::new(&self.process);
         Self { writer: Writer::new(new.logs.clone(), new.router.clone(), options), ..new }
     }
 
@@ -111,7 +125,7 @@ impl Client {
         let log = || Self::new(&self.process).logs.log(table);
         let Some(part) = log().refresh().await?.state.undecided().next() else { return Ok(()) };
         let place = Self::new(&self.process).logs.view(table, Target::Latest).await?.mark.lake;
-        let proofs = [layout::bookmark(LogId::Lake), layout::witness(LogId::Lake, place)];
+        let proofs = [layout::bookmark(LogId::Lake), layout::receipt(LogId::Lake, place)];
         let lost_too = self.world.dice.some(proofs.into(), self.world.dice.within(0..2));
         for key in lost_too.into_iter().chain([layout::segment(LogId::Lake, place)]) {
             self.world.store.lose(key).await;
@@ -135,9 +149,7 @@ impl Client {
     pub async fn meet_a_summary_of_a_lost_segment(&self) -> Result<()> {
         let writer = self.with_checkpoints_every(LATER_COMMITS / 2);
         let table = writer.naming(None, Some("summed"), writer.create("summed")).await?;
-        for _ in 0..LATER_COMMITS {
-            let _ = writer.writer.record(table.into(), Action::Nothing).await?;
-        }
+        writer.record_nothing(table, LATER_COMMITS).await?;
         writer.writer.close().await;
         sleep(SETTLED).await;
         let log = || Self::new(&self.process).logs.log(table);
@@ -145,7 +157,7 @@ impl Client {
         let (id, last) = (table.into(), head.state.position);
         let Some(hint) = log().hint_of(&head, true).await? else { return Ok(()) };
         self.logs.objects().put(&layout::hint(id), hint, Hedging::Idle).await?;
-        for key in [layout::bookmark(id), layout::witness(id, last)] {
+        for key in [layout::bookmark(id), layout::receipt(id, head.state.link().run)] {
             self.world.store.lose(key).await;
         }
         log().head(Need::Summary).await?;
@@ -155,24 +167,6 @@ impl Client {
         self.world.add("loss: a summary was refused", read.is_err().into());
         if read.is_ok_and(|head| head.state.position == last) {
             self.world.violate(Checker::Fresh, "a summary stood for a lost segment".to_owned());
-        }
-        Ok(())
-    }
-
-    /// The checkers go by the first segment at each position. So that a refused rival's is never
-    /// that, the log goes on past `last`, and then loses all that tells of it but the bookmark.
-    async fn make_room_for_rivals(&self, table: TableId, last: Position) -> Result<()> {
-        let other = Self::new(&self.process);
-        for _ in 0..RIVALS {
-            let _ = other.writer.record(table.into(), Action::Nothing).await?;
-        }
-        other.writer.close().await;
-        let end = other.logs.log(table).refresh().await?.state.position;
-        sleep(SETTLED).await;
-        let keys = (last + 1..=end)
-            .flat_map(|at| [layout::segment, layout::witness].map(|key| key(table.into(), at)));
-        for key in keys.chain([layout::hint(table.into())]) {
-            self.world.store.lose(key).await;
         }
         Ok(())
     }
