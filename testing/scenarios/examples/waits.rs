@@ -11,7 +11,8 @@
 //! check's load: a writer has a home table, and a transaction about four), capacity (the store's
 //! requests a second), kill (a second at which the busiest leader dies), every (prints the rate
 //! saved in each span of so many seconds), insist (1 is `Via::Relay`), hedge, narrow, near (1 adds
-//! no latency), seed.
+//! no latency), kb (the length of each commit's file), carry (0 uploads it first), pack_kb, bursts
+//! (the share of the writers who also fire together every tenth second), seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -23,8 +24,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_bucket::{Env, Hedging};
+use ledgerline_commit::Edit;
 use ledgerline_format::TableId;
-use ledgerline_kit::{Process, World, edit};
+use ledgerline_kit::{Process, World, definition, edit};
 use ledgerline_relay::{Via, roster};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -84,6 +86,19 @@ async fn upload(me: Process, gap: Duration) {
     }
 }
 
+/// Gives a commit's file its content, within the time of the call.
+async fn with_rows(me: &Process, mut edit: Edit) -> Edit {
+    static ZEROS: [u8; 1 << 20] = [0; _];
+    let content = bytes::Bytes::from_static(&ZEROS[..setting("kb", 0.0) as usize * 1000]);
+    if !content.is_empty() && setting("carry", 1.0) > 0.0 {
+        let change = Arc::make_mut(edit.change.as_mut().unwrap());
+        change.add = change.add.iter().map(|it| it.clone().enclosing(content.clone())).collect();
+    } else if !content.is_empty() {
+        me.logs.objects().put("data", content, Hedging::Normal).await.unwrap();
+    }
+    edit
+}
+
 async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) -> Vec<Wait> {
     let env = me.logs.objects().env().clone();
     let gap = setting("writers", 400.0) / setting("rate", 300.0);
@@ -119,10 +134,13 @@ async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) ->
             me.logs.objects().put("data", bytes::Bytes::new(), Hedging::Normal).await.unwrap();
         }
         sleep_until(due_at).await;
+        let edits = join_all(edits.into_iter().map(|edit| with_rows(&me, edit))).await;
         let is_saved = due_at.elapsed().as_secs() < 30 && me.writer.commit(edits).await.is_ok();
         let ms = if is_saved { due_at.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY };
         waits.push(Wait { class, due, ms });
-        due += if is_burst { gap } else { gap * (0.75 + 0.5 * uniform(&env)) };
+        let next = due + if is_burst { gap } else { gap * (0.75 + 0.5 * uniform(&env)) };
+        let (burst, share) = ((due / 10.0).floor() * 10.0 + 10.0, setting("bursts", 0.0));
+        due = if share > 0.0 && burst < next && uniform(&env) < share { burst } else { next };
     }
     waits
 }
@@ -136,10 +154,15 @@ async fn main() {
     };
     let mut world = World::new(profile, setting("seed", 1.0) as u64);
     world.policy.hedge = setting("hedge", 1.0) > 0.0;
+    world.options.pack_bytes = setting("pack_kb", 512.0) as u64 * 1024;
+    let mut definition = definition();
+    definition.take_up_usual_features();
     let founder = world.process(Via::Direct);
     let names = (0..setting("tables", 1.0) as usize).map(|n| format!("t{n}"));
-    let tables: Arc<[_]> =
-        join_all(names.map(async |name| founder.create(&name).await)).await.into();
+    let create = async |name: String| {
+        founder.writer.create_table(&name, definition.clone()).await.unwrap().id.table
+    };
+    let tables: Arc<[_]> = join_all(names.map(create)).await.into();
     founder.writer.close().await;
     for number in 0..setting("relays", 0.0) as usize {
         world.start_relay(&format!("r{number}")).await;

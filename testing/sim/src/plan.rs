@@ -22,6 +22,8 @@ pub const FIRST_CLOCK_SEED: u64 = 1 << 41;
 pub const FIRST_AIMED_SEED: u64 = 1 << 42;
 /// The seeds from this one to twice it have long queues of transactions.
 pub const FIRST_CHAINED_SEED: u64 = 1 << 50;
+/// Added to a seed of any kind, it gives the tables files within segments and packs.
+pub const CARRYING: u64 = 1 << 56;
 
 /// The 2^32 seeds from here on always have relays, and crowds that read through them.
 pub const FIRST_CROWD_SEED: u64 = 1 << 45;
@@ -124,6 +126,8 @@ pub struct Plan {
     pub large_sets: f64,
     /// How often a data file is named as another engine would, and dated by the store.
     pub foreign_files: f64,
+    /// How often one is enclosed in its request instead, if the tables have that feature.
+    pub enclosed_files: Option<f64>,
     pub settings: Settings,
     pub hazards: Hazards,
 }
@@ -132,6 +136,7 @@ pub struct Plan {
 #[derive(Debug)]
 pub struct Settings {
     pub checkpoint_every: u64,
+    pub pack_bytes: u64,
     pub timeout: Duration,
     pub patience: Duration,
     pub hedge: bool,
@@ -208,6 +213,17 @@ impl Hazards {
 
 impl Plan {
     pub fn new(dice: &Dice, seed: u64) -> Self {
+        let mut plan = Self::of_kind(dice, seed % CARRYING);
+        if seed >= CARRYING {
+            plan.enclosed_files = Some(dice.one_of([0.5, 1.0]));
+            // A row takes 32 bytes.
+            plan.settings.pack_bytes = dice.one_of([1, 16, 64, 1 << 20]);
+            plan.cleaners = plan.cleaners.max(1);
+        }
+        plan
+    }
+
+    fn of_kind(dice: &Dice, seed: u64) -> Self {
         let mut plan = match seed >> 32 == FIRST_CROWD_SEED >> 32 {
             true => Self::draw(dice, 0).with_crowds(dice),
             false => Self::draw(dice, seed),
@@ -281,6 +297,7 @@ impl Plan {
             serializable: dice.one_of([0.0, 0.3, 1.0]),
             large_sets: dice.one_of([0.0, 0.2, 0.8]),
             foreign_files: dice.one_of([0.0, 0.0, 0.3]),
+            enclosed_files: None,
             settings: Settings::new(dice),
             hazards: Hazards::new(dice, age),
         };
@@ -452,6 +469,7 @@ impl Settings {
     fn new(dice: &Dice) -> Self {
         Self {
             checkpoint_every: dice.one_of([2, 3, 5, 8, 32]),
+            pack_bytes: u64::MAX,
             timeout: seconds(dice.one_of([2, 5, 20, 60])),
             patience: seconds(dice.one_of([1, 4, 30])),
             hedge: dice.chance(0.7),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledgerline_bucket::Bucket;
 use ledgerline_format::{
     Bounds, ColumnBounds, ColumnId, DataFile, Error, FileId, Filter, IdSet, LiveFile, Location,
-    Result, RowId, Value,
+    Result, RowId, TableId, Value,
 };
 use ledgerline_log::View;
 
@@ -112,6 +112,17 @@ pub fn label_among(all: &[Bounds]) -> Option<usize> {
     }
 }
 
+/// Data files come straight from the store. They are most of the requests, and the least telling.
+pub async fn content(world: &World, table: TableId, file: &DataFile) -> Result<Bytes> {
+    let Some(key) = file.location.key(table) else { return Ok(Bytes::new()) };
+    if file.within.is_none() {
+        return Ok(world.store.get(&key, None).await?.ok_or_else(|| Error::missing(&key))?.bytes);
+    }
+    let (from, bytes) = world.direct.read_shared(table, vec![file]).await?.remove(0);
+    world.add("shared: read from its copy", u64::from(from == key));
+    Ok(bytes)
+}
+
 /// The files of a version that may hold some keys, and what is in them.
 #[derive(Debug)]
 pub struct Scan {
@@ -123,20 +134,15 @@ pub struct Scan {
 }
 
 impl Scan {
-    /// Data files come straight from the store. They are most of the requests, and the least telling.
     pub async fn read(world: &World, view: &View, keys: Range<i64>) -> Result<Self> {
         let live = view.files(&filter(&keys)).await?;
         let dead = view.dead_rows(&Vec::from_iter(live.iter().map(LiveFile::row_range))).await?;
         let mut files = Vec::new();
         for live in live {
-            let Some(key) = live.file.location.key(view.table) else {
-                files.push((live, Vec::new()));
-                continue;
+            let rows = match content(world, view.table, &live.file).await {
+                Ok(bytes) => decode(&live, &bytes),
+                Err(error) => return Err(view.explain(error).await),
             };
-            let Some(object) = world.store.get(&key, None).await? else {
-                return Err(view.explain(Error::missing(&key)).await);
-            };
-            let rows = decode(&live, &object.bytes);
             files.push((live, rows));
         }
         let mut scan = Self { keys, files, dead, superseded: IdSet::new() };

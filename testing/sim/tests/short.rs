@@ -6,8 +6,8 @@ use std::thread;
 
 use ledgerline_kit::on_each_seed;
 use ledgerline_sim::{
-    FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_CROWD_SEED, FIRST_ENGINE_SEED,
-    FIRST_KEYED_SEED, FIRST_WIDE_SEED, Report, run,
+    CARRYING, FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_CROWD_SEED,
+    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_WIDE_SEED, Report, run,
 };
 
 const SEEDS: u64 = 240;
@@ -16,12 +16,14 @@ const KEYED_SEEDS: u64 = 80;
 const ENGINE_SEEDS: u64 = 24;
 const CLOCK_SEEDS: u64 = 12;
 const CROWD_SEEDS: u64 = 32;
+const CARRYING_SEEDS: u64 = 60;
 const AIMED_SEEDS: u64 = 30;
 
 /// Nearly all are reached by one seed in twenty or more, so that no change of timing loses them.
 const BRANCHES: &str = include_str!("branches.txt");
 const WIDE_BRANCHES: &str = include_str!("wide-branches.txt");
 const KEYED_BRANCHES: &str = include_str!("keyed-branches.txt");
+const CARRYING_BRANCHES: &str = include_str!("carrying-branches.txt");
 const AIMED_BRANCHES: &str = include_str!("aimed-branches.txt");
 
 #[test]
@@ -64,6 +66,16 @@ fn so_too_with_long_queues_of_transactions() {
 fn so_too_with_crowds_that_read_through_relays() {
     let branches = "relay: answered a reader late\nread: a copy of the lake";
     check(FIRST_CROWD_SEED..FIRST_CROWD_SEED + CROWD_SEEDS, branches);
+}
+
+#[test]
+fn so_too_with_files_in_segments_and_packs() {
+    check(CARRYING..CARRYING + CARRYING_SEEDS, CARRYING_BRANCHES);
+    for first in
+        [FIRST_KEYED_SEED, FIRST_AIMED_SEED, FIRST_CHAINED_SEED].map(|first| CARRYING + first)
+    {
+        check(first..first + 12, "shared: carried");
+    }
 }
 
 fn check(seeds: Range<u64>, branches: &str) {

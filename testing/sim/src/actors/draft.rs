@@ -74,6 +74,20 @@ impl Planned {
     }
 }
 
+fn described(location: Location, revision: u32, rows: &[(RowId, Row)]) -> DataFile {
+    DataFile {
+        location,
+        bytes: rows::encode(rows).len() as u64,
+        rows: rows.len() as u64,
+        revision,
+        bounds: rows::bounds(rows.iter().map(|(_, row)| row)),
+        stored_ids: None,
+        amends: false,
+        seal: None,
+        within: None,
+    }
+}
+
 impl Client {
     pub(super) fn new_row(&self, key: i64, value: i64) -> Row {
         Row { tag: self.world.next_number(), key, value }
@@ -114,6 +128,10 @@ impl Client {
 
     pub(super) async fn upload(&self, table: TableId, rows: &[(RowId, Row)]) -> Result<DataFile> {
         let revision = self.writer.definition(table).await?.revision;
+        if self.world.plan.enclosed_files.is_some_and(|share| self.world.dice.chance(share)) {
+            let name = self.writer.data_names(table).await?();
+            return Ok(described(Location::Own(name), revision, rows).enclosing(rows::encode(rows)));
+        }
         self.upload_at(table, revision, rows).await
     }
 
@@ -125,7 +143,6 @@ impl Client {
     ) -> Result<DataFile> {
         let name = self.writer.data_names(table).await?();
         let (objects, bytes) = (self.logs.objects(), rows::encode(rows));
-        let length = bytes.len() as u64;
         let mut location = match self.world.dice.chance(self.world.plan.foreign_files) {
             true => Location::Foreign { path: name.to_string(), modified: Time::default() },
             false => Location::Own(name),
@@ -137,17 +154,7 @@ impl Client {
             let object = objects.get(&key, None, Hedging::Normal).await?;
             *modified = object.ok_or(Error::Expired(key))?.modified;
         }
-        Ok(DataFile {
-            location,
-            bytes: length,
-            rows: rows.len() as u64,
-            revision,
-            bounds: rows::bounds(rows.iter().map(|(_, row)| row)),
-            stored_ids: None,
-            amends: false,
-            seal: None,
-            within: None,
-        })
+        Ok(described(location, revision, rows))
     }
 
     pub(super) async fn attach_ids(

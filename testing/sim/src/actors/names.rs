@@ -109,6 +109,10 @@ impl Client {
     pub(super) fn definition(&self) -> Definition {
         let settings = &self.world.plan.settings;
         let (retention, grace) = (settings.retention, settings.grace);
-        Definition { next_column: 2, retention, grace, ..Definition::default() }
+        let mut new = Definition { next_column: 2, retention, grace, ..Definition::default() };
+        if self.world.plan.enclosed_files.is_some() {
+            new.take_up_usual_features();
+        }
+        new
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::FutureExt;
-use ledgerline_bucket::Bucket;
 use ledgerline_cleanup as cleanup;
 use ledgerline_format::{DataFile, Error, LogId, Result, TableId, Version};
 use ledgerline_log::Target;
@@ -14,6 +13,7 @@ use super::Client;
 use crate::check::Checker;
 use crate::history::Pin;
 use crate::plan::seconds;
+use crate::rows::{EVERY_KEY, content, filter};
 
 impl Client {
     /// Cleans until the storm is over.
@@ -37,6 +37,20 @@ impl Client {
                 }
             };
             self.excuse(result);
+            if self.world.plan.enclosed_files.is_some() && dice.chance(0.1) {
+                self.excuse(self.copy_for_an_engine(table).await);
+            }
+        }
+    }
+
+    /// As a catalog does. Its copies may land after cleanup has deleted those files.
+    async fn copy_for_an_engine(&self, table: TableId) -> Result<()> {
+        let view = self.logs.view(table, Target::Latest).await?;
+        let files = view.files(&filter(&EVERY_KEY)).await?;
+        let files = Vec::from_iter(files.iter().map(|live| &live.file));
+        match self.logs.objects().copy_out_missing(table, files).await {
+            Err(error) => Err(view.explain(error).await),
+            done => done,
         }
     }
 
@@ -62,14 +76,9 @@ impl Client {
 
     /// The system's own check, which must never find fault.
     pub async fn verify(&self, table: TableId) -> Result<()> {
-        let store = &self.world.store;
-        let exists = |file: DataFile| {
-            let look = async move {
-                let Some(key) = file.location.key(table) else { return Ok(()) };
-                store.get(&key, None).await?.map(drop).ok_or_else(|| Error::missing(&key))
-            };
-            look.boxed()
-        };
+        let world = &*self.world;
+        let exists =
+            |file: DataFile| async move { content(world, table, &file).await.map(drop) }.boxed();
         cleanup::verify(&self.logs, LogId::Table(table), &exists).await.map(drop)
     }
 

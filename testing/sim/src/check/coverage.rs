@@ -1,5 +1,7 @@
 //! Counts the rare things that a run reached, so that a quiet run is known to have tried.
 
+use std::collections::BTreeSet;
+
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
     Action, Checkpoint, Error, Operation, Record, Refusal, Ruling, STRETCH, Segment,
@@ -25,6 +27,19 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
             world.add("by key: keys in a file", u64::from(!by_key.keys.files().is_empty()));
         }
     }
+    let mut named = BTreeSet::new();
+    for (id, table) in &truth.tables {
+        for (key, place) in &table.places {
+            world.count(if place.pack.is_some() { "shared: in a pack" } else { "shared: carried" });
+            let (shared, is_copied) = (place.key(*id), past.lives.contains_key(key));
+            let is_reborn = past.lives.get(&shared).is_some_and(|life| life.reborn);
+            world.add("shared: its object written again", u64::from(is_reborn));
+            world.count(if is_copied { "shared: copied out" } else { "shared: never copied" });
+            named.insert(shared);
+        }
+    }
+    let unnamed = past.lives.keys().filter(|key| key.contains("/packs/") && !named.contains(*key));
+    world.add("shared: pack that no commit names", unnamed.count() as u64);
     let segments = truth.tables.values().flat_map(|table| &table.segments).chain(&truth.lake);
     for segment in segments {
         world.add("log: segment of several records", u64::from(segment.records.len() > 1));

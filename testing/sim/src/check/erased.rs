@@ -13,6 +13,7 @@ use ledgerline_manifest::CommitColumns;
 use serde::{Deserialize, Serialize};
 
 use super::{Checker, Evidence, Finding, require};
+use crate::plan::Work;
 use crate::world::{Past, World};
 
 /// Looks at every object of the lake log and of these tables.
@@ -23,7 +24,7 @@ pub async fn erased(world: &World, tables: &[TableId]) {
     keys.retain(|key| homes.iter().any(|home| key.starts_with(home)));
     for key in keys {
         if let Ok(Some(object)) = world.store.get(&key, None).await
-            && let Some(what) = remains(&object.bytes)
+            && let Some(what) = remains(&object.bytes).or(key.contains("/packs/").then_some("rows"))
         {
             return world.violate(Checker::Erased, format!("{key} still holds {what}"));
         }
@@ -42,6 +43,21 @@ pub fn abandoned(Evidence { truth, history, .. }: &Evidence, past: &Past) -> Fin
             !(is_set && is_left && *began < history.last_cleanup) || named.contains(key),
             "{key} was never committed, and is still there"
         );
+    }
+    Ok(())
+}
+
+/// No copy of a shared file outlasts the versions that have it, however late it was made.
+pub fn copies(Evidence { truth, history, plan, .. }: &Evidence, past: &Past) -> Finding {
+    // Not every pin is in the history.
+    for table in truth.tables.values().filter(|_| !plan.work.contains(&Work::Pin)) {
+        let earlier = table.commits.iter().filter(|it| it.mark.time < history.last_cleanup).count();
+        let kept = table.commits.iter().skip(earlier.saturating_sub(1));
+        let kept = BTreeSet::from_iter(kept.flat_map(|it| it.files.values()).map(|key| &**key));
+        for key in table.places.keys().filter(|key| !kept.contains(key.as_str())) {
+            let is_left = past.lives.get(key).is_some_and(|life| life.is_there);
+            require!(!is_left, "{key} is in no version, and is still there");
+        }
     }
     Ok(())
 }

@@ -140,6 +140,19 @@ pub fn dates(evidence @ Evidence { truth, history, .. }: &Evidence) -> Finding {
     Ok(())
 }
 
+/// When a file's own object was deleted, and when its shared one was if the file had no copy yet.
+fn losses(past: &Past, key: &str, shared: Option<String>) -> Result<Vec<(String, Time)>, String> {
+    let own = past.lives.get(key);
+    let mut losses = Vec::from_iter(own.and_then(|life| Some((key.to_owned(), life.deleted?))));
+    if let Some(shared) = shared {
+        let life =
+            past.lives.get(&shared).ok_or(format!("{key} is in {shared}, which never was"))?;
+        let deleted = life.deleted.filter(|at| own.is_none_or(|copy| copy.written > *at));
+        losses.extend(deleted.map(|at| (format!("{shared}, with the only copy of {key},"), at)));
+    }
+    Ok(losses)
+}
+
 pub fn files(evidence: &Evidence, past: &Past) -> Finding {
     let Evidence { truth, history, plan, .. } = evidence;
     let (mut committed, mut sets) = (BTreeSet::new(), BTreeSet::new());
@@ -152,18 +165,18 @@ pub fn files(evidence: &Evidence, past: &Past) -> Finding {
             );
             for key in commit.files.values() {
                 committed.insert(&**key);
-                let Some(deleted) = past.lives.get(&**key).and_then(|life| life.deleted) else {
-                    continue;
-                };
-                let is_fenced =
-                    fences.iter().any(|&(at, oldest)| at <= deleted && oldest > version);
-                let is_due = evidence.is_due(table, version, deleted);
-                let pin = evidence.pins_on((table, version), deleted).next();
-                require!(
-                    (is_fenced || is_dropped) && is_due && pin.is_none(),
-                    "{key} was deleted at {deleted:?} under version {version}: \
-                     fenced {is_fenced}, due {is_due}, pin {pin:?}"
-                );
+                let place = truth.tables[&table].places.get(&**key);
+                for (key, deleted) in losses(past, key, place.map(|place| place.key(table)))? {
+                    let is_fenced =
+                        fences.iter().any(|&(at, oldest)| at <= deleted && oldest > version);
+                    let is_due = evidence.is_due(table, version, deleted);
+                    let pin = evidence.pins_on((table, version), deleted).next();
+                    require!(
+                        (is_fenced || is_dropped) && is_due && pin.is_none(),
+                        "{key} was deleted at {deleted:?} under version {version}: \
+                         fenced {is_fenced}, due {is_due}, pin {pin:?}"
+                    );
+                }
             }
         }
     }

@@ -143,6 +143,7 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::Repeatable, past::dropped_tables(&evidence)),
         (Checker::Repeatable, past::closed_times(&evidence)),
         (Checker::Erased, erased::abandoned(&evidence, &past)),
+        (Checker::Erased, erased::copies(&evidence, &past)),
         (Checker::Once, writes::once(&evidence)),
         (Checker::NotSaved, writes::not_saved(&evidence)),
         (Checker::NotSaved, writes::records(&evidence)),

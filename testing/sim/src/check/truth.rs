@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_format::{
-    Action, Change, Definition, Fence, FileId, Floor, LogId, Mark, Naming, Operation, Position,
-    Record, RequestId, Ruling, Segment, TableId, Time, TxnId, Version, codec, layout,
+    Action, Change, DataFile, Definition, Fence, FileId, Floor, LogId, Mark, Naming, Operation,
+    Place, Position, Record, RequestId, Ruling, Segment, TableId, Time, TxnId, Version, codec,
+    layout,
 };
 
 use super::verdicts::{Verdicts, verdicts_in};
@@ -47,6 +48,8 @@ pub struct Table {
     pub claims: Vec<(String, u64, usize)>,
     /// The fences, each with its position and the number of commits ahead of it.
     pub fences: Vec<(Fence, Position, usize)>,
+    /// The place of each file that a segment or a pack holds, by the file's own key.
+    pub places: BTreeMap<String, Place>,
     next_file: FileId,
 }
 
@@ -222,6 +225,8 @@ impl Table {
                 file.location.key(id).map(Into::into).or_else(padding).unwrap_or_default(),
             );
         }
+        let placed = |file: &DataFile| Some((file.location.key(id)?, *file.place()?));
+        self.places.extend(change.add.iter().filter_map(placed));
         self.next_file += change.add.len() as u64;
         let change = change.clone();
         self.commits.push(Commit {

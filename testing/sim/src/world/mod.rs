@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use ledgerline_bucket::Env;
 use ledgerline_bucket::testing::{Faults, Faulty};
+use ledgerline_bucket::{Env, Objects, Policy};
 use ledgerline_format::Time;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -50,6 +50,8 @@ pub struct World {
     pub plan: Plan,
     pub dice: Dice,
     pub store: Arc<Store>,
+    /// A way to the store with no delay and no fault.
+    pub direct: Objects,
     pub bucket: Arc<Faulty>,
     began: Instant,
     is_traced: bool,
@@ -71,6 +73,7 @@ impl World {
         let faults = Faults { profile: plan.hazards.bucket.profile, ..Faults::default() };
         Arc::new(Self {
             bucket: Faulty::new(store.clone(), env, faults),
+            direct: Objects::new(store.clone(), Env::simulated(0, began), Policy::default()),
             plan,
             dice,
             store,

@@ -146,6 +146,7 @@ impl Process {
         Options {
             timeout: settings.timeout,
             checkpoint_every: settings.checkpoint_every,
+            pack_bytes: settings.pack_bytes,
             ..Options::default()
         }
     }

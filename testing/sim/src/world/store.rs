@@ -21,6 +21,7 @@ pub struct Life {
     pub deleted: Option<Time>,
     /// Whether it was written again after it was deleted.
     pub reborn: bool,
+    pub is_there: bool,
 }
 
 #[derive(Debug, Default)]
@@ -82,10 +83,12 @@ impl Store {
 
     fn wrote(&self, key: &str, first: Bytes) {
         self.misdated.lock().insert(key.to_owned(), self.clock_error(key));
-        let life = Life { first, written: self.env.now(), deleted: None, reborn: false };
+        let written = self.env.now();
+        let life = Life { first, written, deleted: None, reborn: false, is_there: true };
         let mut past = self.past();
         let life = past.lives.entry(key.to_owned()).or_insert(life);
         life.reborn |= life.deleted.is_some();
+        life.is_there = true;
     }
 }
 
@@ -118,6 +121,7 @@ impl Bucket for Store {
             self.witness(key, &[]);
             if let Some(life) = self.past().lives.get_mut(key) {
                 life.deleted.get_or_insert(self.env.now());
+                life.is_there = false;
             }
         }
         self.objects.delete(keys).await
