@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use ledgerline_format::{Change, DataFile, Result, TableId};
+use ledgerline_bucket::Hedging;
+use ledgerline_format::{Change, DataFile, Result, TableId, layout};
 use ledgerline_manifest::{holds_large_sets, inline_set_bytes};
 
 use crate::{Edit, Writer};
@@ -23,6 +24,10 @@ impl Writer {
                 Some(left) => room = left,
                 None => uploads.push(self.upload(*table, Arc::make_mut(change))),
             }
+        }
+        // A claim that fails has an unknown outcome. In a folder it costs little to fail before it.
+        if room < MOST_ENCLOSED_BYTES && self.objects().bucket().is_folder() {
+            self.objects().get(layout::MARKER, None, Hedging::Normal).await?;
         }
         try_join_all(uploads).await.map(drop)
     }

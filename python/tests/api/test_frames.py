@@ -30,7 +30,7 @@ def days(first, last):
 
 @pytest.fixture
 def table(lake):
-    table = lake.create_table("days", days(1, 1).schema)
+    table = lake.create_table("days", days(1, 1).schema, properties=UPLOADING)
     table.append(days(1, 4))
     table.append(days(5, 9))
     table.delete("n = 1")

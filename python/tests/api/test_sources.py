@@ -407,7 +407,7 @@ def test_the_rest_of_a_reader_may_be_added_but_overwrites_nothing(lake, table):
 
 
 def test_a_reader_that_has_failed_does_not_then_say_that_it_has_ended(table):
-    table.append(rows(1))
+    table.commit([table.stage(rows(1))])
     reader, (file,) = table.scan().to_batches(), table.scan().files()
     os.rename(file, f"{file}.away")
     with pytest.raises(ll.CorruptError):

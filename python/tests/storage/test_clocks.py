@@ -133,7 +133,7 @@ def test_a_leap_ends_no_lifetime_until_the_clock_is_trusted(folder, run_ahead, w
         if what == "pin":
             lake.snapshot().pin("audit", ttl=DAY)
         elif what == "upload":
-            lake.transaction().table("t").append(rows(1))
+            lake.table("t").stage(rows(1))
         else:
             lake.drop_table("t")
     files = set(folder.glob("tables/**/*"))

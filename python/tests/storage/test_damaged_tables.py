@@ -5,7 +5,7 @@ import time
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, ids, rows
+from conftest import SCHEMA, UPLOADING, ids, rows
 
 
 def spoil_floor(home):
@@ -25,7 +25,7 @@ def lose_log(home):
 @pytest.fixture
 def home(folder):
     with ll.open(folder) as lake:
-        lake.create_table("t", SCHEMA, retention=0).append(rows(1))
+        lake.create_table("t", SCHEMA, retention=0, properties=UPLOADING).append(rows(1))
         [home] = (folder / "tables").iterdir()
         lake.create_table("other", SCHEMA)
     return home

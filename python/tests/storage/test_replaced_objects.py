@@ -28,7 +28,8 @@ def test_a_data_file_in_the_place_of_another(folder):
 def test_a_set_in_the_place_of_another(folder, write):
     count, sets = 300_000, []
     with ll.open(folder) as lake:
-        table = lake.create_table("t", SCHEMA, key=["id"] if write == "by key" else None)
+        key = ["id"] if write == "by key" else None
+        table = lake.create_table("t", SCHEMA, key=key, properties=UPLOADING)
         table.append(rows(*range(count)))
         for rest in 0, 1:
             if write == "by key":

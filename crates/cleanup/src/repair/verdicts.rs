@@ -110,8 +110,11 @@ impl Repair {
             let (Some(txn), Action::Change(change)) = (txn, entry.action) else { continue };
             let idempotency_key = Some(key_of(txn.request, &change));
             // Its named writer may have saved later batches since.
-            let change =
-                Some(Arc::new(Change { idempotency_key, token: None, ..Change::clone(&change) }));
+            let mut change = Change { idempotency_key, token: None, ..Change::clone(&change) };
+            // The place of an aborted part's file goes with its segment.
+            self.writer.objects().copy_out(table, Vec::from_iter(&change.add)).await?;
+            change.add.iter_mut().for_each(|file| file.within = None);
+            let change = Some(Arc::new(change));
             let (label, basis) = (self.label(table), Some(Basis { version, read: None }));
             let edit = Edit { table, name: table.to_string(), change, basis };
             match self.writer.commit(vec![edit]).await {
