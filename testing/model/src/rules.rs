@@ -202,6 +202,18 @@ rules! {
         /// A log is not closed past anything that waits in its queue.
         QueueKeepsTimeOpen,
     }
+    R17 {
+        /// Before a floor passes a file's segment, the file is copied if the oldest version has it.
+        CopyLive,
+        /// Or if a pin holds it, or a restore brings it back.
+        CopySpared,
+        /// Or if its commit waits in the queue of the checkpoint at that floor.
+        CopyQueued,
+        /// No segment names a pack that a fence has passed.
+        FencePassesPack,
+        /// A pack is deleted only once a floor covers such a fence.
+        KeepNewPacks,
+    }
     R19 {
         /// A claim counts only if no receipt names another segment there or under it.
         JudgeClaims,

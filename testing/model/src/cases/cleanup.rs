@@ -7,6 +7,8 @@ const EARLY_CLEANER: Job = Job::Clean { is_grace_over: false };
 const LATE_CLEANER: Job = Job::Clean { is_grace_over: true };
 const FULL_CHECKPOINT: Job = Job::Checkpoint { shares: false };
 const SHARING_CHECKPOINT: Job = Job::Checkpoint { shares: true };
+const CARRIED: Job = Job::Enclose { in_pack: false };
+const PACKED: Job = Job::Enclose { in_pack: true };
 
 pub const CASES: &[Case] = &[
     Case {
@@ -65,6 +67,36 @@ pub const CASES: &[Case] = &[
             racing: &[Prolong { is_part: false }, Prolong { is_part: true }, Append, LATE_CLEANER],
         },
         branches: &["a fence is refused", "an expired file is deleted"],
+    },
+    Case {
+        name: "cleanup/carried-files",
+        is_short: true,
+        setup: Setup::Cleanup {
+            first: &[],
+            racing: &[Overwrite, Pin(1), Part, CARRIED, FULL_CHECKPOINT, EARLY_CLEANER],
+        },
+        branches: &[
+            "a file of a later version is under the floor",
+            "a file is trimmed with no copy",
+        ],
+    },
+    Case {
+        name: "cleanup/packs",
+        is_short: true,
+        setup: Setup::Cleanup {
+            first: &[],
+            racing: &[PACKED, Part, FULL_CHECKPOINT, EARLY_CLEANER, EARLY_CLEANER],
+        },
+        branches: &["a fence passes a pack", "a pack that a commit names is deleted"],
+    },
+    Case {
+        name: "cleanup/shared-and-restored",
+        is_short: false,
+        setup: Setup::Cleanup {
+            first: &[Overwrite, Pin(1)],
+            racing: &[Unpin, Restore, PACKED, Part, FULL_CHECKPOINT, EARLY_CLEANER, EARLY_CLEANER],
+        },
+        branches: &["a pin lets an expired version be restored", "a fence passes a pack"],
     },
     Case {
         name: "cleanup/copied-pins",

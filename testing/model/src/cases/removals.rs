@@ -35,6 +35,8 @@ impl Rule {
             Self::KeepPinned | Self::SpareQueued | Self::SpareRestored | Self::RetainedOrPinned => {
                 ("cleanup/restores", Kept)
             }
+            Self::CopyLive | Self::CopySpared | Self::CopyQueued => ("cleanup/carried-files", Kept),
+            Self::FencePassesPack | Self::KeepNewPacks => ("cleanup/packs", Kept),
             Self::YieldWhenOutrun => ("cleanup/released-pins", Kept),
             Self::KeepUnsweptSnapshots => ("cleanup/checkpoints", Progress),
             Self::PinOnLiveBase | Self::PiecesAfterBase | Self::CheckpointFollowsNewest => {

@@ -61,6 +61,7 @@ impl Cleanup {
         let trims_to = Some(fence.checkpoint);
         world.progress[job] =
             Progress { request: Some(request), pieces, trims_to, ..Progress::default() };
+        self.copy_out(world, fence, spared, remarks);
         world.gone |= (expired | freed) & !spared | orphans;
     }
 
@@ -115,10 +116,8 @@ impl Cleanup {
     pub(super) fn trim(&self, world: &mut World, job: usize, remarks: &mut Remarks) {
         let number = world.progress[job].trims_to.take();
         let pinned = std::mem::take(&mut world.progress[job].pieces);
-        let mut checkpoints = world.table.state.checkpoints.iter();
-        let Some(kept) = checkpoints.find(|checkpoint| Some(checkpoint.number) == number) else {
-            return;
-        };
+        let kept = world.table.state.checkpoints.iter().find(|it| Some(it.number) == number);
+        let Some(kept) = kept else { return };
         let is_older =
             |job: &usize| world.progress[*job].piece_stamp.is_some_and(|at| at < kept.root.stamp);
         let older = union((0..self.jobs.len()).filter(is_older).map(|job| 1 << job));
@@ -126,6 +125,7 @@ impl Cleanup {
         remarks.reach_if(doomed != 0, "a retired piece is deleted");
         world.gone |= doomed;
         world.floor = world.floor.max(kept.number);
+        self.trim_shared(world, kept.number, remarks);
     }
 }
 

@@ -14,6 +14,10 @@ use crate::work;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Job {
     Append,
+    /// An append whose file its segment carries, or that its committer first writes in a pack.
+    Enclose {
+        in_pack: bool,
+    },
     /// Replaces every file with a new one.
     Overwrite,
     /// Brings back version 1.
@@ -66,13 +70,14 @@ impl Cleanup {
         };
         world.progress[job] =
             Progress { request: Some(Digested::new(Request::Write(write))), ..progress };
+        self.note_prepared(world, job);
     }
 
     fn action(&self, world: &World, job: usize, progress: &mut Progress) -> Option<Action> {
         let state = &world.table.state;
         let mark = state.table.mark;
         Some(match self.jobs[job] {
-            Job::Append | Job::Overwrite | Job::Restore => {
+            Job::Append | Job::Enclose { .. } | Job::Overwrite | Job::Restore => {
                 Action::Change(self.change(world, job).into())
             }
             Job::Pin(version) => Action::Pin(self.pin(world, job, version, progress)?),
@@ -146,7 +151,7 @@ impl Cleanup {
     fn change(&self, world: &World, job: usize) -> Change {
         let name = FileName { stamp: BEGAN, origin: job as u64, number: 0 };
         let add = vec![work::data_file(Location::Own(name))].into();
-        if self.jobs[job] == Job::Append {
+        if matches!(self.jobs[job], Job::Append | Job::Enclose { .. }) {
             return Change { add, ..Change::default() };
         }
         let now = world.live_files(Version::MAX);
@@ -169,6 +174,7 @@ impl Cleanup {
         }
         world.table = next;
         world.progress[job].is_sent = true;
+        self.note_sent(world, job, remarks);
         let is_refused = matches!(world.answer(job), Some(Answer::Refused(_)));
         let oldest = world.table.state.fence.oldest;
         remarks.reach(match self.jobs[job] {

@@ -5,6 +5,7 @@
 
 mod cleaner;
 mod jobs;
+mod shared;
 
 use std::collections::BTreeMap;
 
@@ -41,6 +42,7 @@ pub struct World {
     floor: u64,
     progress: Vec<Progress>,
     gone: Set,
+    shared: shared::Shared,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -151,7 +153,8 @@ impl Protocol for Cleanup {
 
     fn start(&self) -> World {
         let progress = vec![Progress::default(); self.jobs.len()];
-        let mut world = World { table: work::new_table(Time(0)), floor: 0, progress, gone: 0 };
+        let (table, shared) = (work::new_table(Time(0)), Default::default());
+        let mut world = World { table, floor: 0, progress, gone: 0, shared };
         for job in 0..self.in_turn {
             self.prepare(&mut world, job);
             self.send(&mut world, job, &mut Remarks::default());
@@ -184,7 +187,7 @@ impl Protocol for Cleanup {
             Step::DeleteData(job) => self.delete_data(world, job, remarks),
             Step::Trim(job) => self.trim(world, job, remarks),
         }
-        remarks.require(Promise::Kept, world.needed() & world.gone == 0);
+        remarks.require(Promise::Kept, world.needed() & (world.gone | world.lost()) == 0);
         if world.table.state.fence != fence {
             // The lake may have committed a part that this log has yet to note.
             let is_queued = world.table.state.queue.iter().any(|entry| {
