@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_format::Result;
+use ledgerline_format::{Result, Segment};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -83,7 +83,12 @@ impl Claiming {
             Err(Failure::TooOften(why)) => Some(Failure::Throttled(why)),
             Err(failure) => return Err(failure),
         };
-        if let Some(wait) = self.wait_for_twins {
+        if let Some(end) = self.wait_for_twins.and(Segment::frame_end(&self.bytes)) {
+            // A frame has its segment's id, so the files after it need not be fetched.
+            if self.copies.lock().has_won || self.begins_alike(end).await? {
+                return Ok(Claim::Won);
+            }
+        } else if let Some(wait) = self.wait_for_twins {
             let _ = timeout(wait, self.twins()).await;
         }
         // A copy that lost to its own twin need not read the object back.
@@ -95,6 +100,11 @@ impl Claiming {
             Some(object) => Ok(Claim::Lost(object.bytes)),
             None => Err(if_absent.unwrap_or_else(|| overlapping(&self.key))),
         }
+    }
+
+    async fn begins_alike(&self, end: usize) -> Result<bool, Failure> {
+        let found = self.bucket.get(&self.key, Some(0..end as u64)).await?;
+        Ok(found.is_some_and(|found| self.bytes.get(..end) == Some(&found.bytes)))
     }
 
     async fn create(&self) -> Result<Creation, Failure> {

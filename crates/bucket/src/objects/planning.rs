@@ -82,7 +82,8 @@ impl Objects {
             lasting_refusal: if self.bucket.is_remote() { LASTING_REFUSAL } else { Duration::ZERO },
             gauge: match bytes {
                 ..=SMALL_BYTES => Some(gauge(&lane.latency, Duration::ZERO, 1.0)),
-                _ => (bytes <= MEDIUM_BYTES).then(|| gauge(&lane.per_mib, usual, mibs)),
+                // Dividing by a fraction would magnify chance, which would pass for a slow link.
+                _ => (bytes <= MEDIUM_BYTES).then(|| gauge(&lane.per_mib, usual, mibs.max(1.0))),
             },
         }
     }
