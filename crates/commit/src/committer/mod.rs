@@ -53,12 +53,6 @@ pub struct Committer {
     packer: Packer,
     waiters: BTreeMap<Number, Arc<Waiter>>,
     next_number: Number,
-    /// Packs under way, by the first request of each, and the answers that wait for them.
-    flying: BTreeMap<FileName, Vec<Number>>,
-    beside: BTreeMap<Number, FileName>,
-    held: std::collections::VecDeque<(Option<FileName>, Arc<Waiter>, Answer)>,
-    /// How many of those the segment under way settles.
-    settling: usize,
     /// The steps since it last looked for waiters that have left.
     steps: usize,
     /// The requests that wait for their sets of rows or keys to be fetched, or for their pack.
@@ -113,10 +107,6 @@ impl Committer {
             packer: Packer::new(writer.options().pack_bytes),
             waiters: BTreeMap::new(),
             next_number: 0,
-            flying: BTreeMap::new(),
-            beside: BTreeMap::new(),
-            held: Default::default(),
-            settling: 0,
             steps: 0,
             unready: BTreeSet::new(),
             reading: None,
@@ -185,11 +175,6 @@ impl Committer {
         }
         if orders.stance != Stance::Standby {
             self.write_packs();
-        }
-        if self.waiters.is_empty() && self.flying.is_empty() && !self.machine.is_moving() {
-            // At the end of a run only. In a flood the next segment is always on its way.
-            self.settling = 0;
-            self.release(self.held.len());
         }
         match self.tactics.next_move(&self.machine) {
             Move::Wait => {}
@@ -286,14 +271,7 @@ impl Committer {
             }
             Action::Answer(number, answer) => {
                 self.packer.remove(number);
-                let pack = self.beside.remove(&number);
-                if let Some(waiter) = self.waiters.remove(&number) {
-                    if pack.is_none() && self.held.is_empty() {
-                        return waiter.finish(Ok(answer));
-                    }
-                    self.held.push_back((pack, waiter, answer));
-                    self.release_early();
-                }
+                self.waiters.remove(&number).inspect(|waiter| waiter.finish(Ok(answer)));
             }
             Action::Publish(head) => {
                 let head = log.publish(head);
@@ -332,32 +310,12 @@ impl Committer {
         let (writer, receipts) = (self.writer.clone(), self.receipts.clone());
         let (hedging, staleness) = (self.tactics.claiming(&segment), self.tactics.staleness());
         self.packer.claiming(requests);
-        self.settling = if packer::knob("BESIDE", 0.0) > 1.0 { 0 } else { self.landed() };
         let hedging = self.packer.hedging(&segment, hedging);
         let tip = Tip::new(self.machine.tip(), staleness);
         self.start(async move {
             let result = claim(&writer, &receipts, &segment, tip, hedging).await;
             Done::Put(Box::new(segment), result)
         });
-    }
-
-    /// The commits before the first whose pack is not up.
-    fn landed(&self) -> usize {
-        self.held
-            .iter()
-            .take_while(|it| it.0.is_none_or(|it| !self.flying.contains_key(&it)))
-            .count()
-    }
-
-    fn release(&mut self, count: usize) {
-        self.held.drain(..count).for_each(|(_, waiter, answer)| waiter.finish(Ok(answer)));
-    }
-
-    /// A bound that no design with a settling record can reach: it answers once both objects are up.
-    fn release_early(&mut self) {
-        if packer::knob("BESIDE", 0.0) > 1.0 {
-            self.release(self.landed());
-        }
     }
 
     fn write_packs(&mut self) {
@@ -370,33 +328,13 @@ impl Committer {
             let requests =
                 numbers.iter().filter_map(|it| Some((*it, &*self.waiters.get(it)?.request)));
             let (pack, offsets) = packer::pack(requests);
+            self.unready.extend(offsets.iter().map(|(number, _)| number));
             let objects = self.writer.objects().clone();
             let stamp = objects.now().max(time) + PACK_LEAD;
             let name = FileName { stamp, origin: objects.env().random(), number: 0 };
             let key = layout::file(self.log.id(), Area::Packs, name);
-            if packer::knob("BESIDE", 0.0) > 0.0 {
-                self.flying.insert(name, Vec::new());
-                self.beside.extend(offsets.iter().map(|(number, _)| (*number, name)));
-                self.machine.handle(Event::Packed(name, offsets.clone()));
-            } else {
-                self.unready.extend(offsets.iter().map(|(number, _)| number));
-            }
             self.start(async move {
-                Done::Pack(
-                    name,
-                    offsets,
-                    objects
-                        .put(
-                            &key,
-                            pack,
-                            if packer::knob("PACK", 2.0) < 1.0 {
-                                Hedging::Prompt
-                            } else {
-                                Hedging::Copies(packer::knob("PACK", 2.0) as _)
-                            },
-                        )
-                        .await,
-                )
+                Done::Pack(name, offsets, objects.put(&key, pack, Hedging::Copies(2)).await)
             });
         }
     }
@@ -440,7 +378,6 @@ impl Committer {
                     waiter.finish(Err(error));
                 }
             }
-            Done::Pack(pack, ..) if self.flying.remove(&pack).is_some() => self.release_early(),
             Done::Pack(pack, offsets, result) => self.packed(pack, offsets, result),
             Done::Lookup(verdicts) => {
                 self.watchdog.looked_up();
@@ -466,8 +403,6 @@ impl Committer {
         self.writer.stats().won.fetch_add(1, Relaxed);
         self.writer.stats().records.fetch_add(segment.records.len() as u64, Relaxed);
         self.tactics.won(segment);
-        let settled = std::mem::take(&mut self.settling);
-        self.release(settled);
         self.machine.handle(Event::Won);
         if let Some(tip) = self.machine.tip() {
             self.upkeep.won(&self.writer, segment, tip);
@@ -536,9 +471,6 @@ impl Worker for Committer {
     }
 
     fn is_idle(&self) -> bool {
-        self.waiters.is_empty()
-            && self.held.is_empty()
-            && self.work.is_empty()
-            && !self.tactics.has_chores(&self.machine)
+        self.waiters.is_empty() && self.work.is_empty() && !self.tactics.has_chores(&self.machine)
     }
 }

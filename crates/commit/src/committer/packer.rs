@@ -17,10 +17,6 @@ const FLOOD: f64 = 2.0;
 /// Otherwise a segment carries this many packs' worth before any is written.
 const BURST: u64 = 6;
 
-pub(super) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}
-
 #[derive(Debug)]
 pub(super) struct Packer {
     pack_bytes: u64,
@@ -68,10 +64,9 @@ impl Packer {
     pub fn hedging(&self, segment: &Segment, wanted: Hedging) -> Hedging {
         let bytes = segment.object.as_ref().map_or(0, Bytes::len) as u64;
         match wanted {
-            Hedging::Copies(copies) if bytes > knob("FAT", 2.0) as u64 * self.pack_bytes => {
+            Hedging::Copies(copies) if bytes > 2 * self.pack_bytes => {
                 Hedging::Copies(copies.min(2))
             }
-            Hedging::Copies(3) => Hedging::Copies(knob("SEG", 3.0) as _),
             wanted => wanted,
         }
     }
@@ -85,14 +80,8 @@ impl Packer {
 
     /// The requests of a pack that is due, oldest first. It leaves the oldest to the next segment.
     pub fn next_pack(&mut self) -> Option<Vec<Number>> {
-        let is_flooded = self.load > knob("FLOOD", FLOOD) * self.pack_bytes as f64;
-        if self.loose_bytes
-            < self.pack_bytes.saturating_mul(if is_flooded {
-                1
-            } else {
-                knob("BURST", BURST as f64) as u64
-            })
-        {
+        let is_flooded = self.load > FLOOD * self.pack_bytes as f64;
+        if self.loose_bytes < self.pack_bytes.saturating_mul(if is_flooded { 1 } else { BURST }) {
             return None;
         }
         let (mut numbers, mut bytes) = (Vec::new(), 0);
