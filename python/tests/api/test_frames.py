@@ -9,6 +9,7 @@ import ledgerline as ll
 import polars as pl
 import pyarrow as pa
 import pytest
+from conftest import UPLOADING
 from polars import col
 
 TEXTS = ["a", "it's", 'q") or (n == 1', "x,\n  y", "back\\slash", None, "", "é", "z"]

@@ -60,11 +60,11 @@ impl Packer {
         self.load = 0.8 * self.load + 0.2 * std::mem::take(&mut self.arrived) as f64;
     }
 
-    /// Each copy of a segment that carries much is a burden on the store.
+    /// Each copy of a segment that carries more than a burst is a burden on the store.
     pub fn hedging(&self, segment: &Segment, wanted: Hedging) -> Hedging {
         let bytes = segment.object.as_ref().map_or(0, Bytes::len) as u64;
         match wanted {
-            Hedging::Copies(copies) if bytes > 2 * self.pack_bytes => {
+            Hedging::Copies(copies) if bytes / BURST > self.pack_bytes => {
                 Hedging::Copies(copies.min(2))
             }
             wanted => wanted,

@@ -261,6 +261,8 @@ impl Tactics {
         };
         if records.clone().all(|record| matches!(record, Record::Note(_))) {
             Hedging::Idle
+        } else if self.load >= 9.0 {
+            Hedging::Copies(5)
         } else if self.load >= 3.0 || self.orders.is_hub && records.any(holds_up_tables) {
             Hedging::Copies(3)
         } else if self.load >= 1.5 || self.orders.is_hub {
