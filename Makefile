@@ -6,7 +6,7 @@ LIBRARY := lib_native.$(if $(filter Darwin,$(shell uname)),dylib,so)
 BENCH := $(TARGET)/release/ledgerline-bench
 PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/bin/python bench/peers
 WORKLOAD ?= storm
-MAVEN := mvn --quiet --batch-mode --file jvm/pom.xml
+MAVEN := mvn --batch-mode --file jvm/pom.xml
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
 SHELL := bash

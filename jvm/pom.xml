@@ -9,6 +9,7 @@
 
   <modules>
     <module>java</module>
+    <module>flink</module>
   </modules>
 
   <properties>
@@ -69,6 +70,7 @@
           <version>3.5.4</version>
           <configuration>
             <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED -Xmx2g -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4</argLine>
+            <forkCount>3</forkCount>
             <systemPropertyVariables>
               <ledgerline.library>${native}/libledgerline_jni.so</ledgerline.library>
               <ledgerline.repository>${repository}</ledgerline.repository>
@@ -89,13 +91,14 @@
           </dependencies>
           <configuration>
             <configLocation>google_checks.xml</configLocation>
+            <propertyExpansion>org.checkstyle.google.severity=error</propertyExpansion>
             <violationSeverity>warning</violationSeverity>
           </configuration>
         </plugin>
         <plugin>
           <groupId>com.diffplug.spotless</groupId>
           <artifactId>spotless-maven-plugin</artifactId>
-          <version>3.5.1</version>
+          <version>2.46.1</version>
           <configuration>
             <java>
               <googleJavaFormat>

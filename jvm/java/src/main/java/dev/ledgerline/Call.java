@@ -2,6 +2,7 @@ package dev.ledgerline;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -15,6 +16,8 @@ final class Call {
   private static final ObjectMapper JSON =
       new ObjectMapper(
           JsonFactory.builder()
+              // The usual pool would keep this class loader alive from its callers' threads.
+              .recyclerPool(JsonRecyclerPools.newBoundedPool(64))
               .streamReadConstraints(
                   StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
               .build());

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.types.pojo.Schema;
 
 /**
@@ -31,6 +32,10 @@ public final class Lake implements AutoCloseable {
 
   /** The same, with options. It makes no request, unless it may have to start the lake. */
   public static Lake open(String uri, LakeOptions options) {
+    if (!Object.class.getModule().isOpen("java.nio", BufferAllocator.class.getModule())) {
+      throw new UnsupportedException(
+          "Arrow needs Java to be started with --add-opens=java.base/java.nio=ALL-UNNAMED");
+    }
     return new Lake(
         new Call("lake", "open").with("uri", uri).with("options", options.given()).run());
   }

@@ -3,12 +3,14 @@ package dev.ledgerline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.tools.ToolProvider;
 
 /** The examples in the documents, to be run as they are written. */
 public final class Examples {
@@ -27,7 +29,12 @@ public final class Examples {
   /** Runs a whole program in a folder, and gives what it printed. */
   public static String run(String program, Path folder) throws Exception {
     Path source = Files.writeString(folder.resolve("Example.java"), program);
-    Process process = Fixtures.java(source.toString()).directory(folder.toFile()).start();
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", source.toString()))
+        .isZero();
+    String classes = folder + File.pathSeparator + System.getProperty("java.class.path");
+    Process process = Fixtures.java("-cp", classes, "Example").directory(folder.toFile()).start();
     try {
       String printed = new String(process.getInputStream().readAllBytes(), UTF_8);
       assertThat(process.waitFor()).as(printed).isZero();

@@ -1,0 +1,128 @@
+package dev.ledgerline.flink;
+
+import dev.ledgerline.flink.Messages.Answer;
+import dev.ledgerline.flink.Messages.Status;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.flink.runtime.operators.coordination.CoordinationRequest;
+import org.apache.flink.runtime.operators.coordination.CoordinationRequestHandler;
+import org.apache.flink.runtime.operators.coordination.CoordinationResponse;
+import org.apache.flink.runtime.operators.coordination.OperatorCoordinator;
+import org.apache.flink.runtime.operators.coordination.OperatorEvent;
+
+/**
+ * A sink's way to the {@link Committer} that all the job's sinks of its lake share. It has no
+ * state.
+ */
+final class CommitCoordinator implements OperatorCoordinator, CoordinationRequestHandler {
+  /** Flink gives up on a request after ten seconds, so a long commit is asked after again. */
+  private static final long ANSWER_MILLIS = 1000;
+
+  private final Context context;
+  private final Target target;
+  private final Map<UUID, ByteArrayOutputStream> transfers = new HashMap<>();
+  private Committer committer;
+
+  private record Key(String address) {}
+
+  CommitCoordinator(Context context, Target target) {
+    this.context = context;
+    this.target = target;
+  }
+
+  @Override
+  public void start() {
+    committer =
+        (Committer)
+            context
+                .getCoordinatorStore()
+                .compute(
+                    new Key(target.address()),
+                    (key, shared) -> {
+                      Committer found =
+                          shared == null ? new Committer(new Saver(target)) : (Committer) shared;
+                      found.join(context.getOperatorId(), target.destination());
+                      return found;
+                    });
+  }
+
+  @Override
+  public void close() {
+    if (committer != null) {
+      context
+          .getCoordinatorStore()
+          .computeIfPresent(
+              new Key(target.address()),
+              (key, shared) -> committer.leave(context.getOperatorId()) ? null : shared);
+    }
+  }
+
+  @Override
+  public CompletableFuture<CoordinationResponse> handleCoordinationRequest(
+      CoordinationRequest request) {
+    if (request instanceof Messages.Save save) {
+      return committer
+          .save(context.getOperatorId(), save.checkpoint(), ANSWER_MILLIS)
+          .thenApply(Answer::wrap);
+    }
+    Answer answer = Answer.of(Status.DONE);
+    if (request instanceof Messages.Offer offer) {
+      answer = take(offer);
+    } else {
+      gather((Messages.Piece) request);
+    }
+    return CompletableFuture.completedFuture(answer.wrap());
+  }
+
+  private void gather(Messages.Piece piece) {
+    transfers
+        .computeIfAbsent(piece.transfer(), it -> new ByteArrayOutputStream())
+        .writeBytes(piece.bytes());
+  }
+
+  private Answer take(Messages.Offer offer) {
+    gather(offer.last());
+    try {
+      Progress progress =
+          Progress.fromBytes(transfers.remove(offer.last().transfer()).toByteArray());
+      return committer.offer(
+          context.getOperatorId(), offer.checkpoint(), offer.isRestored(), progress);
+    } catch (IOException error) {
+      return new Answer(Status.FAILED, error.toString());
+    }
+  }
+
+  @Override
+  public void executionAttemptFailed(int subtask, int attempt, Throwable reason) {
+    transfers.clear();
+  }
+
+  @Override
+  public void notifyCheckpointAborted(long checkpoint) {
+    committer.forget(checkpoint);
+  }
+
+  @Override
+  public void checkpointCoordinator(long checkpoint, CompletableFuture<byte[]> result) {
+    result.complete(new byte[0]);
+  }
+
+  @Override
+  public void notifyCheckpointComplete(long checkpoint) {}
+
+  @Override
+  public void resetToCheckpoint(long checkpoint, byte[] state) {}
+
+  @Override
+  public void subtaskReset(int subtask, long checkpoint) {}
+
+  @Override
+  public void executionAttemptReady(int subtask, int attempt, SubtaskGateway gateway) {}
+
+  @Override
+  public void handleEventFromOperator(int subtask, int attempt, OperatorEvent event) {}
+}

@@ -1,0 +1,186 @@
+package dev.ledgerline.flink;
+
+import dev.ledgerline.Lake;
+import dev.ledgerline.Staged;
+import dev.ledgerline.Table;
+import dev.ledgerline.flink.Messages.Answer;
+import dev.ledgerline.flink.Messages.Status;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.flink.api.common.state.ListState;
+import org.apache.flink.api.common.state.ListStateDescriptor;
+import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
+import org.apache.flink.runtime.jobgraph.tasks.TaskOperatorEventGateway;
+import org.apache.flink.runtime.operators.coordination.CoordinationRequest;
+import org.apache.flink.runtime.state.StateInitializationContext;
+import org.apache.flink.runtime.state.StateSnapshotContext;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.BoundedOneInput;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.operators.StreamOperatorParameters;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.apache.flink.util.FlinkRuntimeException;
+import org.apache.flink.util.SerializedValue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gathers what a sink's subtasks have staged, and keeps it in Flink's state until it is saved.
+ *
+ * <p>It offers its state to the job's {@link Committer} before it acknowledges a checkpoint. So
+ * when that completes, the committer has what every sink has in it. The operator then waits for the
+ * commit, which keeps checkpoints from outrunning commits, and the job from ending before its last.
+ */
+final class CommitOperator extends AbstractStreamOperator<Void>
+    implements OneInputStreamOperator<byte[], Void>, BoundedOneInput {
+  private static final long serialVersionUID = 1L;
+  private static final Logger LOG = LoggerFactory.getLogger(CommitOperator.class);
+  private static final int PIECE_BYTES = 1 << 20;
+
+  /** Stands for the checkpoint of a job that has none to be restored from. */
+  private static final long START = -1;
+
+  private final Target target;
+  private final UUID run;
+  private final Long replayFrom;
+  private final transient List<Staged> staged = new ArrayList<>();
+
+  /** The last sequence in each checkpoint that it has offered. */
+  private final transient NavigableMap<Long, Long> offered = new TreeMap<>();
+
+  private transient ListState<byte[]> state;
+  private transient Progress progress;
+  private transient long restored;
+
+  CommitOperator(
+      StreamOperatorParameters<Void> parameters, Target target, UUID run, Long replayFrom) {
+    super(parameters);
+    this.target = target;
+    this.run = run;
+    this.replayFrom = replayFrom;
+  }
+
+  @Override
+  public void initializeState(StateInitializationContext context) throws Exception {
+    var descriptor =
+        new ListStateDescriptor<>(
+            "ledgerline-progress", PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO);
+    state = context.getOperatorStateStore().getListState(descriptor);
+    restored = context.getRestoredCheckpointId().orElse(START);
+    progress = Progress.fresh(target.destination().id(), run);
+    for (byte[] bytes : state.get()) {
+      Progress found = Progress.fromBytes(bytes);
+      if (replayFrom == null || replayFrom != restored || canGoOn(found)) {
+        progress = found;
+      }
+    }
+  }
+
+  private boolean canGoOn(Progress found) {
+    try (Lake lake = target.open()) {
+      Table table = target.destination().table(lake);
+      return found.table() == table.id()
+          && found.knows(table.writerState(found.writer()).sequence().orElse(Progress.NONE));
+    }
+  }
+
+  @Override
+  public void open() throws Exception {
+    if (takesCheckpoints()) {
+      offer(restored, true);
+      save(restored);
+    } else {
+      LOG.warn(
+          "This job takes no checkpoints, so {} gets no rows until its input ends",
+          target.destination().name());
+    }
+  }
+
+  private boolean takesCheckpoints() {
+    return getOperatorConfig().isCheckpointingEnabled();
+  }
+
+  @Override
+  public void processElement(StreamRecord<byte[]> element) {
+    staged.add(Staged.fromBytes(element.getValue()));
+  }
+
+  @Override
+  public void snapshotState(StateSnapshotContext context) throws Exception {
+    cut(ThreadLocalRandom.current().nextLong());
+    state.update(List.of(offer(context.getCheckpointId(), false)));
+  }
+
+  @Override
+  public void notifyCheckpointComplete(long checkpoint) throws Exception {
+    super.notifyCheckpointComplete(checkpoint);
+    if (offered.containsKey(checkpoint) && !save(checkpoint)) {
+      throw new FlinkRuntimeException("the JobManager has lost checkpoint " + checkpoint);
+    }
+  }
+
+  @Override
+  public void endInput() throws Exception {
+    if (!takesCheckpoints()) {
+      // Another attempt makes the same rows again, so it must give them the same sequence.
+      cut(run.getLeastSignificantBits());
+      offer(Messages.END, false);
+      if (!save(Messages.END)) {
+        throw new FlinkRuntimeException("the JobManager has lost the last rows");
+      }
+    }
+  }
+
+  private void cut(long tag) {
+    progress = progress.plus(staged, tag);
+    staged.clear();
+  }
+
+  /** Gives the bytes that it sent. */
+  private byte[] offer(long checkpoint, boolean isRestored) throws Exception {
+    byte[] bytes = progress.toBytes();
+    UUID transfer = UUID.randomUUID();
+    for (int from = 0; from < bytes.length; from += PIECE_BYTES) {
+      int to = Math.min(from + PIECE_BYTES, bytes.length);
+      var piece = new Messages.Piece(transfer, Arrays.copyOfRange(bytes, from, to));
+      ask(to < bytes.length ? piece : new Messages.Offer(piece, checkpoint, isRestored));
+    }
+    offered.put(checkpoint, progress.last());
+    return bytes;
+  }
+
+  /** Waits until a checkpoint's rows are saved, unless other sinks have yet to offer theirs. */
+  private boolean save(long checkpoint) throws Exception {
+    Status status;
+    do {
+      status = ask(new Messages.Save(checkpoint));
+    } while (status == Status.BUSY);
+    if (status == Status.DONE) {
+      progress = progress.after(offered.get(checkpoint));
+      offered.headMap(checkpoint, true).clear();
+    }
+    return status == Status.DONE;
+  }
+
+  private Status ask(CoordinationRequest request) throws Exception {
+    TaskOperatorEventGateway gateway =
+        getContainingTask().getEnvironment().getOperatorCoordinatorEventGateway();
+    Answer answer =
+        Answer.unwrap(
+            gateway
+                .sendRequestToCoordinator(getOperatorID(), new SerializedValue<>(request))
+                .get());
+    return switch (answer.status()) {
+      case FAILED -> throw new FlinkRuntimeException(answer.message());
+      case REFUSED ->
+          throw new SuppressRestartsException(new FlinkRuntimeException(answer.message()));
+      default -> answer.status();
+    };
+  }
+}

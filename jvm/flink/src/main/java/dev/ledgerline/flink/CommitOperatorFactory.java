@@ -1,0 +1,56 @@
+package dev.ledgerline.flink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.UUID;
+import org.apache.flink.api.common.JobID;
+import org.apache.flink.runtime.jobgraph.OperatorID;
+import org.apache.flink.runtime.operators.coordination.OperatorCoordinator;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperatorFactory;
+import org.apache.flink.streaming.api.operators.CoordinatedOperatorFactory;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperatorFactory;
+import org.apache.flink.streaming.api.operators.StreamOperator;
+import org.apache.flink.streaming.api.operators.StreamOperatorParameters;
+
+/** Makes a sink's one {@link CommitOperator}, and its coordinator. */
+final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
+    implements OneInputStreamOperatorFactory<byte[], Void>, CoordinatedOperatorFactory<Void> {
+  private static final long serialVersionUID = 1L;
+  private final Target target;
+  private final Long replayFrom;
+
+  /** A job's id alone will not do for a new writer's name, as a deployment may fix it. */
+  private final UUID plan = UUID.randomUUID();
+
+  CommitOperatorFactory(Target target, Long replayFrom) {
+    this.target = target;
+    this.replayFrom = replayFrom;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T extends StreamOperator<Void>> T createStreamOperator(
+      StreamOperatorParameters<Void> parameters) {
+    JobID job = parameters.getContainingTask().getEnvironment().getJobID();
+    UUID run = UUID.nameUUIDFromBytes((plan + "/" + job).getBytes(UTF_8));
+    return (T) new CommitOperator(parameters, target, run, replayFrom);
+  }
+
+  @Override
+  public Class<CommitOperator> getStreamOperatorClass(ClassLoader loader) {
+    return CommitOperator.class;
+  }
+
+  @Override
+  public OperatorCoordinator.Provider getCoordinatorProvider(String name, OperatorID id) {
+    return new Provider(id, target);
+  }
+
+  private record Provider(OperatorID getOperatorId, Target target)
+      implements OperatorCoordinator.Provider {
+    @Override
+    public OperatorCoordinator create(OperatorCoordinator.Context context) {
+      return new CommitCoordinator(context, target);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.ledgerline.flink;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ledgerline.Destination;
+import dev.ledgerline.InvalidInputException;
+import dev.ledgerline.Lake;
+import dev.ledgerline.LakeOptions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.java.functions.KeySelector;
+import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.DataStreamSink;
+import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
+import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.types.logical.RowType;
+
+/**
+ * Writes a stream to a table, exactly once. A table with a key takes changes, and any other
+ * inserts.
+ *
+ * <p>Subtasks upload the rows, and they are committed when their checkpoint completes. All that one
+ * checkpoint of a job writes to one lake is one transaction.
+ */
+public final class LakeSink {
+  private final String uri;
+  private final String table;
+  private LakeOptions options = LakeOptions.DEFAULT;
+  private Function<String, Optional<String>> uids = part -> Optional.empty();
+  private Integer parallelism;
+  private Long replayFrom;
+  private Set<String> columns;
+
+  private LakeSink(String uri, String table) {
+    this.uri = requireNonNull(uri, "uri");
+    this.table = requireNonNull(table, "table");
+  }
+
+  /** A sink for a table that exists. */
+  public static LakeSink into(String uri, String table) {
+    return new LakeSink(uri, table);
+  }
+
+  /** How to reach the lake. The options travel in the job's graph. */
+  public LakeSink options(LakeOptions options) {
+    this.options = requireNonNull(options, "options");
+    return this;
+  }
+
+  /** Names its operators, so that its state is found again after the job is edited. */
+  public LakeSink uid(String uid) {
+    requireNonNull(uid, "uid");
+    return uids(part -> Optional.of(uid + "-" + part));
+  }
+
+  LakeSink uids(Function<String, Optional<String>> uids) {
+    this.uids = uids;
+    return this;
+  }
+
+  /** How many subtasks upload rows. By default it is as many as make them. */
+  public LakeSink parallelism(int parallelism) {
+    this.parallelism = parallelism;
+    return this;
+  }
+
+  /**
+   * Lets the job go on from the checkpoint or savepoint with this id, though the table has got
+   * further. The rows after it are then written again.
+   */
+  public LakeSink replayFrom(long checkpoint) {
+    replayFrom = checkpoint;
+    return this;
+  }
+
+  /** Has it write only these fields of its rows. */
+  LakeSink columns(Set<String> columns) {
+    this.columns = columns;
+    return this;
+  }
+
+  /**
+   * Adds the sink to a stream's job. It reads the table's columns now, and fails if the rows do not
+   * fit.
+   *
+   * @param type the rows' fields, which are matched with the table's columns by name
+   */
+  public DataStreamSink<?> write(DataStream<RowData> rows, RowType type) {
+    if (!rows.getExecutionEnvironment()
+        .getConfiguration()
+        .get(CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH)) {
+      throw new InvalidInputException(
+          "the last rows of a stream are saved by its last checkpoint, so leave on "
+              + CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH.key());
+    }
+    Target target;
+    Layout layout;
+    try (Lake lake = Lake.open(uri, options)) {
+      Destination destination = lake.table(table).destination();
+      layout = Layout.of(type, columns, destination.settings(lake).key());
+      destination.check(lake, layout.schema());
+      target = new Target(uri, options, lake.address(), destination);
+    }
+    // The changes of one key must reach one subtask, in their order.
+    DataStream<RowData> input =
+        layout.isKeyed() ? rows.keyBy(new KeyHash(layout.getters(layout.key()))) : rows;
+    SingleOutputStreamOperator<byte[]> staged =
+        input.transform(
+            "Stage " + table,
+            PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO,
+            new StageOperator(target, layout));
+    staged
+        .getTransformation()
+        .setParallelism(
+            parallelism == null ? rows.getParallelism() : parallelism, parallelism != null);
+    // No barrier overtakes records on a pointwise edge, even if checkpoints are unaligned.
+    SingleOutputStreamOperator<Void> saved =
+        staged
+            .rescale()
+            .transform("Commit " + table, Types.VOID, new CommitOperatorFactory(target, replayFrom))
+            .forceNonParallel();
+    DataStreamSink<Void> end = saved.sinkTo(new DiscardingSink<>()).name(table).setParallelism(1);
+    uids.apply("stage").ifPresent(staged::uid);
+    uids.apply("commit").ifPresent(saved::uid);
+    uids.apply("end").ifPresent(end::uid);
+    return end;
+  }
+
+  private record KeyHash(List<RowData.FieldGetter> getters)
+      implements KeySelector<RowData, Integer> {
+    @Override
+    public Integer getKey(RowData row) {
+      return Arrays.deepHashCode(getters.stream().map(it -> it.getFieldOrNull(row)).toArray());
+    }
+  }
+}

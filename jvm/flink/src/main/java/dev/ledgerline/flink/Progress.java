@@ -1,0 +1,101 @@
+package dev.ledgerline.flink;
+
+import dev.ledgerline.Staged;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A sink's state: its named writer, the last batch that it knows to be saved, and those after it.
+ *
+ * <p>A batch's sequence is its number times a billion, plus a tag. Two jobs that go on from one
+ * savepoint give their batches the same numbers and other tags. So if the table's last sequence is
+ * not one of these, the table holds rows that this state knows nothing of.
+ *
+ * @param table the table's id
+ * @param saved a sequence, or {@link #NONE}
+ */
+record Progress(long table, String writer, long saved, List<Progress.Batch> pending) {
+  static final long NONE = 0;
+  private static final long TAGS = 1_000_000_000;
+  private static final int FORMAT = 1;
+
+  /** What was staged between two barriers. */
+  record Batch(long sequence, List<Staged> staged) {}
+
+  static Progress fresh(long table, UUID job) {
+    return new Progress(table, "flink/" + job, NONE, List.of());
+  }
+
+  /** The sequence of its last batch. */
+  long last() {
+    return pending.isEmpty() ? saved : pending.get(pending.size() - 1).sequence;
+  }
+
+  boolean knows(long sequence) {
+    return sequence == saved || pending.stream().anyMatch(it -> it.sequence == sequence);
+  }
+
+  /** With one more batch, unless that is empty. */
+  Progress plus(List<Staged> staged, long tag) {
+    var more = new ArrayList<>(pending);
+    if (!staged.isEmpty()) {
+      more.add(
+          new Batch((last() / TAGS + 1) * TAGS + Math.floorMod(tag, TAGS), List.copyOf(staged)));
+    }
+    return new Progress(table, writer, saved, more);
+  }
+
+  /** What is left once the batches up to one of its own are saved. */
+  Progress after(long sequence) {
+    List<Batch> left = pending.stream().filter(it -> it.sequence > sequence).toList();
+    return new Progress(table, writer, Math.max(saved, sequence), left);
+  }
+
+  List<Staged> staged() {
+    return pending.stream().flatMap(it -> it.staged.stream()).toList();
+  }
+
+  byte[] toBytes() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var out = new DataOutputStream(bytes);
+    out.writeInt(FORMAT);
+    out.writeLong(table);
+    out.writeUTF(writer);
+    out.writeLong(saved);
+    out.writeInt(pending.size());
+    for (Batch batch : pending) {
+      out.writeLong(batch.sequence);
+      out.writeInt(batch.staged.size());
+      for (Staged staged : batch.staged) {
+        byte[] one = staged.toBytes();
+        out.writeInt(one.length);
+        out.write(one);
+      }
+    }
+    return bytes.toByteArray();
+  }
+
+  static Progress fromBytes(byte[] bytes) throws IOException {
+    var in = new DataInputStream(new ByteArrayInputStream(bytes));
+    if (in.readInt() != FORMAT) {
+      throw new IOException("a later release of Ledgerline wrote this sink's state: upgrade");
+    }
+    var read = new Progress(in.readLong(), in.readUTF(), in.readLong(), new ArrayList<>());
+    for (int batches = in.readInt(); batches > 0; batches--) {
+      var batch = new Batch(in.readLong(), new ArrayList<>());
+      for (int count = in.readInt(); count > 0; count--) {
+        byte[] one = new byte[in.readInt()];
+        in.readFully(one);
+        batch.staged.add(Staged.fromBytes(one));
+      }
+      read.pending.add(batch);
+    }
+    return read;
+  }
+}

@@ -1,0 +1,141 @@
+package dev.ledgerline.flink;
+
+import dev.ledgerline.CommitUnknownException;
+import dev.ledgerline.Destination;
+import dev.ledgerline.FencedException;
+import dev.ledgerline.Lake;
+import dev.ledgerline.Table;
+import dev.ledgerline.Token;
+import dev.ledgerline.Transaction;
+import dev.ledgerline.UnavailableException;
+import dev.ledgerline.WriterState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Saves the states of a job's sinks as one transaction, on one thread.
+ *
+ * <p>Before it first writes for a sink, and after any failure, it claims the sink's writer. That
+ * shuts out zombies and its own commits whose outcome is unknown, so the writer's last sequence
+ * then says for good which batches are saved.
+ */
+final class Saver implements AutoCloseable {
+  private static final int ATTEMPTS = 3;
+
+  private final Target target;
+  private final Map<String, Token> claimed = new HashMap<>();
+  private Lake lake;
+  private boolean isClosed;
+
+  record Part(Destination destination, Progress progress) {}
+
+  /** The job's state and the table have gone separate ways. */
+  static final class Refusal extends Exception {
+    private static final long serialVersionUID = 1L;
+
+    Refusal(String message) {
+      super(message);
+    }
+  }
+
+  Saver(Target target) {
+    this.target = target;
+  }
+
+  void save(long checkpoint, List<Part> parts) throws Refusal {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        saveOnce(checkpoint, parts);
+        return;
+      } catch (RuntimeException error) {
+        claimed.clear();
+        boolean mayPass =
+            error instanceof UnavailableException
+                || error instanceof CommitUnknownException
+                || error instanceof FencedException;
+        if (!mayPass || attempt == ATTEMPTS) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  private void saveOnce(long checkpoint, List<Part> parts) throws Refusal {
+    // A job that is to be refused must not shut out the one that is running.
+    List<Part> unclaimed =
+        parts.stream().filter(it -> !claimed.containsKey(it.progress.writer())).toList();
+    for (Part part : unclaimed) {
+      WriterState state = table(part).writerState(part.progress.writer());
+      check(checkpoint, part, state.sequence().orElse(Progress.NONE));
+    }
+    for (Part part : unclaimed) {
+      String writer = part.progress.writer();
+      WriterState state = table(part).claimWriter(writer);
+      claimed.put(writer, new Token(writer, state.epoch(), state.sequence().orElse(Progress.NONE)));
+    }
+    var written = new ArrayList<Token>();
+    try (Transaction transaction = lake().transaction()) {
+      for (Part part : parts) {
+        Token last = claimed.get(part.progress.writer());
+        check(checkpoint, part, last.sequence());
+        Progress unsaved = part.progress.after(last.sequence());
+        if (!unsaved.pending().isEmpty()) {
+          var next = new Token(last.name(), last.epoch(), unsaved.last());
+          transaction.join(table(part)).once(next).commit(unsaved.staged());
+          written.add(next);
+        }
+      }
+      transaction.commit();
+    }
+    written.forEach(token -> claimed.put(token.name(), token));
+  }
+
+  private static void check(long checkpoint, Part part, long saved) throws Refusal {
+    String problem;
+    if (part.progress.table() != part.destination.id()) {
+      problem = "is that of a sink for another table, or for one that was dropped";
+    } else if (!part.progress.knows(saved)) {
+      problem =
+          "is older than the table, which has rows that its writer "
+              + part.progress.writer()
+              + " saved later or from another job. To go on would write rows twice";
+    } else {
+      return;
+    }
+    String start =
+        "The state of the sink for \"" + part.destination.name() + "\" " + problem + ". ";
+    throw new Refusal(
+        start
+            + "Restore the job from its latest checkpoint, and run one copy of it."
+            + (checkpoint == Messages.END
+                ? ""
+                : " To write again all that follows this one, as after a restore of the table,"
+                    + " set the option 'sink.replay-from' to '"
+                    + checkpoint
+                    + "', or call replayFrom("
+                    + checkpoint
+                    + ")"));
+  }
+
+  private Table table(Part part) {
+    return part.destination.table(lake());
+  }
+
+  private synchronized Lake lake() {
+    if (isClosed) {
+      throw new IllegalStateException("the job has ended");
+    }
+    lake = lake == null ? target.open() : lake;
+    return lake;
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    if (lake != null) {
+      lake.close();
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package dev.ledgerline.flink;
+
+import dev.ledgerline.Destination;
+import dev.ledgerline.Lake;
+import dev.ledgerline.LakeOptions;
+import java.io.Serializable;
+
+/**
+ * Where a sink writes.
+ *
+ * @param address what the sinks of one lake have in common
+ */
+record Target(String uri, LakeOptions options, String address, Destination destination)
+    implements Serializable {
+  Lake open() {
+    return Lake.open(uri, options);
+  }
+}
