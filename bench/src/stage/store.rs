@@ -22,6 +22,7 @@ const ADMIN_KEY: &str = "LEDGERLINE_ADMIN_KEY";
 const ENDPOINTS: &str = "AWS_ENDPOINT_URL";
 /// Tells the nodes which process they must not outlive.
 const OWNER: &str = "LEDGERLINE_BENCH_OWNER";
+const AUTHORITY: &str = "SSL_CERT_FILE";
 const COUNT_WITHIN: Duration = Duration::from_millis(300);
 
 /// Requests by verb, and then by the kind of object.
@@ -51,6 +52,7 @@ struct Cluster {
     access_key_id: String,
     secret_access_key: String,
     admin_key: String,
+    tls_ca: Option<String>,
     nodes: Vec<Node>,
 }
 
@@ -62,6 +64,7 @@ impl Store {
             .arg(folder.path());
         // A cluster that lasts minutes needs no room kept back for recovering from a full disk.
         up.args(["--reserve-mib", "16"]);
+        up.args((store.profile == "s3-harsh").then_some("--self-signed"));
         let up = up.env(OWNER, std::process::id().to_string()).stderr(Stdio::inherit()).output()?;
         ensure!(up.status.success(), "the store did not start");
         let cluster: Cluster = serde_json::from_slice(&up.stdout)?;
@@ -72,7 +75,8 @@ impl Store {
             ("AWS_SECRET_ACCESS_KEY", cluster.secret_access_key),
             (ADMIN_KEY, cluster.admin_key),
         ];
-        Self::new(cluster.lake, environment.into(), cluster.nodes, Some(folder))
+        let environment = environment.into_iter().chain(cluster.tls_ca.map(|it| (AUTHORITY, it)));
+        Self::new(cluster.lake, environment.collect(), cluster.nodes, Some(folder))
     }
 
     /// Whatever serves this lake, as the environment describes it.
@@ -91,8 +95,9 @@ impl Store {
         nodes: Vec<Node>,
         folder: Option<TempDir>,
     ) -> Result<Self> {
-        let http =
-            reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(10)).build()?;
+        let pem = environment.get(AUTHORITY).map(std::fs::read).transpose()?.unwrap_or_default();
+        let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(10));
+        let http = http.tls_certs_merge(reqwest::Certificate::from_pem_bundle(&pem)?).build()?;
         Ok(Self { lake, environment, nodes, http, folder })
     }
 
@@ -107,6 +112,9 @@ impl Store {
 
     pub fn connect(&self) -> Result<Arc<dyn Bucket>> {
         let options = self.environment.iter().filter(|(name, _)| name.starts_with("AWS_"));
+        // This process cannot be told to trust the certificate that it has just had made.
+        let is_own = self.environment.contains_key(AUTHORITY).to_string();
+        let options = options.chain([(&"allow_invalid_certificates", &is_own)]);
         Ok(ledgerline_bucket::open(&self.lake, options)?)
     }
 

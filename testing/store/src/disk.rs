@@ -6,6 +6,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use lsm_tree::{Cache, DescriptorTable};
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ pub type Generation = u64;
 pub struct Disk {
     pub folder: PathBuf,
     pub log: Logs,
+    /// Added to each sync of the log, to play a slow disk.
+    pub sync_delay: Duration,
     keyspaces: Mutex<HashMap<(ShardId, Generation), Arc<Keyspace>>>,
     cache: Arc<Cache>,
     files: Arc<DescriptorTable>,
@@ -46,6 +49,7 @@ impl Disk {
         Ok(Self {
             folder: folder.to_owned(),
             log,
+            sync_delay: Duration::ZERO,
             keyspaces: Mutex::default(),
             cache: Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)),
             files: Arc::new(DescriptorTable::new(OPEN_FILES)),
@@ -187,6 +191,12 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
     file.sync_all()?;
     fs::rename(draft, path)?;
     path.parent().map_or(Ok(()), sync_folder)
+}
+
+/// Frees the memory that holds what has been synced of a file. It is then used again while it is warm.
+pub fn uncache(file: &File) {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
 }
 
 pub fn sync_folder(folder: &Path) -> Result<()> {

@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::map::NodeId;
 use crate::node::Node;
 use crate::peer::{Request, Response};
+use crate::replica::pace;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -40,11 +41,12 @@ pub async fn broadcast(node: &Node) {
 }
 
 /// Leaves both nodes with the same map, and returns how many bytes the other has room for.
+/// A slow disk has room for none.
 pub async fn exchange(node: &Node, other: NodeId) -> Option<u64> {
     let call =
         async |request| timeout(PATIENCE, node.peers.call(other, request)).await.ok().flatten();
     let digest = node.map().digest();
-    let Response::Hello { room, map } = call(Request::Hello { digest }).await? else {
+    let Response::Hello { room, sync_time, map } = call(Request::Hello { digest }).await? else {
         return None;
     };
     if let Some(theirs) = map {
@@ -53,7 +55,7 @@ pub async fn exchange(node: &Node, other: NodeId) -> Option<u64> {
         call(Request::Merge(merged)).await?;
     }
     node.has_gossiped.store(true, Relaxed);
-    Some(room)
+    Some(if pace::is_slow(sync_time, node.sync_time()) { 0 } else { room })
 }
 
 fn others(node: &Node) -> Vec<NodeId> {

@@ -21,6 +21,7 @@ use lsm_tree::{
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
+use crate::disk::uncache;
 use crate::reclaim::{self, Moves, NextMoves};
 use crate::{Error, Result};
 
@@ -141,6 +142,16 @@ impl Keyspace {
         self.flushed_index.fetch_max(sealed.index, SeqCst);
         self.unflushed_bytes.fetch_sub(sealed.bytes, SeqCst);
         self.wants_compaction.store(true, SeqCst);
+        Ok(())
+    }
+
+    /// The same, and leaves none of the values that it wrote in the page cache.
+    pub fn flush_uncached(&self) -> Result<()> {
+        let newest = self.tree.current_version().blob_files.iter().map(|file| file.id()).max();
+        self.flush()?;
+        let version = self.tree.current_version();
+        let written = version.blob_files.iter().filter(|file| Some(file.id()) > newest);
+        written.flat_map(|file| fs::File::open(file.path())).for_each(|file| uncache(&file));
         Ok(())
     }
 

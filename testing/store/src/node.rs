@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -11,13 +12,14 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cloud::{Counters, Throttle};
-use crate::codec::encode;
+use crate::codec::encode_about;
 use crate::disk::Disk;
 use crate::map::{Map, Members, NodeId, ShardId};
 use crate::peer::{Dialer, Peers, Request, Response};
-use crate::replica::{self, Refusal, Replicas, Stance, copy::Arrivals};
+use crate::replica::{self, Refusal, Replicas, Stance, copy::Arrivals, pace::Pace};
 use crate::router::Routes;
-use crate::shard::{self, Command, Proposal, Query, Ticket};
+use crate::s3::{Contests, Entrant};
+use crate::shard::{self, Answer, Command, Proposal, Query, Ticket};
 use crate::{Error, Result};
 
 const PROPOSED_BYTES: u64 = 48 << 20;
@@ -38,6 +40,8 @@ pub struct Node {
     /// Its empty replicas may vote.
     pub accepts_loss: bool,
     pub arrivals: Arrivals,
+    pub pace: Mutex<Pace>,
+    contests: Contests,
     map: watch::Sender<Map>,
     saving_map: Mutex<()>,
     /// Free bytes above the reserve.
@@ -73,6 +77,8 @@ impl Node {
             has_gossiped: false.into(),
             accepts_loss,
             arrivals: Arrivals::default(),
+            pace: Mutex::default(),
+            contests: Contests::default(),
             map,
             saving_map: Mutex::default(),
             room: u64::MAX.into(),
@@ -92,6 +98,7 @@ impl Node {
                 .read_latest(shard, query, witnessed)
                 .await
                 .unwrap_or_else(|refusal| self.refuse(shard, refusal)),
+            Request::Contend { shard, key, entrant } => self.contend(shard, key, entrant),
             Request::Witness { shard } => self.testify(shard),
             Request::Leader { shard } => {
                 let leads = self.replicas.leads(shard).await;
@@ -118,7 +125,7 @@ impl Node {
             Request::Hello { digest } => {
                 let map = self.map();
                 let map = (map.digest() != digest).then(|| Box::new(map.clone()));
-                Response::Hello { room: self.room.load(Relaxed), map }
+                Response::Hello { room: self.room(), sync_time: self.sync_time(), map }
             }
             Request::Merge(map) => {
                 self.change_map(|own| own.merge(*map));
@@ -137,11 +144,20 @@ impl Node {
         {
             return Response::Failed; // The sender tries again shortly.
         }
-        let entry = encode(&Proposal { ticket, time: shard::now(), command }).into();
+        let entry =
+            encode_about(bytes as usize, &Proposal { ticket, time: shard::now(), command }).into();
         match self.replicas.propose(shard, entry, stores_bytes).await {
             Ok(outcome) => Response::Written(outcome),
             Err(refusal) => self.refuse(shard, refusal),
         }
+    }
+
+    fn contend(&self, shard: ShardId, key: String, entrant: Entrant) -> Response {
+        let look = Query::Object { key: key.clone(), span: None };
+        let view = self.replicas.view(shard).filter(|view| !view.keyspace().is_busy());
+        let is_taken =
+            view.is_some_and(|view| matches!(view.answer(&look), Ok(Answer::Object(..))));
+        Response::IsFirst(!is_taken && self.contests.enter(key, entrant))
     }
 
     pub fn testify(&self, shard: ShardId) -> Response {
@@ -240,6 +256,14 @@ impl Node {
 
     pub fn is_disk_full(&self) -> bool {
         self.room.load(Relaxed) == 0
+    }
+
+    pub fn room(&self) -> u64 {
+        self.room.load(Relaxed)
+    }
+
+    pub fn sync_time(&self) -> Duration {
+        self.pace.lock().sync_time(Instant::now())
     }
 
     pub fn set_room(&self, room: u64) {

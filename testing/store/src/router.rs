@@ -75,6 +75,11 @@ impl Routes {
         }
     }
 
+    /// As far as this node knows.
+    pub fn leader(&self, shard: ShardId) -> NodeId {
+        self.shards[shard as usize].leader.load(Relaxed)
+    }
+
     fn ticket(&self, shard: ShardId) -> Awaited<'_> {
         let route = &self.shards[shard as usize];
         let (last, awaited) = &mut *route.tickets.lock();

@@ -1,7 +1,7 @@
 //! TLS, for clients and between nodes alike.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tokio::net::TcpStream;
@@ -11,6 +11,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client};
 
 use crate::Result;
+use crate::disk::replace_file;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "TLS")]
@@ -33,6 +34,16 @@ pub struct Tls {
 }
 
 impl TlsFlags {
+    /// Makes a certificate for this machine's loopback address, and keeps it in `folder`.
+    pub fn self_signed(folder: &Path) -> Result<Self> {
+        let made = rcgen::generate_simple_self_signed(["127.0.0.1".into(), "localhost".into()]);
+        let made = made.map_err(|error| crate::Error::Tls(error.into()))?;
+        let (cert, key) = (folder.join("cert.pem"), folder.join("key.pem"));
+        replace_file(&cert, made.cert.pem().as_bytes())?;
+        replace_file(&key, made.signing_key.serialize_pem().as_bytes())?;
+        Ok(Self { tls_cert: Some(cert), tls_key: Some(key), tls_ca: None })
+    }
+
     pub fn authorities(&self) -> Option<&PathBuf> {
         self.tls_ca.as_ref().or(self.tls_cert.as_ref())
     }

@@ -18,6 +18,11 @@ use crate::shard::{self, Millis};
 /// How many standard deviations the 99th percentile is from the median.
 const P99_SIGMAS: f64 = 2.326_348;
 const BYTES_PER_SECOND: f64 = 80e6;
+const STALLED_SHARE: f64 = 0.0026;
+const STALL_MS: Millis = 5000;
+/// The share of its latency after which a request takes effect.
+const EFFECT: std::ops::Range<f64> = 0.3..0.7;
+const TICKS_MS: [u32; 3] = [8, 4, 2];
 /// A deleted key can be shown by a frozen listing for this long.
 const FROZEN_LINGER_MS: Millis = 3600 * 1000;
 
@@ -48,6 +53,8 @@ pub enum Profile {
     S3,
     /// S3 Standard as published, with 409s and slow spells
     S3Narrow,
+    /// S3 Standard over TLS, with stalls, one write a second to a key, and a new bucket's rates
+    S3Harsh,
     /// S3 Express
     Express,
 }
@@ -57,7 +64,7 @@ impl Profile {
     fn latency_ms(self, verb: Verb) -> Option<(f64, f64)> {
         let (reads, others) = match self {
             Self::None => return None,
-            Self::S3 => ((20.0, 80.0), (40.0, 160.0)),
+            Self::S3 | Self::S3Harsh => ((20.0, 80.0), (40.0, 160.0)),
             Self::S3Narrow => ((27.0, 113.0), (61.0, 103.0)),
             Self::Express => ((2.5, 9.0), (22.0, 44.0)),
         };
@@ -136,19 +143,54 @@ pub struct CloudChange {
     pub only_keys: Option<String>,
 }
 
+impl CloudChange {
+    pub fn check(&self, has_tls: bool) -> crate::Result<()> {
+        match self.profile {
+            Some(Profile::S3Harsh) if !has_tls => {
+                Err(crate::Error::Flags("the profile s3-harsh needs a store that serves TLS"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 /// What will happen to one request.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Fate {
     /// The request takes effect after `before`, and is answered after `total`.
     pub before: Duration,
     pub total: Duration,
-    pub seconds_per_byte: f64,
+    seconds_per_byte: f64,
+    /// It may not replace an object that is younger than this.
+    pub spacing_ms: Millis,
     pub refused: bool,
     pub conflicts: bool,
     /// A put that loses to one which overlapped it gets 409 rather than 412.
     pub conflicts_on_overlap: bool,
     pub lands_after: Option<Duration>,
     pub loses_reply: bool,
+}
+
+impl Fate {
+    pub fn transfer(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 * self.seconds_per_byte)
+    }
+
+    /// [`Self::before`], moved within its range to a tick of the clock, which showed `start` when the
+    /// request came. Requests that take effect together share their messages, wake-ups and syncs.
+    pub fn before_on_a_tick(&self, start: Duration) -> Duration {
+        let range = self.total.mul_f64(EFFECT.start)..=self.total.mul_f64(EFFECT.end);
+        let ticks = TICKS_MS.map(|ms| Duration::from_millis(ms.into()));
+        let Some(tick) = ticks.into_iter().find(|tick| *range.start() + *tick <= *range.end())
+        else {
+            return self.before;
+        };
+        let past =
+            Duration::from_nanos(((start + self.before).as_nanos() % tick.as_nanos()) as u64);
+        let around = [self.before.checked_sub(past), Some(self.before + tick - past)];
+        let within = around.into_iter().flatten().filter(|it| range.contains(it));
+        within.min_by_key(|it| it.abs_diff(self.before)).unwrap_or(self.before)
+    }
 }
 
 impl Cloud {
@@ -192,12 +234,17 @@ impl Cloud {
             let sigmas: f64 = StandardNormal.sample(&mut rand::rng());
             p50 * (p99 / p50).powf(sigmas / P99_SIGMAS) * self.profile.spell(shard::now())
         });
-        let total = Duration::from_secs_f64((drawn_ms + faults.extra_delay_ms as f64) / 1000.0);
+        let is_harsh = self.profile == Profile::S3Harsh;
+        let stall_ms = if is_harsh && happens(STALLED_SHARE) { STALL_MS } else { 0 };
+        let total = Duration::from_secs_f64(
+            (drawn_ms + (stall_ms + faults.extra_delay_ms) as f64) / 1000.0,
+        );
         let late = Duration::from_millis(faults.late_put_ms.unwrap_or(5000));
         Fate {
-            before: total.mul_f64(rand::random_range(0.3..0.7)),
+            before: total.mul_f64(rand::random_range(EFFECT)),
             total,
             seconds_per_byte: latency.map_or(0.0, |_| 1.0 / BYTES_PER_SECOND),
+            spacing_ms: if is_harsh { 1000 } else { 0 },
             refused: faults.outage || happens(faults.throttles),
             conflicts: happens(faults.conflicts),
             conflicts_on_overlap: self.profile == Profile::S3Narrow && happens(0.5),
@@ -230,5 +277,28 @@ mod tests {
         drawn.sort_unstable();
         assert!((39..=40).contains(&drawn[100_000]), "{}", drawn[100_000]);
         assert!((152..=168).contains(&drawn[198_000]), "{}", drawn[198_000]);
+    }
+
+    #[test]
+    fn one_harsh_request_in_385_stalls() {
+        let cloud = Cloud { profile: Profile::S3Harsh, ..Cloud::default() };
+        let fates = (0..200_000).map(|_| cloud.draw(Verb::Get, "k"));
+        let stalled = fates.filter(|fate| fate.total.as_secs() == 5).count();
+        assert!((400..640).contains(&stalled), "{stalled}");
+    }
+
+    #[test]
+    fn ticks_leave_the_moment_of_effect_in_its_range_and_no_earlier_on_average() {
+        let (cloud, mut sum) = (Cloud { profile: Profile::S3, ..Cloud::default() }, 0.0);
+        for _ in 0..50_000 {
+            let (fate, start) =
+                (cloud.draw(Verb::Get, "k"), Duration::from_micros(rand::random_range(0..80_000)));
+            let before = fate.before_on_a_tick(start);
+            let share = before.div_duration_f64(fate.total);
+            assert!((0.2999..0.7001).contains(&share), "{share}");
+            assert!(fate.total.as_millis() < 6 || (start + before).as_nanos() % 2_000_000 == 0);
+            sum += share;
+        }
+        assert!((0.495..0.505).contains(&(sum / 50_000.0)), "{sum}");
     }
 }

@@ -40,11 +40,11 @@ pub struct Throttle {
 }
 
 impl Throttle {
-    pub fn admits(&self, verb: Verb, key: &str) -> bool {
-        let prefix = key.rsplit_once('/').map_or("", |(prefix, _)| prefix);
+    /// For a request that counts as so many.
+    pub fn admits(&self, verb: Verb, prefix: &str, weight: u32) -> bool {
         let mut meters = self.meters.lock();
         let meter = meters.entry((xxh3_64(prefix.as_bytes()), verb.is_write())).or_default();
-        meter.arrived += 1;
+        meter.arrived += weight;
         rand::random::<f64>() >= meter.refused_share
     }
 
@@ -115,10 +115,9 @@ mod tests {
         let (nodes, mut admitted) = ([Throttle::default(), Throttle::default()], 0);
         for round in 0..40 {
             for (id, node) in (1..).zip(&nodes) {
-                let passed =
-                    (0..750).filter(|i| node.admits(Verb::Put, &format!("hot/{i}"))).count();
+                let passed = (0..750).filter(|_| node.admits(Verb::Put, "hot", 1)).count();
                 admitted += if round >= 20 { passed } else { 0 };
-                assert!(node.admits(Verb::Get, "hot/1") && node.admits(Verb::Put, "cold/1"));
+                assert!(node.admits(Verb::Get, "hot", 1) && node.admits(Verb::Put, "cold", 1));
                 node.refuse_excess(nodes[0].total(id, node.end_round(100.0)));
             }
         }

@@ -69,6 +69,8 @@ impl Client {
 
     /// Goes through one node, which tells the rest. A healthy one is tried first.
     pub async fn change_cloud(&self, change: &CloudChange) -> Result<Cloud> {
+        let is_plain = self.nodes.iter().any(|node| node.endpoint.starts_with("http:"));
+        change.check(!is_plain)?;
         let health = join_all(self.nodes.iter().map(|node| self.is_healthy(node))).await;
         let best = self
             .nodes

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::Up;
 use super::ports::Ports;
 use super::process::Process;
+use crate::cloud::Profile;
 use crate::disk::replace_file;
 use crate::keys::{Keys, secret_in};
+use crate::tls::TlsFlags;
 use crate::{Error, Result, founding};
 
 /// Lists the later nodes outside any node's folder, so that even an old copy of one knows whom to ask.
@@ -65,6 +67,11 @@ impl Layout {
     pub fn plan(dir: &Path, up: &Up) -> Result<Self> {
         std::fs::create_dir_all(dir)?;
         let (dir, tuning) = (dir.canonicalize()?, &up.tuning);
+        let needs_tls = up.self_signed || up.cloud.profile == Some(Profile::S3Harsh);
+        let tls = match up.tls.tls_cert {
+            None if needs_tls => TlsFlags::self_signed(&dir)?,
+            _ => up.tls.clone(),
+        };
         let mut held = Ports::default();
         let ports = match up.port {
             Some(first) => (first..=u16::MAX).take(up.nodes.into()).collect(),
@@ -84,9 +91,9 @@ impl Layout {
             ("--dead-after", Some(tuning.dead_after.to_string())),
             ("--scrub-every", Some(tuning.scrub_every.to_string())),
             ("--reserve-mib", tuning.reserve_mib.map(|mib| mib.to_string())),
-            ("--tls-cert", text(up.tls.tls_cert.as_ref())?),
-            ("--tls-key", text(up.tls.tls_key.as_ref())?),
-            ("--tls-ca", text(up.tls.tls_ca.as_ref())?),
+            ("--tls-cert", text(tls.tls_cert.as_ref())?),
+            ("--tls-key", text(tls.tls_key.as_ref())?),
+            ("--tls-ca", text(tls.tls_ca.as_ref())?),
         ];
         let bucket = tuning.bucket.first().cloned().unwrap_or_default();
         let mut layout = Self {
@@ -95,7 +102,7 @@ impl Layout {
             region: "us-east-1".into(),
             endpoint: String::new(),
             keys: Keys::derive(&secret_in(&dir.join("secret"))?),
-            tls_ca: absolute(up.tls.authorities())?,
+            tls_ca: absolute(tls.authorities())?,
             nodes: Vec::new(),
             relays: Vec::new(),
             maintainer: None,

@@ -93,6 +93,9 @@ pub struct Up {
     /// The first node's port; by default, free ports
     #[arg(long)]
     port: Option<u16>,
+    /// Serve HTTPS with a new certificate, as the profile s3-harsh does by itself
+    #[arg(long, conflicts_with = "tls_cert")]
+    self_signed: bool,
     #[command(flatten)]
     tuning: Tuning,
     #[command(flatten)]

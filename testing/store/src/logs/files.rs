@@ -3,6 +3,7 @@
 //! It would cut wherever a read fails, even once.
 
 use std::collections::HashSet;
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,12 +11,18 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
 
+use crate::disk::uncache;
+
+const CACHED_BYTES: usize = 2 << 20;
+
 type PlainHandle = <DefaultFileSystem as FileSystem>::Handle;
 
 #[derive(Clone)]
 pub struct Files {
     is_trial: bool,
     cuts: Arc<Mutex<Cuts>>,
+    /// The files that are being appended to, and how much has been since they left the page cache.
+    cached: Arc<Mutex<(Vec<File>, usize)>>,
 }
 
 /// Those that the trial asked for.
@@ -28,16 +35,27 @@ struct Cuts {
 impl Files {
     /// Cuts and deletes nothing.
     pub fn trial() -> Arc<Self> {
-        Arc::new(Self { is_trial: true, cuts: Arc::default() })
+        Arc::new(Self { is_trial: true, cuts: Arc::default(), cached: Arc::default() })
     }
 
     pub fn in_earnest(&self) -> Arc<Self> {
-        Arc::new(Self { is_trial: false, cuts: self.cuts.clone() })
+        Arc::new(Self { is_trial: false, ..self.clone() })
     }
 
     /// Other than the zeros that the engine lays out ahead of its writes.
     pub fn would_lose_bytes(&self) -> bool {
         self.cuts.lock().lose_bytes
+    }
+
+    /// A log is seldom read, so what has been synced is not left in the page cache.
+    pub fn note_synced(&self, bytes: usize) {
+        let (files, cached) = &mut *self.cached.lock();
+        *cached += bytes;
+        if *cached > CACHED_BYTES {
+            files.iter().for_each(uncache);
+            files.drain(..files.len().saturating_sub(1));
+            *cached = 0;
+        }
     }
 
     fn guard(&self, path: &Path, plain: PlainHandle) -> LogFile {
@@ -111,6 +129,9 @@ impl FileSystem for Files {
     }
 
     fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Self::Writer> {
+        if !self.is_trial && file.path.extension().is_some_and(|kind| kind == "raftlog") {
+            self.cached.lock().0.extend(File::open(&file.path).ok());
+        }
         DefaultFileSystem.new_writer(file.plain.clone())
     }
 }

@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::files::Files;
 use crate::codec::{decode, encode};
+use crate::disk::uncache;
 use crate::{Error, Result};
 
 /// Where a batch keeps its number: in a group that is no shard.
@@ -28,6 +29,7 @@ const COUNTER: (u64, &[u8]) = (u64::MAX, b"batches");
 
 pub struct Logs {
     engine: Engine<Files>,
+    files: Arc<Files>,
     batches: Mutex<u64>,
     /// Synced only at a start: after a loss of power it may be behind, but it is never ahead.
     note: File,
@@ -50,11 +52,12 @@ impl Logs {
             None if trial.would_lose_bytes() => return Err(Error::Corrupt),
             _ => {}
         }
-        let engine = open_engine(data, trial.in_earnest())?;
+        let files = trial.in_earnest();
+        let engine = open_engine(data, files.clone())?;
         let found = Note::of(&engine)?;
         // From here on no crash leaves the note unreadable.
         found.write(&note).and_then(|()| note.sync_all()).map_err(raft_engine::Error::Io)?;
-        Ok(Self { engine, batches: found.batches.into(), note })
+        Ok(Self { engine, files, batches: found.batches.into(), note })
     }
 
     /// Whether nothing was ever written.
@@ -69,9 +72,10 @@ impl Logs {
         let mut batches = self.batches.lock();
         *batches += 1;
         batch.put(COUNTER.0, COUNTER.1.to_vec(), encode(&*batches))?;
-        self.engine.write(batch, sync)?;
+        let bytes = self.engine.write(batch, sync)?;
         if sync {
             Note::of(&self.engine)?.write(&self.note).map_err(raft_engine::Error::Io)?;
+            self.files.note_synced(bytes);
         }
         Ok(())
     }
@@ -140,8 +144,7 @@ fn forget_cached_pages(folder: &Path) -> Result<()> {
     for entry in fs::read_dir(folder).into_iter().flatten() {
         let file = File::open(entry?.path())?;
         file.sync_data().map_err(raft_engine::Error::Io)?;
-        #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).ok();
+        uncache(&file);
     }
     Ok(())
 }

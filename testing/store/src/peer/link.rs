@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::codec::LengthDelimitedCodec;
 
 use super::{Dialer, Frame, Request, Response, Stream};
-use crate::codec::{decode, encode};
+use crate::codec::decode_shared;
 use crate::map::NodeId;
 use crate::node::Node;
 
@@ -75,7 +75,7 @@ impl Link {
         if self.shared.backlog.load(Relaxed) > BACKLOG_BYTES {
             return false;
         }
-        let frame = encode(frame);
+        let frame = frame.encode();
         self.shared.backlog.fetch_add(frame.len(), Relaxed);
         self.frames.send(frame).is_ok()
     }
@@ -125,12 +125,12 @@ pub async fn serve(node: Arc<Node>, stream: impl Stream) -> io::Result<()> {
             }
         }
         Frame::Call(id, Request::Witness { shard }) => {
-            replies.send(encode(&Frame::Reply(id, node.testify(shard)))).ok();
+            replies.send(Frame::Reply(id, node.testify(shard)).encode()).ok();
         }
         Frame::Call(id, request) => {
             let (node, replies) = (node.clone(), replies.clone());
             tokio::spawn(async move {
-                replies.send(encode(&Frame::Reply(id, node.handle(request).await))).ok();
+                replies.send(Frame::Reply(id, node.handle(request).await).encode()).ok();
             });
         }
         Frame::Reply(..) => {}
@@ -145,7 +145,7 @@ async fn read_frames(input: impl AsyncRead + Unpin, mut take: impl FnMut(Frame))
     let mut frames =
         LengthDelimitedCodec::builder().max_frame_length(LARGEST_FRAME_BYTES).new_read(input);
     while let Some(frame) = frames.next().await {
-        take(decode(&frame?).map_err(io::Error::other)?);
+        take(decode_shared(&frame?.freeze()).map_err(io::Error::other)?);
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ mod link;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -18,9 +19,11 @@ pub use self::handshake::{Dialer, PATH, Stream};
 use self::link::Link;
 pub use self::link::serve;
 use crate::cloud::Demand;
+use crate::codec::encode_about;
 use crate::disk::Generation;
 use crate::map::{Map, Members, NodeId, ShardId};
 use crate::replica::{Claim, Fitness, Standing};
+use crate::s3::Entrant;
 use crate::shard::{Answer, Command, Outcome, Page, Query, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +38,12 @@ pub enum Request {
         query: Query,
         /// The asker has called a witness, so the leader need not confirm that it leads.
         witnessed: bool,
+    },
+    /// Whether a conditional put is the first that is due for a key that seems to be free.
+    Contend {
+        shard: ShardId,
+        key: String,
+        entrant: Entrant,
     },
     Witness {
         shard: ShardId,
@@ -78,6 +87,7 @@ pub enum Response {
     /// With a claim, the answer may be stale unless a witness upholds it.
     Read(Answer, Option<Claim>),
     Term(u64),
+    IsFirst(bool),
     /// Ask another replica. A write may still take effect.
     Redirect {
         leader: Option<NodeId>,
@@ -89,6 +99,7 @@ pub enum Response {
     Hello {
         /// The bytes that its disk has beyond the reserve.
         room: u64,
+        sync_time: Duration,
         map: Option<Box<Map>>,
     },
     Demand(Demand),
@@ -98,9 +109,28 @@ pub enum Response {
 
 #[derive(Serialize, Deserialize)]
 enum Frame {
-    Raft { shard: ShardId, fitness: Fitness, message: Bytes },
+    Raft {
+        shard: ShardId,
+        fitness: Fitness,
+        #[serde(deserialize_with = "crate::codec::shared")]
+        message: Bytes,
+    },
     Call(u64, Request),
     Reply(u64, Response),
+}
+
+impl Frame {
+    fn encode(&self) -> Vec<u8> {
+        let bulk = match self {
+            Self::Raft { message, .. } => message.len(),
+            Self::Call(_, Request::Write { command, .. }) => command.payload().unwrap_or(0),
+            Self::Reply(_, Response::Read(Answer::Object(_, bytes) | Answer::Piece(bytes), _)) => {
+                bytes.len()
+            }
+            _ => 0,
+        };
+        encode_about(bulk, self)
+    }
 }
 
 /// Each lane is a connection of its own, so that no heartbeat or small read queues behind bulk.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use super::Input;
+use super::{Input, Stance};
 use crate::disk::{self, Disk, Generation};
 use crate::keyspace::Keyspace;
 use crate::map::ShardId;
@@ -19,6 +19,10 @@ const MEMTABLE_BYTES: u64 = 40 << 20;
 const TRIM_EVERY: Duration = Duration::from_secs(4);
 const LONGEST_SCRUB_PAUSE: Duration = Duration::from_secs(2);
 const LARGE_LOG_BYTES: usize = 64 << 20;
+/// To free its old files, the log writes anew whatever is still needed from the older two thirds of it.
+/// Where there is room it grows so long, or for so long, that this is next to nothing.
+const PURGED_LOG_BYTES: u64 = 512 << 20;
+const PURGE_EVERY: Duration = Duration::from_secs(20);
 /// Unless the disk is full, freeing space waits until there is this much, and a quarter, to gain.
 const WORTH_FREEING_BYTES: u64 = 1 << 20;
 
@@ -32,7 +36,7 @@ pub fn start(node: &Arc<Node>, scrub_every: Duration) -> Result<()> {
 
 /// Entries are dropped one round after they are flushed, so a brief absence needs no copy.
 fn trim_logs(node: &Arc<Node>) -> Result<()> {
-    let mut flushed = Vec::new();
+    let (mut flushed, mut purged) = (Vec::new(), Instant::now());
     loop {
         for _ in 0..4 {
             sleep(TRIM_EVERY / 4);
@@ -45,7 +49,12 @@ fn trim_logs(node: &Arc<Node>) -> Result<()> {
         }
         let keyspaces = node.disk.keyspaces().into_iter();
         flushed = keyspaces.map(|(name, keyspace)| (name, keyspace.flushed_index())).collect();
-        node.disk.log.purge_expired_files()?;
+        let is_long =
+            node.disk.log.get_used_size() as u64 >= PURGED_LOG_BYTES.min(node.room() / 64);
+        if is_long || purged.elapsed() > PURGE_EVERY {
+            node.disk.log.purge_expired_files()?;
+            purged = Instant::now();
+        }
         for (shard, _) in node.replicas.views().filter(|(_, view)| view.needs_sweep(shard::now())) {
             let node = node.clone();
             node.clone()
@@ -69,7 +78,13 @@ fn flush_memtables(node: &Arc<Node>) -> Result<()> {
         let mut due = node.disk.keyspaces();
         due.retain(|(_, keyspace)| unflushed > MEMTABLE_BYTES || keyspace.is_flush_due());
         match due.into_iter().max_by_key(|(_, keyspace)| keyspace.unflushed_bytes()) {
-            Some((_, keyspace)) if has_room_to_flush(node, &keyspace)? => keyspace.flush()?,
+            Some(((shard, _), keyspace)) if has_room_to_flush(node, &keyspace)? => {
+                match node.replicas.stance(shard) {
+                    // Only a leader is read.
+                    Some(Stance::Witness { .. }) => keyspace.flush_uncached()?,
+                    _ => keyspace.flush()?,
+                }
+            }
             _ => sleep(Duration::from_millis(if unflushed > 0 { 20 } else { 250 })),
         }
     }

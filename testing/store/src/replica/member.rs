@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::driver::Outbox;
 use super::log::{Log, Mark, snapshot_of};
+use super::pace;
 use super::placement::Step;
 use super::reads::Reads;
 use super::rejoin::{Floor, Standing, find_floor};
@@ -194,10 +195,11 @@ impl Member {
             // The floor may be an entry that was never synced, and that nobody holds now.
             self.ask_for_floor(None);
         }
-        if self.leads() && self.fitness().unfit {
+        if self.leads() && (self.fitness().unfit || self.is_slow(self.fitness())) {
             let followers = self.followers();
             let fit = |follower: &&Follower| follower.can_lead() && self.is_voter(follower.node);
             if let Some(heir) = followers.iter().find(fit) {
+                tracing::info!(shard = self.shard, fitness = ?self.fitness(), "handing over");
                 self.raft.transfer_leader(heir.node);
             }
         } else if self.damaged {
@@ -385,9 +387,19 @@ impl Member {
             let (at, fitness) =
                 self.heard.get(node).copied().unwrap_or((self.since, Fitness::default()));
             let caught_up = progress.matched > 0 && progress.matched + 16 >= committed;
-            Follower { node: *node, silence: at.elapsed(), caught_up, fitness }
+            let is_slow = self.is_slow(fitness);
+            Follower { node: *node, silence: at.elapsed(), caught_up, is_slow, fitness }
         };
         others.map(follower).collect()
+    }
+
+    /// Whether a replica's disk is slow beside the quickest of the voters that are in touch.
+    fn is_slow(&self, replica: Fitness) -> bool {
+        let in_touch = self.heard.iter().filter(|(node, (at, _))| {
+            self.is_voter(**node) && at.elapsed() < Duration::from_secs(1)
+        });
+        let sync_times = in_touch.map(|(_, (_, fitness))| fitness.sync_time);
+        pace::is_slow(replica.sync_time, sync_times.fold(self.node.sync_time(), Duration::min))
     }
 
     fn slowest_follower(&self) -> u64 {
@@ -406,7 +418,7 @@ impl Member {
 
     pub fn fitness(&self) -> Fitness {
         let unfit = self.damaged || self.is_behind() || self.node.stopping.is_cancelled();
-        Fitness { disk_full: self.node.is_disk_full(), unfit }
+        Fitness { disk_full: self.node.is_disk_full(), unfit, sync_time: self.node.sync_time() }
     }
 
     pub fn is_behind(&self) -> bool {

@@ -10,6 +10,7 @@ mod driver;
 pub mod janitor;
 mod log;
 mod member;
+pub mod pace;
 pub mod placement;
 mod reads;
 mod ready;
@@ -43,6 +44,8 @@ pub struct Fitness {
     pub disk_full: bool,
     /// Stopping, damaged or catching up: it should not be asked to lead.
     pub unfit: bool,
+    /// How long its disk takes to sync.
+    pub sync_time: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -76,6 +79,8 @@ pub struct Follower {
     pub node: NodeId,
     pub silence: Duration,
     pub caught_up: bool,
+    /// Its disk is much slower than another replica's.
+    pub is_slow: bool,
     pub fitness: Fitness,
 }
 

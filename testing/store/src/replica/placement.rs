@@ -26,7 +26,8 @@ pub enum Step {
 
 impl Follower {
     pub fn can_lead(&self) -> bool {
-        self.caught_up && !self.fitness.unfit && self.silence < Duration::from_millis(400)
+        let is_well = !self.fitness.unfit && !self.is_slow;
+        self.caught_up && is_well && self.silence < Duration::from_millis(400)
     }
 }
 
@@ -39,6 +40,8 @@ struct Situation<'a> {
     spare: Option<NodeId>,
     preferred: Option<NodeId>,
     dead_after: Duration,
+    /// The nodes whose disks have been slow for that long.
+    slow: &'a [NodeId],
 }
 
 impl Situation<'_> {
@@ -46,6 +49,7 @@ impl Situation<'_> {
         let Report { members, followers, fitness, .. } = self.report;
         let follower = |node: NodeId| followers.iter().find(|follower| follower.node == node);
         let is_lost = |node: NodeId| match follower(node) {
+            _ if self.slow.contains(&node) => true,
             Some(follower) => follower.silence > self.dead_after || follower.fitness.disk_full,
             None => fitness.disk_full,
         };
@@ -84,12 +88,18 @@ impl Situation<'_> {
 
 pub async fn run(node: Arc<Node>, dead_after: Duration) {
     let mut shunned: HashMap<NodeId, Instant> = HashMap::new();
+    let mut slow_since: HashMap<NodeId, Instant> = HashMap::new();
     loop {
         sleep(Duration::from_millis(rand::random_range(500..1500))).await;
         shunned.retain(|_, since| since.elapsed() < SHUN_FOR);
         let mut reports = node.replicas.reports().await.unwrap_or_default();
         reports.retain(|report| report.leader == Some(node.id));
         reports.shuffle(&mut rand::rng());
+        let followers = reports.iter().flat_map(|report| &report.followers);
+        let since = |node| (node, slow_since.get(&node).copied().unwrap_or_else(Instant::now));
+        slow_since = followers.filter(|it| it.is_slow).map(|it| since(it.node)).collect();
+        let long_slow = slow_since.iter().filter(|(_, since)| since.elapsed() > dead_after);
+        let slow = &Vec::from_iter(long_slow.map(|(node, _)| *node));
         let (founding, mut loads) = {
             let map = node.map();
             (map.founding, map.loads())
@@ -103,8 +113,15 @@ pub async fn run(node: Arc<Node>, dead_after: Duration) {
                 .filter(free)
                 .min_by_key(|other| (loads[other], rand::random::<u8>()));
             let preferred = founding.preferred_leader(*shard, &members.voters);
-            let situation =
-                Situation { own: node.id, report, loads: &loads, spare, preferred, dead_after };
+            let situation = Situation {
+                own: node.id,
+                report,
+                loads: &loads,
+                spare,
+                preferred,
+                dead_after,
+                slow,
+            };
             let Some(step) = situation.next_step() else { continue };
             if let Step::Add(spare) = step {
                 // The exchange also shows whether other leaders have just picked the same node.

@@ -12,7 +12,7 @@ fn step(
     let members = Members { index: 1, voters: voters.to_vec(), learners: learners.to_vec() };
     let follower = |node| {
         let silence = Duration::from_secs(if silent.contains(&node) { 60 } else { 0 });
-        Follower { node, silence, caught_up: true, fitness: Fitness::default() }
+        Follower { node, silence, caught_up: true, ..Follower::default() }
     };
     let followers = members.all().filter(|node| *node != 1).map(follower).collect();
     let (leader, fitness) = (Some(1), Fitness::default());
@@ -36,6 +36,7 @@ fn step(
         spare: Some(9),
         preferred: Some(1),
         dead_after,
+        slow: &[],
     }
     .next_step()
 }

@@ -13,10 +13,11 @@ use md5::{Digest, Md5};
 use s3s::checksum::ChecksumHasher;
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, TrailingHeaders, s3_error};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, timeout};
 
 use super::call::{Call, check, unknown, wait_until};
+use super::contest::Contender;
 use super::offered::CHECKSUMS;
 use crate::map::ShardId;
 use crate::node::Node;
@@ -24,6 +25,8 @@ use crate::server::BodyCopy;
 use crate::shard::{Answer, Blob, Body, CHUNK_BYTES, Chunk, Command, Id, Object, Query};
 
 const CHUNKS_IN_FLIGHT: usize = 4;
+/// Hashing more than this would hold up other requests.
+const HASHED_IN_PLACE_BYTES: u64 = 128 << 10;
 const LARGEST_BODY_BYTES: u64 = 5 << 30;
 const CLIENT_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -31,7 +34,8 @@ const CLIENT_PATIENCE: Duration = Duration::from_secs(120);
 pub struct Digests {
     headers: HeaderMap,
     trailers: Option<TrailingHeaders>,
-    md5: Md5,
+    /// None if the client sent none, and the ETag can wait.
+    md5: Option<Md5>,
     others: ChecksumHasher,
 }
 
@@ -48,11 +52,11 @@ impl Digests {
             sha1: sent("x-amz-checksum-sha1").then(Default::default),
             sha256: sent("x-amz-checksum-sha256").then(Default::default),
         };
-        Self { headers, trailers: request.trailing_headers.take(), md5: Md5::new(), others }
+        Self { headers, trailers: request.trailing_headers.take(), md5: Some(Md5::new()), others }
     }
 
     fn update(&mut self, bytes: &[u8]) {
-        self.md5.update(bytes);
+        self.md5.iter_mut().for_each(|md5| md5.update(bytes));
         self.others.update(bytes);
     }
 
@@ -97,12 +101,12 @@ impl Digests {
         Ok(trailers)
     }
 
-    /// Returns the body's ETag.
-    fn verify(mut self, size: u64) -> S3Result<String> {
+    /// Returns the body's ETag, if it has computed that.
+    fn verify(mut self, size: u64) -> S3Result<Option<String>> {
         let trailers = self.check_end(size)?;
-        let (md5, others) = (self.md5.finalize(), self.others.finalize());
+        let (md5, others) = (self.md5.map(Md5::finalize), self.others.finalize());
         let computed = [
-            ("content-md5", Some(BASE64_STANDARD.encode(md5))),
+            ("content-md5", md5.map(|md5| BASE64_STANDARD.encode(md5))),
             ("x-amz-checksum-crc32", others.checksum_crc32),
             ("x-amz-checksum-crc32c", others.checksum_crc32c),
             ("x-amz-checksum-crc64nvme", others.checksum_crc64nvme),
@@ -115,7 +119,7 @@ impl Digests {
                 return Err(s3_error!(BadDigest, "The body does not match its {name}."));
             }
         }
-        Ok(hex::encode(md5))
+        Ok(md5.map(hex::encode))
     }
 }
 
@@ -154,6 +158,13 @@ impl Staging {
         Ok(())
     }
 
+    async fn push_all(&mut self, chunks: Vec<Bytes>) -> S3Result<()> {
+        for chunk in chunks {
+            self.push(chunk).await?;
+        }
+        self.settle(0).await
+    }
+
     async fn settle(&mut self, leaving: usize) -> S3Result<()> {
         while self.writes.len() > leaving {
             self.writes
@@ -182,42 +193,86 @@ pub async fn store(
     body: Option<StreamingBlob>,
     mut digests: Digests,
     conditional: bool,
-    publish: impl FnOnce(Body) -> Command,
+    publish: impl FnOnce(Body) -> Command + Send + 'static,
 ) -> S3Result<String> {
     let (node, shard) = (call.node.clone(), call.shard);
     let expected = digests.announced_bytes();
     let receiving = node.routes.writes.enter(shard, expected);
+    let contender = conditional.then(|| Contender::of(call, expected)).flatten();
+    if contender.is_some() && !digests.headers.contains_key("content-md5") {
+        digests.md5 = None;
+    }
     let mut staging =
         Staging { node: node.clone(), shard, blob: Id::fresh(), sent: 0, writes: JoinSet::new() };
-    let (mut frames, mut buffer, mut size) = (stream::iter(body).flatten(), BytesMut::new(), 0);
-    while let Some(frame) =
-        timeout(CLIENT_PATIENCE, frames.next()).await.map_err(|_| s3_error!(RequestTimeout))?
-    {
-        let frame = frame.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
-        size += frame.len() as u64;
-        if size > LARGEST_BODY_BYTES {
-            return Err(s3_error!(EntityTooLarge));
-        }
-        digests.update(&frame);
-        buffer.extend_from_slice(&frame);
-        while buffer.len() > CHUNK_BYTES as usize {
-            staging.push(buffer.split_to(CHUNK_BYTES as usize).freeze()).await?;
-        }
-    }
+    let mut held = Vec::new();
+    let hold = contender.is_some().then_some(&mut held);
+    let (last, size) = receive(body, &mut digests, &mut staging, hold).await?;
     let etag = digests.verify(size)?;
     staging.settle(0).await?;
     drop(receiving);
     call.carried(size);
     call.transfer(size);
-    if !(call.fate.refused || conditional && call.fate.conflicts) {
+    let due = call.due();
+    let writing = async move {
+        if let Some(contender) = contender
+            && let Some(lost) = contender.lose(due).await
+        {
+            return Ok((lost, String::new()));
+        }
+        let etag = etag_of(etag, held.iter().chain([&last]).cloned().collect(), size);
+        let (etag, ()) = futures::try_join!(etag, staging.push_all(held))?;
+        wait_until(due).await;
         staging.sent = 0; // From here the command keeps or drops them.
-    }
-    let body = Body {
-        blob: Blob { id: staging.blob, size },
-        last: Chunk::new(buffer.freeze()),
-        etag: etag.clone(),
+        let (blob, last) = (Blob { id: staging.blob, size }, Chunk::new(last));
+        let command = publish(Body { blob, last, etag: etag.clone() });
+        Ok((staging.node.write(shard, command).await.map_err(unknown)?, etag))
     };
-    call.write(publish(body), conditional).await.map(|()| etag)
+    call.perform(writing, conditional).await
+}
+
+/// Stages all chunks but the last, unless they are to be `held`. Returns that, and the body's size.
+async fn receive(
+    body: Option<StreamingBlob>,
+    digests: &mut Digests,
+    staging: &mut Staging,
+    mut held: Option<&mut Vec<Bytes>>,
+) -> S3Result<(Bytes, u64)> {
+    let (mut frames, mut buffer, mut size) = (stream::iter(body).flatten(), BytesMut::new(), 0);
+    let expected = digests.announced_bytes() as u64;
+    let most = if held.is_some() { expected } else { LARGEST_BODY_BYTES };
+    while let Some(frame) =
+        timeout(CLIENT_PATIENCE, frames.next()).await.map_err(|_| s3_error!(RequestTimeout))?
+    {
+        let mut frame = frame.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+        if size + frame.len() as u64 > most {
+            return Err(s3_error!(EntityTooLarge));
+        }
+        digests.update(&frame);
+        while !frame.is_empty() {
+            if buffer.len() as u64 == CHUNK_BYTES {
+                let chunk = std::mem::take(&mut buffer).freeze();
+                match &mut held {
+                    Some(held) => held.push(chunk),
+                    None => staging.push(chunk).await?,
+                }
+            }
+            let room = CHUNK_BYTES as usize - buffer.len();
+            buffer.reserve(room.min(expected.saturating_sub(size) as usize));
+            let part = frame.split_to(room.min(frame.len()));
+            buffer.extend_from_slice(&part);
+            size += part.len() as u64;
+        }
+    }
+    Ok((buffer.freeze(), size))
+}
+
+async fn etag_of(known: Option<String>, chunks: Vec<Bytes>, size: u64) -> S3Result<String> {
+    let hash = move || hex::encode(chunks.iter().fold(Md5::new(), Md5::chain_update).finalize());
+    match known {
+        Some(etag) => Ok(etag),
+        None if size <= HASHED_IN_PLACE_BYTES => Ok(hash()),
+        None => spawn_blocking(hash).await.map_err(S3Error::internal_error),
+    }
 }
 
 /// The bytes of `range`, of which `first` is already here. If the object is deleted or replaced
@@ -246,7 +301,7 @@ pub fn stream(call: &mut Call, object: &Object, range: Range<u64>, first: Bytes)
         while !batch.is_empty() {
             for piece in batch {
                 let bytes = piece.as_ref().map_or(0, Bytes::len);
-                due += Duration::from_secs_f64(bytes as f64 * fate.seconds_per_byte);
+                due += fate.transfer(bytes as u64);
                 wait_until(due).await;
                 sender.feed(piece).await.ok()?;
             }

@@ -1,13 +1,13 @@
 //! One S3 request's passage through the simulated cloud.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use hyper::StatusCode;
 use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use s3s::{S3Error, S3ErrorCode, S3Response, S3Result, s3_error};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
+use super::contest::wall_clock;
 use crate::cloud::{Count, Fate, Kind, Profile, Verb};
 use crate::map::ShardId;
 use crate::node::Node;
@@ -32,14 +32,20 @@ pub struct Call {
 }
 
 impl Call {
-    pub fn new(node: &Arc<Node>, verb: Verb, bucket: &str, key: &str) -> Self {
+    /// For a request about so many keys, of which this is the first.
+    pub fn new(node: &Arc<Node>, verb: Verb, bucket: &str, key: &str, keys: usize) -> Self {
         let count = Count { verb, kind: Kind::of(key), status: 0, requests: 1, bytes: 0 };
         let key = format!("{bucket}/{key}");
         let (mut fate, profile) = {
             let cloud = &node.map().cloud;
             (cloud.draw(verb, &key), cloud.profile)
         };
-        fate.refused |= profile != Profile::None && !node.throttle.admits(verb, &key);
+        let prefix = key.rsplit_once('/').map_or("", |(prefix, _)| prefix);
+        fate.refused |= match profile {
+            Profile::None => false,
+            Profile::S3Harsh => !node.throttle.admits(verb, bucket, keys as u32),
+            _ => !node.throttle.admits(verb, prefix, 1),
+        };
         let shard = node.routes.founding.shard_of(&key);
         Self {
             node: node.clone(),
@@ -57,17 +63,24 @@ impl Call {
     }
 
     pub fn transfer(&mut self, bytes: u64) {
-        self.start += Duration::from_secs_f64(bytes as f64 * self.fate.seconds_per_byte);
+        self.start += self.fate.transfer(bytes);
     }
 
-    /// Waits for the moment at which the request may take effect.
+    /// When the request takes effect.
+    pub fn due(&self) -> Instant {
+        let since_1970 = (wall_clock() + self.start.saturating_duration_since(Instant::now()))
+            .saturating_sub(self.start.elapsed());
+        let late = self.fate.lands_after.map(|late| self.fate.total + late);
+        self.start + self.fate.before_on_a_tick(since_1970) + late.unwrap_or_default()
+    }
+
+    /// Waits for that moment.
     pub async fn arrive(&self) -> S3Result<()> {
-        wait_until(self.start + self.fate.before).await;
         if self.fate.refused {
-            Err(s3_error!(SlowDown, "Please reduce your request rate."))
-        } else {
-            Ok(())
+            return Err(slow_down());
         }
+        wait_until(self.due()).await;
+        Ok(())
     }
 
     pub async fn read(&self, query: Query) -> S3Result<Answer> {
@@ -75,37 +88,42 @@ impl Call {
         self.node.read(self.shard, query).await.map_err(unavailable)
     }
 
-    /// As in a cloud, the write goes ahead even if its client hangs up.
     pub async fn write(&self, command: Command, conditional: bool) -> S3Result<()> {
+        let (node, shard, due) = (self.node.clone(), self.shard, self.due());
+        let writing = async move {
+            wait_until(due).await;
+            Ok((node.write(shard, command).await.map_err(unknown)?, ()))
+        };
+        self.perform(writing, conditional).await
+    }
+
+    /// Runs a write, unless it is fated to fail. As in a cloud, it goes ahead even if its client hangs up.
+    pub async fn perform<T: Send + 'static>(
+        &self,
+        writing: impl Future<Output = S3Result<(Outcome, T)>> + Send + 'static,
+        conditional: bool,
+    ) -> S3Result<T> {
         if self.fate.refused {
-            return self.arrive().await;
+            return Err(slow_down());
         }
         if conditional && self.fate.conflicts {
             return Err(conflict());
         }
-        let (node, shard, fate) = (self.node.clone(), self.shard, self.fate);
-        let due = self.start + fate.before;
-        let writing = tokio::spawn(async move {
-            wait_until(due).await;
-            if let Some(late) = fate.lands_after {
-                sleep(fate.total + late).await;
-            }
-            node.write(shard, command).await
-        });
-        if fate.lands_after.is_some() {
+        let writing = tokio::spawn(writing);
+        if self.fate.lands_after.is_some() {
             return Err(with_status(
                 StatusCode::GATEWAY_TIMEOUT,
                 "GatewayTimeout",
                 "The request timed out.",
             ));
         }
-        match writing.await.map_err(S3Error::internal_error)?.map_err(unknown)? {
-            Outcome::Exists { modified }
-                if fate.conflicts_on_overlap && modified >= self.arrived =>
+        match writing.await.map_err(S3Error::internal_error)?? {
+            (Outcome::Exists { modified }, _)
+                if self.fate.conflicts_on_overlap && modified >= self.arrived =>
             {
                 Err(conflict())
             }
-            outcome => check(outcome),
+            (outcome, result) => check(outcome).map(|()| result),
         }
     }
 
@@ -139,6 +157,11 @@ pub fn check(outcome: Outcome) -> S3Result<()> {
     match outcome {
         Outcome::Done => Ok(()),
         Outcome::Exists { .. } => Err(s3_error!(PreconditionFailed, "The key already exists.")),
+        Outcome::TooSoon => Err(with_status(
+            StatusCode::TOO_MANY_REQUESTS,
+            "SlowDown",
+            "A key takes one write a second.",
+        )),
         Outcome::NoSuchUpload => Err(s3_error!(NoSuchUpload)),
         Outcome::InvalidPart => Err(s3_error!(InvalidPart)),
         Outcome::PartTooSmall => Err(s3_error!(EntityTooSmall)),
@@ -160,6 +183,10 @@ pub fn unknown(failure: Failure) -> S3Error {
             &failure.to_string(),
         ),
     }
+}
+
+fn slow_down() -> S3Error {
+    s3_error!(SlowDown, "Please reduce your request rate.")
 }
 
 fn conflict() -> S3Error {

@@ -2,6 +2,7 @@
 
 mod body;
 mod call;
+mod contest;
 mod list;
 mod objects;
 mod offered;
@@ -21,6 +22,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use self::call::Call;
 pub use self::call::HANG_UP;
+pub use self::contest::{Contests, Entrant};
 pub use self::shed::turn_away;
 use crate::cloud::Verb;
 use crate::keys::Keys;
@@ -78,7 +80,7 @@ struct Front {
 
 impl Front {
     fn call(&self, verb: Verb, bucket: &str, key: &str) -> Call {
-        Call::new(&self.node, verb, bucket, key)
+        Call::new(&self.node, verb, bucket, key, 1)
     }
 }
 
@@ -115,8 +117,9 @@ impl S3 for Front {
         &self,
         request: S3Request<DeleteObjectsInput>,
     ) -> Reply<DeleteObjectsOutput> {
-        let first = request.input.delete.objects.first().map_or("", |object| &object.key);
-        let call = self.call(Verb::Delete, &request.input.bucket, first);
+        let objects = &request.input.delete.objects;
+        let first = objects.first().map_or("", |object| &object.key);
+        let call = Call::new(&self.node, Verb::Delete, &request.input.bucket, first, objects.len());
         let result = objects::delete_many(&call, request).await;
         call.finish(result).await
     }

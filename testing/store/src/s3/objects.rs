@@ -24,7 +24,8 @@ pub async fn put(
     let (digests, input) = (Digests::of(&mut request), request.input);
     let if_absent = input.if_none_match.is_some();
     let (key, attributes) = (call.key.clone(), attributes(input.content_type, input.metadata)?);
-    let publish = |body| Command::Put { key, if_absent, attributes, body };
+    let spacing_ms = call.fate.spacing_ms;
+    let publish = move |body| Command::Put { key, if_absent, attributes, body, spacing_ms };
     let etag = body::store(call, input.body, digests, if_absent, publish).await?;
     Ok(PutObjectOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() })
 }

@@ -34,7 +34,7 @@ pub async fn put_part(
     let (digests, input) = (Digests::of(&mut request), request.input);
     let (key, upload, number) =
         (call.key.clone(), upload_id(&input.upload_id)?, part_number(input.part_number)?);
-    let publish = |body| Command::PutPart { key, upload, number, body };
+    let publish = move |body| Command::PutPart { key, upload, number, body };
     let etag = body::store(call, input.body, digests, false, publish).await?;
     Ok(UploadPartOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() })
 }
@@ -65,6 +65,7 @@ pub async fn complete(
         if_absent,
         parts,
         etag: etag.clone(),
+        spacing_ms: call.fate.spacing_ms,
     };
     call.write(command, if_absent).await?;
     let (bucket, key) = (Some(input.bucket), Some(input.key));

@@ -60,13 +60,18 @@ async fn cloud(State(node): Shared) -> Json<Cloud> {
 }
 
 /// Every node that can be reached has the change before this answers.
-async fn change_cloud(State(node): Shared, Json(change): Json<CloudChange>) -> Json<Cloud> {
+async fn change_cloud(
+    State(node): Shared,
+    Json(change): Json<CloudChange>,
+) -> Result<Json<Cloud>, (StatusCode, String)> {
+    let has_tls = node.peers.dialer.tls.is_some();
+    change.check(has_tls).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
     node.change_map(|map| {
         map.cloud.change(&change);
         map.cloud_version = (shard::now().max(map.cloud_version.0 + 1), node.id);
     });
     gossip::broadcast(&node).await;
-    cloud(State(node)).await
+    Ok(cloud(State(node)).await)
 }
 
 async fn counters(State(node): Shared) -> Json<Counts> {

@@ -60,6 +60,9 @@ pub struct Serve {
     /// Threads for requests; by default one for each core, up to 4
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
+    /// Play a slow disk: each sync of this node's log takes so much longer
+    #[arg(long, default_value = "0s")]
+    sync_delay: humantime::Duration,
     #[command(flatten)]
     tuning: Tuning,
     #[command(flatten)]
@@ -152,7 +155,9 @@ impl Serve {
         let (failures, mut failure) = mpsc::unbounded_channel();
         // The engines panic on some garbled files.
         let open = || {
-            Node::start(self.id, Disk::open(&self.dir)?, map, dialer, self.accept_loss, failures)
+            let mut disk = Disk::open(&self.dir)?;
+            disk.sync_delay = *self.sync_delay;
+            Node::start(self.id, disk, map, dialer, self.accept_loss, failures)
         };
         let node = catch_unwind(AssertUnwindSafe(open)).unwrap_or(Err(Error::Corrupt))?;
         let listener = http::listen(&self.listen)
@@ -198,6 +203,7 @@ impl Serve {
             ));
         }
         let mut cloud = Cloud::default();
+        self.cloud.check(self.tls.tls_cert.is_some())?;
         cloud.change(&self.cloud);
         let mut map = Map::new(founding, cloud);
         map.addresses.extend((1..).zip(self.peers.iter().cloned()).chain(added));

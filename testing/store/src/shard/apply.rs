@@ -6,8 +6,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Attributes, Blob, Body, Command, Id, Millis, Object, Outcome, Proposal, View, keys};
-use crate::codec::{decode, encode};
+use super::{
+    Attributes, Blob, Body, Chunk, Command, Id, Millis, Object, Outcome, Proposal, View, keys,
+};
+use crate::codec::{decode, encode, encode_about};
 use crate::keyspace::{Batch, Keyspace, Snapshot};
 use crate::map::Members;
 use crate::{Error, Result};
@@ -54,6 +56,22 @@ enum Leftover {
     Staged(Id),
     Upload(Id),
     Lingering { key: String, deleted: Millis },
+}
+
+/// When a write may replace an object.
+struct Terms {
+    if_absent: bool,
+    spacing_ms: Millis,
+}
+
+impl Terms {
+    fn refusal(&self, old: Option<&Object>, now: Millis) -> Option<Outcome> {
+        let modified = old?.modified;
+        if self.if_absent {
+            return Some(Outcome::Exists { modified });
+        }
+        (now.abs_diff(modified) < self.spacing_ms).then_some(Outcome::TooSoon)
+    }
 }
 
 /// The only writer of a shard's keyspace.
@@ -131,19 +149,18 @@ struct Change<'a> {
 impl Change<'_> {
     fn run(&mut self, command: Command) -> Result<Outcome> {
         match command {
-            Command::Put { key, if_absent, attributes, body } => {
-                return self.put(&key, if_absent, attributes, body);
+            Command::Put { key, if_absent, attributes, body, spacing_ms } => {
+                return self.put(&key, Terms { if_absent, spacing_ms }, attributes, body);
             }
             Command::PutPart { key, upload, number, body } => {
                 return self.put_part(&key, upload, number, body);
             }
-            Command::CompleteUpload { key, upload, if_absent, parts, etag } => {
-                return self.complete(&key, upload, if_absent, &parts, etag);
+            Command::CompleteUpload { key, upload, if_absent, parts, etag, spacing_ms } => {
+                return self.complete(&key, upload, Terms { if_absent, spacing_ms }, &parts, etag);
             }
             Command::Delete { key, linger_ms } => self.delete(&key, linger_ms)?,
             Command::Stage { blob, number, chunk } => {
-                self.applied.stored_bytes += chunk.bytes.len() as u64;
-                self.set(keys::chunk(blob, number), &chunk);
+                self.store(blob, number, &chunk);
                 self.set(deadline_of(blob), &Leftover::Staged(blob));
             }
             // Without its deadline the blob belongs to an object, and must stay.
@@ -165,14 +182,14 @@ impl Change<'_> {
     fn put(
         &mut self,
         key: &str,
-        if_absent: bool,
+        terms: Terms,
         attributes: Attributes,
         body: Body,
     ) -> Result<Outcome> {
         let old = self.live(key)?;
-        if let Some(old) = old.as_ref().filter(|_| if_absent) {
+        if let Some(refusal) = terms.refusal(old.as_ref(), self.time) {
             self.refuse(&body)?;
-            return Ok(Outcome::Exists { modified: old.modified });
+            return Ok(refusal);
         }
         if !self.adopt(&body)? {
             return Ok(Outcome::Expired);
@@ -232,7 +249,7 @@ impl Change<'_> {
         &mut self,
         key: &str,
         id: Id,
-        if_absent: bool,
+        terms: Terms,
         parts: &[(u16, String)],
         etag: String,
     ) -> Result<Outcome> {
@@ -252,8 +269,8 @@ impl Change<'_> {
         if blobs.iter().rev().skip(1).any(|blob| blob.size < SMALLEST_PART_BYTES) {
             return Ok(Outcome::PartTooSmall);
         }
-        if let Some(old) = old.as_ref().filter(|_| if_absent) {
-            return Ok(Outcome::Exists { modified: old.modified });
+        if let Some(refusal) = terms.refusal(old.as_ref(), self.time) {
+            return Ok(refusal);
         }
         self.end_upload(id, &blobs)?;
         self.publish(key, old, blobs, etag, upload.attributes, Some(id));
@@ -303,9 +320,14 @@ impl Change<'_> {
         if staged > 0 {
             self.remove(deadline_of(blob));
         }
-        self.applied.stored_bytes += body.last.bytes.len() as u64;
-        self.set(keys::chunk(blob, staged), &body.last);
+        self.store(blob, staged, &body.last);
         Ok(true)
+    }
+
+    fn store(&mut self, blob: Id, number: u32, chunk: &Chunk) {
+        self.applied.stored_bytes += chunk.bytes.len() as u64;
+        let value = encode_about(chunk.bytes.len(), chunk);
+        self.batch.push((keys::chunk(blob, number).into(), Some(value.into())));
     }
 
     fn refuse(&mut self, body: &Body) -> Result<()> {

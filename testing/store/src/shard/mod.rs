@@ -57,16 +57,17 @@ impl Blob {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
     crc: u32,
+    #[serde(deserialize_with = "crate::codec::shared")]
     pub bytes: Bytes,
 }
 
 impl Chunk {
     pub fn new(bytes: Bytes) -> Self {
-        Self { crc: crc32c::crc32c(&bytes), bytes }
+        Self { crc: crc_fast::crc32_iscsi(&bytes), bytes }
     }
 
     pub fn is_intact(&self) -> bool {
-        crc32c::crc32c(&self.bytes) == self.crc
+        crc_fast::crc32_iscsi(&self.bytes) == self.crc
     }
 }
 
@@ -113,6 +114,9 @@ pub enum Command {
         if_absent: bool,
         attributes: Attributes,
         body: Body,
+        /// It may not replace an object that is younger than this.
+        #[serde(default)]
+        spacing_ms: Millis,
     },
     Delete {
         key: String,
@@ -145,6 +149,8 @@ pub enum Command {
         if_absent: bool,
         parts: Vec<(u16, String)>,
         etag: String,
+        #[serde(default)]
+        spacing_ms: Millis,
     },
     AbortUpload {
         key: String,
@@ -172,6 +178,8 @@ pub enum Outcome {
     Exists {
         modified: Millis,
     },
+    /// The key was written too short a time ago.
+    TooSoon,
     NoSuchUpload,
     InvalidPart,
     PartTooSmall,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, CHUNK_BYTES, Chunk, Id, Millis, Object, keys};
-use crate::codec::decode;
+use crate::codec::{decode, decode_shared};
 use crate::keyspace::{Keyspace, Snapshot};
 use crate::{Error, Result};
 
@@ -25,8 +25,8 @@ pub enum Query {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     Missing,
-    Object(Object, Bytes),
-    Piece(Bytes),
+    Object(Object, #[serde(deserialize_with = "crate::codec::shared")] Bytes),
+    Piece(#[serde(deserialize_with = "crate::codec::shared")] Bytes),
     List(Vec<Listed>),
 }
 
@@ -137,7 +137,7 @@ impl View {
     fn piece(&self, piece: &Piece) -> Result<Option<Bytes>> {
         let key = keys::chunk(piece.blob, piece.number);
         let Some(stored) = self.snapshot.get(&key)? else { return Ok(None) };
-        let chunk: Chunk = decode(&stored)?;
+        let chunk: Chunk = decode_shared(&Bytes::from_owner(stored))?;
         if !chunk.is_intact() || chunk.bytes.len() < piece.range.end {
             return Err(Error::Corrupt);
         }

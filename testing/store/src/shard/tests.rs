@@ -47,7 +47,13 @@ fn body(id: u64, staged: u64) -> Body {
 }
 
 fn put(key: &str, body: Body) -> Command {
-    Command::Put { key: key.into(), if_absent: true, attributes: Attributes::default(), body }
+    Command::Put {
+        key: key.into(),
+        if_absent: true,
+        attributes: Attributes::default(),
+        body,
+        spacing_ms: 0,
+    }
 }
 
 fn stage(id: u64) -> Command {
@@ -125,6 +131,7 @@ fn an_upload_completes_only_from_its_own_whole_parts() {
     let mut complete = |key: &str, parts: &[(u16, &str)]| {
         let parts = parts.iter().map(|(number, etag)| (*number, etag.to_string())).collect();
         shard.run(Command::CompleteUpload {
+            spacing_ms: 0,
             key: key.into(),
             upload,
             if_absent: true,
@@ -147,7 +154,14 @@ fn an_upload_that_is_completed_again_succeeds_while_its_object_lasts() {
     shard.run(Command::PutPart { key, upload, number: 1, body: body(1, 0) });
     let complete = |upload, etag: &str| {
         let (key, parts) = ("k".into(), vec![(1, "1".into())]);
-        Command::CompleteUpload { key, upload, if_absent: true, parts, etag: etag.into() }
+        Command::CompleteUpload {
+            key,
+            upload,
+            if_absent: true,
+            parts,
+            etag: etag.into(),
+            spacing_ms: 0,
+        }
     };
     assert_eq!(shard.run(complete(upload, "e")), Outcome::Done);
     assert_eq!(shard.run(complete(upload, "e")), Outcome::Done);

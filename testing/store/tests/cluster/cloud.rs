@@ -1,7 +1,12 @@
-use object_store::{Error, ObjectStoreExt};
+use std::time::Instant;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use md5::{Digest, Md5};
+use object_store::{Error, ObjectStore, ObjectStoreExt};
 use serde_json::json;
 
-use crate::harness::{Cluster, create, eventually, get, list};
+use crate::harness::{Cluster, create, eventually, get, list, noise};
 
 #[tokio::test]
 async fn listings_lag_and_freeze_while_gets_stay_fresh() {
@@ -49,4 +54,60 @@ async fn each_fault_has_its_effect_on_every_node() {
         get(&client, "log/2").await.unwrap() == Some("late".into())
     })
     .await;
+}
+
+#[tokio::test]
+async fn the_harsh_profile_has_tls_one_write_a_second_to_a_key_and_one_allowance() {
+    let plain = Cluster::up("--nodes 1").await;
+    let refused = plain.command("set --profile s3-harsh").output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("TLS"));
+    drop(plain);
+
+    let cluster = Cluster::up("--profile s3-harsh").await;
+    assert!(cluster.endpoint(1).starts_with("https://"));
+    let (clients, began) = ([1, 2, 3].map(|node| cluster.client(node)), Instant::now());
+    let (mut saved, mut refused) = (0, 0);
+    while saved < 3 || refused < 3 {
+        match clients[(saved + refused) % 3].put(&"key".into(), "x".into()).await {
+            Ok(_) => saved += 1,
+            Err(error) => refused += usize::from(error.to_string().contains("429")),
+        }
+        assert!(saved as u64 <= began.elapsed().as_secs() + 1 && began.elapsed().as_secs() < 60);
+    }
+
+    // Each batch has a prefix of its own, and counts as a thousand writes.
+    let mut round = 0;
+    eventually("a 503", async || {
+        round += 1;
+        let keys = (0..8000).map(move |n| Ok(format!("{round}/{}/{n}", n / 1000).into()));
+        let results: Vec<_> = clients[0].delete_stream(stream::iter(keys).boxed()).collect().await;
+        results.iter().any(|it| it.as_ref().is_err_and(|error| error.to_string().contains("503")))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn of_large_puts_that_race_one_wins_whole_and_few_are_replicated() {
+    let cluster = Cluster::up("--shards 1 --profile s3").await;
+    let clients = [1, 2, 3].map(|node| cluster.client(node));
+    for (round, length) in (0..24).zip([20_000, 300_000, 1 << 20, 2_500_000].into_iter().cycle()) {
+        let (key, body) = (round.to_string(), |racer| noise(round * 3 + racer, length));
+        let puts = join_all((0..3).map(|racer| create(&clients[racer], &key, body(racer)))).await;
+        let lost = puts.iter().filter(|it| matches!(it, Err(Error::AlreadyExists { .. })));
+        assert_eq!(lost.count(), 2, "{puts:?}");
+        let winner = puts.iter().position(Result::is_ok).unwrap();
+        assert!(get(&clients[0], &key).await.unwrap() == Some(body(winner)));
+        let etag = format!("\"{}\"", hex::encode(Md5::digest(body(winner))));
+        assert_eq!(clients[1].head(&key.into()).await.unwrap().e_tag, Some(etag));
+    }
+    // The winners take 36 entries, and all would take 108.
+    let entries = cluster.replicas(1).await[0]["last_index"].as_u64().unwrap();
+    assert!(entries < 90, "{entries}");
+
+    // A key that is free again is won again, though the last contest is still remembered.
+    cluster.run("set --profile none").await;
+    for client in &clients {
+        create(client, "again", noise(0, 50_000)).await.unwrap();
+        client.delete(&"again".into()).await.unwrap();
+    }
 }

@@ -107,6 +107,31 @@ async fn a_dead_nodes_shards_move_and_new_nodes_take_a_share() {
     verify(&cluster.client(6), &told).await;
 }
 
+#[tokio::test]
+async fn a_slow_disk_loses_its_leaders_and_then_its_replicas_until_it_recovers() {
+    let mut cluster = Cluster::up("--nodes 4 --shards 8 --dead-after 3s").await;
+    let (clients, objects) = ([cluster.client(2), cluster.client(3)], Objects(0..60, 5000));
+    objects.write(&clients[0]).await;
+    cluster.kill(&[1]).await;
+    cluster.start(1, |words| words.push("--sync-delay=900ms".to_owned())).await;
+    let held_by_1 = async |cluster: &Cluster| {
+        let replicas = cluster.replicas(2).await;
+        let has_1 = |voters: &serde_json::Value| voters.as_array().unwrap().contains(&json!(1));
+        (replicas.len(), replicas.iter().filter(|it| has_1(&it["members"]["voters"])).count())
+    };
+    let faults = eventually("the move", async || held_by_1(&cluster).await == (8, 0));
+    let told = race_for_positions(&clients, faults).await;
+
+    // Now it holds the least, and is idle. Nothing comes back until its disk is well.
+    sleep(Duration::from_secs(15)).await;
+    assert_eq!(held_by_1(&cluster).await, (8, 0));
+    cluster.kill(&[1]).await;
+    cluster.run("up").await;
+    eventually("its share", async || held_by_1(&cluster).await.1 > 0).await;
+    objects.verify(&cluster.client(1)).await;
+    verify(&cluster.client(4), &told).await;
+}
+
 /// Forwards to `target` while `open` is true, and swallows everything otherwise.
 async fn proxy(target: String, open: watch::Receiver<bool>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
