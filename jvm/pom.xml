@@ -10,6 +10,7 @@
   <modules>
     <module>java</module>
     <module>flink</module>
+    <module>connect</module>
   </modules>
 
   <properties>

@@ -84,6 +84,15 @@ public final class Fixtures {
     }
   }
 
+  /** Freezes or wakes a process that a test has started. */
+  public static void signal(String signal, Process process) throws Exception {
+    assertThat(
+            new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid())
+                .start()
+                .waitFor())
+        .isZero();
+  }
+
   /** Another JVM with these classes. */
   public static ProcessBuilder java(String... arguments) {
     var command =

@@ -84,14 +84,6 @@ class KillsTest {
     }
   }
 
-  private static void signal(String signal, Process process) throws Exception {
-    assertThat(
-            new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid())
-                .start()
-                .waitFor())
-        .isZero();
-  }
-
   @Test
   void killedBeforeDuringAndAfterCommits() throws Exception {
     Table events = lake.table("events");
@@ -109,9 +101,9 @@ class KillsTest {
   void zombiesAreRefused() throws Exception {
     Process zombie = start(2);
     spinUntilChanged(this::latestCheckpoint);
-    signal("STOP", zombie);
+    Fixtures.signal("STOP", zombie);
     final Process successor = start(3);
-    signal("CONT", zombie);
+    Fixtures.signal("CONT", zombie);
     Fixtures.await(
         "the zombie's end",
         () -> {

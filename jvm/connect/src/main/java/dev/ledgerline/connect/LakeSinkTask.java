@@ -1,0 +1,149 @@
+package dev.ledgerline.connect;
+
+import dev.ledgerline.CommitUnknownException;
+import dev.ledgerline.ConflictException;
+import dev.ledgerline.Lake;
+import dev.ledgerline.UnavailableException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTask;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gathers records, and commits them with their offsets before Connect commits its own.
+ *
+ * <p>So the consumer group is never ahead of a table. What it delivers again after a failure is
+ * known by the table's offsets, and skipped. A zombie's commit and its successor's both move an
+ * offset from the same place, so the table refuses one of them.
+ */
+public final class LakeSinkTask extends SinkTask {
+  private static final Logger LOG = LoggerFactory.getLogger(LakeSinkTask.class);
+
+  /** With so many values in hand, it asks for a commit at once. */
+  private static final long MOST_VALUES = 500_000;
+
+  private final Map<String, TableBuffer> tables = new HashMap<>();
+
+  /**
+   * The partitions of which it has dropped records, until a failed commit has them read again.
+   * After a {@code RetriableException}, Connect would give those records ahead of any that it went
+   * back for.
+   */
+  private final Set<TopicPartition> behind = new HashSet<>();
+
+  private SinkConfig config;
+  private Lake lake;
+  private Long dueNanos;
+  private RuntimeException failure;
+
+  @Override
+  public void start(Map<String, String> given) {
+    config = new SinkConfig(given);
+    lake = config.open();
+  }
+
+  @Override
+  public void put(Collection<SinkRecord> records) {
+    if (failure != null) {
+      throw new ConnectException("a commit failed: " + failure.getMessage(), failure);
+    }
+    tables.values().forEach(TableBuffer::doubtColumns);
+    try {
+      records.stream().filter(it -> !behind.contains(Place.partitionOf(it))).forEach(this::take);
+    } catch (UnavailableException error) {
+      LOG.warn("The lake is out of reach, so these records will be read again", error);
+      records.forEach(it -> behind.add(Place.partitionOf(it)));
+    }
+    askForCommit();
+  }
+
+  private void take(SinkRecord record) {
+    TableBuffer table =
+        tables.computeIfAbsent(
+            config.table(record.topic()), name -> new TableBuffer(lake, name, config.writer()));
+    try {
+      table.add(record);
+    } catch (DataException error) {
+      ErrantRecordReporter reporter = context.errantRecordReporter();
+      if (reporter != null) {
+        reporter.report(record, error);
+      } else if (config.toleratesBadRecords()) {
+        LOG.warn(
+            "Skipping offset {} of {}-{}: {}",
+            record.originalKafkaOffset(),
+            record.originalTopic(),
+            record.originalKafkaPartition(),
+            error.getMessage());
+      } else {
+        throw error;
+      }
+    }
+  }
+
+  private void askForCommit() {
+    long values = tables.values().stream().mapToLong(TableBuffer::values).sum();
+    if (values == 0 && behind.isEmpty()) {
+      return;
+    }
+    dueNanos = dueNanos == null ? System.nanoTime() + config.interval().toNanos() : dueNanos;
+    long millis = TimeUnit.NANOSECONDS.toMillis(dueNanos - System.nanoTime());
+    if (millis <= 0 || values >= MOST_VALUES) {
+      context.requestCommit();
+    }
+    context.timeout(Math.max(millis, 1));
+  }
+
+  /** After an exception, Connect takes these partitions back to their last committed offsets. */
+  @Override
+  public Map<TopicPartition, OffsetAndMetadata> preCommit(
+      Map<TopicPartition, OffsetAndMetadata> current) {
+    dueNanos = null;
+    if (!Collections.disjoint(behind, current.keySet())) {
+      close(current.keySet());
+      throw new ConnectException("records were dropped while the lake was out of reach");
+    }
+    try {
+      tables.values().forEach(table -> table.commit(current.keySet()));
+      return current;
+    } catch (RuntimeException error) {
+      close(current.keySet());
+      boolean mayPass =
+          error instanceof UnavailableException
+              || error instanceof CommitUnknownException
+              || error instanceof ConflictException;
+      failure = mayPass ? failure : error;
+      throw error;
+    }
+  }
+
+  @Override
+  public void close(Collection<TopicPartition> partitions) {
+    tables.values().forEach(table -> table.forget(partitions));
+    tables.values().removeIf(TableBuffer::isUnused);
+    partitions.forEach(behind::remove);
+  }
+
+  @Override
+  public void stop() {
+    if (lake != null) {
+      lake.close();
+    }
+  }
+
+  @Override
+  public String version() {
+    return LakeSinkConnector.VERSION;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.ledgerline.connect;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.metadata.storage.Formatter;
+
+/** A real Kafka broker in this process, on loopback. */
+final class Broker implements AutoCloseable {
+  final String address = "127.0.0.1:" + freePort();
+  private final KafkaRaftServer server;
+
+  Broker(Path folder) throws Exception {
+    String controller = "127.0.0.1:" + freePort();
+    var settings = new Properties();
+    settings.putAll(
+        Map.of(
+            "process.roles", "broker,controller",
+            "node.id", "1",
+            "listeners", "PLAINTEXT://" + address + ",CONTROLLER://" + controller,
+            "controller.listener.names", "CONTROLLER",
+            "controller.quorum.voters", "1@" + controller,
+            "log.dirs", folder.toString(),
+            "offsets.topic.replication.factor", "1",
+            "offsets.topic.num.partitions", "1",
+            "group.initial.rebalance.delay.ms", "0",
+            "group.min.session.timeout.ms", "1000"));
+    new Formatter()
+        .setPrintStream(new PrintStream(OutputStream.nullOutputStream()))
+        .setNodeId(1)
+        .setClusterId(Uuid.randomUuid().toString())
+        .setControllerListenerName("CONTROLLER")
+        .addDirectory(folder.toString())
+        .setMetadataLogDirectory(folder.toString())
+        .run();
+    server = new KafkaRaftServer(KafkaConfig.fromProps(settings), Time.SYSTEM);
+    server.startup();
+  }
+
+  static int freePort() {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  @Override
+  public void close() {
+    server.shutdown();
+    server.awaitShutdown();
+  }
+}

@@ -1,0 +1,333 @@
+package dev.ledgerline.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.Alteration;
+import dev.ledgerline.FencedException;
+import dev.ledgerline.Fixtures;
+import dev.ledgerline.Lake;
+import dev.ledgerline.NotFoundException;
+import dev.ledgerline.Table;
+import java.lang.reflect.Proxy;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Date;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.arrow.vector.types.DateUnit;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A task by itself, given what Connect would give it. */
+class TaskTest {
+  private static final TopicPartition FIRST = new TopicPartition("t", 0);
+  private static final TopicPartition SECOND = new TopicPartition("t", 1);
+  @TempDir Path folder;
+  private Lake lake;
+  private final List<LakeSinkTask> tasks = new ArrayList<>();
+  private final List<String> reported = new ArrayList<>();
+
+  @BeforeEach
+  void open() {
+    lake = Lake.open(folder.toString(), Fixtures.CREATE);
+  }
+
+  @AfterEach
+  void close() {
+    tasks.forEach(LakeSinkTask::stop);
+    lake.close();
+  }
+
+  private LakeSinkTask task(boolean reports) {
+    return task(reports, Map.of("name", "sink", "lake.uri", folder.toString()));
+  }
+
+  private LakeSinkTask task(boolean reports, Map<String, String> config) {
+    ErrantRecordReporter reporter =
+        (record, error) -> {
+          reported.add(error.getMessage());
+          return CompletableFuture.completedFuture(null);
+        };
+    Class<?>[] types = {SinkTaskContext.class};
+    var task = new LakeSinkTask();
+    task.initialize(
+        (SinkTaskContext)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                types,
+                (context, method, arguments) ->
+                    reports && method.getName().equals("errantRecordReporter") ? reporter : null));
+    task.start(config);
+    tasks.add(task);
+    return task;
+  }
+
+  private static SinkRecord record(
+      TopicPartition from, long offset, long time, Object key, Object value) {
+    return new SinkRecord(
+        from.topic(),
+        from.partition(),
+        null,
+        key,
+        null,
+        value,
+        offset,
+        time,
+        TimestampType.CREATE_TIME);
+  }
+
+  private static List<SinkRecord> values(Object... values) {
+    return IntStream.range(0, values.length)
+        .mapToObj(at -> record(FIRST, at, 5, null, values[at]))
+        .toList();
+  }
+
+  private static List<SinkRecord> events(TopicPartition from, long first, long end) {
+    return LongStream.range(first, end)
+        .mapToObj(n -> record(from, n, 5, null, Map.of("id", n, "kg", from.partition())))
+        .toList();
+  }
+
+  private static void commit(LakeSinkTask task, TopicPartition partition) {
+    task.preCommit(Map.of(partition, new OffsetAndMetadata(0)));
+  }
+
+  @Test
+  void zombiesAndRedeliveriesAddNothing() {
+    Table table = lake.createTable("t", Fixtures.PAIRS);
+    LakeSinkTask zombie = task(false);
+    LakeSinkTask successor = task(false);
+    zombie.put(events(FIRST, 0, 2));
+    successor.put(events(FIRST, 0, 3));
+    successor.put(events(SECOND, 0, 1));
+    commit(zombie, FIRST);
+    assertThatThrownBy(() -> commit(successor, FIRST)).isInstanceOf(FencedException.class);
+    successor.put(events(FIRST, 0, 4));
+    commit(successor, FIRST);
+    commit(successor, SECOND);
+    zombie.put(events(FIRST, 2, 3));
+    assertThatThrownBy(() -> commit(zombie, FIRST)).isInstanceOf(FencedException.class);
+    assertThat(Fixtures.rows(table)).containsExactly("0 0", "0 1", "1 0", "2 0", "3 0");
+  }
+
+  @Test
+  void recordsThatMeetAnOutageAreNotAcknowledged() throws Exception {
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      LakeSinkTask task =
+          task(
+              false,
+              Map.of(
+                  "name",
+                  "sink",
+                  "lake.uri",
+                  "s3://corvid/lake",
+                  "lake.timeout",
+                  "0.3",
+                  "lake.storage.aws_endpoint",
+                  "http://127.0.0.1:" + silent.getLocalPort(),
+                  "lake.storage.aws_allow_http",
+                  "true",
+                  "lake.storage.aws_region",
+                  "us-east-1",
+                  "lake.storage.aws_access_key_id",
+                  "test",
+                  "lake.storage.aws_secret_access_key",
+                  "test"));
+      task.put(events(FIRST, 0, 2));
+      commit(task, SECOND);
+      assertThatThrownBy(() -> commit(task, FIRST)).hasMessageContaining("out of reach");
+      commit(task, FIRST);
+    }
+  }
+
+  @Test
+  void topicsThatWereMadeAgainAreRefused() {
+    lake.createTable("t", Fixtures.PAIRS);
+    LakeSinkTask task = task(true);
+    task.put(events(FIRST, 0, 3));
+    commit(task, FIRST);
+    assertThatThrownBy(() -> task(true).put(List.of(record(FIRST, 0, 6, null, Map.of("id", 9)))))
+        .hasMessageContaining("set lake.writer to a new name");
+  }
+
+  @Test
+  void resultsDoNotDependOnWhereCommitsFall() {
+    List<Map<String, Integer>> steps =
+        Arrays.asList(
+            Map.of("a", 1, "b", 1),
+            Map.of("a", 2),
+            Map.of("b", 3),
+            null,
+            Map.of("b", 4),
+            Map.of("a", 5));
+    List<String> wanted = List.of("7 1 1", "7 2 1", "7 2 3", "", "7 null 4", "7 5 4");
+    var schema =
+        new Schema(Stream.of("id", "a", "b").map(it -> Field.nullable(it, Fixtures.LONG)).toList());
+    for (int last = 1; last < steps.size(); last++) {
+      for (int cut = 0; cut < last; cut++) {
+        var partition = new TopicPartition("t" + last + cut, 0);
+        Table table = lake.createTable(partition.topic(), schema, Fixtures.KEYED);
+        LakeSinkTask task = task(false);
+        for (int at = 0; at <= last; at++) {
+          task.put(List.of(record(partition, at, 5, "7", steps.get(at))));
+          if (at == cut || at == last) {
+            commit(task, partition);
+          }
+        }
+        assertThat(String.join("", Fixtures.rows(table)))
+            .as(partition.topic())
+            .isEqualTo(wanted.get(last));
+      }
+    }
+  }
+
+  @Test
+  void badRecordsAreReportedOrFailTheTask() {
+    Table table =
+        lake.createTable(
+            "t", new Schema(List.of(Field.notNullable("id", new ArrowType.Int(8, false)))));
+    List<SinkRecord> records =
+        values(
+            Map.of("id", 256),
+            Map.of("id", 1.5),
+            Map.of("id", "1"),
+            Map.of(),
+            Map.of("id", 1, "kg", 1),
+            "text",
+            null,
+            Map.of("id", 2));
+    assertThatThrownBy(() -> task(false).put(records)).isInstanceOf(DataException.class);
+    LakeSinkTask task = task(true);
+    task.put(records);
+    assertThat(reported)
+        .hasSize(7)
+        .anyMatch(it -> it.contains("\"kg\""))
+        .anyMatch(it -> it.contains("\"id\" cannot be null"));
+
+    table.alter(List.of(Alteration.addColumn(Field.nullable("kg", Fixtures.LONG))));
+    task.put(List.of(record(FIRST, 8, 5, null, Map.of("id", 3, "kg", 30))));
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(table)).containsExactly("2 null", "3 30");
+    assertThatThrownBy(() -> task(true).put(events(new TopicPartition("none", 0), 0, 1)))
+        .isInstanceOf(NotFoundException.class);
+  }
+
+  private record Case(Field field, Object good, String shown, Object bad) {
+    Case(ArrowType type, Object good, String shown, Object bad) {
+      this(Field.nullable("c", type), good, shown, bad);
+    }
+  }
+
+  private static Field nested(ArrowType type, Field... parts) {
+    return new Field("c", FieldType.nullable(type), List.of(parts));
+  }
+
+  private static List<Case> cases() {
+    Field item = Field.nullable("item", Fixtures.LONG);
+    var pair =
+        List.of(
+            Field.notNullable("key", new ArrowType.Utf8()), Field.nullable("value", Fixtures.LONG));
+    var uuid =
+        new FieldType(
+            true,
+            new ArrowType.FixedSizeBinary(16),
+            null,
+            Map.of("ARROW:extension:name", "arrow.uuid"));
+    var struct =
+        new Struct(SchemaBuilder.struct().field("item", SchemaBuilder.int32().build()).build())
+            .put("item", 4);
+    return List.of(
+        new Case(new ArrowType.Bool(), true, "true", 1),
+        new Case(new ArrowType.Int(16, true), -32768L, "-32768", 32768),
+        new Case(new ArrowType.Int(64, false), new BigDecimal("18446744073709551615"), "-1", -1),
+        new Case(new ArrowType.FloatingPoint(FloatingPointPrecision.SINGLE), -0.1, "-0.1", 1e60),
+        new Case(new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE), 3L, "3.0", "3"),
+        new Case(new ArrowType.Decimal(5, 2, 128), 1.1, "1.10", "1.111"),
+        new Case(new ArrowType.Utf8(), "é😀", "é😀", String.valueOf((char) 0xd800)),
+        new Case(
+            new ArrowType.Binary(), ByteBuffer.wrap(new byte[] {1, 2, 3}, 1, 2), "[2, 3]", "AQ=="),
+        new Case(new ArrowType.FixedSizeBinary(1), new byte[] {1}, "[1]", new byte[2]),
+        new Case(
+            new Field("c", uuid, null),
+            "00000000-0000-0000-0000-000000000001",
+            "[" + "0, ".repeat(15) + "1]",
+            "0-0-0-0-1"),
+        new Case(new ArrowType.Date(DateUnit.DAY), new Date(-86_400_000), "-1", new Date(1)),
+        new Case(new ArrowType.Time(TimeUnit.SECOND, 32), "00:01:02", "62", new Date(1)),
+        new Case(
+            new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC"),
+            "1970-01-01T01:00:01+01:00",
+            "1000000",
+            1000L),
+        new Case(
+            new ArrowType.Timestamp(TimeUnit.NANOSECOND, null),
+            new Date(-1),
+            "1969-12-31T23:59:59.999",
+            "3000-01-01T00:00:00"),
+        new Case(new ArrowType.Duration(TimeUnit.MILLISECOND), "PT1.5S", "PT1.5S", "PT0.0001S"),
+        new Case(
+            nested(new ArrowType.List(), item), Arrays.asList(1, null), "[1,null]", List.of("1")),
+        new Case(nested(new ArrowType.FixedSizeList(2), item), List.of(1, 2), "[1,2]", List.of(1)),
+        new Case(nested(new ArrowType.Struct(), item), struct, "{\"item\":4}", Map.of("other", 1)),
+        new Case(
+            nested(
+                new ArrowType.Map(false),
+                new Field("entries", FieldType.notNullable(new ArrowType.Struct()), pair)),
+            Map.of("a", 1),
+            "[{\"key\":\"a\",\"value\":1}]",
+            Collections.singletonMap(null, 1)));
+  }
+
+  @Test
+  void everyTypeIsWrittenOrRefusedByName() {
+    List<Case> cases = cases();
+    var fields = new ArrayList<Field>();
+    var good = new HashMap<String, Object>();
+    var values = new ArrayList<Object>(List.of(Map.of(), good));
+    for (Case one : cases) {
+      String name = "c" + fields.size();
+      fields.add(new Field(name, one.field.getFieldType(), one.field.getChildren()));
+      good.put(name, one.good);
+      values.add(Map.of(name, one.bad));
+    }
+    Table table = lake.createTable("t", new Schema(fields));
+    LakeSinkTask task = task(true);
+    task.put(values(values.toArray()));
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(table))
+        .containsExactlyInAnyOrder(
+            "null ".repeat(cases.size()).strip(),
+            cases.stream().map(Case::shown).collect(Collectors.joining(" ")));
+    assertThat(reported).hasSameSizeAs(cases).allMatch(it -> it.contains("\""));
+  }
+}
