@@ -1,6 +1,6 @@
 //! What a process knows of the relays: which there are, and which of them answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,6 +54,8 @@ struct Known {
     fallback: Fallback,
     contacts: BTreeMap<Member, Arc<Contact>>,
     announced: BTreeMap<LogId, Instant>,
+    /// The ids of the relays that have been shown a pass.
+    greeted: BTreeSet<u64>,
 }
 
 impl Known {
@@ -101,6 +103,7 @@ impl Relays {
         tokio::spawn(async move {
             if let Some(relay) = relays.owner(log).await {
                 if !relays.contact(&relay).has_queue() {
+                    relays.known.lock().greeted.insert(relay.id());
                     relays.call(&relay, &Call::Announce(log), &Delivery::default()).await;
                 }
             } else {
@@ -108,6 +111,18 @@ impl Relays {
                 let _ = relays.objects.check_put_if_absent().await;
             }
         });
+    }
+
+    /// The process is asking the log's relay for a description, which opens the log as well. If it
+    /// writes, it is left only to have that relay check its pass meanwhile.
+    pub(super) fn note_opening(self: &Arc<Self>, log: LogId, relay: &Member) {
+        let mut known = self.known.lock();
+        if known.greeted.contains(&relay.id()) {
+            known.announced.insert(log, Instant::now());
+        } else if !known.announced.is_empty() {
+            drop(known);
+            self.announce(log);
+        }
     }
 
     /// The relay to send this log's requests to, unless that is this process or there is none.

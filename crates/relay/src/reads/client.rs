@@ -111,6 +111,9 @@ impl Reader {
                 Some(Standing::Shunned(at)) if at.elapsed() < SHUN => return None,
                 standing => standing == Some(&Standing::Proven),
             };
+            if let Query::Description(table) = query {
+                self.relays.note_opening(table.into(), &relay);
+            }
             // Whoever takes a guess checks it.
             let needs_proof = !is_proven && !matches!(query, Query::Name(_));
             let challenge = needs_proof.then(|| Challenge::of(&self.objects));
