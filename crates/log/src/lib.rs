@@ -10,6 +10,7 @@
 
 mod bases;
 mod guard;
+mod held;
 mod hint;
 mod log;
 mod logs;

@@ -11,10 +11,11 @@ use ledgerline_format::{
 };
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::bases::Bases;
 use crate::guard::Known;
+use crate::held::Claims;
 use crate::hint::Hints;
 use crate::read::{Floors, Head, Need, Observed, on_own_task, stopping};
 use crate::segment::FrameGuess;
@@ -54,6 +55,8 @@ pub struct Log {
     known: Mutex<Option<(Arc<Head>, Instant)>>,
     /// The last abridged head, less its commits.
     skimmed: Mutex<Option<Arc<Head>>>,
+    /// The last that came from the bucket, with its commits while it is worth reading on from.
+    summarised: Mutex<Option<(Weak<Head>, Instant)>>,
     /// Held by the one reader who waits for a turn, or has it. The rest will share what it reads.
     first_reader: tokio::sync::Mutex<()>,
     /// Held while reading. It has when the last two abridged heads were read, the earlier first.
@@ -69,6 +72,7 @@ pub struct Log {
     told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
     pub(crate) guard: Mutex<Known>,
+    pub(crate) claims: Claims,
 }
 
 impl Log {
@@ -86,6 +90,7 @@ impl Log {
             wide_looks,
             known: Mutex::default(),
             skimmed: Mutex::default(),
+            summarised: Mutex::default(),
             first_reader: tokio::sync::Mutex::default(),
             refreshing: tokio::sync::Mutex::default(),
             refresh_calls: AtomicU64::default(),
@@ -97,6 +102,7 @@ impl Log {
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),
             guard: Mutex::default(),
+            claims: Claims::default(),
         })
     }
 
@@ -151,9 +157,13 @@ impl Log {
             return Ok(head);
         }
         let calls = self.refresh_calls.load(Ordering::SeqCst);
-        let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
         let is_polling = skims[0].is_some_and(|at| asked < at + POLLING);
         let need = if is_polling && need == Need::Summary { Need::Whole } else { need };
+        let whole = self.cached().map(|head| (head, self.staleness()));
+        let abridged = self.summarised.lock().clone().filter(|_| need == Need::Summary);
+        let abridged = abridged.and_then(|(head, at)| Some((head.upgrade()?, at.elapsed())));
+        let from = abridged.into_iter().chain(whole).max_by_key(|(head, _)| head.state.position);
+        let from = from.map(|(head, staleness)| (Head::clone(&head), staleness));
         // Boxed because nearly every future holds this one, some several times over.
         let head = Box::pin(self.read_confirmed(from, need)).await?;
         if head.state.position == 0 {
@@ -162,12 +172,23 @@ impl Log {
         if head.is_abridged {
             self.keep_abridged(&head);
             *skims = [skims[1], Some(Instant::now())];
-            return Ok(Arc::new(head));
+            return Ok(self.keep_briefly(Arc::new(head)));
         }
         // In this order, or a caller could take the last head for this one.
         let head = self.publish(Arc::new(head));
         self.refreshed_for.store(calls, Ordering::SeqCst);
         Ok(head)
+    }
+
+    /// The commits of a busy log's summary take megabytes, and are soon far behind.
+    fn keep_briefly(&self, head: Arc<Head>) -> Arc<Head> {
+        *self.summarised.lock() = Some((Arc::downgrade(&head), Instant::now()));
+        let kept = head.clone();
+        tokio::spawn(async move {
+            sleep(POLLING).await;
+            drop(kept);
+        });
+        head
     }
 
     /// Remembers a confirmed head that is abridged.
@@ -218,6 +239,7 @@ impl Log {
             _ => head,
         };
         *known = Some((newest.clone(), Instant::now()));
+        self.claims.published.notify_waiters();
         newest
     }
 

@@ -115,6 +115,9 @@ impl Logs {
 impl Log {
     /// As [`Self::refresh`], but it begins at once, beside any other read of the log.
     pub async fn look(&self) -> Result<Arc<Head>> {
+        if let Some(head) = self.held_head().await? {
+            return Ok(head);
+        }
         let Some(head) = self.cached() else { return self.refresh().await };
         let from = Some((Head::clone(&head), self.staleness()));
         Ok(self.publish(Arc::new(Box::pin(self.read_confirmed(from, Need::Prompt)).await?)))

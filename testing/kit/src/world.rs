@@ -143,11 +143,17 @@ impl World {
 
     /// From now on every request takes a moment, and those of this kind within `table` are counted.
     pub fn count_requests(&self, kind: Verb, table: TableId) -> Arc<AtomicU64> {
+        self.count_keys(Some(kind), table.to_string())
+    }
+
+    /// The same for requests of one kind or of all, whose keys contain `part`.
+    pub fn count_keys(&self, kind: Option<Verb>, part: String) -> Arc<AtomicU64> {
         let count = Arc::new(AtomicU64::new(0));
         for bucket in self.buckets.lock().iter() {
-            let (count, table) = (count.clone(), table.to_string());
+            let (count, part) = (count.clone(), part.clone());
             bucket.script(move |verb, key| {
-                count.fetch_add((verb == kind && key.contains(&table)).into(), Ordering::Relaxed);
+                let counts = kind.is_none_or(|kind| verb == kind) && key.contains(&part);
+                count.fetch_add(counts.into(), Ordering::Relaxed);
                 Some(Fault::Stall(Duration::from_millis(1)))
             });
         }

@@ -3,7 +3,8 @@
 //! ```text
 //! cargo run --release -p ledgerline-scenarios --example first_call -- 2000
 //! ```
-//! The argument is the number of tables. The hot one has twenty writers, of which two make
+//! The argument is the number of tables, after which `relay` leaves out the runs with none. The hot
+//! one has twenty writers, of which one makes
 //! transactions. Each process that takes a quiet table takes another, which its relay has yet to open
 //! or else has open. Requests are those of the new process, and the relay's read of its pass. A
 //! commit's file is not uploaded.
@@ -56,22 +57,28 @@ async fn measure(world: &World, what: &str, name: impl Fn(u32) -> String, writes
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
     let tables: u32 = std::env::args().nth(1).map_or(2000, |count| count.parse().unwrap());
+    let only_relay = std::env::args().any(|it| it == "relay");
     let world = World::new(Profile::S3, 1).dating_replies();
     let owner = world.process(Via::Direct);
     let (hot, other) = (owner.create("hot").await, owner.create("other").await);
     for batch in Vec::from_iter(0..tables.max(SAMPLES * 2)).chunks(100) {
         join_all(batch.iter().map(async |number| owner.create(&format!("t{number}")).await)).await;
     }
+    sleep(Duration::from_mins(2)).await;
     for number in 0..20 {
         let writer = world.process(Via::Auto);
-        let tables = if number < 2 { vec![hot, other] } else { vec![hot] };
-        tokio::spawn(async move { while writer.append(&tables).await.is_ok() {} });
+        let tables = if number < 1 { vec![hot, other] } else { vec![hot] };
+        tokio::spawn(async move {
+            while writer.append(&tables).await.is_ok() {
+                writer.logs.objects().pause(Duration::from_millis(100)).await;
+            }
+        });
     }
-    for relays in ["no relay", "a relay"] {
+    for relays in ["no relay", "a relay"].into_iter().skip(only_relay.into()) {
         if relays == "a relay" {
             world.start_relay("r").await;
         }
-        sleep(Duration::from_secs(70)).await;
+        sleep(Duration::from_secs(5)).await;
         println!("With {relays}: p50, p75 and p99 in ms");
         for (what, writes, first) in [("commit to", true, 0), ("read", false, SAMPLES)] {
             let quiet = |number| format!("t{}", first + number);

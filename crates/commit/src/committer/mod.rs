@@ -309,6 +309,7 @@ impl Committer {
         }
         let (writer, receipts) = (self.writer.clone(), self.receipts.clone());
         let (hedging, staleness) = (self.tactics.claiming(&segment), self.tactics.staleness());
+        self.log.note_claim(&segment);
         self.packer.claiming(requests);
         let hedging = self.packer.hedging(&segment, hedging);
         let tip = Tip::new(self.machine.tip(), staleness);

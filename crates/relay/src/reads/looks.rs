@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use crate::sharing::{Sharing, Until};
 
 /// Looks at one log overlap, so that a caller seldom waits for an earlier one to end.
-const LOOKS_AT_ONCE: usize = 6;
+const LOOKS_AT_ONCE: usize = 8;
 const OPENS_AT_ONCE: usize = 128;
 /// Readers may take only so many of those, and so many more may wait.
 const READERS_OPENS_AT_ONCE: usize = 48;
@@ -26,7 +26,7 @@ pub(super) enum Caller {
 impl Caller {
     /// The least time between the beginnings of two looks at one log.
     fn gap(self) -> Duration {
-        Duration::from_millis(if self == Self::Writer { 10 } else { 30 })
+        Duration::from_millis(if self == Self::Writer { 5 } else { 30 })
     }
 }
 

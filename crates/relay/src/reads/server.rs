@@ -169,7 +169,8 @@ impl Reads {
         name: FileName,
         range: Option<Range<u64>>,
     ) -> Result<Bytes> {
-        let (objects, ends) = (self.logs.objects().clone(), range.map(|it| (it.start, it.end)));
+        let (objects, ends) =
+            (self.logs.objects().low_priority(), range.map(|it| (it.start, it.end)));
         let read = async move {
             let key = layout::file(table.into(), Area::Checkpoints, name);
             // One byte too many shows that a file is too long, without fetching it all.

@@ -1,5 +1,7 @@
 //! What a process beside a relay asks of the bucket, and what the relay asks for it.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -191,4 +193,50 @@ async fn a_right_clock_is_confirmed_with_no_write_and_a_wrong_one_is_corrected()
         assert_eq!(me.bucket.take_counts().puts > 0, writes);
         assert!(objects.now().since(world.env().now()) <= Duration::from_secs(2));
     }
+}
+
+#[test]
+fn the_relay_that_writes_a_table_describes_it_with_no_read_of_its_floor() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, true).await;
+        world.process(Via::Auto).append(&[table]).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let floors = world.count_keys(None, format!("{table}/floor/"));
+        world.newcomer().logs.describe(table).await.unwrap();
+        at_most(0, floors.load(Relaxed), "reads of a floor")
+    });
+}
+
+#[test]
+fn with_no_relay_opening_a_table_and_reading_it_fetch_its_summary_once() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let mut world = World::new(Profile::S3, seed).dating_replies();
+        let owner = world.process(Via::Direct);
+        let table = owner.create("t").await;
+        tokio::spawn(async move { while owner.append(&[table]).await.is_ok() {} });
+        sleep(Duration::from_secs(8)).await;
+        world.policy.hedge = false;
+        let (reader, hints) = (world.newcomer(), Arc::new(AtomicU64::new(0)));
+        let count = hints.clone();
+        reader.bucket.script(move |_, key| {
+            count.fetch_add(key.ends_with("/hint").into(), Relaxed);
+            None
+        });
+        reader.writer.table_id("t").await.unwrap();
+        reader.logs.view(table, Target::Latest).await.unwrap();
+        at_most(1, hints.load(Relaxed), "reads of the hint")
+    });
+}
+
+#[test]
+fn a_new_handles_append_to_a_quiet_table_is_sixteen_requests_in_all() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, false).await;
+        let relays = world.count_keys(None, table.to_string());
+        let me = world.newcomer();
+        assert_eq!(me.writer.table_id("t").await, Ok(table));
+        me.append(&[table]).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        at_most(16, relays.load(Relaxed) + requests(&me), "requests")
+    });
 }

@@ -1,0 +1,103 @@
+//! Confirming a head in one round, in the process that holds the log's next position (R1).
+//!
+//! An empty position may have been trimmed, which is why other readers go on to read the floor. But
+//! if a rival takes a held position, cleanup leaves it filled until the holder has written after it.
+//! So while a process's claims form one *chain*, in which each holds and is built on the one before,
+//! the first segment of any rival stays where it is. A 404 there shows that there is none.
+
+use std::sync::Arc;
+
+use futures::future::{OptionFuture, try_join};
+use ledgerline_bucket::Hedging;
+use ledgerline_format::{Bookmark, Position, Result, Segment, layout};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::{Head, Log};
+
+/// What a process has claimed of one log.
+#[derive(Debug, Default)]
+pub(crate) struct Claims {
+    last: Mutex<Claim>,
+    /// Tells of each head that is published.
+    pub published: Notify,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Claim {
+    /// Counts the chains.
+    chain: u64,
+    segment: Bookmark,
+    parent: u64,
+    /// The process, if the segment holds the next position.
+    holder: Option<u64>,
+}
+
+impl Claim {
+    /// Whether `head` ends with this segment or its parent.
+    fn is_at(&self, head: &Head) -> bool {
+        [self.segment.segment, self.parent].contains(&head.state.segment)
+    }
+}
+
+impl Log {
+    /// This process is about to put a segment. It must say so of every one, before it is sent.
+    pub fn note_claim(&self, segment: &Segment) {
+        let mut last = self.claims.last.lock();
+        let follows = last.holder == Some(segment.by) && last.segment.segment == segment.parent;
+        *last = Claim {
+            chain: last.chain + u64::from(!follows),
+            segment: Bookmark { position: segment.position, segment: segment.id },
+            parent: segment.parent,
+            holder: segment.holds.then_some(segment.by),
+        };
+    }
+
+    /// A head with everything written before this call, if this process's hold can show that.
+    pub(crate) async fn held_head(&self) -> Result<Option<Arc<Head>>> {
+        let claim = *self.claims.last.lock();
+        let Some(head) = self.cached().filter(|head| claim.holder.is_some() && claim.is_at(head))
+        else {
+            return Ok(None);
+        };
+        let (last, key) =
+            (claim.segment.position, layout::segment(self.id, claim.segment.position + 1));
+        let next = self.objects.get(&key, Some(0..1), Hedging::Copies(2));
+        let (next, is_whole) = futures::join!(next, self.finds_nothing_lost(&head));
+        // What fills the position may be a later claim of the chain.
+        let goal = last + u64::from(next?.is_some());
+        let patience = self.objects.usual_write() * 2;
+        let confirmed = OptionFuture::from(
+            is_whole.then(|| timeout(patience, self.confirmed(claim.chain, goal))),
+        );
+        Ok(confirmed.await.and_then(Result::ok).flatten().map(|head| self.publish(head)))
+    }
+
+    /// Waits until the chain's segment at `goal` is confirmed, unless that is not to be.
+    async fn confirmed(&self, chain: u64, goal: Position) -> Option<Arc<Head>> {
+        loop {
+            let published = self.claims.published.notified();
+            let (head, last) = (self.cached()?, *self.claims.last.lock());
+            if last.chain != chain || last.segment.position < goal {
+                return None;
+            }
+            if head.state.position >= goal {
+                return last.is_at(&head).then_some(head);
+            }
+            published.await;
+        }
+    }
+
+    /// As a server's claims do, it reads the receipts no more often than they are written.
+    async fn finds_nothing_lost(&self, head: &Head) -> bool {
+        if self.checked_since(head.end()).is_some_and(|age| age < self.receipt_delay()) {
+            return true;
+        }
+        let trail = head.trail();
+        match try_join(self.look_at_receipts(&trail), self.bookmark()).await {
+            Ok((look, bookmark)) => self.judge(&trail, look, bookmark).await.is_ok(),
+            Err(_) => false,
+        }
+    }
+}
