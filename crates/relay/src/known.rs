@@ -56,6 +56,8 @@ struct Known {
     announced: BTreeMap<LogId, Instant>,
     /// The ids of the relays that have been shown a pass.
     greeted: BTreeSet<u64>,
+    /// Whether it opened a table through a relay before it first wrote.
+    has_opened: bool,
 }
 
 impl Known {
@@ -98,13 +100,15 @@ impl Relays {
         if known.announced.get(&log).is_some_and(|at| at.elapsed() < ANNOUNCE_EVERY) {
             return;
         }
+        let is_debut = known.has_opened && known.announced.is_empty();
+        let call = if is_debut { Call::FirstAnnounce(log) } else { Call::Announce(log) };
         known.announced.insert(log, Instant::now());
         let relays = self.clone();
         tokio::spawn(async move {
             if let Some(relay) = relays.owner(log).await {
                 if !relays.contact(&relay).has_queue() {
                     relays.known.lock().greeted.insert(relay.id());
-                    relays.call(&relay, &Call::Announce(log), &Delivery::default()).await;
+                    relays.call(&relay, &call, &Delivery::default()).await;
                 }
             } else {
                 // Its own committer will need this, and will report a failure.
@@ -115,14 +119,20 @@ impl Relays {
 
     /// The process is asking the log's relay for a description, which opens the log as well. If it
     /// writes, it is left only to have that relay check its pass meanwhile.
-    pub(super) fn note_opening(self: &Arc<Self>, log: LogId, relay: &Member) {
+    ///
+    /// Returns whether this is the first that it opens, and it has yet to write.
+    pub(super) fn note_opening(self: &Arc<Self>, log: LogId, relay: &Member) -> bool {
         let mut known = self.known.lock();
+        if known.announced.is_empty() {
+            return !std::mem::replace(&mut known.has_opened, true);
+        }
         if known.greeted.contains(&relay.id()) {
             known.announced.insert(log, Instant::now());
-        } else if !known.announced.is_empty() {
+        } else {
             drop(known);
             self.announce(log);
         }
+        false
     }
 
     /// The relay to send this log's requests to, unless that is this process or there is none.

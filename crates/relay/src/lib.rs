@@ -113,6 +113,8 @@ enum Call {
     Busiest,
     /// A commit to this log is coming.
     Announce(LogId),
+    /// The same, from a process that had asked for a forecast, and has not written before.
+    FirstAnnounce(LogId),
     /// What are this table's name and definition? Writers of 0.1.0 ask so.
     Describe(TableId),
     /// Close this log up to this time (R14). It needs no pass.

@@ -144,7 +144,10 @@ impl Relay {
             }
             Call::News(known) => return Ok(Reply::News(self.news(&known).await)),
             Call::Busiest => return Ok(Reply::Logs(self.traffic.busiest())),
-            Call::Announce(log) => {
+            Call::Announce(log) | Call::FirstAnnounce(log) => {
+                if let Call::FirstAnnounce(_) = call {
+                    self.reads.forecast.note_writer();
+                }
                 self.reads.open_soon(log);
                 return Ok(Reply::Ready);
             }

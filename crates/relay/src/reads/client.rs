@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::Delivery;
-use ledgerline_format::{Error, FileName, LogId, Result, TableId, layout};
+use ledgerline_format::{Error, FileName, LogId, Result, TableId, codec, layout};
 use ledgerline_log::{Description, PieceSource, Remote, Report};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -112,10 +112,9 @@ impl Reader {
                 standing => standing == Some(&Standing::Proven),
             };
             if let Query::Description(table) = query {
-                self.relays.note_opening(table.into(), &relay);
+                self.prepare_to_write(table, &relay);
             }
-            // Whoever takes a guess checks it.
-            let needs_proof = !is_proven && !matches!(query, Query::Name(_));
+            let needs_proof = !is_proven && !query.is_guess();
             let challenge = needs_proof.then(|| Challenge::of(&self.objects));
             let call =
                 Call::Read(Read { query: query.clone(), nonces: self.relays.nonces(), challenge });
@@ -144,6 +143,26 @@ impl Reader {
                 None => tokio::task::yield_now().await,
             }
         }
+    }
+
+    /// Overlaps the opening of a table with what a commit to it would need.
+    fn prepare_to_write(&self, table: TableId, relay: &Member) {
+        if self.relays.note_opening(table.into(), relay)
+            && let Some(me) = self.me.upgrade()
+        {
+            let relay = relay.clone();
+            tokio::spawn(async move { me.follow_forecast(table, relay).await });
+        }
+    }
+
+    fn follow_forecast(&self, table: TableId, relay: Member) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            if let Some(Found::WillWrite(true)) = self.ask(table, Query::Forecast).await {
+                // Any call has the pass written and checked. A failure says nothing of the relay.
+                let ping = self.relays.network.call(&relay, codec::encode(&Call::Ping));
+                let _ = timeout(READ_PATIENCE, ping).await;
+            }
+        })
     }
 
     /// Waits until a read that no relay has answered may go to the bucket. It may not while its relay

@@ -8,6 +8,7 @@
 
 mod cache;
 mod client;
+mod forecast;
 mod looks;
 mod nonces;
 mod server;
@@ -41,6 +42,8 @@ pub(crate) struct Read {
 enum Query {
     /// Which table had this name a while ago? Any relay may be asked.
     Name(String),
+    /// I am a new process, and am opening a table. Will I write?
+    Forecast,
     /// What are this table's name and definition?
     Description(TableId),
     /// What is this table's head?
@@ -80,6 +83,7 @@ pub(crate) struct Findings {
 #[serde(rename_all = "snake_case")]
 enum Found {
     Table(Option<TableId>),
+    WillWrite(bool),
     Description(Description),
     Head(Report),
     File(#[serde(with = "serde_bytes")] Vec<u8>),
@@ -94,6 +98,11 @@ impl Read {
 
 impl Query {
     fn is_for_writer(&self) -> bool {
-        matches!(self, Self::Name(_) | Self::Description(_))
+        matches!(self, Self::Name(_) | Self::Forecast | Self::Description(_))
+    }
+
+    /// Whether a wrong answer would cost only time.
+    fn is_guess(&self) -> bool {
+        matches!(self, Self::Name(_) | Self::Forecast)
     }
 }

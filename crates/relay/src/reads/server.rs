@@ -12,6 +12,7 @@ use ledgerline_log::{Description, Head, Log, Logs, Report};
 use tokio::sync::Semaphore;
 
 use super::cache::{Cache, Key};
+use super::forecast::Forecast;
 use super::looks::{Caller, Looks};
 use super::nonces::Nonces;
 use super::{Challenge, Findings, Found, LARGEST_RANGE, Nonce, Query, Read};
@@ -31,6 +32,7 @@ const NAMES_LIFE: Duration = Duration::from_secs(2);
 /// Answers reads, and opens the logs that commits need.
 #[derive(Debug)]
 pub(crate) struct Reads {
+    pub forecast: Forecast,
     logs: Logs,
     looks: Looks,
     cache: Cache,
@@ -42,6 +44,7 @@ pub(crate) struct Reads {
 impl Reads {
     pub fn new(logs: Logs) -> Arc<Self> {
         Arc::new(Self {
+            forecast: Forecast::new(),
             logs,
             looks: Looks::new(),
             cache: Cache::new(),
@@ -96,6 +99,7 @@ impl Reads {
     async fn find(self: &Arc<Self>, query: Query) -> Result<Found> {
         match query {
             Query::Name(name) => self.guess(&name).await.map(Found::Table),
+            Query::Forecast => Ok(Found::WillWrite(self.forecast.note_newcomer())),
             Query::Description(table) => self.describe(table).await.map(Found::Description),
             Query::Head { table } => self.report(table).await.map(Found::Head),
             Query::File { table, name, range } => {

@@ -240,3 +240,26 @@ fn a_new_handles_append_to_a_quiet_table_is_sixteen_requests_in_all() {
         at_most(16, relays.load(Relaxed) + requests(&me), "requests")
     });
 }
+
+#[test]
+fn a_pass_is_written_early_only_while_most_newcomers_write() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, true).await;
+        let opening_writes = async |writes: bool| {
+            let me = world.newcomer();
+            me.writer.table_id("t").await.unwrap();
+            let has_written = me.bucket.take_counts().puts > 0;
+            if writes {
+                me.append(&[table]).await.unwrap();
+            }
+            has_written
+        };
+        let mut early = Vec::new();
+        for number in 0..30 {
+            early.push(opening_writes(number < 10).await);
+        }
+        assert!(!early[..4].contains(&true) && !early[22..].contains(&true), "{early:?}");
+        assert!(early[5..10].contains(&true), "{early:?}");
+        Ok(())
+    });
+}
