@@ -304,6 +304,7 @@ One that is marked open may be so only in part, and its file says which.
 - [Groups of a join were taken to have the key of one side](false-key-of-groups.md)
 - [A running maximum, minimum or count was taken for sorted](running-extremes-taken-for-sorted.md)
 - [A join of two sorted sides was taken to be sorted by both](join-taken-for-sorted.md)
+- [A transaction's join read a table from before an acknowledged compaction or resolve](join-left-out-upkeep.md)
 - [A rank of groups was taken for their key](rank-taken-for-a-key.md)
 - [A recursive `UNION` lost rows](recursive-union-lost-rows.md)
 - [A sort key is taken for a column that is printed alike](sort-key-printed-alike.md)

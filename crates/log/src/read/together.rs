@@ -84,9 +84,12 @@ impl Cut {
             let (mut earlier, mut unfitted) = (views.clone(), Vec::new());
             for view in earlier.iter_mut().filter(|view| view.mark.time > time) {
                 let (table, latest) = (view.table, view.mark.version);
-                *view = view_at(table, time).await?;
-                if !self.covered.contains(&table)
-                    && next_after(table, view.mark).await?.is_some_and(|it| it.version <= latest)
+                let fitted = view_at(table, time).await?;
+                if self.covered.contains(&table) {
+                    *view = fitted;
+                } else if next_after(table, fitted.mark)
+                    .await?
+                    .is_some_and(|it| it.version <= latest)
                 {
                     unfitted.push(table);
                 }
