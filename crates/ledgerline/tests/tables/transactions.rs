@@ -5,7 +5,8 @@ use std::time::Duration;
 use ledgerline::arrow::array::record_batch;
 use ledgerline::arrow::datatypes::{DataType, Field};
 use ledgerline::{Error, Isolation, Lake, Reason, Rows, Table};
-use ledgerline_bucket::testing::Fault;
+use ledgerline_bucket::testing::{Fault, Profile};
+use ledgerline_kit::{on_each_seed, simulate};
 use tokio::time::{Instant, sleep};
 
 use crate::{World, latest, pairs, rows};
@@ -162,4 +163,22 @@ async fn names_that_go_together_are_looked_up_together() {
 
     open(&["a", "c"]).await.unwrap();
     assert_eq!(open(&["a", "c"]).await.unwrap(), [true, true], "its last guess was wrong");
+}
+
+#[test]
+fn a_change_of_columns_that_has_only_just_returned_refuses_no_append() {
+    let runs = on_each_seed(1..41, |seed| {
+        simulate(async {
+            let world = World::new(seed);
+            let stale = world.table("a", &[&[(1, 10)]]).await;
+            let profile = if seed % 2 == 0 { Profile::S3 } else { Profile::None };
+            world.bucket.set(|faults| faults.profile = profile);
+            reuse_kg(&world, "a").await;
+            let transaction = stale.lake().transaction(Isolation::default());
+            transaction.join(&stale)?.append(rows(&[(2, 20)])).await?;
+            transaction.commit().await
+        })
+    });
+    let refused = Vec::from_iter(runs.iter().filter(|(_, saved)| saved.is_err()));
+    assert!(refused.is_empty(), "{refused:?}");
 }
