@@ -212,6 +212,11 @@ fn may_repeat(mine: &Change, theirs: &Change) -> bool {
 
 fn share_a_name(a: &Change, b: &Change) -> bool {
     let (few, many) = if a.add.len() < b.add.len() { (a, b) } else { (b, a) };
+    // This is asked of everything in the queue, and most changes have one file.
+    if few.new_names().nth(1).is_none() {
+        let only = few.new_names().next();
+        return only.is_some_and(|only| many.barring_names().any(|name| name == only));
+    }
     let names = BTreeSet::from_iter(few.new_names());
     many.barring_names().any(|name| names.contains(&name))
 }

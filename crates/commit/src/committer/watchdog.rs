@@ -16,6 +16,9 @@ const PATIENCE: Duration = Duration::from_millis(800);
 /// for itself only after this long, unless it has inherited the part from a committer that was told.
 const HUB_LOOKS_AFTER: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_millis(60);
+/// More parts than this are gone over only so often, and not for each request that comes.
+const MANY: usize = 32;
+const REST: Duration = Duration::from_millis(20);
 /// How far the log's times may be from this process's.
 const SKEW: Duration = Duration::from_secs(2);
 /// An abort that has brought no verdict in this time is sent again.
@@ -27,6 +30,9 @@ pub(super) struct Watchdog {
     /// When the last lookup ended.
     looked: Option<Instant>,
     is_looking: bool,
+    /// When it last went over the parts, and whether it has passed over them since.
+    went_over: Instant,
+    is_resting: bool,
 }
 
 struct Watch {
@@ -40,12 +46,24 @@ struct Watch {
 
 impl Watchdog {
     pub fn new(writer: &Writer) -> Self {
-        Self { writer: writer.clone(), watched: BTreeMap::new(), looked: None, is_looking: false }
+        Self {
+            writer: writer.clone(),
+            watched: BTreeMap::new(),
+            looked: None,
+            is_looking: false,
+            went_over: Instant::now(),
+            is_resting: false,
+        }
     }
 
     /// These are now the undecided parts, each with the time at which it was written. Any new ones
     /// are `inherited` if another committer was holding the log.
     pub fn watch(&mut self, parts: impl Iterator<Item = (Undecided, Time)>, inherited: bool) {
+        self.is_resting = self.watched.len() > MANY && self.went_over.elapsed() < REST;
+        if self.is_resting {
+            return;
+        }
+        self.went_over = Instant::now();
         let mut former = std::mem::take(&mut self.watched);
         for (part, written) in parts {
             let watch =
@@ -80,7 +98,7 @@ impl Watchdog {
 
     /// The parts to look up now, if any. Call [`Self::looked_up`] afterwards.
     pub fn begin_lookup(&mut self, is_hub: bool) -> Option<Vec<Undecided>> {
-        let now = Instant::now();
+        let now = (!self.is_resting).then(Instant::now)?;
         let longest = self.watched.values().map(|watch| now - watch.since).max()?;
         let every = (longest / 4).clamp(LOOK_EVERY, PATIENCE);
         let is_wanted = !is_hub
@@ -100,7 +118,7 @@ impl Watchdog {
     /// The parts whose abort to ask for now.
     pub fn begin_aborts(&mut self) -> Vec<Undecided> {
         let (now, mut overdue) = (Instant::now(), Vec::new());
-        for (part, watch) in &mut self.watched {
+        for (part, watch) in self.watched.iter_mut().take_while(|_| !self.is_resting) {
             if now >= watch.due && watch.aborted.is_none_or(|at| now - at >= ABORT_TIMEOUT) {
                 watch.aborted = Some(now);
                 overdue.push(*part);
