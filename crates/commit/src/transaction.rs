@@ -47,11 +47,12 @@ impl Writer {
     ) -> impl Future<Output = Result<Ending>> + use<> {
         let (writer, turn) = (self.clone(), self.0.turns.take().await);
         async move {
-            let mut work = pin!(writer.coordinate(&txn));
-            if let Ok(ending) = timeout(TURN, &mut work).await {
+            let (began, mut work) = (Instant::now(), pin!(writer.coordinate(&txn)));
+            let ending = timeout(TURN, &mut work).await;
+            writer.0.turns.end(turn, began.elapsed());
+            if let Ok(ending) = ending {
                 return ending;
             }
-            drop(turn);
             let too_long = |_| Error::Unavailable("the transaction took too long".to_owned());
             timeout(COORDINATION_TIMEOUT - TURN, work).await.map_err(too_long)?
         }
@@ -70,56 +71,77 @@ impl Writer {
     ) -> Result<Ending> {
         let (mut attempt, job) = (0, Job { txn, inspection, delivery, is_brief: false });
         loop {
-            let offer = self.submit(LogId::Lake, Request::Coordinate(txn.clone()), delivery);
             if inspection.is_none()
-                && let Answer::Coordinated(Some(ending)) = offer.await?
+                && let Some(ending) = self.offer(job).await?
             {
                 return Ok(ending);
             }
-            if let Some(ending) = self.try_once(job, &mut attempt).await? {
+            if let (Some(ending), _) = self.try_once(job, &mut attempt).await? {
                 return Ok(ending);
             }
         }
     }
 
     /// Takes another process's transaction to its end.
+    ///
+    /// Two relays that both went on coordinating would cross each other again and again. So after an
+    /// abort it is offered to the lake log's relay, which makes an attempt before it offers it on.
     async fn coordinate(&self, txn: &Transaction) -> Result<Ending> {
         let (mut attempt, delivery) = (0, &Delivery::default());
         let job = Job { txn, inspection: None, delivery, is_brief: true };
         loop {
-            if let Some(ending) = self.try_once(job, &mut attempt).await? {
+            let (mut ending, was_placed) = self.try_once(job, &mut attempt).await?;
+            if ending.is_none() && was_placed && self.options().is_server {
+                ending = self.offer(job).await?;
+            }
+            if let Some(ending) = ending {
                 return Ok(ending);
             }
         }
     }
 
-    /// Makes one attempt. If that is aborted, moves on to the next: another coordinator may have got
-    /// further than this one.
-    async fn try_once(&self, job: Job<'_, '_>, attempt: &mut u32) -> Result<Option<Ending>> {
-        let answers = self.attempt(job, *attempt).await?;
+    /// How it ended, if the route has another coordinator for it.
+    async fn offer(&self, Job { txn, delivery, .. }: Job<'_, '_>) -> Result<Option<Ending>> {
+        match self.submit(LogId::Lake, Request::Coordinate(txn.clone()), delivery).await? {
+            Answer::Coordinated(ending) => Ok(ending),
+            _ => Ok(None),
+        }
+    }
+
+    /// Makes one attempt, and says whether any part of it was placed. If it is aborted, moves on to
+    /// the next: another coordinator may have got further than this one.
+    async fn try_once(
+        &self,
+        job: Job<'_, '_>,
+        attempt: &mut u32,
+    ) -> Result<(Option<Ending>, bool)> {
+        let (answers, was_placed) = self.attempt(job, *attempt).await?;
         let aborted = answers.iter().filter_map(|answer| match answer {
             Answer::Aborted(last) => Some(*last),
             _ => None,
         });
         *attempt = aborted.fold(*attempt, u32::max).saturating_add(1);
-        Ok(Ending::of(&answers))
+        Ok((Ending::of(&answers), was_placed))
     }
 
     /// Each table's answer to one attempt, once that attempt has a verdict.
-    async fn attempt(&self, mut job: Job<'_, '_>, attempt: u32) -> Result<Vec<Answer>> {
+    async fn attempt(&self, mut job: Job<'_, '_>, attempt: u32) -> Result<(Vec<Answer>, bool)> {
         let id = TxnId { request: job.txn.id, attempt };
+        // It may well cross others again, and whole lists show all the cycles at once.
+        job.is_brief &= attempt == 0 || !self.0.turns.are_few();
         let tables: Arc<[_]> = job.txn.writes.iter().map(|(table, ..)| *table).collect();
         let part = Part { attempt, since: self.since(id).await?, tables: tables.clone() };
         let (began, sending) = (Instant::now(), self.0.turns.send(id, tables.clone()));
         let mut answers = self.place(job, &part, &sending.follows).await?;
         drop(sending);
+        let was_placed = answers.iter().any(|answer| matches!(answer, Answer::Placed(_)));
         // The transactions ahead of this one will take about as long to place their parts as it did.
         let patience = (Instant::now(), PATIENCE.max(began.elapsed() * 3).min(PATIENCE * 8));
 
         let (verdict, may_commit) = loop {
             let tickets: Vec<Ticket> = answers.iter().filter_map(ticket).collect();
             if tickets.is_empty() {
-                return Ok(answers);
+                return Ok((answers, was_placed));
             }
             let naming = Box::pin(self.with_retention(job.txn.naming.clone())).await?;
             let proposal = Proposal::new(id, tables.clone(), &tickets, naming);
@@ -151,7 +173,7 @@ impl Writer {
             }));
         // The tables are told of an abort first, so that it holds them up no longer.
         let answers = answers.await;
-        may_commit.and(answers)
+        may_commit.and(answers).map(|answers| (answers, true))
     }
 
     /// A lake position before any verdict on this attempt (R4).

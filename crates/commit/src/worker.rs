@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_format::{Answer, Error, LogId, Request, Result, Write};
+use ledgerline_format::{Answer, Error, LogId, Request, Result, TxnId, Write};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -95,7 +95,10 @@ impl Writer {
             while let Ok(waiter) = arrivals.try_recv() {
                 in_order.push(waiter, &mut |it| worker.enter(it));
             }
-            in_order.release(&mut |it| worker.enter(it));
+            let is_logged = |txn: TxnId| {
+                self.logs().log(log).cached().is_some_and(|head| in_order::is_in(&head.state, txn))
+            };
+            in_order.release(is_logged, &mut |it| worker.enter(it));
             worker.step();
         }
     }

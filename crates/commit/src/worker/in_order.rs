@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::TxnId;
+use ledgerline_format::{Outcome, State, TxnId};
 use tokio::time::Instant;
 
 use super::Waiter;
 
 /// A part that has not come by then has gone to another committer.
-const PATIENCE: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_millis(400);
 /// A part is remembered for at least this long.
 const MEMORY: Duration = Duration::from_secs(5);
 
@@ -60,10 +60,16 @@ impl InOrder {
         }
     }
 
-    /// Passes on those that have waited too long.
-    pub fn release(&mut self, enter: &mut impl FnMut(Arc<Waiter>)) {
-        while let Some((_, mut missing)) = self.deadlines.pop_front_if(|it| it.0 <= Instant::now())
-        {
+    /// Passes on those that have waited too long, or for a part that the log has had by another way.
+    pub fn release(
+        &mut self,
+        is_logged: impl Fn(TxnId) -> bool,
+        enter: &mut impl FnMut(Arc<Waiter>),
+    ) {
+        let now = Instant::now();
+        while let Some((_, mut missing)) = self.deadlines.pop_front_if(|(at, missing)| {
+            *at <= now || !self.held.contains_key(missing) || is_logged(*missing)
+        }) {
             // The one that it follows may be here, and be held in its turn.
             while let Some(earlier) = self.awaits.remove(&missing) {
                 missing = earlier;
@@ -82,6 +88,14 @@ impl InOrder {
                 enter(waiter);
             }
         }
+    }
+}
+
+/// Whether a log has had this very attempt, or never will.
+pub(super) fn is_in(state: &State, txn: TxnId) -> bool {
+    match state.outcome(txn.request) {
+        Some(Outcome::Queued(last) | Outcome::Aborted(last)) => *last >= txn.attempt,
+        _ => state.has_heard_of(txn.request),
     }
 }
 
@@ -109,7 +123,7 @@ mod tests {
             gate.push(waiter, &mut |waiter| passed[0].extend(client(waiter)));
         }
         tokio::time::sleep(PATIENCE).await;
-        gate.release(&mut |waiter| passed[1].extend(client(waiter)));
+        gate.release(|_| false, &mut |waiter| passed[1].extend(client(waiter)));
         assert!(gate.is_empty() && gate.awaits.is_empty());
         passed
     }

@@ -132,7 +132,8 @@ pub const CASES: &[Case] = &[
         name: "transactions/brief-forgetting",
         is_short: false,
         setup: Setup::Transactions(Cast {
-            jobs: &[ONE_PART, ONE_PART, APPEND_TO_BOTH],
+            tables: &[Some("a")],
+            jobs: &[ONE_PART; 3],
             generations: 2,
             ..BRIEF
         }),

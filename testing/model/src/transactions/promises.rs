@@ -72,7 +72,7 @@ impl Transactions {
             remarks.require(Promise::Exact, commits.is_sorted_by(|a, b| a.mark.time < b.mark.time));
             self.check_conflicts(at, commits, remarks);
         }
-        self.check_times(&tables, remarks);
+        self.check_times(world, &tables, remarks);
         self.check_names(world, remarks);
         self.check_write_skew(world, remarks);
         remarks.require(Promise::Progress, !is_deadlocked(world));
@@ -90,12 +90,16 @@ impl Transactions {
         }
     }
 
-    /// Times rise in each table, so every read as of a time is whole if parts share their time.
-    fn check_times(&self, tables: &[Ledger], remarks: &mut Remarks) {
+    /// Times rise in each table, so every read as of a time is whole if parts have their verdict's time.
+    fn check_times(&self, world: &World, tables: &[Ledger], remarks: &mut Remarks) {
         for job in 0..self.cast.jobs.len() {
             let commits = tables.iter().filter_map(|table| table.commit(super::request_id(job)));
             let mut times = commits.map(|commit| commit.mark.time);
-            let first = times.next();
+            let ruled = world.lake.verdicts.iter().find_map(|verdict| match verdict.ruling {
+                Ruling::Commit { time, .. } if job_of(verdict.txn.request) == job => Some(time),
+                _ => None,
+            });
+            let first = ruled.or_else(|| times.next());
             remarks.require(Promise::AllOrNone, times.all(|time| Some(time) == first));
         }
     }

@@ -134,12 +134,20 @@ async fn a_writer_whose_conditions_are_ignored_may_use_a_relay_but_claims_nothin
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_backlog_of_transactions_is_not_begun_all_at_once() {
+async fn a_backlog_of_transactions_is_begun_no_faster_than_the_store_allows() {
+    let most = most_undecided(Duration::from_millis(300)).await;
+    assert!((2..=128).contains(&most), "{most} were undecided at once on a slow store");
+    let most = most_undecided(Duration::ZERO).await;
+    assert!((400..2000).contains(&most), "{most} were undecided at once");
+}
+
+async fn most_undecided(delay: Duration) -> usize {
     let world = World::new(Profile::S3, 7);
     world.start_relay("a").await;
     let me = world.process(Via::Auto);
     let tables = [me.create("a").await, me.create("b").await];
-    futures::future::try_join_all((0..2500).map(|_| me.append(&tables))).await.unwrap();
+    world.slow_down(delay);
+    futures::future::try_join_all((0..2000).map(|_| me.append(&tables))).await.unwrap();
 
     let log = me.logs.log(tables[0]);
     let (mut state, mut most) = (State::default(), 0);
@@ -147,5 +155,5 @@ async fn a_backlog_of_transactions_is_not_begun_all_at_once() {
         state.apply(&segment, &mut Vec::new());
         most = most.max(state.undecided().count());
     }
-    assert!((1000..=2048).contains(&most), "{most} were undecided at once");
+    most
 }

@@ -1,27 +1,35 @@
 //! Transactions through relays: how many rounds one takes, and very many at once.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_format::{Error, Record, Ruling, TableId};
-use ledgerline_kit::{Process, World, on_each_seed, simulate};
-use ledgerline_relay::Via;
+use ledgerline_format::feature::CARRIED_FILES;
+use ledgerline_format::{
+    Action, Definition, Ending, Error, Features, Mark, Record, Ruling, TableId, Time, Transaction,
+};
+use ledgerline_kit::{Process, World, definition, edit, on_each_seed, simulate};
+use ledgerline_relay::{Relay, Via};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 const MS: Duration = Duration::from_millis(1);
 
 /// A writer beside two relays, and its tables, which all have had a transaction.
-async fn warm(world: &World, tables: usize) -> (Process, Vec<TableId>) {
-    world.start_relay("a").await;
-    world.start_relay("b").await;
+async fn warm(world: &World, tables: usize) -> (Process, Vec<TableId>, [Arc<Relay>; 2]) {
+    let relays = [world.start_relay("a").await, world.start_relay("b").await];
     sleep(MS * 1000).await;
     let me = world.process(Via::Relay);
-    let tables = join_all((0..tables).map(async |it| me.create(&format!("t{it}")).await)).await;
+    let create = async |number| {
+        let reader_features = vec![CARRIED_FILES.to_owned()];
+        let definition = Definition { reader_features, ..definition() };
+        me.writer.create_table(&format!("t{number}"), definition).await.unwrap().id.table
+    };
+    let tables = join_all((0..tables).map(create)).await;
     me.append(&tables).await.unwrap();
-    (me, tables)
+    (me, tables, relays)
 }
 
 #[tokio::test(start_paused = true)]
@@ -29,7 +37,7 @@ async fn a_transaction_is_two_rounds_however_many_tables_it_has_and_after_a_paus
     let round = MS * 40;
     let mut world = World::new(Profile::None, 1);
     world.policy.hedge = false;
-    let (me, tables) = warm(&world, 16).await;
+    let (me, tables, _) = warm(&world, 16).await;
     world.slow_down(round);
     for (count, pause) in [(2, 1), (16, 1), (2, 20), (16, 20)] {
         sleep(Duration::from_secs(pause)).await;
@@ -42,7 +50,7 @@ async fn a_transaction_is_two_rounds_however_many_tables_it_has_and_after_a_paus
 #[tokio::test(start_paused = true)]
 async fn a_quiet_table_gets_its_note_within_seconds() {
     let world = World::new(Profile::S3, 1);
-    let (_, tables) = warm(&world, 4).await;
+    let (_, tables, _) = warm(&world, 4).await;
     sleep(Duration::from_secs(3)).await;
     for table in tables {
         let head = world.process(Via::Direct).logs.log(table).refresh().await.unwrap();
@@ -50,66 +58,110 @@ async fn a_quiet_table_gets_its_note_within_seconds() {
     }
 }
 
-/// 1,500 a second on three tables, over a network on which calls overtake each other. One in
-/// `doomed_every` also has a table that is dropped. Gives the lake log's records and the longest wait.
-async fn flood(seed: u64, doomed_every: usize) -> (Vec<Record>, Duration) {
-    let world = World::new(Profile::S3, seed);
-    let (me, tables) = warm(&world, 4).await;
-    me.writer.drop_table("t3").await.unwrap();
-    let (wires, env) = (world.wires.clone(), world.env());
-    let _scatter = AbortOnDropHandle::new(tokio::spawn(async move {
-        loop {
-            wires.delay(MS * (env.random() % 8) as u32);
-            sleep(MS).await;
-        }
-    }));
-    let transact = |number: usize| {
-        let is_doomed = number % doomed_every == doomed_every - 1;
-        let (me, chosen) = (me.clone(), tables[..3 + usize::from(is_doomed)].to_vec());
-        tokio::spawn(async move {
-            sleep(MS * number as u32 * 2 / 3).await;
-            let began = Instant::now();
-            match me.append(&chosen).await {
-                Err(Error::NotFound(_)) if is_doomed => None,
-                saved => Some((saved.unwrap().marks, began.elapsed())),
-            }
-        })
-    };
-    let saved = join_all((0..900).map(transact)).await;
-    let mut saved = Vec::from_iter(saved.into_iter().filter_map(Result::unwrap));
-    assert_eq!(saved.len(), 900 - 900 / doomed_every);
-    saved.sort_by_key(|(marks, _)| marks[0].version);
-    for ((marks, _), version) in saved.iter().zip(2..) {
-        assert!(marks.iter().all(|it| (it.version, it.time) == (version, marks[0].time)));
-    }
+/// 1,500 transactions a second on two tables, with so many rows that those go up in packs, over a
+/// network on which calls overtake each other.
+struct Flood {
+    count: usize,
+    /// One in so many also has a table that is dropped.
+    doomed_every: usize,
+    /// So many of the first are shared out between both relays to coordinate.
+    crossed: usize,
+}
 
-    let (lake, mut records) = (me.logs.lake(), Vec::new());
-    for position in 1.. {
-        let Some(segment) = lake.segment(position, Hedging::Normal).await.unwrap() else { break };
-        records.extend(segment.records);
+const PLAIN: Flood = Flood { count: 900, doomed_every: usize::MAX, crossed: 0 };
+
+impl Flood {
+    /// Checks that each is saved once. Gives the lake log's records, and the longest wait.
+    async fn run(&self, seed: u64) -> (Vec<Record>, Duration) {
+        let world = World::new(Profile::S3, seed);
+        let (me, tables, relays) = warm(&world, 3).await;
+        me.writer.drop_table("t2").await.unwrap();
+        let (wires, env) = (world.wires.clone(), world.env());
+        let _scatter = AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                wires.delay(MS * (env.random() % 8) as u32);
+                sleep(MS).await;
+            }
+        }));
+        let transact = |number: usize| {
+            let is_doomed = number % self.doomed_every == self.doomed_every - 1;
+            let (me, chosen) = (me.clone(), tables[..2 + usize::from(is_doomed)].to_vec());
+            let coordinator = (number < self.crossed).then(|| relays[number % 2].clone());
+            tokio::spawn(async move {
+                sleep(MS * number as u32 * 2 / 3).await;
+                let began = Instant::now();
+                match transact(&me, &chosen, coordinator).await {
+                    Err(Error::NotFound(_)) if is_doomed => None,
+                    saved => Some((saved.unwrap(), began.elapsed())),
+                }
+            })
+        };
+        let saved = join_all((0..self.count).map(transact)).await;
+        let mut saved = Vec::from_iter(saved.into_iter().filter_map(Result::unwrap));
+        assert_eq!(saved.len(), self.count - self.count / self.doomed_every);
+        saved.sort_by_key(|(marks, _)| marks[0].version);
+        for ((marks, _), version) in saved.iter().zip(2..) {
+            assert!(marks.iter().all(|it| (it.version, it.time) == (version, marks[0].time)));
+        }
+
+        let (lake, mut records) = (me.logs.lake(), Vec::new());
+        for position in 1.. {
+            let Some(found) = lake.segment(position, Hedging::Normal).await.unwrap() else { break };
+            records.extend(found.records);
+        }
+        (records, saved.iter().map(|(_, wait)| *wait).max().unwrap())
     }
-    (records, saved.iter().map(|(_, wait)| *wait).max().unwrap())
+}
+
+async fn transact(
+    me: &Process,
+    tables: &[TableId],
+    coordinator: Option<Arc<Relay>>,
+) -> Result<Vec<Mark>, Error> {
+    let mut edits = Vec::new();
+    for &table in tables {
+        let mut change = me.staged(table).await;
+        change.add = vec![change.add[0].clone().enclosing(vec![0; 100].into())].into();
+        edits.push(edit(table, change));
+    }
+    let Some(relay) = coordinator else { return Ok(me.writer.commit(edits).await?.marks) };
+    let writes = edits.into_iter().map(|it| (it.table, Action::Change(it.change.unwrap()), None));
+    let (id, after, features) = (me.writer.new_txn().request, Time(0), Features::ALL);
+    let txn = Transaction { id, writes: writes.collect(), naming: None, after, features };
+    match relay.writer().take_turn_to_coordinate(txn).await.await? {
+        Ending::Saved(marks) => Ok(marks),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn aborts(records: &[Record]) -> usize {
+    let is_abort =
+        |it: &&Record| matches!(it, Record::Verdict(it, _) if it.ruling == Ruling::Abort);
+    records.iter().filter(is_abort).count()
 }
 
 #[test]
 fn hundreds_at_once_neither_cross_nor_list_each_other() {
-    for (seed, (records, longest)) in on_each_seed(1..7, |it| simulate(flood(it, usize::MAX))) {
-        for record in records {
-            match record {
-                Record::Proposal(it) => assert!(it.ahead.len() <= 6, "seed {seed}: {it:?}"),
-                Record::Verdict(it, _) => assert_ne!(it.ruling, Ruling::Abort, "seed {seed}"),
-                _ => {}
-            }
-        }
+    for (seed, (records, longest)) in on_each_seed(1..7, |it| simulate(PLAIN.run(it))) {
+        let is_long = |it: &Record| matches!(it, Record::Proposal(it) if it.ahead.len() > 4);
+        assert_eq!((aborts(&records), records.iter().any(is_long)), (0, false), "seed {seed}");
         assert!(longest < MS * 600, "seed {seed}: one waited {longest:?}");
     }
 }
 
 #[test]
 fn those_behind_an_aborted_one_wait_for_the_rest_and_are_not_aborted() {
-    for (seed, (records, _)) in on_each_seed(1..7, |it| simulate(flood(it, 100))) {
-        let is_abort =
-            |it: &&Record| matches!(it, Record::Verdict(it, _) if it.ruling == Ruling::Abort);
-        assert_eq!(records.iter().filter(is_abort).count(), 9, "seed {seed}");
+    let flood = Flood { doomed_every: 100, ..PLAIN };
+    for (seed, (records, _)) in on_each_seed(1..7, |it| simulate(flood.run(it))) {
+        assert_eq!(aborts(&records), 9, "seed {seed}");
     }
+}
+
+#[test]
+fn a_spell_with_two_coordinators_is_soon_over() {
+    let flood = Flood { count: 1500, crossed: 750, ..PLAIN };
+    let runs = on_each_seed(1..7, |it| simulate(flood.run(it)));
+    let runs = Vec::from_iter(runs.iter().map(|(_, (records, wait))| (aborts(records), *wait)));
+    assert!(runs.iter().all(|(_, wait)| *wait < MS * 4000), "{runs:?}");
+    assert!(runs.iter().filter(|(aborts, _)| *aborts > 100).count() >= 3, "few crossed: {runs:?}");
 }
