@@ -69,7 +69,8 @@ impl Keys {
     pub fn writes(&self, lot: &Lot) -> impl Iterator<Item = (u64, Write)> + use<> {
         let whole = lot.blocks.start * BLOCK..lot.blocks.end * BLOCK;
         let drawn = lot.key_seed.map(|seed| self.draw(seed)).unwrap_or_default();
-        whole.map(|number| (number, Write::Upsert)).chain(drawn)
+        let write = if lot.deletes { Write::Delete } else { Write::Upsert };
+        whole.map(move |number| (number, write)).chain(drawn)
     }
 
     /// The first key is never deleted, so that every commit has a row with its tag.

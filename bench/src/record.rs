@@ -27,6 +27,11 @@ pub enum Record {
     Struck(Struck),
     /// Versions of the hottest table with their tags, as the log had them before they expired.
     Logged(Vec<(u64, Option<Tag>)>),
+    /// How many rows of its own files a saved statement killed.
+    Undone {
+        tag: Tag,
+        rows: u64,
+    },
     /// The running total of a process's requests.
     Spent {
         process: String,
@@ -53,6 +58,8 @@ pub enum Kind {
     /// Upserts and deletes by key.
     Change,
     Merge,
+    /// A merge or a delete that stands alone.
+    Statement,
     NewProcess,
     /// One of the new processes that all start at one instant.
     Herd,
@@ -278,6 +285,11 @@ impl Records {
             }
             Record::Ended(ended) => {
                 self.attempts.entry(ended.tag).and_modify(|attempt| attempt.ended = Some(ended));
+            }
+            Record::Undone { tag, rows } => {
+                let lots =
+                    self.attempts.get_mut(&tag).into_iter().flat_map(|it| &mut it.began.lots);
+                lots.for_each(|lot| lot.undone = rows);
             }
             Record::Read(read) => self.reads.push(read),
             Record::Chore(chore) => self.chores.push(chore),

@@ -48,6 +48,12 @@ pub struct Lot {
     /// For changes by key, which have no blocks: the seed from which [`crate::keyed::Keys`] draws them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_seed: Option<u64>,
+    /// Whether it deletes its blocks, and writes nothing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub deletes: bool,
+    /// How many more rows a statement wrote and undid, which took ids all the same.
+    #[serde(skip)]
+    pub undone: u64,
 }
 
 impl Lot {
@@ -56,7 +62,7 @@ impl Lot {
     }
 
     pub fn whole(table: usize, blocks: Range<u64>) -> Self {
-        Self { table, blocks, rows: BLOCK, key_seed: None }
+        Self { table, blocks, rows: BLOCK, key_seed: None, deletes: false, undone: 0 }
     }
 
     /// More rows than a block's must fill whole blocks.

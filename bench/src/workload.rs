@@ -25,6 +25,7 @@ pub struct Workload {
     pub streams: Streams,
     pub changes: Changes,
     pub merges: Merges,
+    pub statements: Statements,
     pub upkeep: Upkeep,
     pub analysts: Analysts,
     pub newcomers: Newcomers,
@@ -106,6 +107,22 @@ pub struct Changes {
     pub hot_share: f64,
     pub rest_s: f64,
     pub scan_every_s: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Statements {
+    pub merges: Vec<u64>,
+    pub deletes: Vec<u64>,
+    pub rest_s: f64,
+    pub pause_s: f64,
+}
+
+impl Statements {
+    /// How many keys each has.
+    pub fn keys(&self) -> impl Iterator<Item = u64> {
+        self.merges.iter().chain(&self.deletes).copied()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -240,6 +257,12 @@ impl Workload {
                 && merges.least_keys <= merges.most_keys
                 && merges.most_keys <= merges.key_space,
             "merges need {BLOCK} <= least_keys <= most_keys <= key_space"
+        );
+        let fits =
+            |keys: u64| keys.is_multiple_of(BLOCK) && (1..=self.changes.rows).contains(&keys);
+        ensure!(
+            self.statements.keys().all(fits),
+            "statements need multiples of {BLOCK} of changes.rows"
         );
         let counts = [self.processes, analysts.processes, lake.days, self.history.per_segment];
         ensure!(!counts.contains(&0), "processes, lake.days and per_segment cannot be 0");

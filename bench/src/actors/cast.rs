@@ -16,6 +16,7 @@ pub enum Role {
     Analysts,
     Scanner,
     Merges,
+    Statements,
     Upkeep,
     Observer,
     NewWriter,
@@ -31,7 +32,7 @@ impl Role {
             Self::Writers => "writers",
             Self::Analysts => "analysts",
             Self::Scanner => "scanner",
-            Self::Merges => "merges",
+            Self::Merges | Self::Statements => "merges",
             Self::Upkeep => "upkeep",
             Self::Observer => "observer",
             Self::NewWriter | Self::NewReader | Self::Herd => "newcomers",
@@ -56,6 +57,7 @@ impl Part {
             Role::NewWriter => "new-writer",
             Role::NewReader => "new-reader",
             Role::Herd => "herd",
+            Role::Statements => "merges-alone",
             role => role.group(),
         };
         format!("{role}-{}", self.index)
@@ -85,6 +87,7 @@ pub fn cast(Plan { workload, seed, .. }: &Plan) -> Vec<Part> {
         (Role::Analysts, workload.analysts.processes.min(workload.analysts.people)),
         (Role::Scanner, workload.changes_by_key().into()),
         (Role::Merges, BATCH_PROCESSES.min(workload.merges.jobs)),
+        (Role::Statements, workload.statements.keys().next().is_some().into()),
         (Role::Upkeep, BATCH_PROCESSES.min(workload.upkeep.compactors).max(1)),
     ];
     let residents = residents

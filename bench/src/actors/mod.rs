@@ -7,6 +7,7 @@ mod merge;
 mod observer;
 mod relay;
 mod scanner;
+mod statements;
 mod stream;
 mod upkeep;
 
@@ -53,6 +54,7 @@ pub async fn act(folder: &Path, part: Part) -> Result<()> {
             Role::NewReader => analyst::newcomer(&process).await,
             Role::Scanner => scanner::scan_now_and_then(&process).await,
             Role::Merges => merge::merges(&process).await,
+            Role::Statements => statements::statements(&process).await,
             Role::Upkeep => upkeep::upkeep(&process).await,
             Role::Observer => observer::observe(&process).await,
         }

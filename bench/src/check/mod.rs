@@ -79,6 +79,9 @@ fn tag_of(view: &TableView, change: &Change) -> Result<Option<Tag>> {
     if change.operation.keeps_rows() || change.operation == Operation::Alter {
         return Ok(None);
     }
+    if let Some(token) = change.token.as_ref().filter(|_| change.operation == Operation::Delete) {
+        return Ok(Some(token.sequence));
+    }
     let column = view.definition().fields.iter().find(|field| field.name == "tag");
     let bounds = change.add.iter().map(|file| file.bounds.clone()).reduce(|a, b| a.union(&b));
     let tags = column.zip(bounds.as_ref()).and_then(|(column, bounds)| bounds.get(column.id));

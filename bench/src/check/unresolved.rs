@@ -20,7 +20,8 @@ pub fn digests(
     let lots = Vec::from_iter(commits.iter().map(|commit| commit.as_ref().map(|(_, lot)| lot)));
     let added = |lot: &Lot| match lot.key_seed {
         Some(_) => keys.writes(lot).filter(|(_, write)| *write == Write::Upsert).count() as u64,
-        None => (lot.blocks.end - lot.blocks.start) * BLOCK,
+        None if lot.deletes => 0,
+        None => (lot.blocks.end - lot.blocks.start) * BLOCK + lot.undone,
     };
     let ids = lots.iter().scan(0, |next, lot| {
         let after = *next + lot.map_or(0, added);

@@ -32,6 +32,7 @@ impl Figures {
         self.load(workload, records);
         self.add_surges(workload, records);
         self.long_jobs(records, verdict);
+        self.statements(workload, records);
         self.stalls(workload, records);
         self.add_costs(workload, records);
         self.gauges(workload, records);
@@ -55,6 +56,28 @@ impl Figures {
 
         let lags = Waits::of_seconds(ends.map(|(ended, _)| ended.lag));
         self.set("harness.lag_p99_ms", lags.quantile(0.99));
+    }
+
+    /// Each kind's time at rest, and its longest beside the streams, which must have outlasted it.
+    fn statements(&mut self, workload: &Workload, records: &Records) {
+        let all = Vec::from_iter(counted(records).filter(|it| it.began.kind == Kind::Statement));
+        let unsaved = all.iter().filter(|attempt| attempt.saved().is_none()).count();
+        self.set("statement.unsaved", (!all.is_empty()).then_some(unsaved as f64));
+        let mut at_rest = BTreeMap::new();
+        for attempt in all {
+            let (lot, took) = (&attempt.began.lots[0], whole_wait(attempt));
+            let kind = if lot.deletes { "delete" } else { "merge" };
+            let name = format!("statement.{kind}_{}", lot.blocks.clone().count() as u64 * lot.rows);
+            let Some(rest) = at_rest.get(&name) else {
+                self.set(format!("{name}.at_rest_s"), took);
+                at_rest.insert(name, took);
+                continue;
+            };
+            if attempt.ended.as_ref().is_none_or(|ended| ended.at <= workload.duration_s) {
+                self.raise("statement.under_load_over_rest".to_owned(), took / rest);
+                self.raise(format!("{name}.under_load_s"), took);
+            }
+        }
     }
 
     fn long_jobs(&mut self, records: &Records, verdict: &Verdict) {

@@ -34,6 +34,12 @@ pub enum Reason {
 }
 
 impl Reason {
+    /// Whether the two disagree on rows, so that going by newer ones may answer it.
+    pub fn is_over_rows(self) -> bool {
+        use Reason::{NewRows, ReadChanged, Replaced, SameKey, SameRow};
+        matches!(self, SameRow | SameKey | Replaced | ReadChanged | NewRows)
+    }
+
     /// Whether the write is refused for who sent it, so that redoing it cannot help.
     pub fn is_final(self) -> bool {
         matches!(self, Self::Epoch | Self::Sequence)

@@ -73,8 +73,8 @@ pub use ledgerline_cleanup::{
 };
 pub use ledgerline_commit::Sent;
 pub use ledgerline_data::{
-    Batches, Condition, Expression, Formula, Named, Plannable, Predicate, Shape, TableOptions,
-    make_statics, partition_text,
+    Batches, Condition, Expression, Formula, Keys, Named, Plannable, Predicate, Shape,
+    TableOptions, make_statics, partition_text,
 };
 pub use ledgerline_format::conflict::Reason;
 pub use ledgerline_format::{

@@ -11,6 +11,7 @@ use ledgerline_log::Target;
 
 use crate::check::Violation;
 use crate::rows::Row;
+use crate::statement::Statement;
 
 #[derive(Debug, Default)]
 pub struct History {
@@ -73,6 +74,8 @@ pub struct Intent {
     pub token: Option<Token>,
     /// The names of the files without rows that it adds.
     pub padding: Vec<String>,
+    /// Present if it must do just this to the version before its own.
+    pub statement: Option<Statement>,
 }
 
 /// One call of `commit`.

@@ -13,6 +13,7 @@ mod history;
 mod plan;
 mod rows;
 mod scenario;
+mod statement;
 mod world;
 
 use std::cell::RefCell;
@@ -24,7 +25,7 @@ use std::thread;
 pub use check::{Checker, Violation};
 pub use plan::{
     CARRYING, FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_CROWD_SEED,
-    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_WIDE_SEED,
+    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_STATEMENT_SEED, FIRST_WIDE_SEED,
 };
 use tokio::task::LocalSet;
 

@@ -14,6 +14,8 @@ use crate::dice::Dice;
 pub const FIRST_WIDE_SEED: u64 = 1 << 32;
 /// Seeds from here on add changes by key and their resolvers instead.
 pub const FIRST_KEYED_SEED: u64 = 1 << 33;
+/// The 2^32 seeds from here on are keyed ones that add statements, which are redone.
+pub const FIRST_STATEMENT_SEED: u64 = 1 << 36;
 /// Seeds from here on also add engines' commits, which reach two catalogs.
 pub const FIRST_ENGINE_SEED: u64 = 1 << 40;
 /// Seeds from here on are plain ones again, but in each the store tells some times too early.
@@ -95,6 +97,8 @@ pub struct Plan {
     pub resolvers: Vec<Via>,
     /// The ways of those whose writes are overtaken by a change by key and its resolve.
     pub stragglers: Vec<Via>,
+    /// These run statements that stand alone.
+    pub redoers: Vec<Via>,
     /// The way of one whose restores copy files.
     pub restorer: Option<Via>,
     /// Whether the bucket at last loses a segment far from any head, and then a verdict.
@@ -280,6 +284,7 @@ impl Plan {
             is_keyed,
             resolvers: Vec::new(),
             stragglers: Vec::new(),
+            redoers: Vec::new(),
             restorer: None,
             loses_more: aim.is_some(),
             definers: Vec::new(),
@@ -330,6 +335,11 @@ impl Plan {
         if age.is_none() && dice.chance(0.14) {
             plan.mergers.extend(ways(3));
             plan.outrun_mergers();
+        }
+        if seed >> 32 == FIRST_STATEMENT_SEED >> 32 {
+            plan.redoers = ways(dice.one_of([1, 2, 3]));
+            plan.work.extend([Work::Append, Work::Delete].repeat(dice.one_of([0, 2])));
+            (plan.tables, plan.think) = (plan.tables.min(2), plan.think.min(millis(400)));
         }
         match aim {
             Some(Aim::Overtaking) => {

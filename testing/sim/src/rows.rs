@@ -123,6 +123,11 @@ pub async fn content(world: &World, table: TableId, file: &DataFile) -> Result<B
     Ok(bytes)
 }
 
+/// The rows of a file, dead or not.
+pub async fn of_file(world: &World, table: TableId, live: &LiveFile) -> Result<Vec<(RowId, Row)>> {
+    Ok(decode(live, &content(world, table, &live.file).await?))
+}
+
 /// The files of a version that may hold some keys, and what is in them.
 #[derive(Debug)]
 pub struct Scan {

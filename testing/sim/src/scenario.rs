@@ -36,6 +36,7 @@ enum Job {
     Compact,
     Resolve,
     Straggle,
+    Redo,
     Restore,
     Define,
     Pad,
@@ -67,6 +68,7 @@ pub async fn play(world: &Arc<World>) {
         .chain(plan.compactors.iter().map(|&via| (Role::Writer(via), Job::Compact)))
         .chain(plan.resolvers.iter().map(|&via| (Role::Writer(via), Job::Resolve)))
         .chain(plan.stragglers.iter().map(|&via| (Role::Writer(via), Job::Straggle)))
+        .chain(plan.redoers.iter().map(|&via| (Role::Writer(via), Job::Redo)))
         .chain(plan.restorer.map(|via| (Role::Writer(via), Job::Restore)))
         .chain(plan.definers.iter().map(|&via| (Role::Writer(via), Job::Define)))
         .chain(plan.padder.map(|via| (Role::Writer(via), Job::Pad)))
@@ -193,6 +195,7 @@ async fn live(client: &Client, job: Job) {
         Job::Merge => client.keep_merging().await,
         Job::Compact => client.keep_compacting().await,
         Job::Resolve => client.keep_resolving().await,
+        Job::Redo => client.keep_redoing().await,
         Job::Straggle => client.keep_straggling().await,
         Job::Restore => client.keep_restoring().await,
         Job::Define => client.keep_defining().await,

@@ -39,6 +39,7 @@ impl Planned {
             replaces: None,
             token: None,
             padding: Vec::new(),
+            statement: None,
         };
         Self { intent, change: Change { operation, ..Change::default() } }
     }

@@ -15,6 +15,7 @@ mod padder;
 mod reader;
 mod restorer;
 mod snapshots;
+mod statement;
 mod stream;
 mod upkeep;
 mod writer;

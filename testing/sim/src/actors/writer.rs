@@ -1,6 +1,7 @@
 //! A writer: it chooses some work, commits it, and writes down how that ended.
 
 use futures::future::OptionFuture;
+use ledgerline_commit::{Edit, Saved};
 use ledgerline_format::{CommitId, CommitKind, Error, Floor, Mark, Result, codec, layout};
 use ledgerline_log::{Target, View};
 use tokio::time::sleep;
@@ -142,9 +143,19 @@ impl Client {
     }
 
     pub(super) async fn commit(&self, drafts: &[Planned]) -> Result<()> {
+        self.commit_finished(drafts, |_| {}).await.map(drop)
+    }
+
+    /// The same, once `finish` has had its way with each edit.
+    pub(super) async fn commit_finished(
+        &self,
+        drafts: &[Planned],
+        finish: impl Fn(&mut Edit),
+    ) -> Result<Saved> {
         let write = self.announce(drafts);
-        let result =
-            self.writer.commit(drafts.iter().map(|draft| draft.edit(write)).collect()).await;
+        let mut edits = Vec::from_iter(drafts.iter().map(|draft| draft.edit(write)));
+        edits.iter_mut().for_each(finish);
+        let result = self.writer.commit(edits).await;
         let reply = match &result {
             Ok(saved) => {
                 if !saved.replayed && self.world.dice.chance(0.03) {
@@ -161,7 +172,7 @@ impl Client {
             Err(error) => Reply::NotSaved(Some(error.clone())),
         };
         self.heard(write, reply);
-        result.map(drop)
+        result
     }
 
     /// Writes down what is about to be sent, and gives it a number.

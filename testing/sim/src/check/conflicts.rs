@@ -128,6 +128,10 @@ pub fn refusals(evidence: &Evidence) -> Finding {
             {
                 resolves(mine) && unseen.is_some_and(resolves)
             }
+            // It is refused by whatever may have changed its result, and then redone.
+            _ if mine.statement.is_some() && reason.is_over_rows() => {
+                unseen.is_some_and(|it| it.operation != Some(Operation::Compact))
+            }
             Reason::SameRow => unseen.is_some_and(|it| share(&mine.removed, &it.removed)),
             Reason::SameKey => unseen.is_some_and(|it| {
                 share(&mine.keys, &it.keys) || goes_by_bounds(mine, it) || goes_by_bounds(it, mine)

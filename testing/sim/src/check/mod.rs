@@ -9,6 +9,7 @@ mod order;
 mod past;
 mod reads;
 mod reservations;
+mod statements;
 mod truth;
 mod verdicts;
 mod writes;
@@ -127,6 +128,7 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::Exact, namespaces::read(&evidence)),
         (Checker::Conflicts, namespaces::swapped(&evidence)),
         (Checker::Conflicts, conflicts::commits(&evidence)),
+        (Checker::Conflicts, statements::at_their_own_versions(&evidence)),
         (Checker::Conflicts, conflicts::names(&evidence)),
         (Checker::AllOrNone, writes::all_or_none(&evidence)),
         (Checker::AllOrNone, reads::all_or_none(&evidence)),

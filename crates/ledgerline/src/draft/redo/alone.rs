@@ -12,7 +12,7 @@ use ledgerline_commit::{Edit, Redo, Saved};
 use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
 use ledgerline_format::{Attached, KeySet, Missed, Reach, feature};
 
-use super::{Revised, Trail, is_over_rows};
+use super::{Revised, Trail};
 use crate::draft::commit::{commit_as_they_are, results};
 use crate::draft::rows::{Editor, duplicate_key};
 use crate::draft::{CHUNK_BYTES, Draft};
@@ -30,7 +30,7 @@ pub async fn commit(
     let as_it_is = async |draft, sources: Vec<Draft>, why| {
         let drafts = [draft].into_iter().chain(sources).collect();
         commit_as_they_are(drafts).await.map_err(|error| match error {
-            Error::Conflict { reason, .. } if is_over_rows(reason) => error.not_redone(why),
+            Error::Conflict { reason, .. } if reason.is_over_rows() => error.not_redone(why),
             error => error,
         })
     };
@@ -84,7 +84,7 @@ impl Redo for Redoing {
     }
 
     fn can_answer(&self, table: &str, reason: Reason) -> bool {
-        table == self.table.name() && is_over_rows(reason)
+        table == self.table.name() && reason.is_over_rows()
     }
 
     fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {

@@ -17,7 +17,7 @@ use ledgerline_manifest::{attach_file, attach_more, detach_large_sets};
 
 use super::Draft;
 use crate::view::Overlay;
-use crate::{Commit, Plan, Reason, Result, TableView, Target, Version, invalid};
+use crate::{Commit, Plan, Result, TableView, Target, Version, invalid};
 
 /// More claims than this are uploaded once, ahead of the passes, and not with each try at a commit.
 const MANY_CLAIMS: usize = 256 << 10;
@@ -44,12 +44,6 @@ impl Trail {
     pub fn most_rows() -> u64 {
         Allowance::now().limit() / MEMORY_PER_ROW
     }
-}
-
-/// Whether a conflict is over rows, and so may be answered by going by newer ones.
-fn is_over_rows(reason: Reason) -> bool {
-    use Reason::{NewRows, ReadChanged, Replaced, SameKey, SameRow};
-    matches!(reason, SameRow | SameKey | Replaced | ReadChanged | NewRows)
 }
 
 /// A draft, and what has been taken back and added since it read its table.

@@ -7,7 +7,7 @@ use futures::future::{BoxFuture, try_join_all};
 use ledgerline_commit::{Redo, Saved};
 use ledgerline_format::{Cause, Change, Filter, IdSet, conflict};
 
-use super::{Revised, Trail, is_over_rows};
+use super::{Revised, Trail};
 use crate::draft::Draft;
 use crate::draft::commit::results;
 use crate::view::Overlay;
@@ -138,7 +138,7 @@ impl Redo for Yielding {
     }
 
     fn can_answer(&self, table: &str, reason: Reason) -> bool {
-        is_over_rows(reason) && self.tables.iter().any(|it| it.revised.draft.table.name() == table)
+        reason.is_over_rows() && self.tables.iter().any(|it| it.revised.draft.table.name() == table)
     }
 
     fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
