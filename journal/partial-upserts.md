@@ -53,6 +53,5 @@ A transaction keeps its writes as they were given and makes them all again, so e
 ## What is left
 
 - A field never returns to the list, and one is not on it if 0.1.0 has written a checkpoint since the field was added. Upserts that leave out such a field read, though it may be empty.
-- An upsert that reads can be starved by a stream of whole rows on the same keys, and then fails with `UnavailableError`. The guard refuses it for any change of its keys.
-  It could pass over changes that left the kept fields alone, if records said what they had copied.
+- An upsert that reads is refused by any whole row or delete of one of its keys, and then copies all its values again. [It passes over upserts that kept the same columns, and takes the lock if it keeps losing](redone-statements.md#upserts-that-keep-values).
 - Each 64 MiB of input looks for its old rows apart. With scattered keys and no key index, that is a scan of the table each time.

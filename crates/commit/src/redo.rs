@@ -15,7 +15,7 @@ use ledgerline_format::{
     Attached, Change, Commit, Error, Filter, Guard, LOCK_LEASE, Locking, NotRedone, Reach, Result,
     RowId, TableId, Version,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Edit, Saved, Writer, explain};
 
@@ -110,10 +110,10 @@ impl Writer {
             } else if round == MOST_ROUNDS {
                 return Err(error.not_redone(NotRedone::Overtaken));
             }
-            let (mut before, mut weight) = (u64::MAX, write.pass().await?);
+            let (mut before, mut weight) = (u64::MAX, pass(write).await?);
             let is_quiet = round == 0 && weight <= QUIET;
             while weight > SHORT && weight < before / 4 * 3 {
-                (before, weight) = (weight, write.pass().await?);
+                (before, weight) = (weight, pass(write).await?);
             }
             let result = match is_quiet {
                 true => write.commit(None).await,
@@ -144,8 +144,11 @@ impl Writer {
                 std::future::pending().await
             };
             let last_pass = async {
-                write.pass().await?;
-                write.commit(Some(id)).await
+                let began = Instant::now();
+                pass(write).await?;
+                let result = write.commit(Some(id)).await;
+                tracing::debug!(held = ?began.elapsed(), is_saved = result.is_ok(), "had the lock");
+                result
             };
             tokio::select! {
                 biased;
@@ -195,4 +198,10 @@ impl Writer {
             .await?;
         Ok(backlog)
     }
+}
+
+async fn pass(write: &mut dyn Redo) -> Result<u64> {
+    let (began, weight) = (Instant::now(), write.pass().await?);
+    tracing::debug!(weight, took = ?began.elapsed(), "made a pass");
+    Ok(weight)
 }
