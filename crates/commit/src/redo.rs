@@ -23,8 +23,8 @@ use crate::{Edit, Saved, Writer, explain};
 const MOST_ROUNDS: usize = 8;
 /// After a first pass that weighs no more than this, a commit has a good chance with no lock.
 const QUIET: u64 = 2;
-/// A pass that weighs this much takes little more than its round trips.
-const SHORT: u64 = 64;
+/// After a pass that weighs no more than this, the next takes little more than its round trips.
+const SHORT: u64 = 256;
 /// A commit weighs 1, and so do this many new rows.
 const ROWS_PER_WEIGHT: u64 = 4096;
 /// A pass holds its commits in memory, and leaves any more than this to the next.
