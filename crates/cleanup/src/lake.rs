@@ -1,6 +1,6 @@
 //! Cleaning a whole lake, and the lake log itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +8,8 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
-    Action, Checkpoint, Error, Fence, LogId, NamedPin, Record, Result, Ruling, Swept, TableId,
-    Time, Undecided, layout,
+    Action, Checkpoint, Error, Fence, LogId, NamedPin, Record, Result, Ruling, State, Swept,
+    TableId, Time, Undecided, layout,
 };
 use ledgerline_log::{Head, Log};
 
@@ -159,19 +159,25 @@ impl Sweep<'_> {
     /// A part whose verdict is trimmed counts as aborted, unless its table has noted otherwise (R7).
     async fn have_verdicts_noted(&self, head: &Head, retained: &Retained) -> Result<()> {
         let through = retained.checkpoint.position;
-        let mut tables = BTreeSet::new();
+        let mut tables = BTreeMap::new();
         let mut replay = self.log.replay(head, head.floors.checkpoint());
         while replay.state().position < through {
             let run = replay.next().await?.ok_or_else(outrun)?;
             for record in run.segments.iter().flat_map(|segment| &segment.records) {
                 match record {
                     Record::Verdict(verdict, of) if verdict.ruling != Ruling::Abort => {
-                        tables.extend(of.iter().copied());
+                        tables.extend(of.iter().map(|table| (*table, verdict.position)));
                     }
                     _ => {}
                 }
             }
         }
+        // A head that has noted a table's last verdict, or a later one, has all the parts of those.
+        tables.retain(|table, last| {
+            let has_noted =
+                |State { table, queue, .. }: &State| table.mark.lake >= *last && queue.is_empty();
+            !self.logs.log(*table).cached().is_some_and(|head| has_noted(&head.state))
+        });
         let note = async |table: TableId| match self
             .note_verdicts(&self.logs.log(table), |part| part.since < through)
             .await
@@ -183,7 +189,7 @@ impl Sweep<'_> {
             Ok(_) | Err(Error::NotFound(_)) => Ok(()),
             Err(error) => Err(error),
         };
-        let notes = Vec::from_iter(tables.into_iter().filter(|_| !self.options.dry_run).map(note));
+        let notes = Vec::from_iter(tables.into_keys().filter(|_| !self.options.dry_run).map(note));
         stream::iter(notes).buffered(TABLES_AT_ONCE).try_collect().await
     }
 

@@ -63,6 +63,9 @@ impl Sweep<'_> {
         if !self.options.dry_run {
             // It tells of the floor, and erases the summary, which would keep its commits for ever.
             self.log.write_hint(head).await?;
+            if head.state.shares_objects() {
+                self.objects.delete(&[layout::second_hint(log)]).await?;
+            }
         }
         let fate = |found: &Listed| match segment_at(log, &found.key) {
             Some(position) => trimmed(position, head.state.keeps(position)),

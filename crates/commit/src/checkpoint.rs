@@ -13,7 +13,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Base, Head, Log};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Writer;
 
@@ -110,6 +110,13 @@ impl Writer {
         let (writer, head) = (self.clone(), head.clone());
         let task = self.spawn(async move {
             let _ = timeout_at(due, writer.closing()).await;
+            if head.state.shares_objects() && writer.objects().bucket().is_remote() {
+                // Not even a process that is closing waits for it, and a failure costs only time.
+                let log = log.clone();
+                tokio::spawn(
+                    async move { timeout(HINT_WAITED_FOR, log.write_second_hint()).await },
+                );
+            }
             tokio::select! {
                 biased;
                 () = writer.closing().then(|()| sleep(HINT_WAITED_FOR)) => {}

@@ -117,6 +117,11 @@ pub fn hint(log: LogId) -> String {
     format!("{}/hint", home(log))
 }
 
+/// A very busy log's second hint, which is written between two of the first.
+pub fn second_hint(log: LogId) -> String {
+    format!("{}/hint2", home(log))
+}
+
 /// The [bookmark](crate::Bookmark) of a log's last segment.
 pub fn bookmark(log: LogId) -> String {
     format!("{}/end", home(log))

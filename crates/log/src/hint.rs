@@ -7,6 +7,9 @@
 //!
 //! A summary is made from a confirmed head, so it is true of its position however old it is. A reader
 //! goes on from it as from a root, and confirms the result by a floor.
+//!
+//! A key is overwritten once a second at most, and the busiest logs gain 40 positions in that time. So
+//! those have a second hint half-way, which a reader fetches only if the first is that old.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,13 +23,17 @@ use ledgerline_format::{
 use ledgerline_manifest::CommitColumns;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{Base, Head, Log};
 
 const MOST_BYTES: usize = 2 << 20;
 /// Some stores take one write of a key a second, and others keep every version of it.
 const APART: Duration = Duration::from_secs(1);
+/// A busy log gets a new summary within this time.
+pub(crate) const SUMMARY_LIFE: Duration = Duration::from_millis(1500);
+/// The second hint is worth its requests if it is so many positions ahead.
+const WORTH_A_SECOND: u64 = 10;
 
 /// A process's writes of one log's hint.
 #[derive(Debug, Default)]
@@ -79,6 +86,19 @@ impl Log {
         self.objects.put(&layout::hint(self.id), hint, Hedging::Idle).await
     }
 
+    /// Call it as [`Self::write_hint`] begins. Writes the second hint in its time, if it is needed.
+    pub async fn write_second_hint(&self) -> Result<()> {
+        // Release 0.1.0 would not erase it, but cleans no table that carries files.
+        let Some(before) = self.cached().filter(|it| it.state.shares_objects()) else {
+            return Ok(());
+        };
+        sleep(APART / 2).await;
+        let is_ahead = |it: &Arc<Head>| it.state.position >= before.state.position + WORTH_A_SECOND;
+        let Some(head) = self.cached().filter(is_ahead) else { return Ok(()) };
+        let Some(hint) = self.hint_of(&head, true).await? else { return Ok(()) };
+        self.objects.put(&layout::second_hint(self.id), hint, Hedging::Idle).await
+    }
+
     /// The hint for a confirmed head, encoded, with a summary if that is wanted and can be made.
     /// None before the first checkpoint.
     pub async fn hint_of(&self, head: &Head, with_summary: bool) -> Result<Option<Bytes>> {
@@ -128,7 +148,21 @@ impl Log {
 
     /// The hint, and the abridged head that its summary holds. What is damaged counts as absent.
     pub(crate) async fn hint_and_summary(&self) -> Result<(Option<Hint>, Option<Head>)> {
-        let found = self.objects.get(&layout::hint(self.id), None, Hedging::Prompt).await?;
+        let first = self.hint_at(&layout::hint(self.id)).await?;
+        let (Some(hint), Some(summary)) = &first else { return Ok(first) };
+        let (state, age) = (&summary.state, self.objects.now().since(summary.state.time));
+        let is_outrun = (APART / 2..SUMMARY_LIFE).contains(&age)
+            && Duration::from_micros(hint.pace.saturating_mul(WORTH_A_SECOND)) <= APART / 2;
+        if !is_outrun || !state.shares_objects() {
+            return Ok(first);
+        }
+        let second = self.hint_at(&layout::second_hint(self.id)).await?;
+        let is_later = |it: &Head| it.state.position > state.position && it.state.time > state.time;
+        Ok(if second.1.as_ref().is_some_and(is_later) { second } else { first })
+    }
+
+    async fn hint_at(&self, key: &str) -> Result<(Option<Hint>, Option<Head>)> {
+        let found = self.objects.get(key, None, Hedging::Prompt).await?;
         let frames = found.as_ref().and_then(|found| found.bytes.split_at_checked(Hint::BYTES));
         let (hint, summary) = frames.unwrap_or_default();
         Ok((codec::decode(hint).ok(), codec::decode(summary).ok().and_then(|it| self.head_of(it))))

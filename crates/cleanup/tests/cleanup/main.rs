@@ -12,3 +12,4 @@ mod repair;
 mod stale;
 mod vacuum;
 mod verify;
+mod window;

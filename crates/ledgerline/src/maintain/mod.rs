@@ -21,9 +21,11 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::schedule::Pace;
 use self::table::{Places, TableState, maintain_log};
 use crate::{CompactReport, Error, Lake, Result, TableId, VacuumOptions, VacuumReport};
 
+const IDLE_REQUESTS_A_SECOND: f64 = 100.0;
 const VISITS_AT_ONCE: usize = 64;
 /// Enough for the index of a billion keys.
 const INDEX_BYTES_ON_DISK: u64 = 32 << 30;
@@ -74,6 +76,7 @@ pub struct Maintainer(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     lake: Lake,
+    idle_rate: f64,
     report: Mutex<MaintainReport>,
     last_contact: Mutex<Option<Instant>>,
     visits: Semaphore,
@@ -83,8 +86,15 @@ struct Shared {
 impl Lake {
     /// Makes no request.
     pub fn maintainer(&self) -> Maintainer {
+        self.maintainer_at(IDLE_REQUESTS_A_SECOND)
+    }
+
+    /// One that spends fewer than so many requests a second on idle tables, and not 100. With a higher
+    /// rate, in a lake of over 12,000 tables, it notices sooner that an idle table is written again.
+    pub fn maintainer_at(&self, idle_rate: f64) -> Maintainer {
         Maintainer(Arc::new(Shared {
             lake: self.clone(),
+            idle_rate,
             report: Mutex::default(),
             last_contact: Mutex::default(),
             visits: Semaphore::new(VISITS_AT_ONCE),
@@ -186,7 +196,7 @@ impl Maintainer {
             // Boxed, so that the task of an idle table is small.
             let _ = Box::pin(self.visit(&mut state)).await;
             drop(place);
-            let pause = state.pause();
+            let pause = state.pause(self.pace());
             backoff = pause.map_or(AFTER_MANY_FAILURES.min(backoff * 2), |_| AFTER_FAILURE / 2);
             if self.rest(pause.unwrap_or(backoff), &mut stopped).await {
                 return;
@@ -206,6 +216,10 @@ impl Maintainer {
         }
     }
 
+    fn pace(&self) -> Pace {
+        Pace::new(self.report().tables, self.0.idle_rate)
+    }
+
     /// Says whether it was told to stop.
     async fn rest(&self, about: Duration, stopped: &mut watch::Receiver<bool>) -> bool {
         let span = self.0.lake.logs().objects().env().jitter(about);
@@ -214,7 +228,7 @@ impl Maintainer {
 
     async fn visit(&self, state: &mut TableState) -> Result<()> {
         let mut done = MaintainReport::default();
-        let result = match state.visit(&self.0.compactions, &mut done).await {
+        let result = match state.visit(&self.0.compactions, self.pace(), &mut done).await {
             // It was dropped, which makes it the lake's to clean.
             Err(Error::NotFound(_)) => Ok(()),
             result => result,
@@ -238,7 +252,7 @@ impl Maintainer {
     async fn maintain_lake(&self) -> Result<()> {
         let (writer, mut done) = (self.0.lake.writer(), MaintainReport::default());
         let log = writer.logs().lake();
-        maintain_log(writer, &log, &*log.refresh().await?, &mut done).await?;
+        maintain_log(writer, &log, &*log.refresh().await?, Pace::default(), &mut done).await?;
         done.vacuum = vacuum_lake_log(writer, VacuumOptions::default()).await?;
         *self.0.report.lock() += done;
         Ok(())

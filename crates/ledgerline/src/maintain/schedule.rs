@@ -20,7 +20,7 @@ const LONGEST_PAUSE: Duration = Duration::from_mins(30);
 const OVERDUE_POSITIONS: u64 = 96;
 /// A log this quiet is checkpointed early, so that it opens with fewer requests.
 const QUIET: Duration = Duration::from_secs(60);
-const QUIET_POSITIONS: u64 = 12;
+const QUIET_POSITIONS: u64 = 6;
 /// A log that has been still for this long gets an empty record, so that readers who may not write
 /// can read it at an earlier time (R14).
 const LONGEST_OPEN: Duration = Duration::from_hours(12);
@@ -29,12 +29,50 @@ const MOST_BETWEEN_VACUUMS: Duration = Duration::from_hours(7 * 24);
 /// Erased values leave the bucket within this time after their retention, given a vacuum a day.
 const ERASURE: Duration = Duration::from_hours(4 * 24);
 const MOST_BETWEEN_ERASING_VACUUMS: Duration = Duration::from_hours(24);
+/// A table with no commit for this long, and so few since its files were last rewritten, is in no hurry.
+const DORMANT: Duration = Duration::from_hours(1);
+const FEW_COMMITS: u64 = 8;
 
-/// How long to leave a table alone: half as long as it has been without a commit, up to five
-/// minutes. After some days without one that grows again, slowly.
-pub fn pause(last_commit: Time, now: Time) -> Duration {
-    let idle = now.since(last_commit);
-    (idle / 2).clamp(SHORTEST_PAUSE, IDLE_PAUSE).max(LONGEST_PAUSE.min(idle / 1000))
+/// How thinly a maintainer must spread its attention over idle tables, to keep to its rate of requests.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pace {
+    /// How long it takes to make one request for each table.
+    round: Duration,
+}
+
+impl Pace {
+    pub fn new(tables: u64, requests_a_second: f64) -> Self {
+        let round = Duration::try_from_secs_f64(tables as f64 / requests_a_second);
+        Self { round: round.unwrap_or(Duration::MAX).min(MOST_BETWEEN_VACUUMS) }
+    }
+
+    /// How long to leave a table alone: half as long as it has been without a commit, up to five
+    /// minutes. After some days without one that grows again, slowly. Looks take 40% of the rate.
+    pub fn pause(self, last_commit: Time, now: Time) -> Duration {
+        let (idle, longest) = (now.since(last_commit), IDLE_PAUSE.max(self.round * 5 / 2));
+        (idle / 2).clamp(SHORTEST_PAUSE, longest).max(LONGEST_PAUSE.min(idle / 1000))
+    }
+
+    /// When a log that stays as it is gets an empty record. That takes a tenth of the rate.
+    pub fn close_at(self, state: &State) -> Time {
+        state.time + LONGEST_OPEN.max(self.round * 500)
+    }
+
+    /// For a maintainer that has just started: over what span to spread the chores of tables like this
+    /// one, which take a third of the rate. None if they must not wait.
+    pub fn leisure(self, head: &Head, definition: &Definition, now: Time) -> Option<Duration> {
+        let State { table, fenced_at, queue, .. } = &head.state;
+        let is_small =
+            !may_erase(&head.state) && table.mark.version - table.last_rewrite < FEW_COMMITS;
+        let is_tended = *fenced_at > table.mark.time && vacuum_at(head, definition) > now;
+        let is_dormant = now.since(table.mark.time) >= DORMANT && queue.is_empty();
+        (is_dormant && (is_small || is_tended)).then(|| MOST_BETWEEN_VACUUMS.min(self.round * 600))
+    }
+}
+
+/// Whether any value has ever been taken out of a table, with its row or with its column.
+fn may_erase(state: &State) -> bool {
+    state.table.last_row_change > 0 || state.table.defined_at > 0
 }
 
 /// Whether to make sure that a log has not grown and been trimmed. That is rare for an idle table,
@@ -44,22 +82,18 @@ pub fn needs_floors(last_commit: Time, floors_read: Time, now: Time) -> bool {
 }
 
 /// When a table whose chores were all done at `now` will have more, unless its log grows first.
-pub fn chores_at(head: &Head, definition: &Definition, now: Time) -> Time {
+pub fn chores_at(head: &Head, definition: &Definition, pace: Pace, now: Time) -> Time {
     let State { table, queue, .. } = &head.state;
     let ripening = [RIPE_AGE, QUIET].map(|wait| table.mark.time + wait);
     let lapses = table.reserved.in_force(now).map(|(_, until)| *until);
     let stuck = queue.front().map(|_| now);
     let waits = ripening
         .into_iter()
-        .chain([close_at(&head.state)])
+        .chain([pace.close_at(&head.state)])
         .filter(|time| *time > now)
         .chain(lapses)
         .chain(stuck);
     waits.fold(vacuum_at(head, definition), Time::min)
-}
-
-pub fn close_at(state: &State) -> Time {
-    state.time + LONGEST_OPEN
 }
 
 pub fn needs_checkpoint(head: &Head, now: Time) -> bool {
@@ -91,7 +125,7 @@ pub fn vacuum_at(head: &Head, definition: &Definition) -> Time {
     let expiries = marks.filter(|mark| mark.version > fence.oldest).map(|m| m.time + *retention);
     let lapses = table.pins.values().map(|pin| pin.expires);
     let reasons = expiries.chain(lapses).chain(has_garbage.then_some(last));
-    let is_erasing = last < table.mark.time + *retention + ERASURE;
+    let is_erasing = may_erase(&head.state) && last < table.mark.time + *retention + ERASURE;
     let longest = if is_erasing { MOST_BETWEEN_ERASING_VACUUMS } else { MOST_BETWEEN_VACUUMS };
     reasons.fold(last + longest, Time::min).max(last + rest)
 }

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use ledgerline_bucket::Hedging;
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::Writer;
 use ledgerline_format::{Action, LogId, Position};
-use ledgerline_log::{Floors, Head, Log};
+use ledgerline_log::{Floors, Head, Log, Need};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use super::index::Indexer;
+use super::schedule::Pace;
 use super::{MaintainReport, schedule};
 use crate::compact::is_auto_compacted;
 use crate::{
@@ -50,6 +51,26 @@ struct Seen {
 }
 
 impl Seen {
+    /// A first look at a table, if that shows that its chores can wait.
+    async fn if_at_leisure(log: &Log, pace: Pace, objects: &Objects) -> Result<Option<Self>> {
+        // An old one will do, since the next look shows whether the log has grown.
+        let head = match log.cached() {
+            Some(head) => head,
+            None => log.head(Need::Summary).await?,
+        };
+        let now = objects.now();
+        let (table, share) =
+            (&head.state.table, f64::from(objects.env().random() as u32) / 2f64.powi(32));
+        let leisure = table.definition.as_ref().and_then(|it| pace.leisure(&head, it, now));
+        Ok(leisure.map(|span| Self {
+            position: head.state.position,
+            floors: head.floors,
+            floors_read: now,
+            last_commit: table.mark.time,
+            chores_at: now + span.mul_f64(share),
+        }))
+    }
+
     /// The next position is also empty if it has been written and then trimmed.
     async fn if_unchanged(self, log: &Log, now: Time) -> Result<Option<Self>> {
         let next = self.position + 1;
@@ -71,6 +92,8 @@ pub struct TableState {
     indexer: Indexer,
     /// Does every chore, due or not.
     is_thorough: bool,
+    /// Whether it has yet to be looked at, by a maintainer that can come back.
+    is_new: bool,
     seen: Option<Seen>,
     /// While a folder's clock is in doubt a vacuum stays due, and must not run at every visit.
     rests_until: Time,
@@ -81,16 +104,17 @@ impl TableState {
         let options =
             if is_thorough { CompactOptions::default() } else { CompactOptions::background() };
         let (compactor, indexer) = (table.automatic_compactor(options), Indexer::default());
-        Self { table, compactor, indexer, is_thorough, rests_until: Time::default(), seen: None }
+        let (is_new, rests_until) = (!is_thorough, Time::default());
+        Self { table, compactor, indexer, is_thorough, is_new, rests_until, seen: None }
     }
 
     /// How long until the next visit. None after one that failed.
-    pub fn pause(&self) -> Option<Duration> {
+    pub fn pause(&self, pace: Pace) -> Option<Duration> {
         let (seen, now) = (self.seen?, self.table.lake.logs().objects().now());
         if self.indexer.is_pressed() {
             return Some(schedule::PRESSED_PAUSE);
         }
-        let usual = schedule::pause(seen.last_commit, now);
+        let usual = pace.pause(seen.last_commit, now);
         Some(usual.min(seen.chores_at.since(now).max(schedule::SHORTEST_PAUSE)))
     }
 
@@ -98,6 +122,7 @@ impl TableState {
     pub fn visit<'a>(
         &'a mut self,
         places: &'a Places,
+        pace: Pace,
         report: &'a mut MaintainReport,
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
@@ -111,8 +136,14 @@ impl TableState {
                 }
             }
             report.visits += 1;
+            if std::mem::take(&mut self.is_new) {
+                self.seen = Seen::if_at_leisure(&log, pace, logs.objects()).await?;
+                if self.seen.is_some() {
+                    return Ok(());
+                }
+            }
             let head = log.refresh().await?;
-            maintain_log(self.table.lake.writer(), &log, &head, report).await?;
+            maintain_log(self.table.lake.writer(), &log, &head, pace, report).await?;
             let Some(definition) = head.state.table.definition.clone() else { return Ok(()) };
             if head.state.table.dropped {
                 return Err(Error::NotFound(format!(
@@ -147,7 +178,7 @@ impl TableState {
                 chores_at: if has_more {
                     now
                 } else {
-                    schedule::chores_at(&head, &definition, now).max(self.rests_until)
+                    schedule::chores_at(&head, &definition, pace, now).max(self.rests_until)
                 },
             });
             Ok(())
@@ -247,12 +278,13 @@ pub fn maintain_log<'a>(
     writer: &'a Writer,
     log: &'a Log,
     head: &'a Head,
+    pace: Pace,
     report: &'a mut MaintainReport,
 ) -> BoxFuture<'a, Result<()>> {
     Box::pin(async move {
         let now = writer.objects().now();
         let is_stuck = log.id() != LogId::Lake && schedule::is_stuck(&head.state, now);
-        let is_still = head.state.position > 0 && now >= schedule::close_at(&head.state);
+        let is_still = head.state.position > 0 && now >= pace.close_at(&head.state);
         // A clock that has leapt would date the log that far ahead for good.
         if is_stuck || is_still && writer.objects().look_for_leap(true).await?.is_zero() {
             // Its committer gets the verdicts that this record waits behind.

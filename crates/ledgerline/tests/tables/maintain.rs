@@ -1,5 +1,7 @@
 //! A lake that is left to its maintainers.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline::{Error, Isolation, MaintainReport};
@@ -83,6 +85,47 @@ async fn idle_tables(days: u64, unit: Duration) {
         tables[7].append(rows(&[(id, id)])).await.unwrap();
     }
     assert_eq!(running.await.unwrap().compaction.files_removed, 19);
+}
+
+/// Twenty tables at a 5,000th of the usual rate stand for 100,000 at that rate.
+#[tokio::test(start_paused = true)]
+async fn a_large_idle_lake_costs_ten_requests_a_table_to_start_and_then_under_a_hundred_a_second() {
+    const TABLES: u64 = 20;
+    let world = World::new(2);
+    for number in 0..TABLES {
+        world.table(&format!("t{number}"), &[&[(1, 1)]]).await.lake().close().await;
+    }
+    sleep(Duration::from_hours(24)).await;
+    let requests = Arc::new(AtomicU64::new(0));
+    let counted = requests.clone();
+    world.bucket.script(move |_, key| {
+        counted.fetch_add(key.starts_with("tables/").into(), Relaxed);
+        None
+    });
+    let scale = 100_000.0 / TABLES as f64;
+    let lake = Lake::new(world.bucket.clone(), world.env.clone(), Options::default());
+    let maintainer = lake.maintainer_at(100.0 / scale);
+    let running = tokio::spawn(async move { maintainer.run(std::future::pending()).await });
+    sleep(10 * MINUTE).await;
+    let start = requests.swap(0, Relaxed);
+    assert!(start <= 10 * TABLES, "{start} requests");
+
+    // Each table is first cleaned within a week, and then every week.
+    for week in 0..2 {
+        let span = Duration::from_hours(7 * 24);
+        sleep(span).await;
+        let rate = requests.swap(0, Relaxed) as f64 * scale / span.as_secs_f64();
+        assert!(rate < 100.0, "{rate} requests a second in week {week}");
+    }
+    running.abort();
+    for table in lake.tables().await.unwrap() {
+        let head = lake.logs().log(table.id()).refresh().await.unwrap();
+        assert!(
+            head.state.fenced_at > head.state.table.mark.time,
+            "{} was not cleaned",
+            table.name()
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -25,7 +25,9 @@ pub fn long_away(objects: &Objects) -> Duration {
 impl Log {
     /// The last position that the hint, or a segment near `head`, shows to have been written.
     pub async fn last_written(&self, head: &Head) -> Result<Position> {
-        let beyond = self.last_beyond(head.state.position, NEAR);
+        let is_covered = self.guard.lock().covered() >= head.state.position;
+        let beyond =
+            self.last_beyond(head.state.position, if is_covered { NARROW_LOOK } else { NEAR });
         let ((hint, summary), later) = futures::try_join!(self.hint_and_summary(), beyond)?;
         let hinted = hint.map(|hint| hint.checkpoint.position.saturating_add(1));
         let summarised = summary.map(|summary| summary.state.position);

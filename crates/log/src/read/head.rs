@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::floors::{Floors, Restarts};
 use crate::Log;
+use crate::hint::SUMMARY_LIFE;
 
 /// The most positions probed at once.
 const WIDEST: u64 = 64;
@@ -23,10 +24,10 @@ const WIDEST: u64 = 64;
 pub(crate) const NEAR: u64 = 44;
 /// So many of a log's first positions are fetched beside its hint, in case it is short and has none.
 const FIRST: u64 = 4;
-/// A busy log gets a new summary within this time.
-const SUMMARY_LIFE: Duration = Duration::from_millis(1500);
 /// A log that is slower than this has few positions past its bookmark.
 const BRISK: Duration = Duration::from_secs(1);
+/// The guess at how far a busy log has got is seldom wrong by more than this.
+const MISSED: u64 = 5;
 /// A log with a segment this young may well have another by now.
 const LIVELY: Duration = Duration::from_millis(250);
 /// After so many positions with no end, the hint was wrong, or the log is outrunning its reader.
@@ -268,7 +269,9 @@ impl Log {
 
     async fn open_above(&self, mut floors: Floors, need: Need) -> Result<Head> {
         // Most logs are short and have no hint. But most reads are of the busy ones.
-        let first = if need != Need::Summary && floors.last.is_none() { FIRST } else { 0 };
+        let is_long =
+            floors.last.is_some() || self.last_seen().is_some_and(|it| it.state.position >= FIRST);
+        let first = if need == Need::Summary || is_long { 0 } else { FIRST };
         let hint = async {
             match need {
                 Need::Summary => self.hint_and_summary().await,
@@ -279,11 +282,21 @@ impl Log {
         let ((hint, summary), bookmark) = (hint?, bookmark?);
         let hint = hint.filter(|hint| !floors.cover(hint.checkpoint.position));
         floors.note_reported(hint.map_or(0, |hint| hint.floors));
-        let head = match summary.filter(|summary| !floors.cover(summary.state.position)) {
+        // A whole head can be kept and committed on, and on a quiet log may cost little more.
+        let is_useful = |Head { state, .. }: &Head| {
+            let lag = state.position.saturating_sub(hint.map_or(0, |it| it.checkpoint.position));
+            !floors.cover(state.position)
+                && (lag > MISSED || self.objects.now().since(state.time) < STALE)
+        };
+        let head = match summary.filter(is_useful) {
             Some(summary) => {
                 let width = self.width_after_summary(&summary, hint);
                 let width = width.max(width_to(summary.state.position, bookmark));
-                self.walk(Head { floors, ..summary }, width).await?
+                let probed = self.probe(summary.state.position + 1, width).await?;
+                match self.extend(Head { floors, ..summary }, probed)? {
+                    (head, true) => head,
+                    (head, false) => self.walk(head, MISSED).await?,
+                }
             }
             None => self.open_whole(floors, hint, bookmark, first).await?,
         };

@@ -14,6 +14,7 @@ mod order;
 mod outcomes;
 mod overload;
 mod past;
+mod receipts;
 mod refusals;
 mod refused_posts;
 mod relays;
@@ -27,4 +28,8 @@ fn meets_its_limit_on_every_seed(scenario: impl AsyncFn(u64) -> Result<(), Strin
     let missed =
         Vec::from_iter(runs.into_iter().filter_map(|(seed, run)| Some((seed, run.err()?))));
     assert!(missed.is_empty(), "{} seeds missed the limit: {missed:?}", missed.len());
+}
+
+fn at_most(limit: u64, count: u64, what: &str) -> Result<(), String> {
+    if count <= limit { Ok(()) } else { Err(format!("{count} {what}")) }
 }

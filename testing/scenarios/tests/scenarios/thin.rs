@@ -14,11 +14,7 @@ use ledgerline_log::Target;
 use ledgerline_relay::Via;
 use tokio::time::{sleep, timeout};
 
-use crate::meets_its_limit_on_every_seed;
-
-fn at_most(limit: u64, count: u64, what: &str) -> Result<(), String> {
-    if count <= limit { Ok(()) } else { Err(format!("{count} {what}")) }
-}
+use crate::{at_most, meets_its_limit_on_every_seed};
 
 #[test]
 fn a_lookup_of_a_quiet_table_costs_its_relay_four_gets() {
