@@ -144,6 +144,19 @@ async fn so_is_one_that_many_handles_fill_with_a_request_at_a_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_store_that_throttles_a_few_requests_at_any_load_keeps_its_rate() {
+    for seed in SEEDS {
+        let world = World::new(seed, Profile::S3);
+        let (objects, env) = (world.handle(), world.env.clone());
+        world.rule(move |_, _, _| env.random().is_multiple_of(10).then_some(Fault::Throttled));
+        world.offer(1000, 8, |n| get(&objects, n.to_string(), Hedging::Normal)).await;
+        let (came, passed) = world.came_and_passed(2..8);
+        println!("{came} sent and {passed} answered");
+        assert!(passed >= 950, "{seed}: {passed} passed");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_crowd_of_reads_is_not_sent_again_and_again_to_a_store_that_takes_few() {
     for seed in SEEDS {
         let world = World::new(seed, Profile::S3);
