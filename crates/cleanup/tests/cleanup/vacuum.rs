@@ -484,3 +484,27 @@ async fn files_among_the_lakes_own_objects_stay_as_they_are() {
         assert_eq!(found.map(|it| it.bytes).as_ref(), Some(&rows), "{key}");
     }
 }
+
+/// S3 counts each deleted key against the writes that commits need.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_goes_at_a_thousand_keys_a_second() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", MINUTE, MINUTE).await;
+    for _ in 0..9000 {
+        process.upload(table).await.unwrap();
+    }
+    sleep(HOUR).await;
+    process.faulty.set(|faults| faults.profile = Profile::S3);
+    let (batches, sent) = std::sync::mpsc::channel();
+    process.faulty.script(move |verb, key| {
+        if verb == Verb::Delete && key.contains("/data/") {
+            batches.send(tokio::time::Instant::now()).unwrap();
+        }
+        None
+    });
+    assert_eq!(process.vacuum(table).await.orphan_files, 9000);
+    let sent = Vec::from_iter(sent.try_iter());
+    let took = sent[sent.len() - 1] - sent[0];
+    assert!((7_990..10_000).contains(&took.as_millis()), "{took:?}");
+}
