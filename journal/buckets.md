@@ -80,3 +80,55 @@ errors turns each listed key into hex before `object_store` sees it. And for any
 On a saturated machine, one read in two black-box runs failed with the 403 of one node out of six. Endpoints were ranked by silence first, and to a starved client the good ones all seem silent.
 So each retry probably went to the node that refused promptly, until the refusal was believed. Ranking any recent refusal below silence would send everything to a frozen node after one 403.
 Instead each endpoint remembers its last 64 failed keys, and a key does not go back to one that refused it while another has not had it.
+
+## A store that is full
+
+A 503 was retried like any failure, within half a second, outside the budget, and hedging went on. So a store that took half of what was asked of it was sent eight times as much as before.
+The figures are requests a second in simulated time, from `crates/bucket/tests/budgets.rs`, with one part switched off at a time. The full store takes 200 a second, and counts each second apart.
+
+| | Before the trouble | None of the four | No limit on places | No pause carried over | No budget for retries | Late answers earn | **All** |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| One busy handle, full store | 420 | 3,512 | 2,505 | 265 | 265 | 265 | **265** |
+| 400 handles with a request at a time | 413 | 1,157 | 400 | 763 | 395 | 395 | **395** |
+| 3,200 gets at once (requests in all) | | 62,317 | 37,906 | 4,951 | 4,951 | 4,951 | **4,951** |
+| Every request gets 503 | 269 | 2,723 | 1,847 | 11 | 11 | 11 | **11** |
+| Every request gets 500 | 266 | 2,728 | 220 | 220 | 2,728 | 220 | **220** |
+| Every request takes 3 s | 266 | 758 | 233 | 233 | 705 | 331 | **233** |
+
+That store answered all of its 200. One that refuses a share by its recent load, as ours does, answered about 190. The price is that the backlog of an outage of 503s takes about 0.9 s longer to go.
+
+- **Places.** A throttled request takes its place with it, and places come back at a quarter of the rate of answers. The rival was TCP's rule, to halve them in each round that has a refusal.
+  I expected that to swing, and at 200 a second it was as good: 239 sent for 200 answered. But where one request in ten is throttled whatever the load, it answered 157 of 1,000 a second, and this rule all. It was a few lines, and was not committed.
+- **The pause.** A handle with one request at a time has no concurrency to give up, so its pause carries over to its next request. At first busy handles had that too, and the last of the 3,200 gets ended 4 s late.
+- **Keys that always get 503** at first held up a handle's other requests for 7 s, as their retries kept their priority. Now a request gives way once it has been throttled twice.
+- **A 429 on a put** may be about its key alone, or about its own twin. It counts against the handle only if it had no twin, and more than four keys have had one lately.
+- **Not solved.** A new handle still sends up to 1,024 requests before it has heard anything. Cleanup's 1,000 keys a second are fixed, so a lake that makes garbage faster needs several maintainers.
+
+## Stalls
+
+On `s3-harsh` one request in 385 takes 5 s. An object of over 256 KiB had no simultaneous copies, and a request that nobody was thought to wait for had no second copy for 800 ms, though the next segment waits for it.
+Claims in simulated time, 3,000 of each:
+
+| | p99, ms | p99.9 | Read back |
+|---|--:|--:|--:|
+| 2.5 MB, as before | 202 | 459 | 1 |
+| In three copies, once the link has proved quick | 126 | 144 | 1,736 |
+| **And a copy that has lost waits for its twins before it reads** | 137 | 177 | 134 |
+| `Idle`, as before | 182 | 834 | |
+| **With a copy at six times the usual wait** | 175 | 346 | |
+
+## The client's CPU, and its connections
+
+A request and its reply on loopback cost 9 to 12 µs at both ends together, a signature 0.5, and SHA-256 of 25 kB 14. `examples/request_cpu.rs` gives the µs of one thread, with the kernel's.
+Each cell has two runs, on a machine whose load average was 40 to 150.
+
+| | A 404 | Claim, 1 kB | Get, 1 kB | Claim, 25 kB | Get, 25 kB |
+|---|---|---|---|---|---|
+| `object_store` over `reqwest` | 62, 52 | 66, 63 | 56, 54 | 77, 69 | 69, 52 |
+| Over our pool, where a request drives its own connection | 38, 31 | 47, 43 | 48, 44 | 57, 64 | 37, 39 |
+| **And gets and puts signed here, with the day's key kept** | 23, 28 | 31, 33 | 27, 28 | 48, 54 | 34, 46 |
+
+That is still two to three times the floor. The profile is flat: 35% is the kernel, and no function has 5%. A body's digest is computed once for all of its copies, which these runs do not show.
+An unsigned body with a CRC would save the SHA-256. It was not built, since a store that ignores the header would then check nothing. Proxies, HTTP/2 and options such as encryption still take the old way.
+
+`reqwest` cannot bound the connections that it opens, and a new handle opened 55 to 69. With our pool, 25 gets at once open 8. It also knows each upload's socket, so nothing searches the process's descriptors for it any more.

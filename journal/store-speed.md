@@ -132,3 +132,29 @@ The test itself, with one core for each node, then had no failure either.
 once brought it back in 4 of 144, each time with "Address already in use". A port was tested, let go, and
 bound seconds later, by when another cluster had tested it too. Ports are now held by a socket that never
 listens, and 0 of 144 failed (1947c47). The error also quotes the log.
+
+## Rows in segments
+
+Segments and packs bring conditional puts of up to 4 MB, in three copies. Three replicas that each write a byte twice make the floor 6 bytes on the disk for each byte stored, and the store wrote 17.
+Every copy was replicated, and to free its files the log wrote again what it still needed. `scripts/bench-store lake` has the loads.
+
+**The machine's load average was 57 to 270 in all of these runs,** so bytes and CPU can be compared and waits cannot. One run each, on five nodes.
+
+| Change | Measured on | Before | After |
+|---|---|--:|--:|
+| The log is purged at 512 MiB, and records are decoded without copies | 199 puts of 2.25 MB on average, one copy each: MB written; ms of CPU a put | 3,466; 45 | 2,488; 33 |
+| Only the first of racing puts is hashed with MD5 and replicated | The same in three copies. "Before" lacks the row above too, and had collapsed | 6,399; 177 | 2,962; 51 |
+| The log, and a follower's values, leave the page cache once synced | The kernel's share for fresh pages, under `tenfold-lake`'s load | 24% | 4% |
+| Requests take effect on shared ticks of up to 8 ms | µs for a 404, at 7,000 a second | 174 | 161 |
+| The first, second and fourth | `storm`'s load: cores; MB/s written | 1.96; 609 | 1.01; 261 |
+| | `tenfold`'s | 4.45; 1,232 | 2.15; 488 |
+
+The third did not change the CPU of large puts alone, and the fourth is within the noise of such a machine. The ticks stay inside the 30% to 70% of a request's latency in which it takes effect.
+
+| For the copies | |
+|---|---|
+| They share one staged body, named by its digest | Not built. A copy that is refused could discard what another is about to publish |
+| The first to arrive wins | Not built. The quickest copy would no longer win, which changes the profile |
+| **Each tells the leader when it is due, and the later ones lose on a read** | Chosen. It is only advice, so no promise rests on it |
+
+`tenfold-lake`'s load collapsed before and after, with waits of seconds. I first blamed the disk. But the nodes' request threads ran for 2.4 s of each second and waited 20 for a core, as other work had the machine.

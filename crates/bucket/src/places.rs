@@ -2,7 +2,7 @@
 //!
 //! Each request holds a place. One that the store throttles takes its place with it, and places come
 //! back at a quarter of the rate at which the store answers. So a full store is asked for little more
-//! than it gives, whatever that is. The reasons are in journal/bucket-budgets.md.
+//! than it gives, whatever that is. The reasons are in journal/buckets.md.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};

@@ -1,5 +1,5 @@
 //! S3's gets and puts, signed here. They are nearly all of a lake's requests, and `object_store` spends
-//! more CPU on one than the network does. See journal/bucket-client.md.
+//! more CPU on one than the network does. See journal/buckets.md.
 
 use std::fmt::Write;
 use std::ops::Range;
