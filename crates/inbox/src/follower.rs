@@ -112,6 +112,10 @@ impl Follower {
         self.requests.retain(|_, pending| pending.waiter.is_wanted());
     }
 
+    pub fn len(&self) -> usize {
+        self.requests.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }
@@ -127,8 +131,11 @@ impl Follower {
 
     /// Tells the writers of its transactions to coordinate those themselves.
     pub fn return_transactions(&mut self) {
-        self.pending_transactions().for_each(|it| it.waiter.finish(Ok(Answer::Coordinated(None))));
-        self.prune();
+        let returned = Vec::from_iter(self.pending_transactions());
+        returned.iter().for_each(|it| it.waiter.finish(Ok(Answer::Coordinated(None))));
+        if !returned.is_empty() {
+            self.prune();
+        }
     }
 
     fn pending_transactions(&self) -> impl Iterator<Item = &Pending> {

@@ -93,7 +93,11 @@ impl Worker for Station {
     fn step(&mut self) {
         self.committer.answer();
         self.collect_answers();
-        self.follower.prune();
+        // A flood takes a step for each request, and cannot afford a pass over all in each.
+        let is_in_step = self.follower.len() == self.committer.waiting() && self.guests.is_empty();
+        if !(is_in_step && self.committer.wrote_tip()) {
+            self.follower.prune();
+        }
         if let Some(tip) = self.committer.machine().tip() {
             let lanes = if self.committer.wrote_tip() { 0 } else { tip.state.polled_lanes };
             self.follower.saw(&tip.state, lanes, self.committer.tactics().staleness());

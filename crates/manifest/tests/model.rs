@@ -10,7 +10,7 @@ use std::ops::Bound;
 use common::{History, Metered, PARTITION, TABLE, between};
 use ledgerline_format::{
     Attached, Bounds, Change, ColumnBounds, Commit, DataFile, FileName, Filter, IdSet, LiveFile,
-    Location, Manifest, Seal, Time, Totals, Value,
+    Location, Manifest, Place, Seal, Time, Totals, Value, Within,
 };
 use ledgerline_manifest::{Manifests, Shape};
 use proptest::prelude::*;
@@ -43,8 +43,16 @@ fn file() -> impl Strategy<Value = DataFile> {
     ];
     let ends = (prop::option::weighted(0.9, value()), prop::option::weighted(0.9, value()));
     let other = prop::option::weighted(0.9, (ends, any::<(bool, bool)>()));
-    (location, 0..100u64, 1..9u64, 0..8i64, other, any::<(u32, Option<(u64, u64)>, bool)>())
-        .prop_map(|(location, bytes, rows, partition, other, (revision, stored_ids, amends))| {
+    let rest =
+        any::<(u32, Option<(u64, u64)>, bool, Option<(u64, u64, u32, Option<(i64, u32)>)>)>();
+    (location, 0..100u64, 1..9u64, 0..8i64, other, rest).prop_map(
+        |(location, bytes, rows, partition, other, rest)| {
+            let (revision, stored_ids, amends, place) = rest;
+            let place = place.filter(|_| matches!(location, Location::Own(_)));
+            let within = place.map(|(position, offset, checksum, pack)| {
+                let name = |(at, number)| FileName { stamp: Time(at), origin: !offset, number };
+                Within::Shared(Place { position, pack: pack.map(name), offset, checksum }).into()
+            });
             let mut bounds = vec![between(PARTITION, Value::Int(partition), Value::Int(partition))];
             bounds.extend(other.map(|((min, max), (nulls, values))| ColumnBounds {
                 column: 1,
@@ -68,9 +76,10 @@ fn file() -> impl Strategy<Value = DataFile> {
                 stored_ids,
                 amends,
                 seal,
-                within: None,
+                within,
             }
-        })
+        },
+    )
 }
 
 fn filter() -> impl Strategy<Value = Filter> {

@@ -130,6 +130,11 @@ impl Committer {
         &mut self.tactics
     }
 
+    /// How many requests it has yet to answer, or to find abandoned.
+    pub fn waiting(&self) -> usize {
+        self.waiters.len()
+    }
+
     /// Whether it wrote the last segment that it knows of.
     pub fn wrote_tip(&self) -> bool {
         self.tactics.wrote_tip(&self.machine)

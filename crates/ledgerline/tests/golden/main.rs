@@ -6,7 +6,7 @@ mod make;
 mod mutate;
 mod requests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use ledgerline_bucket::{Bucket, Env, Memory};
 use ledgerline_expr::sql;
 use ledgerline_format::codec::decode;
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Action, Location, Record, Root, Segment, WriteSet};
+use ledgerline_format::{Action, Filter, Location, Place, Record, Root, Segment, WriteSet};
 use tokio::time::Instant;
 
 /// 2026-01-01, when the lakes were written by their own clocks.
@@ -177,6 +177,19 @@ fn the_lake_holds_a_reservation_and_write_sets() {
         }
     }
     assert!(traced > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lake_holds_files_in_segments_in_a_pack_and_copied_out() {
+    let objects = load(&root().join("0.3/lake"), "");
+    let mut found = BTreeSet::new();
+    for table in open(&objects).await.tables().await.unwrap() {
+        let files = table.view(Target::Latest).await.unwrap().files(&Filter::ALL).await.unwrap();
+        let places = files.iter().filter_map(|live| live.file.place());
+        let is_there = |place: &Place| objects.contains_key(&place.key(table.id()));
+        found.extend(places.map(|place| (place.pack.is_some(), is_there(place))));
+    }
+    assert_eq!(found, [(false, false), (false, true), (true, true)].into());
 }
 
 /// No transcript shows these either.

@@ -10,6 +10,7 @@ use ledgerline::{
     CompactOptions, Isolation, Lake, Result, Table, TableOptions, Target, Token, VacuumOptions,
 };
 use ledgerline_bucket::{Bucket, Hedging, Memory};
+use ledgerline_commit::{Edit, Local, Writer};
 use ledgerline_expr::sql;
 use ledgerline_format::{
     Action, Change, DataFile, Filter, Location, LogId, NamespaceEdit, Reservation, TableId,
@@ -60,9 +61,11 @@ async fn fill(lake: &Lake) -> Result<()> {
     sparse.append(plain(0..24)).await?;
     sparse.delete(sql("id % 2 = 0")).await?;
     add_foreign(lake, &sparse).await?;
+    add_packed(lake, &sparse).await?;
     reserve_all(lake, &sparse).await?;
     checkpoint(lake, sparse.id().into()).await?;
     create_filled(lake, &sparse).await?;
+    upgrade_one(lake).await?;
     checkpoint(lake, LogId::Lake).await?;
     lake.rename_table("draft", "types").await?;
     add_chunks(&lake.create_table("dropped", &plain_schema(), &TableOptions::default()).await?)
@@ -94,7 +97,7 @@ async fn change_rows(lake: &Lake, table: &Table) -> Result<()> {
     table.overwrite(plain([7]), Some(sql("depot = 'oslo'"))).await?;
     checkpoint(lake, table.id().into()).await?;
     table.restore(kept).await?;
-    // Enough keys that they go in a file of their own, in rows that are gone again at once.
+    // Many keys, in rows that are gone again at once.
     let tx = lake.transaction(Isolation::default());
     tx.join(table)?.upsert(plain(1000..3200)).await?;
     tx.join(table)?.delete(sql("id >= 1000")).await?;
@@ -103,10 +106,10 @@ async fn change_rows(lake: &Lake, table: &Table) -> Result<()> {
     checkpoint(lake, table.id().into()).await?;
     assert!(table.compact(CompactOptions::default()).await?.files_added > 0);
     table.delete(sql("id = 5")).await?;
-    // One change by key is resolved. Another, whose keys fill a file, is left to a manifest.
+    // One change by key is resolved. Another is left to a manifest.
     table.upsert(plain([2])).await?;
     table.resolve().await?;
-    table.delete_keys(plain([3].into_iter().chain(1000..2100))).await?;
+    table.delete_keys(plain([3])).await?;
     checkpoint(lake, table.id().into()).await
 }
 
@@ -129,9 +132,36 @@ async fn add_foreign(lake: &Lake, table: &Table) -> Result<()> {
 async fn copy_as_foreign(lake: &Lake, of: &Table, file: DataFile, to: TableId) -> Result<DataFile> {
     let objects = lake.logs().objects();
     let location = Location::Foreign { path: "copy.parquet".to_owned(), modified: objects.now() };
-    let original = objects.get(&file.location.key(of.id()).unwrap(), None, Hedging::Normal).await?;
-    objects.put(&location.key(to).unwrap(), original.unwrap().bytes, Hedging::Normal).await?;
-    Ok(DataFile { location, ..file })
+    let (_, original) = objects.read_shared(of.id(), vec![&file]).await?.remove(0);
+    objects.put(&location.key(to).unwrap(), original, Hedging::Normal).await?;
+    Ok(DataFile { location, within: None, ..file })
+}
+
+/// Adds the table's first file again, through a committer that puts even one file in a pack.
+async fn add_packed(lake: &Lake, table: &Table) -> Result<()> {
+    let options = ledgerline_commit::Options { pack_bytes: 1, ..Default::default() };
+    let writer = Writer::new(lake.logs().clone(), Arc::new(Local::default()), options);
+    let file = table.view(Target::Latest).await?.files(&Filter::ALL).await?.remove(0).file;
+    let (_, content) = writer.objects().read_shared(table.id(), vec![&file]).await?.remove(0);
+    let location = Location::Own(writer.data_names(table.id()).await?());
+    let change = Change::from(vec![DataFile { location, ..file }.enclosing(content)]);
+    let name = table.name().to_owned();
+    let edit = Edit { table: table.id(), name, change: Some(change.into()), basis: None };
+    writer.commit(vec![edit]).await?;
+    writer.close().await;
+    Ok(())
+}
+
+/// A table that 0.1.0 could read until its upgrade. Its first list of keys is a file.
+async fn upgrade_one(lake: &Lake) -> Result<()> {
+    let properties = [("compatible-with".to_owned(), "0.1".to_owned())].into();
+    let options = TableOptions { key: vec!["id".to_owned()], properties, ..Default::default() };
+    let table = lake.create_table("upgraded", &plain_schema(), &options).await?;
+    table.append(plain([1, 2, 3])).await?;
+    table.delete_keys(plain([3].into_iter().chain(1000..2100))).await?;
+    table.upgrade().await?;
+    table.append(plain([4])).await?;
+    checkpoint(lake, table.id().into()).await
 }
 
 /// As an engine's `CREATE TABLE AS` does, in a namespace. Then keeps it busy enough for a summary.

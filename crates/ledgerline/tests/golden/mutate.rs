@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use ledgerline_format::Segment;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use rmpv::Value;
@@ -36,12 +37,18 @@ pub fn mutations() -> impl Strategy<Value = Vec<Mutation>> {
 
 /// Where each frame of an object starts. The pieces of a manifest hold several.
 pub fn frames(object: &[u8]) -> Vec<usize> {
+    let object = carried_frame(object).unwrap_or(object);
     (0..object.len()).filter(|at| object[*at..].starts_with(MAGIC)).collect()
 }
 
 /// The kind of an object's first frame.
 pub fn kind(object: &[u8]) -> Option<u8> {
-    object.strip_prefix(MAGIC)?.get(5).copied()
+    carried_frame(object).unwrap_or(object).strip_prefix(MAGIC)?.get(5).copied()
+}
+
+/// The frame of a segment that carries files.
+fn carried_frame(object: &[u8]) -> Option<&[u8]> {
+    object.get(HEADER_BYTES + size_of::<u32>()..Segment::frame_end(object)?)
 }
 
 /// The object with one of its frames mutated.
@@ -52,6 +59,13 @@ pub fn mutate(object: &[u8], frame: Index, mutations: &[Mutation]) -> Bytes {
 
 /// Edits a frame's body, and makes its checksum right again.
 fn edit(object: &[u8], frame: usize, edit: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+    let Some(inner) = carried_frame(object) else { return edit_plain(object, frame, edit) };
+    let files = &object[Segment::frame_end(object).unwrap()..];
+    let inner = edit_plain(inner, frame, edit);
+    [&object[..HEADER_BYTES], &(inner.len() as u32).to_le_bytes(), &inner, files].concat().into()
+}
+
+fn edit_plain(object: &[u8], frame: usize, edit: impl FnOnce(&mut Vec<u8>)) -> Bytes {
     let starts = frames(object);
     let (start, end) = (starts[frame], starts.get(frame + 1).copied().unwrap_or(object.len()));
     let (header, body) = object[start..end].split_at(HEADER_BYTES);

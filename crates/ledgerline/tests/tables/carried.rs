@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use ledgerline::{Error, LiveFile, VacuumOptions};
+use ledgerline::{Error, LiveFile, Options, VacuumOptions};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_format::codec::{self, DecodeError};
@@ -88,6 +88,23 @@ async fn a_small_write_of_any_kind_uploads_nothing_but_a_large_or_a_staged_one_d
     assert_eq!(objects_in(&world, &table, "data").await, 2);
     assert_eq!(latest(&table).await.len(), 40_501);
     table.verify().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warm_append_or_upsert_waits_for_one_put() {
+    let world = World::new(1);
+    world.table("t", &[]).await;
+    let options = Options { checkpoint_every: 1000, hedge: false, ..Options::default() };
+    let lake = Lake::new(world.bucket.clone(), world.env.clone(), options);
+    let table = lake.table("t").await.unwrap();
+    for _ in 0..8 {
+        table.append(rows(&[(1, 1)])).await.unwrap();
+    }
+    let appended = trace(&world, table.append(rows(&noise(1000)))).await;
+    for trace in [appended, trace(&world, table.upsert(rows(&noise(1000)))).await] {
+        let writes = trace.iter().filter(|(verb, _)| *verb != Verb::Get).count();
+        assert_eq!((count(&trace, Verb::Create, "/log/"), writes), (1, 1), "{trace:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
