@@ -137,14 +137,15 @@ async fn copy_as_foreign(lake: &Lake, of: &Table, file: DataFile, to: TableId) -
     Ok(DataFile { location, within: None, ..file })
 }
 
-/// Adds the table's first file again, through a committer that puts even one file in a pack.
+/// Adds rows through a committer that puts even one file in a pack.
 async fn add_packed(lake: &Lake, table: &Table) -> Result<()> {
     let options = ledgerline_commit::Options { pack_bytes: 1, ..Default::default() };
-    let writer = Writer::new(lake.logs().clone(), Arc::new(Local::default()), options);
-    let file = table.view(Target::Latest).await?.files(&Filter::ALL).await?.remove(0).file;
-    let (_, content) = writer.objects().read_shared(table.id(), vec![&file]).await?.remove(0);
-    let location = Location::Own(writer.data_names(table.id()).await?());
-    let change = Change::from(vec![DataFile { location, ..file }.enclosing(content)]);
+    let writer = Writer::new(lake.logs().clone(), Arc::new(Local), options);
+    let file = table.stage(plain([30, 31])).await?.files.remove(0);
+    let key = file.location.key(table.id()).unwrap();
+    let content = writer.objects().get(&key, None, Hedging::Normal).await?.unwrap().bytes;
+    writer.objects().delete(&[key]).await?;
+    let change = Change::from(vec![file.enclosing(content)]);
     let name = table.name().to_owned();
     let edit = Edit { table: table.id(), name, change: Some(change.into()), basis: None };
     writer.commit(vec![edit]).await?;
