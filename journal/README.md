@@ -20,6 +20,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
 - [relay-overload.md](relay-overload.md): a relay past its limit for minutes, frozen there, and flooded with large calls.
 - [relays.md](relays.md): how writers find, trust and leave relays, and what hedging buys.
+- [carried-files.md](carried-files.md): small files in the segment that commits them, and packs for when those are too many.
 - [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.
 - [verdict-horizon.md](verdict-horizon.md): why the lake forgets verdicts after half a minute, and why that is safe.
 - [repair.md](repair.md): how a lake goes on after a log has lost its last segments, with its transactions whole.

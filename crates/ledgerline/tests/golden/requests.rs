@@ -12,8 +12,8 @@ use ledgerline::{Lake, Result, Time};
 use ledgerline_bucket::{Bucket, Memory};
 use ledgerline_format::codec::{decode, encode};
 use ledgerline_format::{
-    Answer, Basis, Board, Features, LogId, Post, Record, Request, Ruling, Segment, Transaction,
-    Undecided, Write, layout,
+    Action, Answer, Basis, Board, DataFile, Features, LogId, Post, Record, Request, Ruling,
+    Segment, TableId, Transaction, Undecided, Write, layout,
 };
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -43,17 +43,31 @@ static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     });
     let case = |(log, segment): (LogId, Segment)| {
         let mut before = LAKE.clone();
-        (segment.position..100).for_each(|at| drop(before.remove(&layout::segment(log, at))));
-        before.remove(&layout::hint(log));
+        let later = (segment.position..100).map(|at| layout::segment(log, at));
+        let receipts = (1..100).map(|at| layout::receipt(log, at));
+        for key in later.chain(receipts).chain([layout::hint(log), layout::bookmark(log)]) {
+            before.remove(&key);
+        }
         let requests = segment.records.into_iter().flat_map(|it| requests(log, it)).collect();
         Case { before, time: segment.time, log, post: encode(&Post { id: 1, requests }) }
     };
     segments.map(case).collect()
 });
 
+/// A file as its writer sent it.
+fn enclosed(table: TableId, file: &DataFile) -> DataFile {
+    let Some(place) = file.place() else { return file.clone() };
+    let rest = LAKE[&place.key(table)].slice(place.offset as usize..);
+    file.clone().enclosing(rest.slice(..file.bytes as usize))
+}
+
 fn requests(log: LogId, record: Record) -> Vec<Request> {
     match record {
-        Record::Accepted { id, action, part, .. } => {
+        Record::Accepted { id, mut action, part, .. } => {
+            if let (LogId::Table(table), Action::Change(change)) = (log, &mut action) {
+                let add = change.add.iter().map(|file| enclosed(table, file)).collect();
+                Arc::make_mut(change).add = add;
+            }
             let (basis, after) = (Some(Basis { version: 0, read: None }), WRITTEN);
             let write = Write {
                 id,

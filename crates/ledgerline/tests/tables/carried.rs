@@ -8,7 +8,7 @@ use ledgerline::{Error, LiveFile, Options, VacuumOptions};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_format::codec::{self, DecodeError};
-use ledgerline_format::{DataFile, Place, Root, Segment};
+use ledgerline_format::{Change, DataFile, Place, Root, Segment};
 use tokio::time::sleep;
 
 use super::*;
@@ -63,10 +63,29 @@ async fn expire(table: &Table) {
     }
 }
 
+/// Appends that are ready to be sent. Threads that encode would end at no sure simulated time.
+async fn encoded(world: &World, table: &Table, lots: Vec<Vec<(i64, i64)>>) -> Vec<Change> {
+    let mut changes = Vec::new();
+    for lot in lots {
+        let file = table.stage(rows(&lot)).await.unwrap().files.remove(0);
+        let key = file.location.key(table.id()).unwrap();
+        let content = world.bucket.get(&key, None).await.unwrap().unwrap().bytes;
+        world.bucket.delete(&[key]).await.unwrap();
+        changes.push(Change::from(vec![file.enclosing(content)]));
+    }
+    changes
+}
+
+async fn commit_at_once(world: &World, table: &Table, mut changes: Vec<Change>) {
+    // No pack is written until a table's log has noted its creation.
+    table.commit_change(changes.remove(0), None).await.unwrap();
+    world.bucket.set(|faults| faults.profile = Profile::S3);
+    try_join_all(changes.into_iter().map(|it| table.commit_change(it, None))).await.unwrap();
+}
+
 /// Appends 6 MB at once, which is more than one segment carries.
 async fn flood(world: &World, table: &Table) -> usize {
-    world.bucket.set(|faults| faults.profile = Profile::S3);
-    try_join_all((0..60).map(|_| table.append(rows(&noise(10_000))))).await.unwrap();
+    commit_at_once(world, table, encoded(world, table, vec![noise(10_000); 60]).await).await;
     world.bucket.set(|faults| faults.profile = Profile::default());
     60 * 10_000
 }
@@ -148,10 +167,10 @@ async fn what_one_request_has_no_room_for_is_uploaded() {
 async fn a_plan_fetches_few_rows_a_scan_each_object_once_and_a_lookup_only_its_file() {
     let world = World::new(1);
     let table = world.table("t", &[]).await;
-    world.bucket.set(|faults| faults.profile = Profile::S3);
     let lot =
         |number: i64| Vec::from_iter(noise(5000).iter().map(|it| (it.0 + number * 5000, it.1)));
-    try_join_all((0..120).map(|number| table.append(rows(&lot(number))))).await.unwrap();
+    commit_at_once(&world, &table, encoded(&world, &table, (0..120).map(lot).collect()).await)
+        .await;
     let shared = shared_objects(&table).await;
     assert!(shared.len() < 20 && shared.iter().any(|key| key.contains("/packs/")), "{shared:?}");
     let bytes: u64 = files(&table).await.iter().map(|live| live.file.bytes).sum();
@@ -184,6 +203,7 @@ async fn the_files_of_a_pack_that_cannot_be_written_are_carried() {
 async fn a_pack_that_a_fence_has_passed_is_not_named() {
     let world = World::new(1);
     let table = world.table("t", &[]).await;
+    let changes = encoded(&world, &table, vec![noise(10_000); 60]).await;
     let slow = Fault::SlowReply(Duration::from_secs(10));
     world
         .bucket
@@ -193,10 +213,11 @@ async fn a_pack_that_a_fence_has_passed_is_not_named() {
         assert!(objects_in(&world, &table, "packs").await > 0);
         world.lake().table("t").await.unwrap().vacuum(VacuumOptions::default()).await.unwrap();
     };
-    let (rows, ()) = tokio::join!(flood(&world, &table), vacuum);
+    tokio::join!(commit_at_once(&world, &table, changes), vacuum);
     assert!(shared_objects(&table).await.iter().all(|key| key.contains("/log/")));
     expire(&table).await;
-    assert_eq!((objects_in(&world, &table, "packs").await, latest(&table).await.len()), (0, rows));
+    assert_eq!(objects_in(&world, &table, "packs").await, 0);
+    assert_eq!(latest(&table).await.len(), 60 * 10_000);
 }
 
 #[tokio::test(start_paused = true)]
