@@ -2,6 +2,8 @@
 
 **Cannot be fixed here.** A reader misses the loss if the first lost segment's witness was lost with it or never written, and the bookmark is lost or behind as well. `test_and_one_that_has_taken_the_bookmark_too` is expected to fail.
 
+The guards below were later replaced by [receipts](../receipts.md), which stand where this says *witness*.
+
 **Showed.** With two adjacent segments gone, a reader got an old version as the latest. Vacuum wrote its fence into the gap and took all later files for orphans, so putting the segments back no longer helped.
 
 **Cause.** A reader looked one position past a 404, `verify` seven, and cleanup no further than a reader.

@@ -357,6 +357,6 @@ One that is marked open may be so only in part, and its file says which.
 - [A summary of segments that were gone hid later commits](summary-of-lost-segments.md)
 - [Transactions read old versions once the lake log had lost its last verdicts](lost-verdicts-hid-commits.md)
 - [A pin of a lost version gave the rows of the next with its number](pin-of-a-lost-version.md)
-- [A first snapshot of many quiet tables can swamp a slow gateway](many-quiet-tables-swamp-a-gateway.md) **Open**
+- [A first snapshot of many quiet tables can swamp a slow gateway](many-quiet-tables-swamp-a-gateway.md)
 - [The command could crash as it ended](command-crashed-at-exit.md)
 - [Commits collapse under heavy load, and three tests hid it behind one seed](collapse-under-load.md) **Open**

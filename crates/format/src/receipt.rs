@@ -153,6 +153,10 @@ impl Trail {
 
     /// Adds the next segment, whose committer had checked the log up to `checked`.
     pub fn push(&mut self, next: Link, checked: Position) {
+        // The next segment knows better where their run began, and the first guess may be trimmed.
+        if next.run <= self.last.at.position {
+            self.last.run = next.run;
+        }
         self.earlier.push(std::mem::replace(&mut self.last, next));
         self.earlier.retain(|link| link.at.position >= checked);
     }

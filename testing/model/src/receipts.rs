@@ -2,6 +2,7 @@
 //!
 //! Any segment may be lost once a receipt covers it, which is the end of the stated window. The shipped
 //! [`Trail`] and [`Receipt`] decide where to look and what was found. A look is one step.
+//! A floor lies only in a run that has its receipt. In any other, a paused writer can slip past.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -116,24 +117,27 @@ impl Receipts {
         !trail.contradicts(told)
     }
 
-    /// Whether a process that has looked takes its trail for the log.
+    /// The trail of a process that has looked, unless it refuses the log, and whether it found that
+    /// trail to end under the floor.
     fn judge(
         &self,
         world: &World,
         at: usize,
         bookmark: Option<Bookmark>,
         remarks: &mut Remarks,
-    ) -> Option<Trail> {
+    ) -> Option<(Trail, bool)> {
         let process = &world.processes[at];
         let mut trail = process.trail.clone();
         let receipts = self.look(world, &trail, remarks);
         if let Some(won) = process.won {
             trail.push(won.link, won.checked);
         }
+        let mut has_seen_floor = false;
         let is_sound = receipts.iter().flat_map(Receipt::names).chain(bookmark).all(|told| {
             let is_trimmed = told.min(trail.last().at).position <= world.floor.at.position
                 && world.floor.at.position > 0;
             let leads = self.leads_through(world, &trail, told);
+            has_seen_floor |= !leads && trail.last().at.position <= world.floor.at.position;
             remarks.reach_if(!leads && is_trimmed, "a floor explains a receipt");
             leads || is_trimmed && self.rules.has(Rule::FloorExplainsReceipts)
         });
@@ -144,7 +148,8 @@ impl Receipts {
             !is_sound && !world.is_true(process.trail.last().at),
             "a refused segment is not taken",
         );
-        (is_sound || process.won.is_some() && self.rules.lacks(Rule::JudgeClaims)).then_some(trail)
+        (is_sound || process.won.is_some() && self.rules.lacks(Rule::JudgeClaims))
+            .then_some((trail, has_seen_floor))
     }
 
     fn conclude(
@@ -158,10 +163,10 @@ impl Receipts {
         let process = &mut world.processes[at];
         let (won, must_see) = (process.won.take(), process.must_see.take());
         process.reads += u8::from(must_see.is_some());
-        let Some(mut trail) = judged else { return };
+        let Some((mut trail, has_seen_floor)) = judged else { return };
         let last = trail.last().at;
         trail.check(last);
-        process.trail = trail;
+        process.trail = if has_seen_floor { Trail::new(Vec::new(), world.floor) } else { trail };
         if let Some(Segment { link, parent, .. }) = won {
             let open = process.runs.last_mut();
             match open.filter(|it| it.from() == link.run && it.through().segment == parent) {
@@ -236,7 +241,7 @@ impl Protocol for Receipts {
             steps.extend(world.covered.iter().copied().filter(is_there).map(Step::Lose));
         }
         if self.size.trims && world.floor.at.position == 0 && world.losses == 0 {
-            steps.extend((1..world.acknowledged).map(Step::Trim));
+            steps.extend(world.covered.range(..world.acknowledged).copied().map(Step::Trim));
         }
         steps
     }

@@ -679,8 +679,11 @@ async fn a_summary_that_lands_after_the_last_checkpoint_is_erased_too() {
     let hint = layout::hint(table.id().into());
     let summary = world.bucket.get(&hint, None).await.unwrap().unwrap().bytes;
     wait_out(&table, RETENTION_DAYS + 1, u32::MAX).await;
-    world.bucket.put(&hint, summary).await.unwrap();
-    assert!(places(&world).await.contains("hint H"));
+    for key in [hint, layout::second_hint(table.id().into())] {
+        world.bucket.put(&key, summary.clone()).await.unwrap();
+    }
+    let found = places(&world).await;
+    assert!(found.contains("hint H") && found.contains("hint2 H"), "{found:?}");
     wait_out(&table, 1, u32::MAX).await;
     assert_eq!(places(&world).await, [].into());
 }

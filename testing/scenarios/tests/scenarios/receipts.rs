@@ -111,6 +111,21 @@ fn and_a_cold_read_of_a_busy_one_45() {
     });
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_first_snapshot_of_200_quiet_tables_takes_twelve_requests_for_each() {
+    let world = unhedged(1);
+    let owner = world.process(Via::Direct);
+    for number in 0..200 {
+        let table = owner.create(&format!("t{number}")).await;
+        owner.append(&[table]).await.unwrap();
+    }
+    sleep(Duration::from_mins(5)).await;
+    let reader = world.newcomer();
+    assert_eq!(reader.logs.snapshot(None, None).await.unwrap().len(), 200);
+    let gets = reader.bucket.take_counts().gets;
+    assert!(gets <= 200 * 12, "{gets} gets");
+}
+
 #[test]
 fn a_busy_log_gets_a_receipt_in_four_seconds_and_no_key_is_overwritten_twice_in_one() {
     meets_its_limit_on_every_seed(async |seed| {
