@@ -18,6 +18,8 @@ use crate::{Committer, Delivery, Writer};
 
 /// How often a worker that is not idle looks at its timers.
 const TICK: Duration = Duration::from_millis(10);
+/// The same for one that is only waiting for the bucket, as most of a relay's are.
+const SLOW_TICK: Duration = Duration::from_millis(200);
 /// An idle worker does no I/O. It stays this long for the sake of what it knows of its log.
 const LINGER: Duration = Duration::from_secs(60);
 /// A server's workers also hold their next positions, which saves each commit a round.
@@ -36,6 +38,9 @@ pub trait Worker: Send + 'static {
 
     /// Whether it has nothing to do until the next request.
     fn is_idle(&self) -> bool;
+
+    /// Whether no timer of its own matters much until some I/O ends.
+    fn awaits_io(&self) -> bool;
 }
 
 /// The queues of a process's workers.
@@ -79,11 +84,12 @@ impl Writer {
         let linger = if self.options().is_server { SERVERS_LINGER } else { LINGER };
         loop {
             let is_idle = worker.is_idle() && in_order.is_empty();
+            let tick = if worker.awaits_io() && in_order.is_empty() { SLOW_TICK } else { TICK };
             tokio::select! {
                 biased;
                 () = worker.complete() => {}
                 Some(waiter) = arrivals.recv() => in_order.push(waiter, &mut |it| worker.enter(it)),
-                () = sleep(TICK), if !is_idle => {}
+                () = sleep(tick), if !is_idle => {}
                 _ = timeout(linger, self.closing()), if is_idle => {
                     let mut running = self.0.workers.0.lock();
                     if arrivals.is_empty() {

@@ -11,7 +11,9 @@ use tokio::time::Instant;
 use crate::lanes::Slot;
 
 /// The fewest lanes that a leader polls.
-pub(crate) const NARROWEST: Lane = 16;
+pub(crate) const NARROWEST: Lane = 8;
+/// How many it starts with if there may be a storm of new processes.
+pub(crate) const STORM_WIDTH: Lane = 128;
 /// With more, the polls would crowd out the leader's own segments.
 const WIDEST: Lane = 512;
 /// A committer too busy to be beaten polls this lane, where its rivals ask it to lead.
@@ -99,7 +101,9 @@ impl Leader {
     /// the time of a write. If it does not lead, a round is of the doorbell alone.
     pub fn round(&mut self, state: &State, write_time: Duration, least_rate: f64) -> Vec<Slot> {
         let period = if self.is_on() { write_time * 3 / 2 } else { DOORBELL_EVERY };
-        if self.last_round.is_some_and(|last| last.elapsed() < period) {
+        // Polls that have not come back say nothing of how many posts there are.
+        let is_behind = self.is_on() && self.polling.len() * 2 > usize::from(self.width);
+        if is_behind || self.last_round.is_some_and(|last| last.elapsed() < period) {
             return Vec::new();
         }
         let last = self.last_round.replace(Instant::now());
@@ -107,7 +111,9 @@ impl Leader {
             return self.poll(DOORBELL..DOORBELL + 1, state);
         }
         if let Some(last) = last {
-            self.adapt(last.elapsed().div_duration_f64(write_time), write_time, least_rate);
+            // A longer round was held up by the store, as were the posts.
+            let writes = last.elapsed().div_duration_f64(write_time).min(MEMORY / 4.0);
+            self.adapt(writes, write_time, least_rate);
         }
         self.poll(0..self.width.max(self.former_width(write_time).unwrap_or(0)), state)
     }
@@ -139,10 +145,6 @@ impl Leader {
 
     /// Ends a round that lasted so many writes. Keeps most lanes free.
     fn adapt(&mut self, writes: f64, write_time: Duration, least_rate: f64) {
-        // Polls that have not come back say nothing of how many posts there are.
-        if self.polling.len() * 2 > usize::from(self.width) {
-            return;
-        }
         let found = std::mem::take(&mut self.found) as f64;
         self.rate = self.rate * (-writes / MEMORY).exp() + found / MEMORY;
         let (wanted, width) = (self.rate * LANES_PER_POST, f64::from(self.width));

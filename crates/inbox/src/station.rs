@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::board::{Issue, Publisher, SHOWN_FOR};
 use crate::follower::{Errand, Follower};
 use crate::lanes::Slot;
-use crate::leader::{Leader, NARROWEST};
+use crate::leader::{Leader, NARROWEST, STORM_WIDTH};
 use crate::ring::{self, Sighting};
 use crate::{Shared, Use};
 
@@ -124,6 +124,11 @@ impl Worker for Station {
             && self.work.is_empty()
             && !self.leader.is_on()
             && self.publisher.is_closed()
+    }
+
+    fn awaits_io(&self) -> bool {
+        let is_alone = self.follower.promised() == 0 && self.committer.tactics().losses() == 0;
+        is_alone && self.committer.awaits_io() && !self.leader.is_on() && self.publisher.is_closed()
     }
 }
 
@@ -277,7 +282,7 @@ impl Station {
         let inherited = self.committer.machine().tip().map_or(0, |tip| tip.state.polled_lanes);
         // One loss is bad luck, but for a writer that has never won it is often the start of a storm.
         if !tactics.has_won() && !self.is_hub() {
-            self.leader.start(inherited.max(if self.is_process_new { NARROWEST * 8 } else { 0 }));
+            self.leader.start(inherited.max(if self.is_process_new { STORM_WIDTH } else { 0 }));
         } else if tactics.losses() > 1 {
             self.leader.start(inherited);
         }

@@ -33,7 +33,9 @@ impl Call {
             | Self::FirstAnnounce(_)
             | Self::Describe(_) => Priority::Commit,
             Self::Read(read) if read.is_for_writer() => Priority::Commit,
-            Self::Submit { .. } | Self::Ping | Self::News(_) | Self::Busiest => Priority::Urgent,
+            Self::Submit { .. } | Self::Ping | Self::News(_) | Self::Busiest | Self::Joined => {
+                Priority::Urgent
+            }
             _ => Priority::Read,
         }
     }
@@ -52,12 +54,12 @@ impl Relays {
     ) -> Option<Reply> {
         let (contact, priority, bytes) =
             (self.contact(relay), call.priority(), codec::encode(call));
+        let began = Instant::now();
         let is_suspect = pin!(contact.is_suspect.notified());
         let reply = async {
             let mut not_before = contact.full_until(priority);
             loop {
                 if let Some(time) = not_before {
-                    self.keep_informed();
                     sleep_until(time).await;
                 }
                 let reply = tokio::select! {
@@ -79,8 +81,8 @@ impl Relays {
             reply = reply => reply,
             () = is_suspect => None,
         };
-        // Not before the call, which a new process should not have to share with this.
-        if let Call::Submit { .. } = call {
+        // That takes calls, and perhaps a connection, which a relay that is slow can do without.
+        if matches!(call, Call::Submit { .. }) && began.elapsed() < PING_AFTER {
             self.keep_informed();
         }
         reply
@@ -113,14 +115,13 @@ impl Relays {
 
     /// Ends when a call that has just been sent is no longer worth waiting for, with whether the
     /// relay lives. One call that is stuck is no reason to take the others elsewhere.
-    async fn watch(self: &Arc<Self>, relay: &Member, contact: &Contact) -> bool {
+    async fn watch(&self, relay: &Member, contact: &Contact) -> bool {
         let began = Instant::now();
         let silence = || contact.silence_since(began);
         let is_alive = async || {
             // Ping less often as the silence grows: if the store is the cause, each ping adds to its load.
             let pause = PING_AFTER.max(silence() / 4);
             sleep(pause).await;
-            self.keep_informed();
             !self.is_suspect(relay) && (silence() < pause / 2 || self.ping(relay).await.is_up)
         };
         let mut deadline = began + CALL_TIMEOUT;

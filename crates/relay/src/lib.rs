@@ -8,6 +8,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod admission;
+mod beacon;
 mod calls;
 mod closer;
 mod contact;
@@ -77,14 +78,17 @@ pub trait Network: Debug + Send + Sync + 'static {
     }
 }
 
+/// A relay with so many requests a second is watched closely by its peers.
+const BUSY_RATE: u32 = 20;
+
 /// A relay's answer to a ping.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Health {
     /// Whether it is serving, and can reach the bucket.
     pub is_up: bool,
-    /// Whether it has so many commits that its peers should watch it closely.
+    /// How many requests it has had in the last second.
     #[serde(default)]
-    pub is_busy: bool,
+    pub rate: u32,
     /// How long calls are waiting for it to have time for them.
     pub queue: Duration,
     /// How long to wait before pinging it again.
@@ -111,6 +115,8 @@ enum Call {
     News(News),
     /// Which logs have the most requests?
     Busiest,
+    /// The same, from a relay that has just put itself on the roster.
+    Joined,
     /// A commit to this log is coming.
     Announce(LogId),
     /// The same, from a process that had asked for a forecast, and has not written before.

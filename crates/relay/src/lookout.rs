@@ -9,9 +9,9 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_commit::Delivery;
 use ledgerline_format::LogId;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Call, LONG_QUEUE, Member, Relay, Reply};
+use super::{BUSY_RATE, Call, LONG_QUEUE, Member, Relay, Reply};
 
 /// How often a peer is pinged while it is busy, and while it is not.
 const PING_BUSY_EVERY: Duration = Duration::from_millis(20);
@@ -20,8 +20,6 @@ const PING_IDLE_EVERY: Duration = Duration::from_millis(300);
 const PING_SPACING: Duration = Duration::from_millis(5);
 /// Requests are counted over spans this long, and peers ask for the counts as often.
 const SPAN: Duration = Duration::from_secs(1);
-/// A relay with so many requests in a span is busy.
-const BUSY: u32 = 20;
 /// How many of a silent peer's logs are opened before they are asked for.
 const MOST_WARMED: usize = 16;
 
@@ -48,8 +46,8 @@ impl Traffic {
         *self.0.lock().current().by_log.entry(log).or_default() += 1;
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.0.lock().current().total >= BUSY
+    pub fn rate(&self) -> u32 {
+        self.0.lock().current().total
     }
 
     /// The logs that had more than one request in the last span, the busiest first.
@@ -92,12 +90,38 @@ impl Relay {
         }
     }
 
+    /// Whenever it joins, has its peers read the roster at once, and opens the logs that it takes from
+    /// them. Until they have read it, they race it for those.
+    pub(super) async fn greet_peers(&self) -> Infallible {
+        let greet = async |peer: Member| {
+            let logs = self.ask_for_logs(&peer, &Call::Joined).await;
+            let warm_if_mine = async |log| {
+                if self.relays.owner(log).await.is_none() {
+                    self.warm(log).await;
+                }
+            };
+            join_all(logs.into_iter().map(warm_if_mine)).await;
+        };
+        loop {
+            self.membership.has_joined.notified().await;
+            let peers = self.relays.listed().into_iter().filter(|peer| *peer != self.me);
+            let _ = timeout(SPAN, join_all(peers.map(greet))).await;
+        }
+    }
+
+    async fn ask_for_logs(&self, peer: &Member, call: &Call) -> Vec<LogId> {
+        match self.relays.call(peer, call, &Delivery::default()).await {
+            Some(Reply::Logs(logs)) => logs.into_iter().take(MOST_WARMED).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// Returns the peer once it is off the roster.
     async fn watch(&self, peer: Member) -> Member {
         let (relays, busiest) = (&self.relays, Mutex::default());
         let ping = async {
             while relays.listed().contains(&peer) {
-                let is_busy = relays.ping(&peer).await.is_busy;
+                let is_busy = relays.ping(&peer).await.rate >= BUSY_RATE;
                 let spaced = PING_SPACING * relays.listed().len() as u32;
                 sleep(spaced.max(if is_busy { PING_BUSY_EVERY } else { PING_IDLE_EVERY })).await;
             }
@@ -115,11 +139,8 @@ impl Relay {
         loop {
             sleep(SPAN).await;
             let last = self.relays.contact(peer).last_ping();
-            *busiest.lock() = match last.is_some_and(|(_, health)| health.is_busy) {
-                true => match self.relays.call(peer, &Call::Busiest, &Delivery::default()).await {
-                    Some(Reply::Logs(logs)) => logs,
-                    _ => Vec::new(),
-                },
+            *busiest.lock() = match last.is_some_and(|(_, health)| health.rate >= BUSY_RATE) {
+                true => self.ask_for_logs(peer, &Call::Busiest).await,
                 false => Vec::new(),
             };
         }
@@ -136,8 +157,7 @@ impl Relay {
             }
             let mut logs = busiest.lock().clone();
             logs.retain(|log| self.relays.would_inherit(*log, peer));
-            let logs = logs.into_iter().take(MOST_WARMED);
-            futures::join!(join_all(logs.map(|log| self.warm(log))), sleep(SPAN));
+            futures::join!(join_all(logs.into_iter().map(|log| self.warm(log))), sleep(SPAN));
         }
     }
 

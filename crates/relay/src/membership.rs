@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ledgerline_format::{Error, Result};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::admission::THRIFT;
@@ -37,6 +38,10 @@ pub(super) struct Membership {
     is_listed: AtomicBool,
     /// Whether any call or ping has arrived.
     was_reached: AtomicBool,
+    /// Tells that it has just put itself on the roster.
+    pub has_joined: Notify,
+    /// Tells that it needs a [beacon](crate::beacon).
+    pub is_behind: Notify,
     record: Mutex<Record>,
     pacer: Pacer,
 }
@@ -51,8 +56,8 @@ struct Record {
 
 impl Membership {
     pub fn new() -> Self {
-        let (is_listed, was_reached, record) = Default::default();
-        Self { is_listed, was_reached, record, pacer: Pacer::new() }
+        let (is_listed, was_reached, has_joined, is_behind, record) = Default::default();
+        Self { is_listed, was_reached, has_joined, is_behind, record, pacer: Pacer::new() }
     }
 
     pub fn note_reached(&self) {
@@ -100,8 +105,8 @@ impl Relay {
         if queue > LONG_QUEUE {
             self.writer().objects().be_thrifty(THRIFT);
         }
-        let (is_up, is_busy) = (self.is_healthy().await, self.traffic.is_busy());
-        Health { is_up, is_busy, queue, interval: self.membership.pacer.book() }
+        let (is_up, rate) = (self.is_healthy().await, self.traffic.rate());
+        Health { is_up, rate, queue, interval: self.membership.pacer.book() }
     }
 
     /// Whether it has started, is not leaving, and can reach the bucket.
@@ -134,6 +139,8 @@ impl Relay {
             biased;
             error = self.keep_roster() => error,
             never = self.watch_peers() => match never {},
+            never = self.keep_beacon() => match never {},
+            never = self.greet_peers() => match never {},
             never = self.check_address() => match never {},
         }
     }
@@ -192,6 +199,9 @@ impl Relay {
             self.relays.read_roster().await?;
         }
         self.membership.is_listed.store(true, Relaxed);
+        if !listed.relays.contains(&self.me) {
+            self.membership.has_joined.notify_one();
+        }
         Ok(())
     }
 

@@ -1,8 +1,8 @@
 //! Telling a relay that is dead from one that is only slow.
 //!
 //! Leaving a relay that lives is the worst move that its callers can make: they race it, and load
-//! both it and the store. So a relay is given up only if the bucket answers sooner than it does, and
-//! only by a process that was itself awake to hear it.
+//! both it and the store. So a relay is given up only if the bucket answers sooner than it does, if
+//! it has no [beacon](crate::beacon) there, and only by a process that was itself awake to hear it.
 
 use std::time::Duration;
 
@@ -10,16 +10,19 @@ use ledgerline_bucket::Hedging;
 use ledgerline_format::layout;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::beacon::BUCKET_TIMEOUT;
 use super::contact::Contact;
-use super::{Health, Member, Relays};
+use super::{BUSY_RATE, Health, Member, Relays};
 
 const PING_TIMEOUT: Duration = Duration::from_millis(350);
 /// A relay gives a peer less time, down to this, if that usually answers at once.
 const LEAST_PING_TIMEOUT: Duration = Duration::from_millis(70);
-/// A writer gives a relay more, up to this, if its pings have lately been slow.
+/// And this much more for each request that it has in a second, since those come in bursts.
+const FOR_EACH_REQUEST: Duration = Duration::from_micros(100);
+/// Any relay gets more, up to this, if its pings have lately been slow.
 const LONGEST_PING_TIMEOUT: Duration = Duration::from_secs(1);
-/// A bucket that takes longer than this to answer is no better than a silent relay.
-const BUCKET_TIMEOUT: Duration = Duration::from_secs(2);
+/// A relay that is behind is spared pings for about this long.
+const RESPITE: Duration = Duration::from_secs(1);
 /// More turns of the scheduler than it takes to send a ping and to read its answer.
 const TURNS: u32 = 8;
 
@@ -29,6 +32,16 @@ pub(crate) async fn stay_awake(span: Duration) {
     for _ in 0..TURNS {
         sleep(span / TURNS).await;
     }
+}
+
+/// What the bucket says of a relay that does not answer, or says that it is unwell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Finding {
+    /// The bucket has answered, and the relay has had as long again.
+    Outdone,
+    Behind,
+    /// The bucket is no better.
+    Nothing,
 }
 
 impl Relays {
@@ -55,9 +68,16 @@ impl Relays {
         let answer = tokio::select! {
             biased;
             answer = self.network.health(relay) => answer,
-            is_outdone = self.outwait_ping(contact) => match is_outdone {
-                true => None,
-                false => return Health { is_up: !self.is_suspect(relay), ..Health::default() },
+            finding = self.outwait_ping(relay, contact) => match finding {
+                Finding::Outdone => None,
+                Finding::Behind => {
+                    let interval = self.objects.env().jitter(RESPITE);
+                    self.set_suspect(relay, false);
+                    return Health { is_up: true, queue: RESPITE, interval, rate: 0 };
+                }
+                Finding::Nothing => {
+                    return Health { is_up: !self.is_suspect(relay), ..Health::default() };
+                }
             },
         };
         let is_up = match answer.map(|health| health.is_up) {
@@ -69,7 +89,8 @@ impl Relays {
                 true
             }
             Some(false) => {
-                !self.outwait_bucket().await || self.ask_health(relay).await == Some(true)
+                self.outwait_bucket(relay).await != Finding::Outdone
+                    || self.ask_health(relay).await == Some(true)
             }
             None => false,
         };
@@ -77,14 +98,15 @@ impl Relays {
         Health { is_up, ..answer.unwrap_or_default() }
     }
 
-    /// Ends when a ping that has just been sent is overdue, with whether the bucket answers.
-    async fn outwait_ping(&self, contact: &Contact) -> bool {
-        let (began, usual) = (Instant::now(), contact.slowest_ping() * 3);
-        let watches_closely = self.is_one() && !contact.has_queue();
-        let patience = match watches_closely {
-            true => usual.clamp(LEAST_PING_TIMEOUT, PING_TIMEOUT),
-            false => usual.clamp(PING_TIMEOUT, LONGEST_PING_TIMEOUT),
+    /// Ends when a ping that has just been sent is overdue.
+    async fn outwait_ping(&self, relay: &Member, contact: &Contact) -> Finding {
+        let (began, rate) = (Instant::now(), contact.last_ping().map_or(0, |(_, it)| it.rate));
+        let watches_closely = self.is_one() && rate >= BUSY_RATE && !contact.has_queue();
+        let least = match watches_closely {
+            true => PING_TIMEOUT.min(LEAST_PING_TIMEOUT + FOR_EACH_REQUEST * rate),
+            false => PING_TIMEOUT,
         };
+        let patience = (contact.slowest_ping() * 3).clamp(least, LONGEST_PING_TIMEOUT);
         // A relay asks the bucket early, to save time. Writers are too many for that.
         let late = if watches_closely { patience / 3 } else { patience };
         stay_awake(late).await;
@@ -96,7 +118,13 @@ impl Relays {
                 stay_awake(patience.saturating_sub(contact.silence_since(began))).await;
             }
         };
-        futures::join!(self.outwait_bucket(), rest).0
+        match futures::join!(self.outwait_bucket(relay), rest).0 {
+            // The bucket was asked too early for any beacon.
+            Finding::Outdone if patience - late >= PING_TIMEOUT / 2 => {
+                self.outwait_bucket(relay).await
+            }
+            finding => finding,
+        }
     }
 
     /// Whether a relay can reach the bucket, unless it is silent.
@@ -104,14 +132,16 @@ impl Relays {
         Some(timeout(BUCKET_TIMEOUT, self.network.health(relay)).await.ok()??.is_up)
     }
 
-    /// Whether the bucket answers. If so, waits about as long again, so that a relay has had twice its time.
-    async fn outwait_bucket(&self) -> bool {
+    async fn outwait_bucket(&self, relay: &Member) -> Finding {
         let began = Instant::now();
-        let reaches = self.reaches_bucket(BUCKET_TIMEOUT).await;
-        if reaches {
-            stay_awake(began.elapsed().min(PING_TIMEOUT)).await;
+        match self.is_behind(relay).await {
+            Some(true) => Finding::Behind,
+            Some(false) => {
+                stay_awake(began.elapsed().min(PING_TIMEOUT)).await;
+                Finding::Outdone
+            }
+            None => Finding::Nothing,
         }
-        reaches
     }
 
     /// Asks for a random key, so that one slow shard of the store does not pass for all of it.

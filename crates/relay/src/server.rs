@@ -144,6 +144,10 @@ impl Relay {
             }
             Call::News(known) => return Ok(Reply::News(self.news(&known).await)),
             Call::Busiest => return Ok(Reply::Logs(self.traffic.busiest())),
+            Call::Joined => {
+                self.relays.reread_roster();
+                return Ok(Reply::Logs(self.traffic.busiest()));
+            }
             Call::Announce(log) | Call::FirstAnnounce(log) => {
                 if let Call::FirstAnnounce(_) = call {
                     self.reads.forecast.note_writer();

@@ -479,4 +479,10 @@ impl Worker for Committer {
     fn is_idle(&self) -> bool {
         self.waiters.is_empty() && self.work.is_empty() && !self.tactics.has_chores(&self.machine)
     }
+
+    fn awaits_io(&self) -> bool {
+        (self.machine.is_moving() || self.waiters.is_empty())
+            && self.machine.undecided().next().is_none()
+            && !self.writer.is_closing()
+    }
 }

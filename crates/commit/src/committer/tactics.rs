@@ -17,9 +17,10 @@ const NOTE_AFTER: Duration = Duration::from_millis(500);
 const MOST_KEPT: usize = 1024;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
-/// The unit of a committer's timers: about as long as one put takes.
+/// The unit of a committer's timers: about as long as one put takes. A process reads far more often
+/// than it writes, so its reads are the first to show that the store is slowing down.
 pub fn write_time(objects: &Objects) -> Duration {
-    objects.usual_write().max(Duration::from_millis(25))
+    objects.usual_write().max(objects.usual_read() * 3 / 2).max(Duration::from_millis(25))
 }
 
 /// What a committer's owner knows or wants, beyond the requests themselves.
@@ -222,7 +223,11 @@ impl Tactics {
     /// were they all to join in when the store is slow, they would keep it slow.
     pub(super) fn needs_verdicts(&self, machine: &Machine) -> bool {
         let is_needed = match self.orders.stance {
-            Stance::Independent => self.has_requests,
+            // Of all who race for a position, only the winner will need them.
+            Stance::Independent => {
+                self.has_requests
+                    && (self.orders.is_hub || self.is_blocked || self.wrote_tip(machine))
+            }
             Stance::Standby => false,
             Stance::Leader => true,
         };
@@ -252,20 +257,22 @@ impl Tactics {
         }
     }
 
-    /// Copies of a request are worth their price when many commits wait on it.
+    /// Copies of a request are worth their price when many commits wait on it, or when its one commit
+    /// has already lost time. journal/hedging.md has the figures.
     fn hedging(&self, segment: &Segment) -> Hedging {
-        let mut records = segment.records.iter();
+        let has = |is_it: fn(&Record) -> bool| segment.records.iter().any(is_it);
         // Whole tables wait behind a transaction, in each of the logs that it passes through.
-        let holds_up_tables = |it: &Record| {
-            matches!(it, Record::Accepted { part: Some(_), .. } | Record::Verdict(..))
-        };
-        if records.clone().all(|record| matches!(record, Record::Note(_))) {
+        let has_part = has(|it| matches!(it, Record::Accepted { part: Some(_), .. }));
+        let has_verdict = has(|it| matches!(it, Record::Verdict(..)));
+        // It has waited for the segment before, or for the log to be opened.
+        let is_late = self.back_to_back > 0 || !self.has_won();
+        if !has(|it| !matches!(it, Record::Note(_))) {
             Hedging::Idle
         } else if self.load >= 9.0 {
             Hedging::Copies(5)
-        } else if self.load >= 3.0 || self.orders.is_hub && records.any(holds_up_tables) {
+        } else if self.load >= 3.0 || self.orders.is_hub && has_verdict {
             Hedging::Copies(3)
-        } else if self.load >= 1.5 || self.orders.is_hub {
+        } else if self.load >= 1.5 || self.orders.is_hub && (has_part || is_late) {
             Hedging::Copies(2)
         } else {
             Hedging::Prompt

@@ -8,10 +8,12 @@ use std::time::Duration;
 use ledgerline_format::{RequestId, Time, Undecided};
 use tokio::time::Instant;
 
-use crate::Writer;
+use crate::{Writer, write_time};
 
 /// A first attempt that has no verdict after this long is taken for dead, unless most are slow.
 const PATIENCE: Duration = Duration::from_millis(800);
+/// Or after as long as so many puts take, on a slow store. A process may have seen no verdict yet.
+const WRITES: u32 = 12;
 /// A process that commits for many (a *hub*) is usually told verdicts by their coordinators. It looks
 /// for itself only after this long, unless it has inherited the part from a committer that was told.
 const HUB_LOOKS_AFTER: Duration = Duration::from_millis(250);
@@ -78,7 +80,8 @@ impl Watchdog {
     fn begin(&self, part: Undecided, written: Time, is_inherited: bool) -> Watch {
         let (objects, now) = (self.writer.objects(), Instant::now());
         // Aborting transactions that are merely slow would have them all start again, and be slower.
-        let patience = PATIENCE.max(self.writer.verdict_wait().usual() * 4);
+        let patience =
+            PATIENCE.max(self.writer.verdict_wait().usual() * 4).max(write_time(objects) * WRITES);
         // Later attempts get longer, so that a slow transaction finishes in the end.
         let patience = patience * (1 + part.txn.attempt.min(8));
         let patience = patience + objects.env().jitter(patience / 8);

@@ -2,6 +2,7 @@
 //! and the passes and seals by which each knows the other.
 
 mod client;
+mod lag;
 mod metrics;
 mod pass;
 mod seal;

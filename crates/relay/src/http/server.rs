@@ -24,6 +24,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::lag::Lag;
 use super::metrics::Metrics;
 use super::pass::{self, Gate};
 use super::seal::{Exchange, Identity, PublicKey};
@@ -64,6 +65,7 @@ struct Service {
     metrics: Metrics,
     calls: Semaphore,
     room: Room,
+    lag: Lag,
     /// The threads that commit, and make every request to the bucket.
     workers: Handle,
 }
@@ -85,6 +87,7 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         metrics,
         calls: Semaphore::new(CALLS_AT_ONCE),
         room: Room::new(ORDINARY_CALL, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
+        lag: Lag::new(),
         workers: Handle::current(),
     });
     let routes = Router::new()
@@ -98,7 +101,11 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
 
     let (drain, draining) = oneshot::channel::<()>();
     let threads = service.workers.metrics().num_workers().div_ceil(2);
-    let serving = server.run(routes, async { drop(draining.await) });
+    let watched = service.clone();
+    let serving = server.run(routes, async move {
+        tokio::spawn(async move { watched.lag.mark().await });
+        drop(draining.await);
+    });
     let serving = async {
         let unthreaded = |error| Error::Unavailable(format!("the relay cannot start: {error}"));
         on_own_threads("relay-sockets", threads, serving).await.map_err(unthreaded)?
@@ -107,6 +114,7 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         let _drain = drain;
         Ok(tokio::select! {
             error = service.relay.run() => Err(error),
+            never = service.lag.report_to(&service.relay) => match never {},
             never = tidy_passes(&service.gate, &objects) => match never {},
             () = stop => timeout(LEAVE_TIMEOUT, service.relay.leave()).await.unwrap_or(Ok(())),
         })

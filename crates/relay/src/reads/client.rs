@@ -31,6 +31,7 @@ const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(250);
 const SEARCH_EVERY: Duration = Duration::from_secs(15);
 /// A relay that seems to serve another lake is not asked for this long.
 const SHUN: Duration = Duration::from_secs(60);
+const BEHIND_PAUSE: Duration = Duration::from_secs(2);
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Reads through relays.
@@ -170,12 +171,15 @@ impl Reader {
     async fn await_fallback(&self, table: TableId) -> Result<()> {
         if self.is_present() == Some(true)
             && let Some(relay) = self.relays.owner(table.into()).await
-            && let Some(until) = self.relays.contact(&relay).full_until(Priority::Read)
         {
-            return Err(Error::Unavailable(format!(
-                "the table's relay has too many reads; try again in {:.1} s",
-                (until - Instant::now()).as_secs_f64()
-            )));
+            let contact = self.relays.contact(&relay);
+            let queued = contact.has_queue().then(|| Instant::now() + BEHIND_PAUSE);
+            if let Some(until) = contact.full_until(Priority::Read).or(queued) {
+                return Err(Error::Unavailable(format!(
+                    "the table's relay has too many reads; try again in {:.1} s",
+                    (until - Instant::now()).as_secs_f64()
+                )));
+            }
         }
         while self.relays.serve_readers() == Some(false) && !self.relays.may_fall_back(table.into())
         {
@@ -190,10 +194,16 @@ impl Reader {
         if is_unsure() {
             stay_awake(FIRST_PING_AFTER).await;
             let within = FIRST_PING_TIMEOUT.max(self.objects.usual_read() * 4);
+            let overdue = async {
+                stay_awake(within).await;
+                while self.relays.is_behind(relay).await == Some(true) {
+                    self.objects.pause(BEHIND_PAUSE).await;
+                }
+            };
             let is_silent = tokio::select! {
                 biased;
                 _ = self.relays.network.health(relay) => false,
-                () = stay_awake(within) => true,
+                () = overdue => true,
             };
             if is_silent && is_unsure() {
                 let mut state = self.state.lock();

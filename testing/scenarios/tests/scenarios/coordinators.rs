@@ -136,9 +136,7 @@ async fn transactions_on_busy_tables_take_under_a_second() {
     assert!(waits.len() > 50 && slow * 20 < waits.len(), "{slow} of {} were slow", waits.len());
 }
 
-/// Expected to fail: see journal/bugs/collapse-under-load.md.
 #[test]
-#[should_panic = "seeds missed the limit"]
 fn a_store_with_too_little_room_slows_the_writers_and_does_not_stop_them() {
     crate::meets_its_limit_on_every_seed(store_with_too_little_room);
 }

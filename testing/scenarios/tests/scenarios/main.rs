@@ -19,6 +19,7 @@ mod refusals;
 mod refused_posts;
 mod relays;
 mod summaries;
+mod surges;
 mod thin;
 mod transactions;
 

@@ -68,8 +68,12 @@ async fn a_writer_waits_out_a_long_queue() {
 
 #[tokio::test(start_paused = true)]
 async fn an_overloaded_relay_sends_each_segment_once_until_its_queue_ends() {
-    let (world, me, tables) = in_use(4).await;
+    let (world, me, _) = in_use(4).await;
     for (queue, copies) in [(1, 1), (0, 2)] {
+        // A relay's first segment in a log is one that it sends twice.
+        let founder = world.process(Via::Direct);
+        let tables = [founder.create(&format!("t{queue}")).await];
+        founder.writer.close().await;
         *world.wires.queue.lock() = Duration::from_secs(queue);
         sleep(Duration::from_secs(2)).await;
         let creates = world.count_requests(Verb::Create, tables[0]);
@@ -93,4 +97,25 @@ async fn a_committer_that_is_stuck_keeps_no_request_whose_caller_has_gone() {
     timeout(patience, me.writer.commit(vec![next])).await.unwrap_err();
     sleep(patience).await;
     assert_eq!(change.strong_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_stay_with_a_relay_that_is_too_far_behind_to_answer_pings_and_says_so() {
+    let world = World::new(Profile::S3, 8);
+    let tables = [world.process(Via::Direct).create("t").await];
+    let (relay, me) = (world.start_relay("a").await, world.process(Via::Auto));
+    world.wires.delay(Duration::from_secs(2));
+    let behind = tokio::spawn(async move {
+        loop {
+            relay.fall_behind();
+            sleep(Duration::from_millis(30)).await;
+        }
+    });
+    assert_eq!(me.writer.table_id("t").await, Ok(tables[0]));
+    me.append(&tables).await.unwrap();
+    assert!(me.logs.log(tables[0]).cached().is_none(), "it opened the log");
+
+    behind.abort();
+    world.wires.freeze("a");
+    timeout(Duration::from_secs(5), me.append(&tables)).await.unwrap().unwrap();
 }
