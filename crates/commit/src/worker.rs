@@ -1,6 +1,6 @@
 //! One task for each log that a process commits to, started on demand.
 
-mod in_order;
+pub(crate) mod in_order;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

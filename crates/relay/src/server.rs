@@ -174,7 +174,7 @@ impl Relay {
             self.reads.open(log).await;
         }
         let answer = match request {
-            Request::Coordinate(txn) => self.coordinate(txn, place).await,
+            Request::Coordinate(txn) => self.coordinate(txn, place, forwarded).await,
             _ if forwarded => {
                 self.router.inbox().submit(writer, log, request, &Delivery::default()).await
             }
@@ -185,7 +185,15 @@ impl Relay {
 
     /// The lake log's relay coordinates all transactions. That puts their parts in the same order in
     /// every table, and leaves a frozen writer holding nothing up.
-    async fn coordinate(&self, txn: Transaction, place: Place) -> Result<Answer> {
+    async fn coordinate(&self, txn: Transaction, place: Place, forwarded: bool) -> Result<Answer> {
+        // A writer may have given up on that relay too soon.
+        if !forwarded
+            && self.relays.owner(LogId::Lake).await.is_some()
+            && let ended @ Answer::Coordinated(Some(_)) =
+                self.writer.ask(LogId::Lake, Request::Coordinate(txn.clone())).await?
+        {
+            return Ok(ended);
+        }
         let work = self.writer.take_turn_to_coordinate(txn).await;
         // A task of its own, so that a writer who hangs up leaves no part undecided.
         let ending = self.writer.spawn(async move {

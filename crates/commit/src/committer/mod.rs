@@ -218,7 +218,8 @@ impl Committer {
         }
         let Some(tip) = self.machine.tip() else { return };
         let (objects, notice) = (self.writer.objects(), notice(&tip.state));
-        let ready = self.waiters.iter().filter(|(number, _)| !self.unready.contains(number));
+        let ready =
+            crate::worker::in_order::ready(self.waiters.iter(), |it| !self.unready.contains(it));
         let order = self.tactics.order(ready.map(|(number, waiter)| (*number, waiter.part())));
         let (time, latest) = objects.now_and_latest();
         self.tell(Event::Claim(Plan {

@@ -73,7 +73,8 @@ const PLAIN: Flood = Flood { count: 900, doomed_every: usize::MAX, crossed: 0 };
 impl Flood {
     /// Checks that each is saved once. Gives the lake log's records, and the longest wait.
     async fn run(&self, seed: u64) -> (Vec<Record>, Duration) {
-        let world = World::new(Profile::S3, seed);
+        let mut world = World::new(Profile::S3, seed);
+        world.options.pack_bytes = 2000;
         let (me, tables, relays) = warm(&world, 3).await;
         me.writer.drop_table("t2").await.unwrap();
         let (wires, env) = (world.wires.clone(), world.env());
