@@ -124,7 +124,7 @@ test-python: develop engines packages
 
 ## Lints the Java, and tests it against the debug library. Two runs of Maven must not download at once.
 test-jvm: compile | engines
-	time $(MAVEN) -Dnative=$(TARGET)/debug --fail-at-end spotless:check checkstyle:check test
+	time $(MAVEN) -Dnative=$(TARGET)/debug --threads 2 --fail-at-end spotless:check checkstyle:check test
 
 ## Trino and Iceberg's compatibility kit. Trino needs Java 25.
 test-engines: export JAVA25_HOME ?= $(firstword $(wildcard /usr/lib/jvm/*-25-*))

@@ -57,6 +57,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 ## Ways in
 
 - [python.md](python.md): a package for many small processes, and for code that forks, threads and presses Ctrl-C.
+- [jvm.md](jvm.md): one native method for every class loader, one transaction for a Flink checkpoint, and offsets that need no coordinator.
 - [sql.md](sql.md): one way to change rows from SQL, numbers that are safe to store, and where TPC-H's time went.
 - [uuids.md](uuids.md): a type that older releases can refuse, that SQL cannot lose, and that Spark orders in its own way.
 - [one-planner.md](one-planner.md): one meaning for SQL in statements, conditions and updates, and the fuzzer that holds it to DuckDB's.

@@ -146,6 +146,9 @@
                   <transformers>
                     <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
                     <transformer implementation="org.apache.maven.plugins.shade.resource.ApacheNoticeResourceTransformer"/>
+                    <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer">
+                      <resource>META-INF/LICENSE</resource>
+                    </transformer>
                   </transformers>
                   <filters>
                     <filter>
@@ -153,6 +156,8 @@
                       <excludes>
                         <exclude>**/module-info.class</exclude>
                         <exclude>META-INF/versions/**</exclude>
+                        <exclude>META-INF/DEPENDENCIES</exclude>
+                        <exclude>META-INF/MANIFEST.MF</exclude>
                       </excludes>
                     </filter>
                   </filters>

@@ -67,10 +67,13 @@ impl Split {
         }
         let splits_of = |files: Vec<LiveFile>| {
             let mut ids = IdSet::new();
-            for live in &files {
-                ids.insert_range(live.row_range());
+            for range in files.iter().map(LiveFile::row_range) {
+                let mut within = dead.iter();
+                within.advance_to(*range.start());
+                ids.extend(within.take_while(|id| id <= range.end()));
             }
-            let whole = Self { files, dead: ids & &*dead, ..empty.clone() };
+            ids.optimize();
+            let whole = Self { files, dead: ids, ..empty.clone() };
             let shares = (whole.bytes() / target_bytes.max(OPENING_BYTES)).max(1) as usize;
             (0..shares).map(move |share| Self { share: (share, shares), ..whole.clone() })
         };

@@ -112,6 +112,18 @@ async fn splits_agree_with_sql() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn splits_of_a_transactions_view_have_its_writes() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(1, 1), (2, 2)]]).await;
+    let transaction = table.lake().transaction(Isolation::default());
+    let joined = transaction.join(&table).unwrap();
+    joined.append(rows(&[(3, 3), (4, 4)])).await.unwrap();
+    joined.delete_keys(rows(&[(1, 0), (4, 0)])).await.unwrap();
+    let splits = joined.scan(None, None).await.unwrap().splits(1).await.unwrap();
+    assert_eq!(ids(read(&world.lake(), &splits).await), [2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn splits_skip_files_and_share_out_a_large_one() {
     let world = World::new(1);
     let mut dice = StdRng::seed_from_u64(1);
