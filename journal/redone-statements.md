@@ -56,7 +56,7 @@ One run of `merges` for 35 s, on 10 million rows and not 100 million, with 300 c
 
 All landed at the first call, in that run and in one before it, and the audits were exact. The streams' p99 was 246 ms after the first five seconds, and 318 in the worst five. In the earlier run it was 1.7 s, from a stall of four seconds that was not explained.
 
-**The limit of twice the time at rest is missed.** Most of the excess is the first run of the statement, which is an ordinary read of a table with up to 1.4 million unresolved keys. Scans were as much slower.
+**The limit of twice the time at rest is missed.** Most of the excess is the first run of the statement, which is an ordinary read of a table with up to 1.4 million unresolved keys. Scans were slowed more still.
 The maintainer fell behind: a resolve took 2.5 to 3.2 s while the index kept up, and 9 to 12 s once a build of the index had overrun and it had to scan. That was not mended.
 
 Passes stop shrinking at about 70 commits, which is their round trips. The lock was taken only after a pass of under 64, so two passes were wasted. It now comes after one of under 256, which has not been timed.

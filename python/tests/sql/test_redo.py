@@ -148,6 +148,31 @@ def test_one_that_cannot_be_redone_is_refused_and_says_why(
             lake.sql(statement)
 
 
+@pytest.mark.parametrize("is_real", [True, False], ids=["of its keys", "of other keys"])
+def test_it_never_sees_half_of_a_transaction_over_its_source_and_its_table(
+    tmp_path: Path, is_real: bool
+) -> None:
+    lake = ll.open(tmp_path)
+    table = start(lake, {"id": range(100), "v": [0] * 100}, key=["id"])
+    other = ll.open(tmp_path)
+
+    def write_both(table: ll.Table, dice: random.Random) -> None:
+        with other.transaction() as transaction:
+            transaction.table("s").append({"id": [-1], "v": [0]})
+            transaction.table("t").upsert({"id": [0 if is_real else 21], "v": [0]})
+
+    update = "UPDATE t SET v = t.v + 1 FROM s WHERE t.id + s.id * 0 < 20 AND s.id = 1"
+    with streams(tmp_path, write_both):
+        if is_real:
+            with pytest.raises(ll.ConflictError, match="changed both its source and its table"):
+                for _ in range(50):
+                    lake.sql(update)
+            return
+        for _ in range(3):
+            lake.sql(update)
+    assert table.scan(where="v = 3").count() == table.scan(where="v > 0").count() == 20
+
+
 @pytest.mark.parametrize(
     ("key", "rival", "is_saved"),
     [
