@@ -160,6 +160,17 @@ impl World {
         count
     }
 
+    /// From now on `see` is shown every request of the processes that have been started.
+    pub fn watch(&self, see: impl Fn(Verb, &str) + Clone + Send + Sync + 'static) {
+        for bucket in self.buckets.lock().iter() {
+            let see = see.clone();
+            bucket.script(move |verb, key| {
+                see(verb, key);
+                None
+            });
+        }
+    }
+
     /// The requests of every process since the last call.
     pub fn take_counts(&self) -> Counts {
         self.buckets.lock().iter().map(|bucket| bucket.take_counts()).fold(
