@@ -20,6 +20,9 @@ These are from a model, and not from runs: Poisson arrivals by each workload's Z
 | **The same, with a quiet table's bookmark left behind for a minute** | 0.01 | 0.57 | 0.22 | 1.32 |
 | One object a second from each relay, and each log's receipt after a minute | 0.02 | 0.28 | 0.11 | 0.33 |
 
+The example `bill` runs `corvid`'s commits in simulated time, with hedging. There the receipts and bookmarks of all logs, gets included, come to $0.52 of $8.93. The segments' puts are $6.59, about half of it for copies.
+Sending a relay's lone commits once, and again only if slow, saved $1.17 but took the warm p99 from 136 to 146 ms, so it was not kept.
+
 The relay's object would save another $0.29 of `corvid`'s $9, and $0.11 of `tenfold-lake`'s $5. For that, every reader without a relay would have to fetch the object of every relay that has lately run. It was not built.
 
 **Where a receipt lies.** The first sketch had one chain of receipts for each log, which any committer would extend over a dead one's segments. A receipt for a committer's *own* run won, for three reasons.

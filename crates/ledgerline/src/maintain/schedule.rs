@@ -64,9 +64,12 @@ impl Pace {
         let State { table, fenced_at, queue, .. } = &head.state;
         let is_small =
             !may_erase(&head.state) && table.mark.version - table.last_rewrite < FEW_COMMITS;
-        let is_tended = *fenced_at > table.mark.time && vacuum_at(head, definition) > now;
+        let until_due = vacuum_at(head, definition).since(now);
+        let is_tended = *fenced_at > table.mark.time && !until_due.is_zero();
         let is_dormant = now.since(table.mark.time) >= DORMANT && queue.is_empty();
-        (is_dormant && (is_small || is_tended)).then(|| MOST_BETWEEN_VACUUMS.min(self.round * 600))
+        // Erasure has a deadline.
+        let longest = if may_erase(&head.state) { until_due } else { MOST_BETWEEN_VACUUMS };
+        (is_dormant && (is_small || is_tended)).then(|| longest.min(self.round * 600))
     }
 }
 

@@ -673,6 +673,17 @@ async fn a_maintainer_goes_on_after_the_grace_is_raised() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn maintainers_that_restart_every_day_in_a_very_large_lake_erase_in_time() {
+    let world = World::new(14);
+    erased(&world).await;
+    for _ in 0..RETENTION_DAYS + ERASURE_DAYS {
+        // As if it had 100,000 tables.
+        process(&world).maintainer_at(0.001).run(sleep(DAY)).await.unwrap();
+    }
+    assert_eq!(places(&world).await, [].into());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_summary_that_lands_after_the_last_checkpoint_is_erased_too() {
     let world = World::new(13);
     let table = erased(&world).await;
