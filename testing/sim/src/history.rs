@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use ledgerline_format::{
-    CommitId, Error, FileId, Mark, NamespaceEdit, Operation, Position, RequestId, Reservation,
-    TableId, Time, Token, Version,
+    CommitId, Error, FileId, Mark, Move, NamespaceEdit, Operation, Position, RequestId,
+    Reservation, TableId, Time, Token, Version,
 };
 use ledgerline_log::Target;
 
@@ -72,6 +72,8 @@ pub struct Intent {
     pub is_by_key: bool,
     pub replaces: Option<Range<i64>>,
     pub token: Option<Token>,
+    /// What it does to the one offset that sinks share.
+    pub offset: Option<Move>,
     /// The names of the files without rows that it adds.
     pub padding: Vec<String>,
     /// Present if it must do just this to the version before its own.

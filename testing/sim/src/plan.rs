@@ -16,6 +16,8 @@ pub const FIRST_WIDE_SEED: u64 = 1 << 32;
 pub const FIRST_KEYED_SEED: u64 = 1 << 33;
 /// The 2^32 seeds from here on are keyed ones that add statements, which are redone.
 pub const FIRST_STATEMENT_SEED: u64 = 1 << 36;
+/// The 2^32 seeds from here on are plain ones that add sinks, which race to move an offset.
+pub const FIRST_SINK_SEED: u64 = 1 << 37;
 /// Seeds from here on also add engines' commits, which reach two catalogs.
 pub const FIRST_ENGINE_SEED: u64 = 1 << 40;
 /// Seeds from here on are plain ones again, but in each the store tells some times too early.
@@ -49,6 +51,7 @@ pub enum Work {
     Engine,
     Append,
     Stream,
+    Sink,
     Upsert,
     ByKey,
     Delete,
@@ -230,6 +233,11 @@ impl Plan {
     fn of_kind(dice: &Dice, seed: u64) -> Self {
         let mut plan = match seed >> 32 == FIRST_CROWD_SEED >> 32 {
             true => Self::draw(dice, 0).with_crowds(dice),
+            false if seed >> 32 == FIRST_SINK_SEED >> 32 => {
+                let mut plan = Self::draw(dice, 0);
+                plan.work.extend(vec![Work::Sink; dice.one_of([8, 30])]);
+                plan
+            }
             false => Self::draw(dice, seed),
         };
         (plan.hazards.dates_replies, plan.hazards.has_one_address) = (seed & 1 > 0, seed & 2 > 0);

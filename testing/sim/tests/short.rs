@@ -7,7 +7,8 @@ use std::thread;
 use ledgerline_kit::on_each_seed;
 use ledgerline_sim::{
     CARRYING, FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_CROWD_SEED,
-    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_STATEMENT_SEED, FIRST_WIDE_SEED, Report, run,
+    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_SINK_SEED, FIRST_STATEMENT_SEED, FIRST_WIDE_SEED,
+    Report, run,
 };
 
 const SEEDS: u64 = 240;
@@ -46,6 +47,11 @@ fn so_too_with_statements_that_are_redone() {
     let branches =
         "redo: saved under a lock\nredo: saved with rows undone\nredo: looked for older rows";
     check(FIRST_STATEMENT_SEED..FIRST_STATEMENT_SEED + 24, branches);
+}
+
+#[test]
+fn so_too_with_sinks_that_race_for_an_offset() {
+    check(FIRST_SINK_SEED..FIRST_SINK_SEED + 24, "offset: moved\noffset: found moved");
 }
 
 #[test]

@@ -38,6 +38,7 @@ impl Planned {
             is_by_key: false,
             replaces: None,
             token: None,
+            offset: None,
             padding: Vec::new(),
             statement: None,
         };

@@ -15,11 +15,12 @@ use crate::plan::Work;
 impl Client {
     /// Works until the storm is over.
     pub async fn write(&self) {
-        let mut stream = None;
+        let (mut stream, mut offset) = (None, None);
         while self.world.next_step().await {
             let work = self.world.dice.pick(&self.world.plan.work).unwrap_or(Work::Append);
             let result = match work {
                 Work::Stream => self.stream(&mut stream).await,
+                Work::Sink => self.sink(&mut offset).await,
                 Work::Engine => self.commit_for_engine().await,
                 Work::Name => self.change_names().await,
                 Work::Pin => self.pin_or_unpin().await,

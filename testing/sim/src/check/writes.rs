@@ -127,9 +127,26 @@ pub fn once(evidence: &Evidence) -> Finding {
             reply,
             Reply::NotSaved(Some(Error::Conflict { reason: Reason::Sequence, .. }))
         );
-        require!(!is_skipped, "write {write} was told that its batch was never saved");
+        let is_outrun = || offset_was_elsewhere(evidence, write, reply);
+        require!(
+            !is_skipped || is_outrun(),
+            "write {write} was told that its batch was never saved"
+        );
     }
     Ok(())
+}
+
+/// Whether a write was refused at a version where its offset stood elsewhere than it said.
+fn offset_was_elsewhere(evidence: &Evidence, write: usize, reply: &Reply) -> bool {
+    let mine = &evidence.history.writes[write].intents[0];
+    let (Some(step), Reply::NotSaved(Some(Error::Conflict { version, .. }))) = (mine.offset, reply)
+    else {
+        return false;
+    };
+    let mut commits = evidence.truth.commits_of(mine.table).iter().rev();
+    let last =
+        commits.find_map(|it| it.intent.as_ref()?.offset.filter(|_| it.mark.version <= *version));
+    last.and_then(|last| last.to) != step.from
 }
 
 pub fn all_or_none(Evidence { truth, .. }: &Evidence) -> Finding {
