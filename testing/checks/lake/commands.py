@@ -15,7 +15,7 @@ from .. import record
 from ..rig import faults
 from ..rig.cluster import Cluster
 from ..rig.process import FAKETIME, Process, wait_until
-from . import crowds, load, sequences, tables, upkeep, zombies
+from . import crowds, load, losses, sequences, tables, upkeep, zombies
 from .marks import Marks
 from .verify import faces_that_saved, verify
 
@@ -52,6 +52,7 @@ def add_commands(command):
         parser.add_argument("--trimmed", action="store_true", help="demand a trimmed lake log")
     shared.add_binary(command("keys", run_keys))
     sequences.add_command(command)
+    losses.add_command(command)
 
 
 def _place(options):

@@ -5,6 +5,7 @@ from . import (
     by_key,
     crowds,
     doubters,
+    floods,
     historians,
     keepers,
     keyed,
@@ -12,9 +13,11 @@ from . import (
     newcomers,
     ordering,
     readers,
+    relayed,
     rivals,
     scenes,
     sql,
+    statements,
     upkeep,
     zombies,
 )
@@ -54,6 +57,9 @@ SIZES = {
     "changers": (0, 0, "writers and readers by key, some of whose writes give `since`"),
     "directors": (0, 0, "clients that play each of the scenes, in which a request is held up"),
     "rivals": (0, 0, "clients that race inserts of one key; as many race partial upserts"),
+    "redoers": (0, 0, "clients that race statements and yielding transactions with streams"),
+    "flooders": (0, 0, "clients that send floods of transactions; as many send floods of files"),
+    "followers": (0, 0, "clients that read through relays what they have committed directly"),
     "crowd": (0, 0, "readers in one process of one thread, each with its own handle"),
     "crowd_reads": (20, 20, "their reads a second"),
     "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
@@ -82,6 +88,7 @@ def add_flags(parser):
         flag(f"--{name.replace('_', '-')}", type=type(small), help=explained)
     flag("--multi-table", type=float, default=0.05, help="the share of commits in transactions")
     flag("--careless", action="store_true", help="engines delete their files after any error")
+    flag("--uploads", action="store_true", help="the main tables carry no files in their logs")
     flag("--zombies", type=int, default=0, help="processes that freeze at each step of a call")
     flag("--calls", default=",".join(zombies.CALLS), help=f"theirs; also {zombies.MORE_CALLS}")
     flag("--zombie-cases", type=int, default=10**6, help="try only so many calls and steps")
@@ -125,12 +132,18 @@ def notes(options):
     return [kind for kind, count in counts.items() if _mine(options, count)]
 
 
+def _players(options):
+    counts = dict.fromkeys([floods.Queuer, floods.Packer], options.flooders)
+    counts |= {statements.Redoer: options.redoers, relayed.Follower: options.followers}
+    return counts | {rivals.Omitter: options.rivals}
+
+
 def played(options):
     """Likewise, the scenes."""
     native = [kind.scene for kind in scenes.DIRECTORS if _mine(options, options.directors)]
     if native and not getattr(options, "relays", 0):
         native.remove(scenes.ReadOnlyStaller.scene)
-    native += [rivals.Omitter.scene] * bool(_mine(options, options.rivals))
+    native += [kind.scene for kind, count in _players(options).items() if _mine(options, count)]
     return native + [scenes.OVERWRITE] * bool(options.engines and options.directors)
 
 
@@ -173,7 +186,7 @@ def cast(options, kind):
     counts |= {historians.Historian: options.historians, doubters.Doubter: options.doubters}
     counts |= {by_key.Changer: options.changers}
     counts |= dict.fromkeys(scenes.DIRECTORS, options.directors)
-    counts |= dict.fromkeys([rivals.Inserter, rivals.Omitter], options.rivals)
+    counts |= {rivals.Inserter: options.rivals} | _players(options)
     everyone = [(who, number) for who, count in counts.items() for number in _mine(options, count)]
     cleaners = options.cleaners // min(2, int(options.share.split("/")[1])) * keeps_notes(options)
     cold = options.cold * keeps_notes(options)

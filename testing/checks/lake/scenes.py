@@ -60,9 +60,21 @@ class Director(Actor):
     def behind_the_gate(self):
         return Client(self.gated, self.recorder, "direct").lake
 
-    def create(self, schema=SCHEMA, **more):
+    def create(self, schema=SCHEMA, span=LONG, **more):
         self.names.append(name := f"race_{secrets.token_hex(6)}")
-        return name, self.client.lake.create_table(name, schema, retention=LONG, grace=LONG, **more)
+        return name, self.client.lake.create_table(name, schema, retention=span, grace=span, **more)
+
+    def settled(self, call):
+        """What the call gives, or after a doubt its commit's version, or None if it has none."""
+        try:
+            return call()
+        except ll.CommitUnknownError as error:
+            commit_id = error.commit_id
+        try:
+            commit = patiently(lambda: self.client.lake.resolve(commit_id))
+        except ll.UnavailableError as error:
+            raise RuntimeError(f"{commit_id} stayed in doubt") from error
+        return commit and commit.version
 
     def tags(self, name, **when):
         return patiently(lambda: tags(self.connect().lake.table(name).scan(**when)))

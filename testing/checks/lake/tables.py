@@ -62,7 +62,8 @@ def set_up(place, recorder, options):
         spans = {"retention": options.retention, "grace": options.grace}
         spans = spans if short else {"retention": LONG, "grace": LONG}
         partition = ["lane"] if name in HOT else None
-        layout = {"key": ["id"], "partition_by": partition, "properties": PROPERTIES}
+        properties = PROPERTIES | ({"carry-files": "false"} if options.uploads else {})
+        layout = {"key": ["id"], "partition_by": partition, "properties": properties}
         client.lake.create_table(name, SCHEMA, **layout, **spans)
         total = ACCOUNTS * OPENING_BALANCE if name in BANKS else None
         client.note("table", table=name, total=total, **spans)

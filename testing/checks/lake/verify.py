@@ -14,6 +14,7 @@ from .verify_time import dated, ordered, repeatable, unexpired, writable
 from .waits import Waits
 
 PASSING_ERRORS = {"UnavailableError", "CommitUnknownError"}
+CONFLICTS = {"ConflictError", "FencedError"}
 UNPINNERS = {"unpin", "repinner", "shuffler", "keeper"}  # `unpin` takes several steps
 
 
@@ -358,7 +359,7 @@ def sound(history):
     for event in history.events["failed"]:
         allowed = PASSING_ERRORS | {"ExpiredError"}
         allowed |= {"NotFoundError"} if event["what"] in ("read", "unpin") else set()
-        allowed |= {"ConflictError"} if event["what"] in ("namedstream", "zombie") else set()
+        allowed |= CONFLICTS if event["what"] in ("namedstream", "zombie") else set()
         is_unpin = event["what"] in UNPINNERS and "unpin it again" in event.get("message", "")
         allowed |= {"IndeterminateError"} if is_unpin else set()
         allowed |= {"InvalidInputError"} if history.shut_out(event, event["began"]) else set()
@@ -367,6 +368,8 @@ def sound(history):
     for attempt in history.attempts:
         error = attempt["reply"].get("error")
         if attempt.get("doomed") and error in ("InvalidInputError", "NotFoundError"):
+            continue
+        if error == "FencedError" and attempt["token"]:
             continue
         if error == "AlreadyExistsError" and _replay_came_too_late(history, attempt):
             continue
@@ -516,6 +519,8 @@ def _figures(history):
         figures[f"doubts: {event.get('error', 'no error')}, {event['told']}"] += 1
     figures.update(f"scenes: {event['scene']}" for event in history.events["scene"])
     figures.update(f"racing inserts: {it}" for e in history.events["inserts"] for it in e["told"])
+    for event in history.events["tally"]:
+        figures.update(event["counts"])
     figures["reads by key"] = len(history.events["got"])
     figures["uploads that engines deleted"] = sum(e["files"] for e in history.events["tidied"])
     figures["past states read again"] = len(history.events["reread"])
