@@ -14,12 +14,15 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [committer.md](committer.md): a state machine, its tactics and two routes, what a new reader found, and why the code grew.
 - [removals-committing.md](removals-committing.md): 31 mechanisms switched off in turn, the eight that went, and two that had to come back.
 - [inbox.md](inbox.md): 400 writers share one log with nothing but the bucket, in lanes that follow the load.
-- [board.md](board.md): answers on one overwritten object, so that writers in an inbox read no log.
+- [board.md](board.md): answers on a ring of overwritten objects, so that writers in an inbox read no log.
 - [inbox-tails.md](inbox-tails.md): with no relay, the stragglers of an outage, a storm's first commits, and two ideas for transactions that lost.
 - [driver.md](driver.md): why transactions collapsed with no relay, and the one writer that now drives them all.
 - [two-round-transactions.md](two-round-transactions.md): transactions that read nothing first, proposals that name one part, and the collapses that a cap had hidden.
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
 - [relay-overload.md](relay-overload.md): a relay past its limit for minutes, frozen there, and flooded with large calls.
+- [busy-relays.md](busy-relays.md): how a busy relay is told from a dead one, how it refuses calls, and the budget for leaving it.
+- [failover.md](failover.md): relays watch each other, tell writers, and open a silent peer's logs early.
+- [hedging.md](hedging.md): which segments are worth sending twice.
 - [relays.md](relays.md): how writers find, trust and leave relays, and what hedging buys.
 - [carried-files.md](carried-files.md): small files in the segment that commits them, and packs for when those are too many.
 - [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.

@@ -41,3 +41,24 @@ A sweeper's failure is noticed from the board and not from the log. The simulati
 ahead of it (`8da46d8`).
 
 **Left.** The tails of outages, first commits and transactions: see [inbox-tails.md](inbox-tails.md).
+
+## A ring of keys
+
+**Problem.** Google's store and R2 let a key be overwritten once a second, and a versioned bucket on S3 is throttled for a key with millions of versions. The board took thirty overwrites a second.
+
+| Option | |
+|---|---|
+| A ring, by the board's number | Not built. A follower must guess how many boards have been written since it last looked |
+| A key for each group of lanes | Not built. At 300 commits a second that is 300 keys, and a put for each commit |
+| **A ring of 32, by the leader's clock, in ticks of 40 ms** | A follower knows the key, and learns from its hits and misses when boards land. That also corrects a clock that is off by a second or two |
+
+| Simulated, p50 / p99 and $ a million | One key | The ring |
+|---|---|---|
+| 400 writers, 300 a second | 265 / 444; $18.30 | 293 / 451; $18.65 |
+| 30 writers, 30 a second | 273 / 458; $28 | 282 / 492; $30 |
+| 8 writers, 4 a second, on three seeds | 131 to 156 / 452 to 510; $35 to $43 | 141 to 169 / 484 to 674; $42 to $49 |
+
+A leader must write in every tick, news or none, so one with few posts writes in every other.
+
+- A read that an outage held up found the board of a later turn, and its follower took that for a clock that was seconds ahead.
+- A follower first made up for its misses only once it had seen a newer board, which it could not while it read too soon.

@@ -15,11 +15,13 @@ const LOGS: usize = 4;
 const WINDOW: Duration = Duration::from_secs(10);
 /// Relays that have all been silent for this long are gone, and there is no other way.
 const GONE_AFTER: Duration = Duration::from_secs(1);
+const PING_EVERY: Duration = Duration::from_millis(400);
 
 #[derive(Debug, Default)]
 pub(super) struct Fallback {
     /// When each log was taken to the bucket.
     taken: BTreeMap<LogId, Instant>,
+    pinged: Option<Instant>,
 }
 
 impl Fallback {
@@ -33,5 +35,12 @@ impl Fallback {
             self.taken.entry(log).or_insert_with(Instant::now);
         }
         self.taken.contains_key(&log)
+    }
+
+    /// Whether the requests that are held back should have the relays pinged now.
+    pub fn is_ping_due(&mut self) -> bool {
+        let is_due = self.pinged.is_none_or(|at| at.elapsed() >= PING_EVERY);
+        self.pinged = if is_due { Some(Instant::now()) } else { self.pinged };
+        is_due
     }
 }

@@ -13,7 +13,7 @@ use super::{Call, Place, Room};
 const LARGEST_ORDINARY: u64 = 1 << 20;
 const LARGEST: u64 = 512 << 20;
 const ALL_ORDINARY: usize = 256 << 20;
-const ALL_LARGE: usize = 1 << 30;
+const ALL_LARGE: usize = 512 << 20;
 const LARGE_UNPACKED_AT_ONCE: usize = 2;
 
 #[derive(Debug)]

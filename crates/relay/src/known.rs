@@ -159,11 +159,19 @@ impl Relays {
         others.max_by_key(|member| member.score(log)) == self.me.as_ref()
     }
 
-    /// Whether a request to `log`, which has no relay, may go to the bucket yet.
-    pub(super) fn may_fall_back(&self, log: LogId) -> bool {
-        let known = &mut *self.known.lock();
+    /// Whether a request to `log`, which has no relay, may go to the bucket yet. If not, the relays
+    /// are tried again meanwhile.
+    pub(super) fn may_fall_back(self: &Arc<Self>, log: LogId) -> bool {
+        let mut known = self.known.lock();
         let silence = known.suspects.values().map(Instant::elapsed).min();
-        self.is_one() || silence.is_none_or(|silence| known.fallback.allows(log, silence))
+        if self.is_one() || silence.is_none_or(|silence| known.fallback.allows(log, silence)) {
+            return true;
+        }
+        if known.fallback.is_ping_due() {
+            drop(known);
+            self.recall_suspects();
+        }
+        false
     }
 
     /// Waits for about `least`, and then until this log has a relay.

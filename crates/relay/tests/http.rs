@@ -12,10 +12,11 @@ use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Bucket, Env, Memory};
 use ledgerline_format::{DataFile, Location, TableId};
 use ledgerline_kit::{Process, edit};
-use ledgerline_relay::http::Http;
+use ledgerline_relay::http::{Args, Http};
 use ledgerline_relay::{Network, Via, roster};
+use ledgerline_serve::Listen;
 use reqwest::StatusCode;
-use running::{objects, start, writer};
+use running::{objects, start, start_with, writer};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn it_is_found_through_the_bucket_and_leaves_the_roster_when_stopped() {
@@ -129,4 +130,30 @@ async fn a_copy_of_a_lake_neither_asks_nor_commits_through_the_relays_of_the_ori
     assert!(http.health(&relay.member).await.is_none(), "it would go back to that relay");
     assert_eq!(original.writer.table_id("live").await, Ok(live));
     assert_eq!(original.append(&[live]).await.unwrap().marks[0].version, 1);
+}
+
+async fn health_of(address: &str) -> StatusCode {
+    reqwest::get(format!("{address}/health")).await.unwrap().status()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_nobody_can_reach_fails_its_health_check_and_strikes_nobody() {
+    let sound = start().await;
+    // It takes connections and answers nothing, as a wrong address may.
+    let nowhere = Listen::loopback().bind(true).await.unwrap();
+    let own = Listen::loopback().bind(true).await.unwrap().url();
+    let listen = Listen { listen: own.replace("http://", ""), ..Listen::loopback() };
+    let args = Args { listen, advertise: Some(nowhere.url()) };
+    let _unreachable = start_with(sound.memory.clone(), args).await;
+    let fails = async {
+        while health_of(&own).await == StatusCode::OK {
+            assert!(roster(&objects(sound.memory.clone())).await.unwrap().contains(&sound.member));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        reqwest::get(format!("{own}/health")).await.unwrap().text().await.unwrap()
+    };
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let why = tokio::time::timeout(Duration::from_secs(60), fails).await.unwrap();
+    assert!(why.contains("unreachable"), "{why}");
+    assert_eq!(health_of(&sound.member.address).await, StatusCode::OK);
 }

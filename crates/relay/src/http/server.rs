@@ -35,7 +35,7 @@ use crate::{Health, Member, Relay, Reply, Room};
 
 /// The bytes of all calls under way, as they were sent. The relay also bounds what they unpack to.
 const ALL_ORDINARY_CALLS: usize = 256 << 20;
-const ALL_LARGE_CALLS: usize = 512 << 20;
+const ALL_LARGE_CALLS: usize = 256 << 20;
 const CALLS_AT_ONCE: usize = 32_768;
 /// The ids of some thousands of relays.
 const LARGEST_NEWS: usize = 64 << 10;

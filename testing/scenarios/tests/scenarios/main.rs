@@ -5,6 +5,7 @@ mod clocks;
 mod commits;
 mod coordinators;
 mod crowds;
+mod failover;
 mod first_versions;
 mod giants;
 mod inboxes;
