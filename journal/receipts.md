@@ -29,6 +29,8 @@ The relay's object would save another $0.29 of `corvid`'s $9, and $0.11 of `tenf
 It needs no race for the key. Its first two fields are a true witness in 0.1.0's sense, so a mixed fleet needs no feature, and an old witness is simply a run of one. And only the winner knows whether a segment landed late.
 The price is that committers who take turns write a receipt each, and that only the bookmark guards a dead committer's last run.
 
+That was tried once with the crates of `41b104c`, on a lake in memory. They verified, extended and vacuumed a log that had runs, and noticed a loss in it. This build then did the first two, and noticed the loss of their last segment by its witness alone.
+
 **A segment says how far its committer had checked.** Without that, a reader cannot tell a rival's sound segment from one that a refused writer left in a lost place, and must fetch a receipt for every position since its checkpoint.
 
 **Who looks.** A relay looks at the receipts once in 4 s, since whatever was written and lost in between is within the window. Its other claims are the put alone.

@@ -10,7 +10,7 @@ use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_cleanup::{Options, pin_named, vacuum_lake, vacuum_lake_log, vacuum_table};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Change, Definition, Error, Fence, FileName, Location, LogId, Operation,
+    Action, Change, Definition, Error, Fence, FileName, Late, Location, LogId, Operation, codec,
 };
 use ledgerline_log::Target;
 use tokio::time::{Instant, sleep};
@@ -153,6 +153,32 @@ async fn nor_does_a_node_that_is_behind_by_just_as_long_as_the_pause() {
         assert_eq!(world.keys_under(&run).await.is_empty(), floors.cover(last + 1), "{home}");
         assert!(floors.cover(last + 1) || log == LogId::Lake);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_if_its_committer_was_of_0_1_0_and_said_so_in_a_note() {
+    let world = World::new(1);
+    let (writer, cleaner) = (world.process(), world.process());
+    let table = writer.create("t", MINUTE * 5, DAY).await;
+    let first = writer.append(table).await.unwrap();
+    sleep(MINUTE).await;
+    writer.compact(table).await.unwrap();
+    writer.writer.close().await;
+    let (log, last) = (table.into(), writer.logs.log(table).refresh().await.unwrap().end());
+    let (note, by) = (layout::late(log, last.position), writer.logs.objects().now() + MINUTE * 6);
+    world.bucket.put(&layout::receipt(log, last.position), codec::encode(&last)).await.unwrap();
+    world.bucket.put(&note, codec::encode(&Late { by })).await.unwrap();
+
+    sleep(MINUTE * 10).await;
+    assert_eq!(vacuum_all(&cleaner).await.data_files, 0);
+    cleaner.files(table, Target::Version(first)).await.unwrap();
+    sleep(MINUTE * 2).await;
+    assert_eq!(vacuum_all(&cleaner).await.data_files, 1);
+    for _ in 0..4 {
+        sleep(DAY * 2).await;
+        vacuum_all(&cleaner).await;
+    }
+    assert!(world.keys_under(&note).await.is_empty());
 }
 
 #[tokio::test(start_paused = true)]
