@@ -28,6 +28,7 @@ mod roster;
 mod route;
 mod server;
 mod sharing;
+mod warm;
 
 use std::fmt::Debug;
 use std::time::Duration;

@@ -141,6 +141,7 @@ impl Relay {
             never = self.watch_peers() => match never {},
             never = self.keep_beacon() => match never {},
             never = self.greet_peers() => match never {},
+            never = self.warm_up() => match never {},
             never = self.check_address() => match never {},
         }
     }

@@ -4,6 +4,7 @@
 //! readers open tables too, and should write nothing. So a relay counts what its newcomers go on to do,
 //! and advises an early pass only while most of them write. See journal/thin-clients.md.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,11 +12,17 @@ use tokio::time::Instant;
 
 /// What happened this long ago counts for half.
 const HALF_LIFE: Duration = Duration::from_secs(30);
-/// Fewer writers than this are no crowd.
-const FEWEST_WRITERS: f64 = 4.0;
+/// Fewer processes than this are no crowd.
+const CROWD: usize = 4;
+/// A crowd that comes at once has yet to show what it will do. So many of it are taken for writers.
+const BENEFIT_OF_DOUBT: f64 = 64.0;
 
 #[derive(Debug)]
-pub(crate) struct Forecast(Mutex<Counts>);
+pub(crate) struct Forecast {
+    counts: Mutex<Counts>,
+    /// Each description under way has a clone.
+    opening: Arc<()>,
+}
 
 #[derive(Debug)]
 struct Counts {
@@ -26,20 +33,28 @@ struct Counts {
 
 impl Forecast {
     pub fn new() -> Self {
-        Self(Mutex::new(Counts { newcomers: 0.0, writers: 0.0, at: Instant::now() }))
+        let counts = Counts { newcomers: 0.0, writers: 0.0, at: Instant::now() };
+        Self { counts: Mutex::new(counts), opening: Arc::default() }
+    }
+
+    /// Keep the result while a table is being described.
+    pub fn note_opening(&self) -> Arc<()> {
+        self.opening.clone()
     }
 
     /// Counts a newcomer, and says whether it will probably write.
     pub fn note_newcomer(&self) -> bool {
-        let counts = &mut *self.0.lock();
+        let counts = &mut *self.counts.lock();
         counts.fade();
         counts.newcomers += 1.0;
-        counts.writers >= FEWEST_WRITERS.max(counts.newcomers / 2.0)
+        let excess = counts.newcomers - 2.0 * counts.writers;
+        counts.writers >= CROWD as f64 && excess <= 0.0
+            || Arc::strong_count(&self.opening) > CROWD && excess <= BENEFIT_OF_DOUBT
     }
 
     /// A newcomer has begun to write.
     pub fn note_writer(&self) {
-        let counts = &mut *self.0.lock();
+        let counts = &mut *self.counts.lock();
         counts.fade();
         counts.writers += 1.0;
     }

@@ -131,6 +131,7 @@ impl Reads {
     }
 
     pub async fn describe(&self, table: TableId) -> Result<Description> {
+        let _opening = self.forecast.note_opening();
         let (log, head) = self.look(table, Caller::Writer).await?;
         self.logs.describe_by(&log, head).await
     }
