@@ -141,6 +141,8 @@ fn main() -> Result<ExitCode> {
 /// Hundreds of processes with a thread for every core would measure the scheduler.
 fn runtime_for(role: Role, folder: &Path) -> Result<Runtime> {
     stage::end_with_parent();
+    // Hundreds of clients share this process, where each would have its own.
+    ledgerline_serve::make_room_for_connections();
     let runtime = match role {
         Role::Relay => {
             let threads = Plan::read(&folder.join(PLAN_FILE))?.workload.commit.relay_threads;

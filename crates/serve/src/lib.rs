@@ -1,12 +1,14 @@
 //! What Ledgerline's servers share: listening, TLS, tokens, `/health`, `/metrics`, and draining.
 
 mod access;
+mod descriptors;
 mod listen;
 mod monitor;
 mod threads;
 mod token;
 
 pub use access::{Access, bearer};
+pub use descriptors::make_room_for_connections;
 pub use listen::{Listen, Server, terminated};
 pub use monitor::{encode_metric, health, health_by, metrics};
 pub use threads::{end_threads, on_own_threads};

@@ -41,13 +41,6 @@ fn most_connections() -> usize {
     (files - (files / 2).min(2048)).min(MOST_CONNECTIONS) as usize
 }
 
-/// Linux doubles a process's table of descriptors as it fills, and each time stalls every thread
-/// that wants one for tens of milliseconds. Opening a high one gets that over with.
-pub fn make_room_for_connections(any: &std::fs::File) {
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16);
-    rustix::io::fcntl_dupfd_cloexec(any, files as i32 - 1).ok();
-}
-
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

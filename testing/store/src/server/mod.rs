@@ -13,7 +13,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -96,11 +95,9 @@ pub struct Tuning {
 impl Serve {
     /// Serves until SIGTERM or SIGINT, on a runtime of its own so that it sets its thread count.
     pub(crate) fn run(&self) -> Result<()> {
-        let files = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+        ledgerline_serve::make_room_for_connections();
         std::fs::create_dir_all(&self.dir)?;
         let claim = self.claim_folder()?;
-        http::make_room_for_connections(&claim);
         std::mem::forget(claim); // Our threads write to the folder until the process ends.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(4), usize::from);
