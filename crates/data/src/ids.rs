@@ -40,6 +40,32 @@ pub fn gather_ids(set: &mut IdSet, batch: &RecordBatch) {
 
 /// Which of the ids are in `set`.
 pub fn members(ids: &[i64], set: &IdSet) -> BooleanBuffer {
+    few_members(ids, set).unwrap_or_else(|| members_by_run(ids, set))
+}
+
+/// Changes by key leave a few dead rows everywhere, so it is those that are looked for.
+/// None unless the ids ascend, and outnumber the set's members among them.
+fn few_members(ids: &[i64], set: &IdSet) -> Option<BooleanBuffer> {
+    let (first, last) = (u64::try_from(*ids.first()?).ok()?, ids.last()?.cast_unsigned());
+    if !ids.is_sorted_by(|a, b| a < b) || set.range_cardinality(first..=last) >= ids.len() as u64 {
+        return None;
+    }
+    let (mut found, mut wanted, mut at) = (BooleanBufferBuilder::new(ids.len()), set.iter(), 0);
+    found.append_n(ids.len(), false);
+    wanted.advance_to(first);
+    for id in wanted.take_while(|id| *id <= last).map(u64::cast_signed) {
+        // Where no id is missing, it lies exactly so far on.
+        let furthest = (ids.len() - 1).min(at + (id - ids[at]).max(0) as usize);
+        at = match ids[furthest] == id {
+            true => furthest,
+            false => at + ids[at..=furthest].partition_point(|other| *other < id),
+        };
+        found.set_bit(at, ids[at] == id);
+    }
+    Some(found.finish())
+}
+
+fn members_by_run(ids: &[i64], set: &IdSet) -> BooleanBuffer {
     let mut found = BooleanBufferBuilder::new(ids.len());
     for run in runs(ids) {
         let length = run.size_hint().0;
@@ -71,6 +97,18 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_few_members_are_found_among_ascending_ids(
+            edge in prop::sample::select(vec![0, (1 << 16) - 99, (1 << 32) - 99, i64::MAX - 300]),
+            ids in prop::collection::btree_set(0..=300_i64, 41..280),
+            others in prop::collection::vec(0..=400_u64, 0..40),
+        ) {
+            let ids = Vec::from_iter(ids.into_iter().map(|id| edge + id));
+            let set = IdSet::from_iter(others.into_iter().map(|id| edge.cast_unsigned() + id));
+            let expected = ids.iter().map(|id| set.contains(id.cast_unsigned()));
+            prop_assert_eq!(few_members(&ids, &set), Some(BooleanBuffer::from_iter(expected)));
+        }
+
         #[test]
         fn runs_give_what_single_ids_would(ids in ids(), others in ids()) {
             let set = IdSet::from_iter(others.iter().map(|id| id.cast_unsigned()));

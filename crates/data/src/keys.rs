@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::hash::Hasher;
 use std::ops::Bound::Included;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
@@ -25,6 +25,11 @@ pub const MOST_RANGES: usize = 128;
 
 /// The hash of each row's key. `batch` must hold the key's columns, in the table's types.
 pub fn key_hashes(shape: &Shape, batch: &RecordBatch) -> Result<Vec<u128>> {
+    if let Ok(field) = shape.key().exactly_one() {
+        let mut hashes = vec![KeyHasher::default().finish(); batch.num_rows()];
+        for_each(column(batch, field)?, |row, cell| hashes[row] = KeyHasher::of_one(cell));
+        return Ok(hashes);
+    }
     let mut hashers = vec![KeyHasher::default(); batch.num_rows()];
     for field in shape.key() {
         for_each(column(batch, field)?, |row, cell| hashers[row].add(cell));
@@ -45,6 +50,25 @@ impl KeyHasher {
             Cell::Bytes(bytes) => {
                 self.0.write(&(bytes.len() as u64).to_le_bytes());
                 self.0.write(bytes);
+            }
+        }
+    }
+
+    /// The hash of a key that has one column. One piece of a known length takes half the time.
+    #[inline]
+    fn of_one(cell: Cell<'_>) -> u128 {
+        let mut hasher = Self::default();
+        match cell {
+            Cell::Whole(whole) => hasher.0.hash(&whole.to_le_bytes()).as_u128(),
+            Cell::Bytes(uuid) if uuid.len() == 16 => {
+                let mut piece = [0; 24];
+                piece[..8].copy_from_slice(&16_u64.to_le_bytes());
+                piece[8..].copy_from_slice(uuid);
+                hasher.0.hash(&piece).as_u128()
+            }
+            _ => {
+                hasher.add(cell);
+                hasher.finish()
             }
         }
     }
@@ -215,6 +239,8 @@ pub struct Keys {
     /// Where the hashes with each prefix begin. They are evenly spread, so few share a prefix.
     starts: Vec<usize>,
     prefix_bits: u32,
+    /// Made only once rows are tested, which a plan alone never does.
+    bloom: OnceLock<Bloom>,
     filter: Filter,
     bounds: Bounds,
     /// The lowest and highest values of the key's first column.
@@ -232,7 +258,8 @@ impl Keys {
         for prefix in 1..starts.len() {
             starts[prefix] += starts[prefix - 1];
         }
-        Self { hashes, starts, prefix_bits, filter, bounds: Bounds::default(), span: None }
+        let (bloom, bounds) = Default::default();
+        Self { hashes, starts, prefix_bits, bloom, filter, bounds, span: None }
     }
 
     /// The same keys, whose columns are known to lie within these bounds.
@@ -269,18 +296,50 @@ impl Keys {
 
     /// Which rows have one of these keys.
     pub fn find(&self, shape: &Shape, batch: &RecordBatch) -> Result<BooleanBuffer> {
-        let near = self.near(shape, batch)?;
+        let (near, bloom) = (self.near(shape, batch)?, self.bloom());
         let rows = filter_record_batch(batch, &near.clone().into()).map_err(invalid)?;
         let mut found = vec![false; near.len()];
         for (row, hash) in near.set_indices().zip(key_hashes(shape, &rows)?) {
-            found[row] = self.position(hash).is_some();
+            found[row] = bloom.may_hold(hash) && self.position(hash).is_some();
         }
         Ok(found.into())
+    }
+
+    fn bloom(&self) -> &Bloom {
+        self.bloom.get_or_init(|| Bloom::new(&self.hashes))
     }
 
     fn position(&self, hash: u128) -> Option<usize> {
         let prefix = (hash >> (128 - self.prefix_bits)) as usize;
         (self.starts[prefix]..self.starts[prefix + 1]).find(|at| self.hashes[*at] == hash)
+    }
+}
+
+/// A Bloom filter with two bits in one word for each key. It stays in a core's cache where the keys
+/// do not, and rules out all but about one in fifty of the other rows.
+#[derive(Debug)]
+struct Bloom(Vec<u64>);
+
+impl Bloom {
+    const KEYS_PER_WORD: usize = 4;
+
+    fn new(hashes: &[u128]) -> Self {
+        let mut bloom = Self(vec![0; (hashes.len() / Self::KEYS_PER_WORD).next_power_of_two()]);
+        for hash in hashes {
+            let (word, bits) = bloom.place(*hash);
+            bloom.0[word] |= bits;
+        }
+        bloom
+    }
+
+    fn place(&self, hash: u128) -> (usize, u64) {
+        let hash = hash as u64;
+        ((hash >> 12) as usize & (self.0.len() - 1), 1 << (hash & 63) | 1 << (hash >> 6 & 63))
+    }
+
+    fn may_hold(&self, hash: u128) -> bool {
+        let (word, bits) = self.place(hash);
+        self.0[word] & bits == bits
     }
 }
 
@@ -337,8 +396,10 @@ impl Superseded {
         keys: &RecordBatch,
         ids: &[i64],
     ) -> Result<BooleanBuffer> {
-        let rows = key_hashes(shape, keys)?.into_iter().zip(ids);
-        Ok(rows.map(|(hash, id)| !self.holds(hash, id.cast_unsigned())).collect())
+        let (hashes, bloom) = (key_hashes(shape, keys)?, self.keys.bloom());
+        Ok(BooleanBuffer::collect_bool(hashes.len(), |row| {
+            !(bloom.may_hold(hashes[row]) && self.holds(hashes[row], ids[row].cast_unsigned()))
+        }))
     }
 }
 
@@ -365,4 +426,28 @@ fn last_of_each(changes: &[Unresolved]) -> (Vec<u128>, Vec<RowId>) {
         pairs[*start..*end].sort_unstable();
     }
     pairs.chunk_by(|a, b| a.0 == b.0).map(|same| same[same.len() - 1]).unzip()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_key_of_one_column_hashes_as_any_other(whole: i128, bytes: [u8; 20], length in 14..19_usize) {
+            for cell in [Cell::Whole(whole), Cell::Float(whole as f64), Cell::Bytes(&bytes[..length])] {
+                let mut hasher = KeyHasher::default();
+                hasher.add(cell);
+                prop_assert_eq!(KeyHasher::of_one(cell), hasher.finish());
+            }
+        }
+
+        #[test]
+        fn a_bloom_filter_rules_out_none_of_its_keys(hashes: Vec<u128>) {
+            let bloom = Bloom::new(&hashes);
+            prop_assert!(hashes.iter().all(|hash| bloom.may_hold(*hash)));
+        }
+    }
 }
