@@ -20,10 +20,10 @@ use tokio::sync::OnceCell;
 use crate::{Error, Operation, Plan, Result, Table, TableView, Target, Version};
 
 /// A backlog of this many keys takes 24 MB in each reader. Writers resolve one that is larger.
-const MOST_BACKLOG: u64 = 1 << 20;
+pub(crate) const MOST_BACKLOG: u64 = 1 << 20;
 /// Between them, a table's writers look at its backlog once for every so many keys.
 const LOOK_EVERY: u64 = MOST_BACKLOG / 4;
-/// No file has this id. A resolver reserves it, to tell writers that they need not resolve too.
+/// No file has this id. A resolver reserves it, to tell others that they need not resolve too.
 pub(crate) const BACKLOG: FileId = FileId::MAX;
 /// [`Table::resolve`] loses only to another resolver or to cleanup, and so seldom twice.
 const RESOLVE_TRIES: usize = 4;
@@ -107,7 +107,11 @@ impl TableView {
         });
         drop(changes);
         let found = self.scan_keys(superseded.keys(), plan).await?.into_iter();
-        Ok(found.filter(|(hash, id)| superseded.holds(*hash, *id)).map(|(_, id)| id).collect())
+        let gone = found.filter(|(hash, id)| superseded.holds(*hash, *id)).map(|(_, id)| id);
+        // A set takes ids far sooner in order.
+        let mut gone = Vec::from_iter(gone);
+        gone.sort_unstable();
+        Ok(IdSet::from_iter(gone))
     }
 
     /// The ids of the rows that have these keys, whatever a transaction has done since.
@@ -230,7 +234,7 @@ impl Table {
     }
 
     /// Makes, renews or ends a reservation of [`BACKLOG`]. False if another resolver has it.
-    async fn reserve_backlog(&self, id: u64, is_wanted: bool) -> Result<bool> {
+    pub(crate) async fn reserve_backlog(&self, id: u64, is_wanted: bool) -> Result<bool> {
         let files = IdSet::from_iter(is_wanted.then_some(BACKLOG));
         let reserve = Action::Reserve(Reservation { id, files, seen: Version::MAX, lock: None });
         Ok(Box::pin(self.lake.writer().record(self.id.into(), reserve)).await?.is_ok())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::{
-    FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, key_hashes, row_ids,
+    FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, compute, key_hashes, row_ids,
 };
 use ledgerline_format::{FileId, Filter, IdSet, Totals, Unresolved};
 use ledgerline_keys::{Entry, Found, Index, KeySource, Live, Reuse};
@@ -13,6 +13,8 @@ use crate::{LiveFile, Plan, Result, Table, TableView, Target};
 
 /// A build takes only its share of the machine, as others may be running.
 const BUILDS_AT_ONCE: usize = 8;
+/// How many batches of keys a build hashes at once.
+const HASHED_AT_ONCE: usize = 4;
 /// How many files are opened at once for their keys. Most of a stream's are tiny.
 const SMALL_FILES_AT_ONCE: usize = 128;
 const SMALL_FILE_BYTES: u64 = 256 << 10;
@@ -146,16 +148,19 @@ impl KeySource for TableView {
         // With no dead rows, each file's rows all come, and in order.
         let mut next = (FileId::MAX, 0);
         let batches = self.read_small_first(reader, files, Arc::default());
-        let entries = batches.and_then(move |(file, batch)| {
+        let entries = batches.map_ok(move |(file, batch)| {
             let first = if next.0 == file { next.1 } else { 0 };
             next = (file, first + batch.num_rows() as u64);
-            let entries = key_hashes(shape, &batch).map(|hashes| {
-                let rows = hashes.into_iter().zip(first..).zip(row_ids(&batch));
-                rows.map(|((hash, position), row)| Entry { hash, file, position, row }).collect()
-            });
-            std::future::ready(entries)
+            let (shape, bytes) = (shape.clone(), batch.num_rows() * size_of::<Entry>());
+            compute(bytes as u64, move || {
+                let rows =
+                    key_hashes(&shape, &batch)?.into_iter().zip(first..).zip(row_ids(&batch));
+                Ok(rows
+                    .map(|((hash, position), row)| Entry { hash, file, position, row })
+                    .collect())
+            })
         });
-        entries.boxed()
+        entries.try_buffered(HASHED_AT_ONCE).boxed()
     }
 
     fn may_read(&self, live: &LiveFile) -> bool {

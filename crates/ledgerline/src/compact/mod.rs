@@ -30,6 +30,9 @@ use crate::{Definition, Error, Result, Table, TableView, Target, Time, Version, 
 const TARGET_BYTES: u64 = 128 << 20;
 /// While one job waits for the log or an upload, the other reads.
 const JOBS_AT_ONCE: usize = 2;
+/// Jobs of small files mostly wait for the bucket and hold little, so more of them run together.
+const SMALL_JOBS_AT_ONCE: usize = 8;
+const SMALL_JOB_BYTES: u64 = 16 << 20;
 /// A survey older than this is made again before more of its jobs begin.
 const SURVEY_LASTS: Duration = Duration::from_secs(5);
 /// A run gives up after this many surveys in a row that led to no commit.
@@ -327,11 +330,13 @@ async fn work(
 ) -> Result<()> {
     let total = report.files_removed + jobs.iter().flatten().flatten().count() as u64;
     let (began, mut running) = (Instant::now(), FuturesUnordered::new());
+    let places = |groups: &[Group]| {
+        let bytes = groups.iter().map(|group| plan::bytes(group)).fold(0, u64::saturating_add);
+        if bytes <= SMALL_JOB_BYTES { SMALL_JOBS_AT_ONCE } else { JOBS_AT_ONCE }
+    };
     loop {
         progress(report.files_removed, total);
-        while running.len() < JOBS_AT_ONCE
-            && let Some(groups) = jobs.pop()
-        {
+        while let Some(groups) = jobs.pop_if(|groups| running.len() < places(groups)) {
             running.push(Job::new(view, settings, groups).run());
         }
         let Some(done) = running.next().await.transpose()? else { return Ok(()) };

@@ -4,6 +4,7 @@
 //! any number may run, and any may be killed.
 
 mod index;
+mod resolver;
 mod schedule;
 mod table;
 
@@ -77,10 +78,9 @@ pub struct Maintainer(Arc<Shared>);
 struct Shared {
     lake: Lake,
     idle_rate: f64,
-    report: Mutex<MaintainReport>,
     last_contact: Mutex<Option<Instant>>,
     visits: Semaphore,
-    compactions: Places,
+    places: Arc<Places>,
 }
 
 impl Lake {
@@ -95,10 +95,9 @@ impl Lake {
         Maintainer(Arc::new(Shared {
             lake: self.clone(),
             idle_rate,
-            report: Mutex::default(),
             last_contact: Mutex::default(),
             visits: Semaphore::new(VISITS_AT_ONCE),
-            compactions: Places::default(),
+            places: Arc::default(),
         }))
     }
 }
@@ -106,7 +105,7 @@ impl Lake {
 impl Maintainer {
     /// What it has done so far.
     pub fn report(&self) -> MaintainReport {
-        *self.0.report.lock()
+        *self.0.places.report.lock()
     }
 
     /// Whether it is running, and has lately heard from the bucket.
@@ -120,7 +119,7 @@ impl Maintainer {
     pub async fn once(&self, progress: impl Fn(u64, u64)) -> Result<MaintainReport> {
         let tables = self.0.lake.tables().await?;
         let (total, mut done, mut outcome) = (tables.len() as u64, 0, Ok(()));
-        self.0.report.lock().tables = total;
+        self.0.places.report.lock().tables = total;
         let visit = async |table| self.visit(&mut TableState::new(table, true)).await;
         let mut visits = stream::iter(Vec::from_iter(tables.into_iter().map(visit)))
             .buffer_unordered(VISITS_AT_ONCE);
@@ -168,7 +167,7 @@ impl Maintainer {
     ) -> Result<()> {
         let mut tables = self.0.lake.tables().await?;
         *self.0.last_contact.lock() = Some(Instant::now());
-        self.0.report.lock().tables = tables.len() as u64;
+        self.0.places.report.lock().tables = tables.len() as u64;
         // Maintainers that start together begin with different tables.
         tables.sort_by_cached_key(|_| self.0.lake.logs().objects().env().random());
         let mut dropped = std::mem::take(running);
@@ -207,7 +206,7 @@ impl Maintainer {
     async fn watch_lake(self, mut stopped: watch::Receiver<bool>) {
         loop {
             if let Err(error) = self.maintain_lake().await {
-                self.0.report.lock().failures += 1;
+                self.0.places.report.lock().failures += 1;
                 tracing::warn!(%error, "the lake's own log could not be looked after");
             }
             if self.rest(LAKE_VACUUM_EVERY, &mut stopped).await {
@@ -228,7 +227,7 @@ impl Maintainer {
 
     async fn visit(&self, state: &mut TableState) -> Result<()> {
         let mut done = MaintainReport::default();
-        let result = match state.visit(&self.0.compactions, self.pace(), &mut done).await {
+        let result = match state.visit(&self.0.places, self.pace(), &mut done).await {
             // It was dropped, which makes it the lake's to clean.
             Err(Error::NotFound(_)) => Ok(()),
             result => result,
@@ -245,7 +244,7 @@ impl Maintainer {
                 "tidied"
             );
         }
-        *self.0.report.lock() += done;
+        *self.0.places.report.lock() += done;
         result
     }
 
@@ -254,7 +253,7 @@ impl Maintainer {
         let log = writer.logs().lake();
         maintain_log(writer, &log, &*log.refresh().await?, Pace::default(), &mut done).await?;
         done.vacuum = vacuum_lake_log(writer, VacuumOptions::default()).await?;
-        *self.0.report.lock() += done;
+        *self.0.places.report.lock() += done;
         Ok(())
     }
 }

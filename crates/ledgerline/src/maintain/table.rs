@@ -1,5 +1,6 @@
 //! What a maintainer knows of one table, and does on a visit to it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -7,33 +8,36 @@ use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::Writer;
 use ledgerline_format::{Action, LogId, Position};
 use ledgerline_log::{Floors, Head, Log, Need};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
-use super::index::Indexer;
+use super::resolver::{Backlog, Resolver};
 use super::schedule::Pace;
 use super::{MaintainReport, schedule};
 use crate::compact::is_auto_compacted;
 use crate::{
-    CompactOptions, CompactReport, Compactor, Definition, Error, Result, Table, Target, Time,
-    VacuumOptions,
+    CompactOptions, CompactReport, Compactor, Definition, Error, Result, Table, Time, VacuumOptions,
 };
 
 /// Each may hold some hundreds of megabytes.
 const COMPACTIONS_AT_ONCE: usize = 8;
+const RESOLVES_AT_ONCE: usize = 64;
 
-/// The places that all of a maintainer's compactions share.
+/// The places that the chores of all a maintainer's tables share, and the report that they add to.
 #[derive(Debug)]
 pub struct Places {
     any: Semaphore,
     /// For merges of small files, which must not wait for long rewrites.
     light: Semaphore,
+    pub resolves: Semaphore,
+    pub report: Mutex<MaintainReport>,
 }
 
 impl Default for Places {
     fn default() -> Self {
         let [any, light] = [COMPACTIONS_AT_ONCE; 2].map(Semaphore::new);
-        Self { any, light }
+        Self { any, light, resolves: Semaphore::new(RESOLVES_AT_ONCE), report: Mutex::default() }
     }
 }
 
@@ -89,7 +93,7 @@ impl Seen {
 pub struct TableState {
     pub table: Table,
     compactor: Compactor,
-    indexer: Indexer,
+    resolver: Resolver,
     /// Does every chore, due or not.
     is_thorough: bool,
     /// Whether it has yet to be looked at, by a maintainer that can come back.
@@ -103,15 +107,15 @@ impl TableState {
     pub fn new(table: Table, is_thorough: bool) -> Self {
         let options =
             if is_thorough { CompactOptions::default() } else { CompactOptions::background() };
-        let (compactor, indexer) = (table.automatic_compactor(options), Indexer::default());
+        let (compactor, resolver) = (table.automatic_compactor(options), Resolver::default());
         let (is_new, rests_until) = (!is_thorough, Time::default());
-        Self { table, compactor, indexer, is_thorough, is_new, rests_until, seen: None }
+        Self { table, compactor, resolver, is_thorough, is_new, rests_until, seen: None }
     }
 
     /// How long until the next visit. None after one that failed.
     pub fn pause(&self, pace: Pace) -> Option<Duration> {
         let (seen, now) = (self.seen?, self.table.lake.logs().objects().now());
-        if self.indexer.is_pressed() {
+        if self.resolver.backlog() == Backlog::Heavy {
             return Some(schedule::PRESSED_PAUSE);
         }
         let usual = pace.pause(seen.last_commit, now);
@@ -121,7 +125,7 @@ impl TableState {
     /// Does what is due. A table to which nothing has happened costs a request or two.
     pub fn visit<'a>(
         &'a mut self,
-        places: &'a Places,
+        places: &'a Arc<Places>,
         pace: Pace,
         report: &'a mut MaintainReport,
     ) -> BoxFuture<'a, Result<()>> {
@@ -152,29 +156,45 @@ impl TableState {
                 )));
             }
 
-            let (table, (busy, done)) = (self.table.clone(), oneshot::channel());
-            let merges = !self.is_thorough && is_auto_compacted(&definition);
+            let (busy, done) = oneshot::channel();
+            let Self { table, compactor, resolver, is_thorough, rests_until, .. } = self;
+            let has_key = !definition.key.is_empty();
+            // One chore that fails must not keep the others from being done.
+            let resolved = match (has_key, *is_thorough) {
+                (false, _) => Ok(()),
+                (true, false) => resolver.start(table, places).await,
+                (true, true) => {
+                    table.resolve().await.map(|it| report.resolves += u64::from(it.is_some()))
+                }
+            };
             let chores = async {
                 let _busy = busy;
-                Box::pin(self.chores(&definition, &places.any, report)).await
+                let tidying = Tidying { table, compactor, is_thorough: *is_thorough, rests_until };
+                let tidied = Box::pin(tidying.run(&definition, &places.any, report)).await;
+                let indexed = match (has_key, *is_thorough) {
+                    (false, _) => Ok(false),
+                    (true, false) => Box::pin(resolver.index(table)).await,
+                    (true, true) => Box::pin(table.index_keys()).await.map(|_| false),
+                };
+                resolved.and(tidied).and_then(|last_commit| Ok((last_commit, indexed?)))
             };
             let merging = async {
-                if merges {
-                    Box::pin(keep_merging(&table, &places.light, done)).await
+                if !*is_thorough && is_auto_compacted(&definition) {
+                    Box::pin(keep_merging(table, resolver, &places.light, done)).await
                 } else {
                     Default::default()
                 }
             };
-            let (last_commit, merged) = tokio::join!(chores, merging);
+            let (outcome, merged) = tokio::join!(chores, merging);
             report.compaction += merged;
+            let (last_commit, has_more) = outcome?;
 
             // If anything was written meanwhile, even by this visit, the next look finds it.
-            let has_more = self.indexer.is_building() || self.indexer.is_pressed();
             self.seen = Some(Seen {
                 position: head.state.position,
                 floors: head.floors,
                 floors_read: now,
-                last_commit: last_commit?,
+                last_commit,
                 chores_at: if has_more {
                     now
                 } else {
@@ -184,86 +204,50 @@ impl TableState {
             Ok(())
         })
     }
+}
 
-    /// Resolves, compacts, cleans and indexes. Gives the time of the last commit that it saw.
-    async fn chores(
-        &mut self,
+/// The part of a visit that compacts and cleans.
+struct Tidying<'a> {
+    table: &'a Table,
+    compactor: &'a mut Compactor,
+    is_thorough: bool,
+    rests_until: &'a mut Time,
+}
+
+impl Tidying<'_> {
+    /// Gives the time of the last commit that it saw.
+    async fn run(
+        self,
         definition: &Definition,
         compactions: &Semaphore,
         report: &mut MaintainReport,
     ) -> Result<Time> {
-        // One that fails must not keep the others from being done.
-        let (has_key, logs) = (!definition.key.is_empty(), self.table.lake.logs());
-        let resolved = if has_key { self.indexer.resolve(&self.table).await } else { Ok(None) };
-        report.resolves += u64::from(matches!(resolved, Ok(Some(_))));
-        let (busy, done) = oneshot::channel();
-        let tidy = async {
-            let (_busy, mut compacted) = (busy, Ok(()));
-            if is_auto_compacted(definition) {
-                let _place = compactions.acquire().await;
-                let done = self.compactor.run(|_, _| ()).await;
-                compacted = done.map(|done| report.compaction += done);
-            }
-            let latest = logs.log(self.table.id).recent(Duration::MAX).await?;
-            let due = schedule::vacuum_at(&latest, definition);
-            let objects = logs.objects();
-            if self.is_thorough || objects.now_or_earlier() >= due.max(self.rests_until) {
-                report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
-                let now = objects.now_or_earlier();
-                self.rests_until = now + now.since(objects.now_to_expire_by()).min(REST_IN_DOUBT);
-            }
-            compacted.map(|()| latest.state.table.mark.time)
-        };
-        let resolving = async {
-            if has_key {
-                Box::pin(keep_resolving(&self.table, &mut self.indexer, done)).await
-            } else {
-                0
-            }
-        };
-        let (tidied, resolves) = tokio::join!(Box::pin(tidy), resolving);
-        report.resolves += resolves;
-        let indexed = if has_key { self.index().await } else { Ok(()) };
-        resolved.and(tidied).and_then(|last_commit| indexed.map(|()| last_commit))
-    }
-
-    async fn index(&mut self) -> Result<()> {
-        match self.is_thorough {
-            true => self.table.index_keys().await.map(drop),
-            false => self.indexer.step(self.table.view(Target::Latest).await?).await,
+        let (logs, mut compacted) = (self.table.lake.logs(), Ok(()));
+        if is_auto_compacted(definition) {
+            let _place = compactions.acquire().await;
+            let done = self.compactor.run(|_, _| ()).await;
+            compacted = done.map(|done| report.compaction += done);
         }
+        let latest = logs.log(self.table.id).recent(Duration::MAX).await?;
+        let (due, objects) = (schedule::vacuum_at(&latest, definition), logs.objects());
+        if self.is_thorough || objects.now_or_earlier() >= due.max(*self.rests_until) {
+            report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
+            let now = objects.now_or_earlier();
+            *self.rests_until = now + now.since(objects.now_to_expire_by()).min(REST_IN_DOUBT);
+        }
+        compacted.map(|()| latest.state.table.mark.time)
     }
 }
 
-/// Readers must not wait for a compaction or a vacuum, which may take minutes. Counts its resolves.
-async fn keep_resolving(
-    table: &Table,
-    indexer: &mut Indexer,
-    mut done: oneshot::Receiver<()>,
-) -> u64 {
-    let mut resolves = 0;
-    loop {
-        let pause =
-            if indexer.is_pressed() { schedule::PRESSED_PAUSE } else { schedule::SHORTEST_PAUSE };
-        if timeout(pause, &mut done).await.is_ok() {
-            return resolves;
-        }
-        match indexer.resolve(table).await {
-            Ok(version) => resolves += u64::from(version.is_some()),
-            // If it lasts, the next visit reports it.
-            Err(error) => tracing::warn!(%error, table = table.name(), "could not resolve"),
-        }
-    }
-}
-
-/// Nor must they open all the small files that a stream writes during a long visit.
+/// Readers must not open all the small files that a stream writes during a long visit.
 async fn keep_merging(
     table: &Table,
+    resolver: &Resolver,
     places: &Semaphore,
     mut done: oneshot::Receiver<()>,
 ) -> CompactReport {
     let mut report = CompactReport::default();
-    while timeout(schedule::SHORTEST_PAUSE, &mut done).await.is_err() {
+    while timeout(resolver.pause(), &mut done).await.is_err() {
         let _place = places.acquire().await;
         match table.light_compactor().run(|_, _| ()).await {
             Ok(merged) => report += merged,

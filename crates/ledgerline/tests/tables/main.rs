@@ -19,6 +19,7 @@ mod model;
 mod offsets;
 mod redo;
 mod requests;
+mod resolvers;
 mod short_lived;
 mod since;
 mod splits;
