@@ -20,12 +20,17 @@ FACES = "--sql 1 --engines 1 --movers 1 --maintainers 1 --retention 600"
 FACE_FAULTS = "kill_node,lost_replies,kill_client,kill_server,stop_server"
 NEWCOMER_FAULTS = "kill_node,lost_replies,late_puts"
 MEDDLED = "--keepers 1 --cold 1 --couriers 1 --historians 1 --doubters 2 --engines 1"
+RACES = "--redoers 1 --flooders 1 --followers 1 --freeze 5"
+RACE_FAULTS = "kill_relay,freeze_relay,cut_off_relay,lost_replies,late_puts"
 RUNS = {
     "store": f"{QUICK} --processes 2 --faults {STORE_FAULTS}",
     "lake": f"{QUICK} {SMALL} --changers 2 --faults {LAKE_FAULTS} {ZOMBIES}",
     "faces": f"{QUICK} {SMALL} {FACES} --faults {FACE_FAULTS}",
     "newcomers": f"{QUICK} {SMALL} --newcomers 1 --rivals 1 --faults {NEWCOMER_FAULTS}",
     "meddling": f"{QUICK} {SMALL} {MEDDLED} --faults meddling",
+    "races": f"{QUICK} {SMALL} {RACES} --faults {RACE_FAULTS}",
+    "uploads": f"{QUICK} {SMALL} --uploads --faults kill_node,lost_replies {ZOMBIES}",
+    "losses": "--cases 8 --slack 3",
     "sequences": "--sequences 2 --steps 40",
 }
 
@@ -33,7 +38,7 @@ RUNS = {
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("check", RUNS)
 def test_short_run(check):
-    verb = "lake" if check in ("faces", "newcomers", "meddling") else check
+    verb = check if check in ("store", "losses", "sequences") else "lake"
     command = [sys.executable, "-m", "testing.checks", verb, *RUNS[check].split()]
     assert subprocess.run(command, cwd=ROOT).returncode == 0
 
