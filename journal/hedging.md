@@ -15,4 +15,4 @@ From `examples/waits.rs relays=2 tables=2000 multi=0.05 seconds=40`, in simulate
 | 2 | 2 | 2 | 2 | late | 196 | 169 | 197 | 239 | 7.55 |
 
 The slowest of the other tables' commits are those that had to open the log. So a log's first segment also goes twice, and only a lone commit to a warm log waits for its copy.
-A relay with a queue sends copies only when very late, since they cost CPU.
+A relay with a queue sends copies only when very late, since they cost CPU, unless three or more are asked for.

@@ -33,7 +33,9 @@ pub(crate) const LONGEST_ABSENCE: Duration = Duration::from_secs(10);
 const PACE_MEMORY: u32 = 128;
 /// A longer pause between two turns is a stall, and says nothing more of the pace.
 const SLOWEST_PACE: Duration = Duration::from_millis(250);
-/// How long a relay goes without hedging once a call has waited long.
+/// A relay whose calls wait this long is short of CPU, and loses more time by copies than they win.
+const THRIFT_AFTER: Duration = Duration::from_millis(30);
+/// How long it then sends few.
 pub(crate) const THRIFT: Duration = Duration::from_secs(1);
 
 /// Which calls go first.
@@ -117,7 +119,7 @@ impl Admission {
             (came, turn)
         };
         let turn = turn.await.map_err(|_| LONG_QUEUE)?;
-        if came.elapsed() > LONG_QUEUE {
+        if came.elapsed() > THRIFT_AFTER {
             self.0.objects.be_thrifty(THRIFT);
         }
         Ok(turn)

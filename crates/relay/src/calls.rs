@@ -115,7 +115,7 @@ impl Relays {
 
     /// Ends when a call that has just been sent is no longer worth waiting for, with whether the
     /// relay lives. One call that is stuck is no reason to take the others elsewhere.
-    async fn watch(&self, relay: &Member, contact: &Contact) -> bool {
+    async fn watch(self: &Arc<Self>, relay: &Member, contact: &Contact) -> bool {
         let began = Instant::now();
         let silence = || contact.silence_since(began);
         let is_alive = async || {

@@ -53,6 +53,14 @@ impl Relays {
         }
     }
 
+    /// Whether another relay would tell this process if `relay` failed.
+    pub(super) fn would_be_told_of(&self, relay: &Member) -> bool {
+        let calls = &self.informants.lock().calls;
+        calls
+            .iter()
+            .any(|(other, call)| other != relay && !call.is_finished() && !self.is_suspect(other))
+    }
+
     /// Follows a change in what a relay thinks of its peers.
     ///
     /// That is no proof, as two relays may only be cut off from each other. So one is trusted again

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// For each thread.
-const PINGS_A_SECOND: u32 = 2500;
+const PINGS_A_SECOND: u32 = 1000;
 /// No writer goes longer than this without asking, whatever it is told.
 pub(super) const LONGEST_INTERVAL: Duration = Duration::from_secs(5);
 

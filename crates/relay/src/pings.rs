@@ -4,6 +4,7 @@
 //! both it and the store. So a relay is given up only if the bucket answers sooner than it does, if
 //! it has no [beacon](crate::beacon) there, and only by a process that was itself awake to hear it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
@@ -12,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::beacon::BUCKET_TIMEOUT;
 use super::contact::Contact;
-use super::{BUSY_RATE, Health, Member, Relays};
+use super::{BUSY_RATE, Health, LONG_QUEUE, Member, Relays};
 
 const PING_TIMEOUT: Duration = Duration::from_millis(350);
 /// A relay gives a peer less time, down to this, if that usually answers at once.
@@ -21,8 +22,8 @@ const LEAST_PING_TIMEOUT: Duration = Duration::from_millis(70);
 const FOR_EACH_REQUEST: Duration = Duration::from_micros(100);
 /// Any relay gets more, up to this, if its pings have lately been slow.
 const LONGEST_PING_TIMEOUT: Duration = Duration::from_secs(1);
-/// A relay that is behind is spared pings for about this long.
-const RESPITE: Duration = Duration::from_secs(1);
+/// A relay is spared pings for about this long if it is behind, or if it has a queue and a peer watches it.
+const RESPITE: Duration = Duration::from_secs(2);
 /// More turns of the scheduler than it takes to send a ping and to read its answer.
 const TURNS: u32 = 8;
 
@@ -48,18 +49,30 @@ impl Relays {
     /// Finds out whether a relay is worth waiting for, and remembers it.
     ///
     /// All who ask meanwhile share the answer, or a slow relay would get a ping for every call.
-    pub(super) async fn ping(&self, relay: &Member) -> Health {
+    pub(super) async fn ping(self: &Arc<Self>, relay: &Member) -> Health {
         let (asked, contact) = (Instant::now(), self.contact(relay));
         let _alone = contact.pinging.lock().await;
         match contact.last_ping() {
             Some((ended, last)) if ended > asked => {
                 return Health { is_up: !self.is_suspect(relay), ..last };
             }
-            Some((ended, last)) if !self.is_one() => sleep_until(ended + last.interval).await,
+            // The ping before was dropped, because the reply to its call came.
+            Some((_, last)) if !self.is_one() && contact.silence_since(asked) < asked.elapsed() => {
+                return Health { is_up: !self.is_suspect(relay), ..last };
+            }
+            Some((ended, last)) if !self.is_one() => {
+                let is_spared = last.queue > LONG_QUEUE && self.would_be_told_of(relay);
+                let least = if is_spared { RESPITE } else { Duration::ZERO };
+                sleep_until(ended + last.interval.max(least)).await;
+            }
             _ => {}
         }
         let health = self.judge(relay, &contact).await;
         contact.note_ping(health);
+        // One call for news costs less than a ping each second, but a relay that is behind has time for neither.
+        if health.queue > LONG_QUEUE && contact.silence_since(asked) < PING_TIMEOUT {
+            self.keep_informed();
+        }
         health
     }
 

@@ -57,6 +57,8 @@ impl Objects {
             Hedging::Idle if bytes > SMALL_BYTES => (1, stuck),
             Hedging::Idle => (1, usual.max(Duration::from_millis(25)) * STALLED + at_worst),
             Hedging::Normal => (1, usual * 2 + at_worst),
+            // So many wait for this one that its copies cost each of them next to nothing.
+            Hedging::Copies(copies @ 3..) if is_quick => (copies, usual * 2 + transfer),
             _ if is_thrifty || !is_quick => (1, usual * 2 + at_worst),
             Hedging::Prompt => (1, usual + transfer),
             Hedging::Copies(copies) => (copies.max(1), usual * 2 + transfer),
