@@ -58,6 +58,14 @@ A new process opens a table and scans all its fresh files, of 25 KB each. These 
 So Ledgerline's own readers gain, and **an engine's first load of uncompacted files pays the puts that the writers saved**. Later loads look only at new files, and a later `Scan.files()` makes one get for each.
 A lone writer's median for 10 rows fell from 96 ms to 48, and for 100,000 rows, which are uploaded, it stayed at 103.
 
+## On a real machine
+
+With `storm` and a burst every 2 s, on 32 cores of which 9 were busy, warm commits took 55 / 127 ms. Those between bursts had a p99 of 105, and the eleven bursts took 85 to 128.
+Packing the bursts gave 53 / 139, and spared the commits just after them. Each is one run of 24 s. Three more, while other work filled the machine, had p99s of 164 to 222.
+
+With no files and one hot table (`scale flood`), a profile gave 44% of a relay's time to its sockets' thread, at one HTTP call for each commit. Passes over all waiting requests in each step took about 6%, and are gone.
+No other function took over 5% but `memmove`. So 40,000 commits a second on one core will take calls that hold many commits.
+
 ## What went wrong
 
 - A repair sent an aborted part again with its old place, which a committer refuses. It now copies the files out first.
