@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Profile, Verb};
 use ledgerline_bucket::{Bucket, Claim, Env, Hedging, Memory, Objects, Policy};
+use ledgerline_format::{Segment, codec};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -226,6 +227,23 @@ async fn keys_that_always_fail_hold_up_no_others() {
         let (_, good) = tokio::join!(bad, good);
         assert!(percentile(&good, 2..28, 0.99) < SECOND / 5, "{seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_knows_its_own_carrying_segment_by_the_frame_alone() {
+    let [ours, theirs] = [1, 2].map(|id| {
+        let mut segment = Segment { id, ..Segment::default() };
+        segment.carry(&[vec![7; 1 << 20].into()]);
+        codec::encode(&segment)
+    });
+    let world = World::new(1, Profile::S3);
+    world.bucket.put("ours", ours.clone()).await.unwrap();
+    world.bucket.put("theirs", theirs.clone()).await.unwrap();
+    let objects = world.handle();
+    assert!(matches!(objects.claim("ours", ours.clone(), Hedging::Normal).await, Ok(Claim::Won)));
+    assert!(world.bucket.take_counts().bytes_read < 1000);
+    let lost = objects.claim("theirs", ours, Hedging::Normal).await;
+    assert!(matches!(lost, Ok(Claim::Lost(bytes)) if bytes == theirs));
 }
 
 #[tokio::test(start_paused = true)]
