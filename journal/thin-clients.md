@@ -18,6 +18,7 @@ The hot table also takes transactions, which add about 15 ms.
 | And checked then too | 140, 165 | 143, 163 | 112, 128 | | 7; 3 |
 
 The seven are two copies each of the roster's get, the pass's put and the relay's get of the pass, and the label, which is read beside the roster in case there is no relay.
+With the relay's own, a new handle's append to a table that is cold there is at most 16 requests unhedged, and 24 to 28 with the copies that hedging sends.
 
 ## What to ask
 
@@ -67,5 +68,9 @@ A date counts only if it needs no correction of the wall clock, because a front 
 
 In `storm` the first commits of the first 200 ms took 221 ms at the median, and later ones 120, as in the simulation. The relay was opening a long log, and had yet to see any newcomer write.
 So a relay now opens its 32 most recently checkpointed logs when it starts, for one get of each of its tables' hints. That helps a relay that has just started, as the benchmark's have, and no other.
+Its gain by itself is unmeasured, as is that of the next change: every later run shared its machine with builds.
 
 Linux stalls a process each time that it doubles its table of descriptors, which 5,000 connections make it do seven times. The store already opened a high one at its start, and relays now do too.
+
+A new writer makes about eight calls before its first commit is answered, and they took 2 ms of the relay's socket threads on a busy machine. At 3,000 new writers a second that is more than those threads have.
+The forecast, the ping that has the pass checked and the first announcement could be one call.

@@ -6,9 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
+use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::layout::{PASSES, ROSTER};
-use ledgerline_format::{Error, Filter, TableId};
+use ledgerline_format::{Error, Filter, Segment, TableId};
 use ledgerline_kit::{Process, World};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
@@ -225,7 +226,7 @@ fn with_no_relay_opening_a_table_and_reading_it_fetch_its_summary_once() {
 }
 
 #[test]
-fn a_new_handles_append_to_a_quiet_table_is_sixteen_requests_in_all() {
+fn unhedged_a_new_handles_append_to_a_quiet_table_is_sixteen_requests_in_all() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, false).await;
         let relays = world.count_keys(None, table.to_string());
@@ -256,6 +257,29 @@ fn a_pass_is_written_early_only_while_most_newcomers_write() {
         }
         assert!(!early[..4].contains(&true) && !early[22..].contains(&true), "{early:?}");
         assert!(early[5..10].contains(&true), "{early:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_holder_reads_the_floor_if_its_chain_of_claims_breaks_during_a_look() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let world = World::new(Profile::S3, seed);
+        let table = world.process(Via::Direct).create("t").await;
+        let relay = world.start_relay("a").await;
+        world.process(Via::Auto).append(&[table]).await.unwrap();
+        let log = relay.writer().logs().log(table);
+        let position = log.cached().unwrap().state.position;
+        let own = log.segment(position, Hedging::Normal).await.unwrap().unwrap();
+        let floors = world.count_keys(None, format!("{table}/floor/"));
+        log.look().await.unwrap();
+        assert_eq!(floors.load(Relaxed), 0);
+
+        // A claim on top of a rival's segment would let cleanup empty the held position.
+        let later = Segment { position: position + 2, id: 1, parent: 2, ..own };
+        let (head, ()) = futures::join!(log.look(), async { log.note_claim(&later) });
+        assert_eq!(head.unwrap().state.position, position);
+        assert!(floors.load(Relaxed) > 0);
         Ok(())
     });
 }
