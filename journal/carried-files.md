@@ -64,7 +64,7 @@ With `storm` and a burst every 2 s, on 32 cores of which 9 were busy, warm commi
 Packing the bursts gave 53 / 139, and spared the commits just after them. Each is one run of 24 s. Three more, while other work filled the machine, had p99s of 164 to 222.
 
 With no files and one hot table (`scale flood`), a profile gave 44% of a relay's time to its sockets' thread, at one HTTP call for each commit. Passes over all waiting requests in each step took about 6%, and are gone.
-No other function took over 5% but `memmove`. So 40,000 commits a second on one core will take calls that hold many commits.
+No other function took over 5% but `memmove`. On a busy machine a core took 12,100 to 14,400 commits a second without them, and 9,400 to 10,600 before, among other changes. 40,000 will take calls that hold many commits.
 
 ## What went wrong
 

@@ -39,7 +39,7 @@ def test_time_travel_by_time_and_by_snapshot(lake, table):
 
 def test_statements_skip_the_files_that_they_do_not_need(lake, table):
     table.append(rows(1, 2))
-    table.append(rows(8, 9))
+    table.commit([table.stage(rows(8, 9))])
     os.remove(*table.scan(where="id > 5").files())
     lake.sql("UPDATE shipments SET kg = 0 WHERE id = 1; DELETE FROM shipments WHERE id = 2")
     lake.sql("""

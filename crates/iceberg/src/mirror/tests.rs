@@ -44,7 +44,8 @@ async fn add_files(table: &Table, count: usize) {
     let like = table.view(Target::Version(1)).await.unwrap();
     let like = like.files(&ledgerline_format::Filter::ALL).await.unwrap().remove(0).file;
     let name = || Location::Own(table.lake().logs().objects().unique_name());
-    let add = (0..count).map(|_| DataFile { location: name(), ..like.clone() }).collect();
+    let file = |_| DataFile { location: name(), within: None, ..like.clone() };
+    let add = (0..count).map(file).collect();
     table.commit_change(Change { add, ..Change::default() }, None).await.unwrap();
     sleep(Duration::from_secs(60)).await;
 }
