@@ -6,6 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 
+/// Its commits are too large for a segment to carry, so each is an upload and a commit.
 const SMALL: [&str; 10] = [
     r#"limits."append.count"=0"#,
     "limits.misspelt=1",
@@ -14,7 +15,7 @@ const SMALL: [&str; 10] = [
     "processes=2",
     "lake={tables=3, hot_tables=2}",
     "history={commits=2000, compact_every=100}",
-    "streams={writers=4, rate=8, rows=50, multi_table_share=0.3}",
+    "streams={writers=4, rate=8, rows=20000, multi_table_share=0.3}",
     "merges={jobs=2, work_s=1, most_keys=20000, key_space=30000, loaded_keys=10000}",
     "analysts={people=4, rate=8, processes=1}",
 ];

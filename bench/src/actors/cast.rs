@@ -96,6 +96,8 @@ pub fn cast(Plan { workload, seed, .. }: &Plan) -> Vec<Part> {
 
     let kills = workload.faults.iter().filter(|it| it.blow == Blow::Kill(Victim::Relay));
     let restarts = kills.filter(|kill| kill.for_s > 0.0).map(|kill| kill.at_s + kill.for_s);
+    // A shortened run may be over before some are due.
+    let restarts = restarts.filter(|due| *due < workload.duration_s);
     let successors = restarts.zip(workload.commit.relays..);
     let successors = successors.map(|(due, index)| Part { role: Role::Relay, index, of: 1, due });
 

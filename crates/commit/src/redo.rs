@@ -99,6 +99,7 @@ impl Writer {
 
     /// The same, for one that has just failed.
     pub async fn redo_after(&self, write: &mut dyn Redo, mut error: Error) -> Result<Saved> {
+        let mut first_lock: Option<Instant> = None;
         for round in 0.. {
             let Error::Conflict { table, reason, not_redone: None, .. } = &mut error else { break };
             let can_answer = write.can_answer(table, *reason);
@@ -109,6 +110,11 @@ impl Writer {
                 break;
             } else if round == MOST_ROUNDS {
                 return Err(error.not_redone(NotRedone::Overtaken));
+            } else if first_lock.is_some_and(|at| at.elapsed() >= self.options().timeout) {
+                return Err(Error::Unavailable(format!(
+                    "the write to {table:?} was not saved: it could not catch up with other \
+                     writers within the timeout; try again"
+                )));
             }
             let (mut before, mut weight) = (u64::MAX, pass(write).await?);
             let is_quiet = round == 0 && weight <= QUIET;
@@ -117,7 +123,10 @@ impl Writer {
             }
             let result = match is_quiet {
                 true => write.commit(None).await,
-                false => self.commit_locked(write).await,
+                false => {
+                    first_lock.get_or_insert_with(Instant::now);
+                    self.commit_locked(write).await
+                }
             };
             let Err(next) = result else { return result };
             error = next;

@@ -72,7 +72,11 @@ fn options() -> Options {
 
 /// A copy in memory, a month after it was written.
 async fn open(objects: &Objects) -> Lake {
-    let env = env(2, WRITTEN + DAY * 30);
+    open_at(objects, WRITTEN + DAY * 30).await
+}
+
+async fn open_at(objects: &Objects, time: Time) -> Lake {
+    let env = env(2, time);
     let bucket = Arc::new(Memory::new(env.clone()));
     for (key, bytes) in objects {
         bucket.put(key, bytes.clone()).await.unwrap();
@@ -220,5 +224,7 @@ async fn the_lake_holds_a_namespace_chunks_and_a_summary() {
             .unwrap()
             .version()
     };
-    assert_eq!(version(&open(&cut).await).await, version(&lake).await);
+    // A short log's summary is used only while it is new.
+    let written = lake.logs().log(table).refresh().await.unwrap().state.time;
+    assert_eq!(version(&open_at(&cut, written).await).await, version(&lake).await);
 }

@@ -5,8 +5,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, FutureExt, join_all};
 use ledgerline::{Error, NotRedone, OnConflict, Reason, Version, Via};
+use ledgerline_commit::{Redo, Saved};
 use ledgerline_format::{LOCK_LEASE, Locking};
 use ledgerline_kit::{on_each_seed, simulate};
 use rand::rngs::SmallRng;
@@ -476,4 +477,37 @@ fn an_upsert_that_keeps_values_is_not_starved_by_whole_rows() {
             }
         });
     });
+}
+
+/// A write whose every pass outlasts its lock.
+struct Slow {
+    passes: u32,
+}
+
+impl Redo for Slow {
+    fn tables(&self) -> Vec<ledgerline_format::TableId> {
+        Vec::new()
+    }
+
+    fn can_answer(&self, _: &str, _: Reason) -> bool {
+        true
+    }
+
+    fn pass(&mut self) -> BoxFuture<'_, ledgerline::Result<u64>> {
+        self.passes += 1;
+        Box::pin(sleep(Duration::from_secs(20)).map(|()| Ok(10)))
+    }
+
+    fn commit(&mut self, _: Option<u64>) -> BoxFuture<'_, ledgerline::Result<Saved>> {
+        Box::pin(async { Err(Error::conflict("t", 1, Reason::SameKey)) })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_keeps_losing_its_lock_gives_up_after_the_timeout() {
+    let table = Scene::new(1, Via::Direct, keyed()).await.table().await;
+    let mut write = Slow { passes: 0 };
+    let error = table.lake().writer().commit_redoing(&mut write).await.unwrap_err();
+    assert!(matches!(error, Error::Unavailable(_)), "{error}");
+    assert_eq!(write.passes, 4, "the second locked pass ends 60 s after the first began");
 }
