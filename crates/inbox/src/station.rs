@@ -332,7 +332,7 @@ impl Station {
             self.shared.is_candidate.store(true, Relaxed);
         }
         // A leader that leaves a wide inbox is closing, and whoever wins next must carry on.
-        if promised > NARROWEST && self.follower.promised() == 0 {
+        if promised > NARROWEST * 2 && self.follower.promised() == 0 {
             self.leader.start(promised);
         }
     }
