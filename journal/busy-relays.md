@@ -15,7 +15,8 @@ The rule now is that no reaction to overload may add load.
 | **A timeout is eight sleeps, not one** | A starved writer's one timer fired with the answer unread. Eight take eight turns of its scheduler, which is more than a ping needs |
 | **A beacon in the bucket** | See below |
 
-`writers_stay_with_a_relay_whose_one_thread_is_never_free` blocks the one worker for 5 ms at each request. No writer now leaves it.
+`writers_stay_with_a_relay_whose_one_thread_is_never_free` blocks the one worker for 5 ms at each request. All its 100 writers left it before, and none does now.
+In simulated time, `a_relay_offered_twice_its_rate_keeps_that_rate_and_is_soon_normal` saved 25 commits a second before, and 2 to 4 when offered twice that. With receipts it saves about 107, and 112 when offered twice that.
 
 **I thought that the sockets' threads were enough.** Then `tenfold` ran on a machine that gave it a quarter of its cores. The sockets' threads were the ones that fell behind, under 5,000 connections and three key agreements for each.
 Any answer that is sent to each writer costs in proportion to the crowd. A put does not, and a writer that is about to leave already read one key, to see that the bucket answers. So that key is now the relay's beacon.
@@ -59,6 +60,18 @@ The test wants 400 commits between the 25th second and the 35th. These are ten o
 | Only a committer that has won, or has nothing to write, looks up verdicts | 10 | 454 |
 
 I had expected the leaders' polls to be the cause, and the third step gained little. Each loser of a race had been reading ten positions of the lake log, and then aborting what it found undecided.
+
+That passed by little: another change moved the random stream, and one seed of 24 saved 248. So the next steps were judged earlier, by the commits between the 20th second and the 25th, on all 24 seeds.
+
+| Each by itself | The worst seed | The median |
+|---|--:|--:|
+| As above | 38 | 194 |
+| An inbox narrows sooner, and by a quarter | 56 | 197 |
+| A lookup waits twice as long as the last one took | 59 | 226 |
+| No abort until the first lookup has ended | 56 | 171 |
+| That, and a slow lookup gives each part longer | 104 | 221 |
+| A coordinator stays longer on a slow store (not kept) | 38 | 206 |
+| All of them | 95 | 241 |
 
 ## A relay that cannot be reached
 

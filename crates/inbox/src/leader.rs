@@ -68,7 +68,7 @@ impl Leader {
     pub fn start(&mut self, lanes: Lane) {
         if !self.is_on() {
             self.resize(lanes);
-            (self.rate, self.found) = (f64::from(self.width) / 32.0, 0);
+            (self.rate, self.found) = ((f64::from(self.width) / 32.0).min(1.0), 0);
             (self.last_round, self.last_use) = (None, Some(Instant::now()));
         }
     }
@@ -153,7 +153,7 @@ impl Leader {
         } else if wanted > width {
             self.resize(self.width * 2);
         } else if wanted * 3.0 < width && self.former_width(write_time).is_none() {
-            self.resize(self.width / 2);
+            self.resize(self.width / if wanted * 12.0 < width { 4 } else { 2 });
         }
     }
 

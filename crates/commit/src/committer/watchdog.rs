@@ -18,6 +18,10 @@ const WRITES: u32 = 12;
 /// for itself only after this long, unless it has inherited the part from a committer that was told.
 const HUB_LOOKS_AFTER: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_millis(60);
+/// A lookup that takes longer shows a slow store, whose transactions get several times as long.
+const SLOW_LOOKUP: Duration = Duration::from_millis(400);
+/// One that takes longer still was held up by an outage.
+const SLOWEST_LOOKUP: Duration = Duration::from_millis(1500);
 /// More parts than this are gone over only so often, and not for each request that comes.
 const MANY: usize = 32;
 const REST: Duration = Duration::from_millis(20);
@@ -29,9 +33,10 @@ pub(super) const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct Watchdog {
     writer: Writer,
     watched: BTreeMap<Undecided, Watch>,
-    /// When the last lookup ended.
-    looked: Option<Instant>,
-    is_looking: bool,
+    /// When the last lookup ended, and how long it took.
+    looked: Option<(Instant, Duration)>,
+    /// When the one under way began.
+    looking: Option<Instant>,
     /// When it last went over the parts, and whether it has passed over them since.
     went_over: Instant,
     is_resting: bool,
@@ -52,7 +57,7 @@ impl Watchdog {
             writer: writer.clone(),
             watched: BTreeMap::new(),
             looked: None,
-            is_looking: false,
+            looking: None,
             went_over: Instant::now(),
             is_resting: false,
         }
@@ -107,20 +112,31 @@ impl Watchdog {
         let is_wanted = !is_hub
             || longest >= HUB_LOOKS_AFTER
             || self.watched.values().any(|watch| watch.is_inherited || now >= watch.due);
-        if !is_wanted || self.is_looking || self.looked.is_some_and(|at| now - at < every) {
+        let is_soon =
+            |(at, took): (Instant, Duration)| now - at < every.max(took * 2).min(SLOWEST_LOOKUP);
+        if !is_wanted || self.looking.is_some() || self.looked.is_some_and(is_soon) {
             return None;
         }
-        self.is_looking = true;
+        self.looking = Some(now);
         Some(self.watched.keys().copied().collect())
     }
 
     pub fn looked_up(&mut self) {
-        (self.is_looking, self.looked) = (false, Some(Instant::now()));
+        let took =
+            self.looking.take().map_or(Duration::ZERO, |at| at.elapsed().min(SLOWEST_LOOKUP));
+        self.looked = Some((Instant::now(), took));
+        if took > SLOW_LOOKUP {
+            self.watched.values_mut().for_each(|it| it.due = it.due.max(it.since + took * 5));
+        }
     }
 
     /// The parts whose abort to ask for now.
     pub fn begin_aborts(&mut self) -> Vec<Undecided> {
         let (now, mut overdue) = (Instant::now(), Vec::new());
+        // An abort costs far more than the first lookup, which may find the verdict.
+        if self.looking.is_some() && self.looked.is_none() {
+            return overdue;
+        }
         for (part, watch) in self.watched.iter_mut().take_while(|_| !self.is_resting) {
             if now >= watch.due && watch.aborted.is_none_or(|at| now - at >= ABORT_TIMEOUT) {
                 watch.aborted = Some(now);
