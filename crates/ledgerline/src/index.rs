@@ -1,12 +1,13 @@
 //! The key index, as tables use it: feeding it the keys of their files, and narrowing reads by it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::{
     FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, compute, key_hashes, row_ids,
 };
-use ledgerline_format::{FileId, Filter, IdSet, Totals, Unresolved};
+use ledgerline_format::{FileId, Filter, IdSet, Location, Totals, Unresolved};
 use ledgerline_keys::{Entry, Found, Index, KeySource, Live, Reuse};
 
 use crate::{LiveFile, Plan, Result, Table, TableView, Target};
@@ -26,7 +27,7 @@ impl Table {
     /// Maintainers and [`Self::compact`] call this. Reads are exact without it, only slower.
     pub async fn index_keys(&self) -> Result<u64> {
         let view = self.view(Target::Latest).await?;
-        let rows = view.extend_index().await?;
+        let rows = view.extend_index(Duration::ZERO).await?;
         view.merge_index().await?;
         Ok(rows)
     }
@@ -56,11 +57,11 @@ impl TableView {
         Ok(Live { version: self.version(), files: self.view.files(&Filter::ALL).await? })
     }
 
-    /// Indexes the files that are not indexed yet.
-    pub(crate) async fn extend_index(&self) -> Result<u64> {
+    /// Indexes the files that are not indexed yet, but for small ones that are under `least_age`.
+    pub(crate) async fn extend_index(&self, least_age: Duration) -> Result<u64> {
         let Some(index) = self.key_index() else { return Ok(0) };
         self.definition().check_writable()?;
-        index.extend(&self.live().await?, self).await
+        index.extend(&self.live().await?, &Settled { view: self, least_age }).await
     }
 
     /// Merges the index's runs until they are few.
@@ -134,6 +135,26 @@ impl TableView {
             Some((hashes, filter)) => self.narrowed(&hashes, filter).await,
             None => Ok(self.clone()),
         }
+    }
+}
+
+/// A version's files, without the small ones that compaction is about to replace.
+struct Settled<'a> {
+    view: &'a TableView,
+    least_age: Duration,
+}
+
+impl KeySource for Settled<'_> {
+    fn entries(&self, files: Vec<LiveFile>) -> BoxStream<'_, Result<Vec<Entry>>> {
+        self.view.entries(files)
+    }
+
+    fn may_read(&self, live: &LiveFile) -> bool {
+        let now = self.view.timestamp();
+        // A stamp that is far ahead came from a wrong clock, and says nothing of its age.
+        let is_young = matches!(&live.file.location, Location::Own(name)
+            if now.since(name.stamp).max(name.stamp.since(now)) < self.least_age);
+        !(is_young && live.file.bytes <= SMALL_FILE_BYTES) && self.view.may_read(live)
     }
 }
 

@@ -5,12 +5,15 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::compact::is_auto_compacted;
 use crate::{Result, TableView};
 
 /// So that small runs are still merged while the largest are.
 const MERGES_AT_ONCE: usize = 2;
 /// A build that takes longer goes on in the background. Its files' keys are scanned meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// Small files that outlast this are indexed after all, as those of many partitions may.
+const MERGED_WITHIN: Duration = Duration::from_secs(5);
 
 /// The build and the merges under way for one table. They stop when it is dropped.
 #[derive(Debug, Default)]
@@ -22,7 +25,10 @@ pub struct Indexer {
 impl Indexer {
     /// Indexes a version's new files, unless an earlier build is still going on. A later call
     /// returns the errors of what is left to the background.
-    pub async fn step(&mut self, view: TableView) -> Result<()> {
+    ///
+    /// A heavy stream's small files are merged within seconds. A build that took them in would end
+    /// after they had gone, and would keep the files that replace them waiting.
+    pub async fn step(&mut self, view: TableView, is_heavy: bool) -> Result<()> {
         if !view.may_have_index() {
             self.build = JoinSet::new();
             return Ok(());
@@ -31,8 +37,10 @@ impl Indexer {
             ended.unwrap_or(Ok(0))?;
         }
         if !self.is_building() {
-            let view = view.clone();
-            self.build.spawn(async move { view.extend_index().await });
+            let leaves_small = is_heavy && is_auto_compacted(view.definition());
+            let (view, least_age) =
+                (view.clone(), if leaves_small { MERGED_WITHIN } else { Duration::ZERO });
+            self.build.spawn(async move { view.extend_index(least_age).await });
             if let Ok(Some(ended)) = timeout(LONGEST_WAIT, self.build.join_next()).await {
                 ended.unwrap_or(Ok(0))?;
             }

@@ -172,7 +172,8 @@ impl Shared {
 
     async fn index(&self, table: &Table) -> Result<bool> {
         let mut indexer = self.indexer.lock().await;
-        indexer.step(table.view(Target::Latest).await?).await?;
+        let is_heavy = *self.backlog.lock() == Backlog::Heavy;
+        indexer.step(table.view(Target::Latest).await?, is_heavy).await?;
         Ok(indexer.is_building())
     }
 }

@@ -1,6 +1,8 @@
 //! Maintainers beside a heavy stream of changes by key.
 
 use std::future::pending;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline::Maintainer;
@@ -88,4 +90,28 @@ async fn one_of_several_maintainers_resolves_and_another_takes_over_when_it_dies
         assert_eq!(latest(&table).await, [(-1, 0)]);
         all.iter().for_each(|it| it.1.abort());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_small_files_of_a_heavy_stream_are_indexed_once_it_ends() {
+    let world = World::new(1);
+    let table = table(&world).await;
+    let (_, running) = start(&world);
+    let runs = Arc::new(AtomicU64::new(0));
+    let append = async {
+        sleep(8 * SECOND).await;
+        let seen = runs.clone();
+        world.bucket.script(move |verb, key| {
+            seen.fetch_add((verb != Verb::Get && key.contains("/index/")).into(), Relaxed);
+            None
+        });
+        let appends = (1..=40).map(|id| table.append(rows(&[(KEYS + id, 0)])));
+        futures::future::try_join_all(appends).await.unwrap();
+    };
+    tokio::join!(stream(&table, 12 * SECOND), append);
+    assert_eq!(runs.load(Relaxed), 0);
+    sleep(12 * SECOND).await;
+    assert!(runs.load(Relaxed) > 0);
+    assert_eq!(table.index_keys().await, Ok(0));
+    running.abort();
 }
