@@ -359,4 +359,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A pin of a lost version gave the rows of the next with its number](pin-of-a-lost-version.md)
 - [A first snapshot of many quiet tables can swamp a slow gateway](many-quiet-tables-swamp-a-gateway.md)
 - [The command could crash as it ended](command-crashed-at-exit.md)
-- [Commits collapse under heavy load, and three tests hid it behind one seed](collapse-under-load.md) **Open**
+- [Commits collapse under heavy load, and three tests hid it behind one seed](collapse-under-load.md)

@@ -1,14 +1,14 @@
 # Commits collapse under heavy load, and three tests hid it behind one seed
 
-**Open.** No commit is lost or misread, but few are saved.
-
 **Showed.** Offered 3,000 commits a second on one table, `41b104c` saves 175 to 472, where `9bf93ca` saved them all.
 One relay thread over 2,000 tables collapses at 200 a second. Three simulated tests should have warned of this, but each ran on one seed, and that seed passed.
 
 **Cause.** Every client proves for itself that no segment is lost, so a new writer's append to a quiet table takes over 200 gets.
 When a relay is slow its clients fall back on the bucket, which costs many times more and keeps it slow.
 
-**Test.** Each of the three now runs on seeds 1 to 24 with its limit unchanged, and is expected to miss that limit. Any other failure in them, such as a commit that is not read back, still fails the suite.
+**Fix.** Receipts and thin clients took away most of those requests, and [writers now stay with a relay that is only busy](../busy-relays.md). `tenfold` saves every commit, and so does `ceiling` at 2,000 a second, though neither within its limit on waits.
+
+**Test.** Each of the three now meets its unchanged limit on seeds 1 to 24. `a_relay_offered_twice_its_rate_keeps_that_rate_and_is_soon_normal` and `writers_stay_with_a_relay_whose_one_thread_is_never_free` fail on the old code too.
 
 | Test | Limit | Seeds that missed it at `41b104c`'s protocol |
 |---|---|---|
