@@ -60,6 +60,7 @@ The test wants 400 commits between the 25th second and the 35th. These are ten o
 | Only a committer that has won, or has nothing to write, looks up verdicts | 10 | 454 |
 
 I had expected the leaders' polls to be the cause, and the third step gained little. Each loser of a race had been reading ten positions of the lake log, and then aborting what it found undecided.
+The timers first went by one and a half reads, which made a storm's commits 40 ms slower on a sound store. They now go by one.
 
 That passed by little: another change moved the random stream, and one seed of 24 saved 248. So the next steps were judged earlier, by the commits between the 20th second and the 25th, on all 24 seeds.
 

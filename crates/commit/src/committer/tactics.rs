@@ -20,7 +20,7 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 /// The unit of a committer's timers: about as long as one put takes. A process reads far more often
 /// than it writes, so its reads are the first to show that the store is slowing down.
 pub fn write_time(objects: &Objects) -> Duration {
-    objects.usual_write().max(objects.usual_read() * 3 / 2).max(Duration::from_millis(25))
+    objects.usual_write().max(objects.usual_read()).max(Duration::from_millis(25))
 }
 
 /// What a committer's owner knows or wants, beyond the requests themselves.
