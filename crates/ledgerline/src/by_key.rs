@@ -25,6 +25,8 @@ pub(crate) const MOST_BACKLOG: u64 = 1 << 20;
 const LOOK_EVERY: u64 = MOST_BACKLOG / 4;
 /// No file has this id. A resolver reserves it, to tell others that they need not resolve too.
 pub(crate) const BACKLOG: FileId = FileId::MAX;
+/// A maintainer reserves this id too. A writer resolves only once, so no maintainer waits for one.
+pub(crate) const MAINTAINED: FileId = BACKLOG - 1;
 /// [`Table::resolve`] loses only to another resolver or to cleanup, and so seldom twice.
 const RESOLVE_TRIES: usize = 4;
 
@@ -205,12 +207,12 @@ impl Table {
         let resolve = async {
             let view = self.view(Target::Latest).await?;
             let id = self.lake.logs().objects().env().random();
-            if view.view.backlog() <= MOST_BACKLOG || !self.reserve_backlog(id, true).await? {
+            if view.view.backlog() <= MOST_BACKLOG || !self.reserve_backlog(id, &[BACKLOG]).await? {
                 return Ok(None);
             }
-            let resolved = self.holding_backlog(id, view.resolve()).await;
+            let resolved = self.holding_backlog(id, &[BACKLOG], view.resolve()).await;
             // If this fails, the reservation lapses by itself.
-            let _ = self.reserve_backlog(id, false).await;
+            let _ = self.reserve_backlog(id, &[]).await;
             resolved
         };
         if let Err(error) = Box::pin(resolve).await {
@@ -219,11 +221,16 @@ impl Table {
     }
 
     /// Runs a resolve. If that takes long, it tells the table's writers that it is under way.
-    pub(crate) async fn holding_backlog<T>(&self, id: u64, resolve: impl Future<Output = T>) -> T {
+    pub(crate) async fn holding_backlog<T>(
+        &self,
+        id: u64,
+        marks: &[FileId],
+        resolve: impl Future<Output = T>,
+    ) -> T {
         let renew = async {
             loop {
                 tokio::time::sleep(LEASE / 3).await;
-                let _ = self.reserve_backlog(id, true).await;
+                let _ = self.reserve_backlog(id, marks).await;
             }
         };
         tokio::select! {
@@ -234,8 +241,8 @@ impl Table {
     }
 
     /// Makes, renews or ends a reservation of [`BACKLOG`]. False if another resolver has it.
-    pub(crate) async fn reserve_backlog(&self, id: u64, is_wanted: bool) -> Result<bool> {
-        let files = IdSet::from_iter(is_wanted.then_some(BACKLOG));
+    pub(crate) async fn reserve_backlog(&self, id: u64, marks: &[FileId]) -> Result<bool> {
+        let files = IdSet::from_iter(marks);
         let reserve = Action::Reserve(Reservation { id, files, seen: Version::MAX, lock: None });
         Ok(Box::pin(self.lake.writer().record(self.id.into(), reserve)).await?.is_ok())
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_data::Task;
-use ledgerline_format::LEASE;
+use ledgerline_format::{FileId, LEASE};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -16,11 +16,12 @@ use super::index::Indexer;
 use super::schedule::{PRESSED_PAUSE, SHORTEST_PAUSE};
 use super::table::Places;
 use super::{AFTER_FAILURE, AFTER_MANY_FAILURES};
-use crate::by_key::{BACKLOG, MOST_BACKLOG};
+use crate::by_key::{BACKLOG, MAINTAINED, MOST_BACKLOG};
 use crate::{Error, Result, Table, Target};
 
 /// Every reader has to fetch and sort a backlog, which for so many keys takes as long as all else.
 const HEAVY_BACKLOG: u64 = 32 << 10;
+const MARKS: &[FileId] = &[BACKLOG, MAINTAINED];
 
 /// What the last look at the backlog found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -110,7 +111,7 @@ impl Shared {
         }
     }
 
-    /// Says whether there was a backlog. `reserved` is when it last asked for that.
+    /// Says whether there was a backlog. `reserved` is when it last reserved that.
     async fn resolve(
         &self,
         table: &Table,
@@ -125,8 +126,8 @@ impl Shared {
         let id = *self.reservation.lock().get_or_insert_with(|| logs.objects().env().random());
         let head = logs.log(table.id).recent(Duration::MAX).await?;
         let mut held = head.state.table.reserved.in_force(logs.objects().now());
-        let is_taken = held.any(|(it, _)| it.id != id && it.files.contains(BACKLOG));
-        // Past that size its holder is a writer, or has stopped, or is not keeping up.
+        let is_taken = held.any(|(it, _)| it.id != id && it.files.contains(MAINTAINED));
+        // Past that size its holder has stopped, or is not keeping up.
         if is_taken && keys <= MOST_BACKLOG {
             *self.backlog.lock() = Backlog::Taken;
             return Ok(true);
@@ -137,8 +138,8 @@ impl Shared {
         // It is not given up, so that it lasts from one resolve to the next.
         let reserve = async {
             if is_heavy && reserved.is_none_or(|last| last.elapsed() >= LEASE / 3) {
-                *reserved = Some(Instant::now());
-                let _ = table.reserve_backlog(id, true).await;
+                let is_granted = table.reserve_backlog(id, MARKS).await == Ok(true);
+                *reserved = is_granted.then_some(began);
             }
         };
         let resolve = async {
@@ -147,7 +148,8 @@ impl Shared {
                 resolved => Ok(resolved),
             }
         };
-        let (resolved, ()) = tokio::join!(table.holding_backlog(id, Box::pin(resolve)), reserve);
+        let (resolved, ()) =
+            tokio::join!(table.holding_backlog(id, MARKS, Box::pin(resolve)), reserve);
         let (resolved, took) = (resolved?, began.elapsed());
         places.report.lock().resolves += u64::from(resolved.is_some());
         tracing::debug!(table = table.name(), keys, resolved, ?took, "resolved");

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline::Maintainer;
 use ledgerline_bucket::testing::{Fault, Verb};
-use ledgerline_format::LEASE;
+use ledgerline_format::{Action, FileId, IdSet, LEASE, Reservation};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -113,5 +113,19 @@ async fn the_small_files_of_a_heavy_stream_are_indexed_once_it_ends() {
     sleep(12 * SECOND).await;
     assert!(runs.load(Relaxed) > 0);
     assert_eq!(table.index_keys().await, Ok(0));
+    running.abort();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_maintainer_does_not_wait_for_a_writer_that_has_reserved_the_backlog() {
+    let world = World::new(1);
+    let table = table(&world).await;
+    stream(&table, SECOND).await;
+    let files = IdSet::from_iter([FileId::MAX]);
+    let reserve = Action::Reserve(Reservation { id: 1, files, seen: u64::MAX, lock: None });
+    table.lake().writer().record(table.id().into(), reserve).await.unwrap().unwrap();
+    let (_, running) = start(&world);
+    let most = stream(&table, 8 * SECOND).await;
+    assert!(most <= 4, "{most} changes were unresolved");
     running.abort();
 }
