@@ -17,6 +17,7 @@ The rule now is that no reaction to overload may add load.
 
 `writers_stay_with_a_relay_whose_one_thread_is_never_free` blocks the one worker for 5 ms at each request. All its 100 writers left it before, and none does now.
 In simulated time, `a_relay_offered_twice_its_rate_keeps_that_rate_and_is_soon_normal` saved 25 commits a second before, and 2 to 4 when offered twice that. With receipts it saves about 107, and 112 when offered twice that.
+A relay whose other threads were a second behind had read no answer of the bucket's, and said that it was cut off. It now says so only once they have caught up, or hung for 5 s.
 
 **I thought that the sockets' threads were enough.** Then `tenfold` ran on a machine that gave it a quarter of its cores. The sockets' threads were the ones that fell behind, under 5,000 connections and three key agreements for each.
 Any answer that is sent to each writer costs in proportion to the crowd. A put does not, and a writer that is about to leave already read one key, to see that the bucket answers. So that key is now the relay's beacon.

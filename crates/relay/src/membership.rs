@@ -95,18 +95,28 @@ impl Relay {
         self.is_listed() && self.writer().objects().answered_within(CUT_OFF_AFTER)
     }
 
-    fn is_listed(&self) -> bool {
+    pub(crate) fn is_listed(&self) -> bool {
         self.membership.is_listed.load(Relaxed)
     }
 
     /// Its answer to a ping, given how long calls are waiting to be served.
     pub async fn health(&self, queue: Duration) -> Health {
+        let health = self.good_health(queue);
+        Health { is_up: self.is_healthy().await, ..health }
+    }
+
+    /// The same, if it is known to be up.
+    pub(crate) fn good_health(&self, queue: Duration) -> Health {
         self.membership.note_reached();
         if queue > LONG_QUEUE {
             self.writer().objects().be_thrifty(THRIFT);
         }
-        let (is_up, rate) = (self.is_healthy().await, self.traffic.rate());
-        Health { is_up, rate, queue, interval: self.membership.pacer.book() }
+        Health {
+            is_up: true,
+            rate: self.traffic.rate(),
+            queue,
+            interval: self.membership.pacer.book(),
+        }
     }
 
     /// Whether it has started, is not leaving, and can reach the bucket.

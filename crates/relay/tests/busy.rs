@@ -5,6 +5,7 @@
 mod running;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -30,8 +31,11 @@ fn writers_stay_with_a_relay_whose_one_thread_is_never_free() {
         let tables = join_all((0..100).map(async |n| founder.create(&format!("t{n}")).await)).await;
         founder.writer.close().await;
         // Each request to the bucket now takes the thread's time, as if it were so much computing.
-        relay.bucket.script(|_, _| {
-            std::thread::sleep(Duration::from_millis(5));
+        // One takes it for seconds on end.
+        let requests = AtomicU32::new(0);
+        relay.bucket.script(move |_, _| {
+            let is_long = requests.fetch_add(1, Relaxed) == 150;
+            std::thread::sleep(Duration::from_millis(if is_long { 2000 } else { 5 }));
             None
         });
         let append = async |table| {

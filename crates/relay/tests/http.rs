@@ -146,15 +146,15 @@ async fn a_relay_that_nobody_can_reach_fails_its_health_check_and_strikes_nobody
     let args = Args { listen, advertise: Some(nowhere.url()) };
     let _unreachable = start_with(sound.memory.clone(), args).await;
     let fails = async {
-        while health_of(&own).await == StatusCode::OK {
+        let says =
+            async || reqwest::get(format!("{own}/health")).await.unwrap().text().await.unwrap();
+        while !says().await.contains("unreachable") {
             assert!(roster(&objects(sound.memory.clone())).await.unwrap().contains(&sound.member));
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        reqwest::get(format!("{own}/health")).await.unwrap().text().await.unwrap()
     };
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    let why = tokio::time::timeout(Duration::from_secs(60), fails).await.unwrap();
-    assert!(why.contains("unreachable"), "{why}");
+    tokio::time::timeout(Duration::from_secs(60), fails).await.unwrap();
+    assert_eq!(health_of(&own).await, StatusCode::SERVICE_UNAVAILABLE);
     assert_eq!(health_of(&sound.member.address).await, StatusCode::OK);
 }
 

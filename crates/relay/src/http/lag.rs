@@ -1,4 +1,4 @@
-//! Finding out, from another thread, that the sockets' threads are behind.
+//! Finding out, from another thread, that a runtime's threads are behind.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -12,10 +12,11 @@ use crate::Relay;
 const CHECK_EVERY: Duration = Duration::from_millis(30);
 /// Writers give a ping several times as long, which leaves time to write a beacon.
 const BEHIND: Duration = Duration::from_millis(150);
+const HUNG: Duration = Duration::from_secs(5);
 /// The turns of the scheduler that it takes to read a ping and to answer it.
 const TURNS: usize = 3;
 
-/// When the sockets' threads last got round to a task.
+/// When those threads last got round to a task.
 pub struct Lag(Mutex<Instant>);
 
 impl Lag {
@@ -23,7 +24,7 @@ impl Lag {
         Self(Mutex::new(Instant::now()))
     }
 
-    /// Run this as a task on the sockets' threads.
+    /// Run this as a task on them.
     pub async fn mark(&self) -> Infallible {
         loop {
             *self.0.lock() = Instant::now();
@@ -34,7 +35,12 @@ impl Lag {
         }
     }
 
-    /// And this anywhere else.
+    /// Whether they are behind, though not for so long that they must have hung.
+    pub fn is_passing(&self) -> bool {
+        (BEHIND..HUNG).contains(&self.0.lock().elapsed())
+    }
+
+    /// For the sockets' threads, run this anywhere else.
     pub async fn report_to(&self, relay: &Relay) -> Infallible {
         loop {
             sleep(CHECK_EVERY).await;

@@ -66,6 +66,7 @@ struct Service {
     calls: Semaphore,
     room: Room,
     lag: Lag,
+    workers_lag: Lag,
     /// The threads that commit, and make every request to the bucket.
     workers: Handle,
 }
@@ -89,6 +90,7 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         calls: Semaphore::new(CALLS_AT_ONCE),
         room: Room::new(ORDINARY_CALL, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
         lag: Lag::new(),
+        workers_lag: Lag::new(),
         workers: Handle::current(),
     });
     let routes = Router::new()
@@ -102,6 +104,9 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
 
     let (drain, draining) = oneshot::channel::<()>();
     let threads = service.workers.metrics().num_workers().div_ceil(2);
+    let watched = service.clone();
+    let _marks =
+        AbortOnDropHandle::new(tokio::spawn(async move { watched.workers_lag.mark().await }));
     let watched = service.clone();
     let serving = server.run(routes, async move {
         tokio::spawn(async move { watched.lag.mark().await });
@@ -148,7 +153,7 @@ async fn health(State(service): State<Arc<Service>>) -> impl IntoResponse {
 async fn ping(State(service): State<Arc<Service>>, headers: HeaderMap) -> Answer {
     let (exchange, queue) = (service.accept(&headers, PING)?, service.relay.queue());
     let health = match service.is_healthy().await {
-        true => service.relay.health(queue).await,
+        true => service.relay.good_health(queue),
         false => Health { queue, ..Health::default() },
     };
     answer(&exchange, &codec::encode(&health))
@@ -230,10 +235,15 @@ impl Service {
         task.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
     }
 
-    /// False too if the threads that commit have hung.
+    /// Threads that are behind have yet to read the bucket's answers, so those count only once they
+    /// have caught up, or hung.
     async fn is_healthy(self: &Arc<Self>) -> bool {
         let probe = self.work(|service| async move { service.relay.is_healthy().await });
-        self.relay.is_ready() || timeout(PROBE_TIMEOUT, probe).await == Ok(Ok(true))
+        let is_busy = || self.relay.is_listed() && self.workers_lag.is_passing();
+        self.relay.is_ready()
+            || is_busy()
+            || timeout(PROBE_TIMEOUT, probe).await == Ok(Ok(true))
+            || is_busy()
     }
 
     /// None if the bucket does not say.
