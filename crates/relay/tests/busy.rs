@@ -35,7 +35,7 @@ fn writers_stay_with_a_relay_whose_one_thread_is_never_free() {
         let requests = AtomicU32::new(0);
         relay.bucket.script(move |_, _| {
             let is_long = requests.fetch_add(1, Relaxed) == 150;
-            std::thread::sleep(Duration::from_millis(if is_long { 2000 } else { 5 }));
+            std::thread::sleep(Duration::from_millis(if is_long { 3500 } else { 5 }));
             None
         });
         let append = async |table| {
