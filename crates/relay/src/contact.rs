@@ -43,6 +43,10 @@ impl Contact {
         self.heard.lock().replied = Some(Instant::now());
     }
 
+    pub fn has_replied_since(&self, start: Instant) -> bool {
+        self.heard.lock().replied > Some(start)
+    }
+
     /// For how much of the time since `start` nothing good has been heard of it.
     pub fn silence_since(&self, start: Instant) -> Duration {
         self.heard.lock().replied.map_or(start, |at| at.max(start)).elapsed()

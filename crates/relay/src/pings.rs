@@ -57,7 +57,7 @@ impl Relays {
                 return Health { is_up: !self.is_suspect(relay), ..last };
             }
             // The ping before was dropped, because the reply to its call came.
-            Some((_, last)) if !self.is_one() && contact.silence_since(asked) < asked.elapsed() => {
+            Some((_, last)) if !self.is_one() && contact.has_replied_since(asked) => {
                 return Health { is_up: !self.is_suspect(relay), ..last };
             }
             Some((ended, last)) if !self.is_one() => {

@@ -48,3 +48,22 @@ fn writers_stay_with_a_relay_whose_one_thread_is_never_free() {
     });
     relay.bucket.script(|_, _| None);
 }
+
+#[test]
+fn a_writer_leaves_a_relay_whose_thread_has_hung() {
+    let [own, others] = [1, 2].map(|threads| {
+        Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap()
+    });
+    let memory = Arc::new(Memory::new(Env::system()));
+    let args = Args { listen: Listen::loopback(), advertise: None };
+    let _relay = own.block_on(start_with(memory.clone(), args));
+    let (_wake, woken) = std::sync::mpsc::channel::<()>();
+    others.block_on(async {
+        let me = process(&memory, Via::Auto, Options::default());
+        let tables = [me.create("t").await];
+        own.spawn(async move { woken.recv() });
+        // Less than the 30 s after which a call is given up in any case.
+        let saved = tokio::time::timeout(Duration::from_secs(25), me.append(&tables)).await;
+        assert_eq!(saved.unwrap().unwrap().marks[0].version, 1);
+    });
+}
