@@ -257,7 +257,12 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
         |next: &Arc<Definition>| next.revision.checked_sub(1) == Some(definition.revision);
     let fits = change.definition.as_ref().is_none_or(follows)
         && change.add.iter().all(|file| definition.accepts(file))
-        && change.by_key.as_ref().is_none_or(|by_key| definition.accepts_keys(by_key.revision));
+        && change.by_key.as_ref().is_none_or(|by_key| {
+            // A file that was written again no longer tells the names that its values were given by.
+            let unchecked = by_key.revision.saturating_add(1)..definition.reads_from_revision;
+            definition.accepts_keys(by_key.revision)
+                && !change.add.iter().any(|file| unchecked.contains(&file.revision))
+        });
     require(fits, Refusal::Conflict(table.defined_at, Reason::Definition))?;
     let keeps = change.definition.as_ref().is_none_or(|next| next.keeps_features_of(definition));
     require(keeps, Refusal::Malformed)

@@ -170,3 +170,31 @@ async fn six_writers_of_their_own_columns_of_one_key_all_land() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_value_follows_a_name_that_is_freed_before_the_old_values_are_read_and_then_reused() {
+    for (is_dropped, reused) in itertools::iproduct!([false, true], ["age", "spare"]) {
+        let world = World::new(5);
+        let table = world.uploading_table("t", &[&[(1, 10)]]).await;
+        let column = |name| Field::new(name, DataType::Int64, true);
+        for name in ["age", "spare"] {
+            table.add_column(&column(name)).await.unwrap();
+        }
+        let slow = slow(&world).await;
+        // One change comes during the first upload, and one during that of the row with its old values.
+        let race = async {
+            sleep(SECOND).await;
+            match is_dropped {
+                true => table.drop_column(reused).await.unwrap(),
+                false => table.rename_column(reused, "other").await.unwrap(),
+            };
+            sleep(2 * SECOND).await;
+            table.add_column(&column(reused)).await.unwrap();
+        };
+        let (saved, ()) = futures::join!(slow.upsert(with("age", 7)), race);
+        saved.unwrap();
+        let named = ScanOptions { filter: only("age = 7"), ..ScanOptions::default() };
+        let found = pairs(&table.scan(named).await.unwrap()).await;
+        assert_eq!(found, [(1, 10)], "{is_dropped} {reused}");
+    }
+}
