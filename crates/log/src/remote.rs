@@ -4,15 +4,22 @@
 //! Names, pins, snapshots and expiry are then judged by the code that judges a head from the bucket.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ledgerline_format::{Floor, LogId, Result, TableId, Verdict, codec};
 use ledgerline_manifest::PieceSource;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::read::noted;
 use crate::{Description, Floors, Head, Log, Logs, Need};
+
+/// A process that has read a whole head from the bucket this lately is following that log.
+const FOLLOWING: Duration = Duration::from_secs(30);
+/// Reading on costs it little, so it waits no longer than this for a relay, and is never turned away.
+const FOLLOWER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Another process that reads this lake's bucket. Where it gives `None`, the caller reads the bucket.
 ///
@@ -78,10 +85,16 @@ impl Logs {
 
     /// A table's head, with everything written before this call.
     pub(crate) async fn skim(&self, log: &Log) -> Result<Skimmed> {
-        if let (Some(remote), LogId::Table(table)) = (self.remote(), log.id)
-            && let Some(head) = remote.report(table).await?.and_then(|it| log.take_in(it))
-        {
-            return Ok(Skimmed { head, is_settled: true });
+        if let (Some(remote), LogId::Table(table)) = (self.remote(), log.id) {
+            let report = if log.staleness() < FOLLOWING {
+                let asked = timeout(FOLLOWER_PATIENCE, remote.report(table)).await;
+                asked.ok().and_then(Result::ok).flatten()
+            } else {
+                remote.report(table).await?
+            };
+            if let Some(head) = report.and_then(|it| log.take_in(it)) {
+                return Ok(Skimmed { head, is_settled: true });
+            }
         }
         Ok(Skimmed { head: log.head(Need::Summary).await?, is_settled: false })
     }

@@ -283,3 +283,21 @@ fn a_holder_reads_the_floor_if_its_chain_of_claims_breaks_during_a_look() {
         Ok(())
     });
 }
+
+#[test]
+fn an_overloaded_relay_does_not_turn_away_a_process_that_follows_the_log() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, true).await;
+        let (follower, writer) = (read_only(&world), world.process(Via::Direct));
+        version(&follower).await;
+        follower.logs.log(table).refresh().await.unwrap();
+        *world.wires.queue.lock() = Duration::from_secs(20);
+        for _ in 0..5 {
+            let saved = writer.append(&[table]).await.unwrap().marks[0].version;
+            let read = follower.logs.view(table, Target::Latest);
+            let view = tokio::time::timeout(Duration::from_secs(2), read).await;
+            assert_eq!(view.unwrap().unwrap().mark.version, saved);
+        }
+        Ok(())
+    });
+}
