@@ -73,3 +73,26 @@ passed both, and showed once in 180 s with 70% transactions. So a small run says
   process. Only a loss of power can.
 - An old disk alone proves little, as the two good replicas cover for it. `old_disk_without_witness` first cuts off one
   replica, then rolls back the second and freezes the third. That broke 255 keys on the build that does not catch up.
+
+## After carried files, receipts, relayed reads and redone statements
+
+Someone who wrote none of those ran both this check and a second, separately written one, on fresh seeds. The 32 cores were shared, at load averages of 60 to 330.
+No run lost, doubled or tore a commit, or gave a stale read. The second check's runs, in order:
+
+| Seed | Relays | Faults | Commits | Verdict |
+|--:|--:|--:|--:|---|
+| 428886 | 2 | 84 | 3,076 | Undecided. It was starved of CPU, and versions expired unseen |
+| 651355 | 0 | 78 | 3,962 | **Failed,** as starved. A merge of two keys took 177 s, since redoing had no deadline; it has one now. A vacuum took about 150 s, which was not traced |
+| 841219 | 2 | 3 | 2,994 | Undecided, as too short for anything to expire |
+| 5 | 2 | 3 | 3,493 | Passed, beside a build from before these changes. A lone update's median was 1.0 to 3.1 s by route, against 0.7 to 1.5 s, and its longest 13 s against 3.7 s |
+| 716182 | 2 | 88 | 10,408 | **Failed:** [a value in the wrong column](bugs/kept-values-hid-a-reused-name.md), since fixed |
+| 10663 | 0 | 81 | 8,551 | **Failed** in the same way |
+| 40682 | 0 | 79 | 11,508 | Passed, with that fix |
+| 772568 | 2 | 86 | 11,852 | Undecided. As in 716182, an overloaded relay turned away a reader of changes until its versions had expired. Such a reader now goes to the bucket |
+| 533471 | 2 | 3 | 2,869 | Passed, with both fixes. All its faults were overloads of relays |
+| 754866 | 2 | 82 | 10,187 | Failed, only because two processes died of SIGHUP as the shell that had started the run ended |
+
+The two fixes are the checker's own, and nobody else has reviewed them. The second was not timed under a crowd of readers.
+
+Of this check, `races` passed twice, and `losses`, `edges` and `trim` once. `losses` fails, as it should, if it does not wait out the window.
+Small appends no longer upload, so their zombies never froze between an upload and its commit; `--uploads` brings that back.
