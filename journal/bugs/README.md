@@ -361,3 +361,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A first snapshot of many quiet tables can swamp a slow gateway](many-quiet-tables-swamp-a-gateway.md)
 - [The command could crash as it ended](command-crashed-at-exit.md)
 - [Commits collapse under heavy load, and three tests hid it behind one seed](collapse-under-load.md)
+- [A leader whose clock stood still wrote no more boards, and could not close](board-under-a-still-clock.md)

@@ -33,6 +33,7 @@ pub(crate) struct Publisher {
     /// How many lanes the last board promised to poll, and its tick.
     promised: Lane,
     tick: Tick,
+    published_at: Option<Instant>,
     /// How many more boards it owes once it has resigned.
     farewells: u32,
     /// When it last wrote to the fixed key, whether that was a promise, and whether the put is under way.
@@ -69,8 +70,10 @@ impl Publisher {
 
     /// Whether a leader of so many lanes should write a board now. With none, it is resigning.
     pub fn is_due(&self, lanes: Lane, now: Time, stride: u8) -> bool {
+        // A clock that is behind a fence stands still, and with it the tick.
+        let is_key_free = self.published_at.is_none_or(|at| at.elapsed() >= FIXED_KEY_EVERY);
         (lanes > 0 || !self.is_closed())
-            && ring::tick(now, stride) != self.tick
+            && (ring::tick(now, stride) != self.tick || is_key_free)
             && self.in_flight < MOST_IN_FLIGHT
     }
 
@@ -99,6 +102,7 @@ impl Publisher {
         }
         (self.has_news, self.promised) = (false, board.polled_lanes);
         self.tick = ring::tick(board.time, board.stride);
+        self.published_at = Some(now);
         self.number += 1;
         self.in_flight += 1;
         let answers = self.answers.iter().map(|(_, question, answer)| (*question, answer.clone()));

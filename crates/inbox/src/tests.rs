@@ -247,3 +247,20 @@ async fn a_follower_forgets_old_verdicts() {
     let kept = format!("{:?}", station.committer.machine()).matches("Verdict {").count();
     assert!(kept <= 20, "{kept} verdicts");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_clock_stands_still_writes_a_board_each_second_until_it_has_resigned() {
+    let (mut publisher, time) = (Publisher::default(), Time(1 << 50));
+    for polled_lanes in [NARROWEST, 0, 0] {
+        assert!(publisher.is_due(polled_lanes, time, 1));
+        let board = Board { time, polled_lanes, stride: 1, ..Board::default() };
+        let issue = publisher.publish(board, None, Duration::from_millis(40));
+        publisher.published(false);
+        if issue.is_for_fixed_key {
+            publisher.published(true);
+        }
+        assert!(!publisher.is_due(polled_lanes, time, 1), "its key was written just now");
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert!(publisher.is_closed());
+}
