@@ -91,6 +91,7 @@ No run lost, doubled or tore a commit, or gave a stale read. The second check's 
 | 772568 | 2 | 86 | 11,852 | Undecided. As in 716182, an overloaded relay turned away a reader of changes until its versions had expired. Such a reader now goes to the bucket |
 | 533471 | 2 | 3 | 2,869 | Passed, with both fixes. All its faults were overloads of relays |
 | 754866 | 2 | 82 | 10,187 | Failed, only because two processes died of SIGHUP as the shell that had started the run ended |
+| 536158 | 2 | 81 | 15,057 | Passed, with both fixes |
 
 The two fixes are the checker's own, and nobody else has reviewed them. The second was not timed under a crowd of readers.
 

@@ -2,6 +2,7 @@
 
 Each record names the builds that it measured. [Performance](../../docs/performance.md) has today's figures.
 
+- [one-put.md](one-put.md): the main job as thin clients, carried files and receipts came in, and then beside 0.1.0.
 - [against-0.1.0.md](against-0.1.0.md): five workloads on 0.1.0 and on its successor in turn, and how long the demo takes.
 - [performance.md](performance.md): the main job on one machine before 0.1.0, with the baseline, the peers and two plots.
 - [machines.md](machines.md): separate machines, ten times the load and half an hour of `corvid`, before 0.1.0.
