@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options and their figures, and what went wrong.
 [docs/](../docs/) says what the system does. This says why. The *starting design*, which some entries mention, is the sketch that was
-made before any code. Its rules, as corrected since, are the numbered rules of [the format](../docs/format.md#writing).
+made before any code. Its rules, as corrected since, are the numbered rules of [the format](../spec/format.md#writing).
 
 Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, a *driver* a coordinator, a *trace* a write set and a *parcel* a chunk.
 

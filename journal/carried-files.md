@@ -1,7 +1,7 @@
 # A small commit is one put
 
 An append was two puts in a row: the rows, and then the segment. A dozen commits shared the segment's hedged copies. Nobody could share the upload, so it had none, and it was $5 of the $7.60 that a million commits cost.
-Now a small file goes with its request, and lies within the segment or within a pack. [The format](../docs/format.md#writing) has the rule, R17.
+Now a small file goes with its request, and lies within the segment or within a pack. [The format](../spec/format.md#writing) has the rule, R17.
 
 ## The designs
 

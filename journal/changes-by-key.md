@@ -3,7 +3,7 @@
 An upsert used to find its old rows before it committed. Scattered keys skip no file, so its cost grew with the table. It also opened the file of every recent upsert,
 so a table's cost grew with the square of its rate, and racing upserts refused each other. Offered 300 upserts a second of 100 scattered keys, on 3 million rows, `b37665f` saved 739 of 6,000.
 
-Now it commits its files and the 128-bit hashes of its keys. Readers leave out the older rows of those keys, and a later commit, a *resolve*, marks them dead. R12 of [the format](../docs/format.md#writing) has the rules.
+Now it commits its files and the 128-bit hashes of its keys. Readers leave out the older rows of those keys, and a later commit, a *resolve*, marks them dead. R12 of [the format](../spec/format.md#writing) has the rules.
 The rival design, in which a relay keeps an index warm and resolves as it commits, has **not been built**. The options below were weighed by reasoning, unless a line says otherwise.
 
 ## Where the unresolved keys are

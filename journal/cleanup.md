@@ -1,6 +1,6 @@
 # Cleanup that costs what expired
 
-[docs/cleanup.md](../docs/cleanup.md) has the algorithm (`cabe6df`). This is how it came to differ from the first sketch.
+[spec/cleanup.md](../spec/cleanup.md) has the algorithm (`cabe6df`). This is how it came to differ from the first sketch.
 The options that lost were ruled out by counting, and were not built.
 
 ## Orphans without reading the table

@@ -5,7 +5,7 @@ and through a newer relay it is not the committer. So nothing kept it out of a t
 
 ## The rule
 
-A request names the features that its writer knows, and the committer refuses it if the table needs more ([the format](../docs/format.md#features)).
+A request names the features that its writer knows, and the committer refuses it if the table needs more ([the format](../spec/format.md#features)).
 Every record that this leaves in the log is one that 0.1.0 can replay.
 
 | Option | Why not |

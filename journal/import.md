@@ -1,6 +1,6 @@
 # Import: what it remembers, and what it trusts
 
-[docs/compaction.md](../docs/compaction.md#import) says what it does. Outside checks found all the faults below. The options that lost were not built.
+[spec/compaction.md](../spec/compaction.md#import) says what it does. Outside checks found all the faults below. The options that lost were not built.
 
 ## Remembering every file
 

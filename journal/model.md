@@ -2,7 +2,7 @@
 
 **Problem.** The starting design was checked by random runs of a core without batches, refusals, pins, checkpoints, times, names
 or a trimmed lake log. The code then departed from it in several ways, each argued for and none checked.
-[docs/model.md](../docs/model.md) describes the result. This is how it got there.
+[internals/model.md](../internals/model.md) describes the result. This is how it got there.
 
 ## Model the rules, or run them?
 

@@ -2,7 +2,7 @@
 
 **The problem.** A write that has read was refused if a stream had changed any one of its keys. A merge of 50,000 keys beside two upserts a second landed 0 times of 24, and a delete by a condition beside ten a second 0 of 37.
 
-Nobody has seen the rows of a statement that stands alone, so it can be redone, and only on what changed. [The rules](../docs/conflicts.md#statements-are-redone) say which. The options that lost were weighed by reasoning, and not built.
+Nobody has seen the rows of a statement that stands alone, so it can be redone, and only on what changed. [The rules](../spec/conflicts.md#statements-are-redone) say which. The options that lost were weighed by reasoning, and not built.
 
 ## What a pass reads
 

@@ -2,7 +2,7 @@
 
 **Problem.** The p99 of a commit is a cold-start figure: first commits are 4% of `storm`, and a third or more of `corvid`. A new writer read its table's log, wrote a probe and read it back,
 wrote a pass, and only then committed: eight rounds on a hot table and fourteen on a quiet one. Every reader found the head for itself too. So load on the store followed the number of clients, and 5,000 new writers collapsed the lake.
-[docs/commits.md](../docs/commits.md#reading-through-a-relay) has what was built.
+[spec/commits.md](../spec/commits.md#reading-through-a-relay) has what was built.
 
 ## Each change's gain
 

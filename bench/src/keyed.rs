@@ -113,7 +113,7 @@ fn uuid(number: u64) -> [u8; 16] {
     xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()).to_be_bytes()
 }
 
-/// A key's hash as `docs/format-data.md` gives it, with no help from the code that is checked.
+/// A key's hash as `spec/format-data.md` gives it, with no help from the code that is checked.
 pub fn hash(number: u64) -> u128 {
     let mut hasher = SipHasher13::new();
     hasher.write(&16_u64.to_le_bytes());

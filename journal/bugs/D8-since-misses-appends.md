@@ -7,7 +7,7 @@
 **Fix.** Such a write carries a `guard`, a filter of its keys. An append of up to 16 rows to a keyed table lists its keys, and the committer compares those. For other new files it goes by bounds, and in doubt answers `new_rows`.
 The writer then reads the keys of the rows with newer ids, and is refused only if one is its own. It looks twice: first at what is there, and then, with the write placed as a transaction's part, at what got in ahead meanwhile.
 
-**Test.** `python/tests/test_since.py`, `crates/ledgerline/tests/tables/since.rs`, the tables of `docs/conflicts.md`, the model's rule `SinceMindsNewRows`, and the mutant `r12-since-ignores-new-rows`.
+**Test.** `python/tests/test_since.py`, `crates/ledgerline/tests/tables/since.rs`, the tables of `spec/conflicts.md`, the model's rule `SinceMindsNewRows`, and the mutant `r12-since-ignores-new-rows`.
 
 **Cost.** Eight bytes of log for each row of a small append to a keyed table. A write with `since` may read key columns and be sent twice, and needs its version to be retained.
 During its second look the table's later commits wait, as behind any transaction.

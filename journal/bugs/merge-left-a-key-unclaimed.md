@@ -1,6 +1,6 @@
 # A merge that inserts did not claim the keys whose rows it left alone
 
-**Showed.** `WHEN MATCHED AND t.kg > 50 THEN DELETE WHEN NOT MATCHED THEN INSERT` was saved after an upsert that gave that key 70 kg, and the row stayed. A plain delete is refused there, and `docs/conflicts.md` says that a merge is.
+**Showed.** `WHEN MATCHED AND t.kg > 50 THEN DELETE WHEN NOT MATCHED THEN INSERT` was saved after an upsert that gave that key 70 kg, and the row stayed. A plain delete is refused there, and `spec/conflicts.md` says that a merge is.
 
 **Cause.** A merge that inserts every row that it does not match was taken to write every key that it looks for.
 

@@ -1,7 +1,7 @@
 # A restore that copied undid the writes that raced it
 
 **Showed.** An append, an upsert or a delete was saved while a restore [copied its files](restore-undid-an-erasure.md). The restore was saved too, and took that write away, even under serializable isolation.
-[conflicts.md](../../docs/conflicts.md) promises that the append survives, and that the others refuse the restore. No release had this.
+[conflicts.md](../../spec/conflicts.md) promises that the append survives, and that the others refuse the restore. No release had this.
 
 **Cause.** After copying, the restore took the latest version for its basis, so that no compaction should refuse it. That hid every other commit from the committer too.
 

@@ -1,6 +1,6 @@
 # Some writes that race are both saved
 
-The promise is that two commits which conflict never both succeed. [docs/conflicts.md](../../docs/conflicts.md) says which do, and a test races every pair in its tables. Three cases may surprise, and each is what the user chose.
+The promise is that two commits which conflict never both succeed. [spec/conflicts.md](../../spec/conflicts.md) says which do, and a test races every pair in its tables. Three cases may surprise, and each is what the user chose.
 
 | Both are saved | Why it is no conflict | To be refused |
 |---|---|---|

@@ -339,7 +339,7 @@ Each was tried once as a client would, on the same build. None broke, but for th
 | 91 | 25 random lakes that `9bf93ca` wrote: every version and pin, before and after a restore, a compaction and a vacuum |
 | 92, 93, 95, 97 | With the syncs of two nodes of three slowed by 0.4 s, no put took less. Gets, ranges and heads with a disk damaged in 1,470 places, and with two nodes of five killed 75 s apart |
 
-`verify` named the object whenever a read failed. But it passes a damaged witness, bookmark, hint, label or probe, as those count as absent, though `docs/cleanup.md` says that it checks every frame's checksum. No read changed.
+`verify` named the object whenever a read failed. But it passes a damaged witness, bookmark, hint, label or probe, as those count as absent, though `spec/cleanup.md` says that it checks every frame's checksum. No read changed.
 Not tried: loss of power, a full disk (97), versions a month old (14), `resolve` after days (25), the days that erasure may take (106), an eavesdropper (100), and the console in a browser (103).
 
 ## The last fixes, at `f7ddd16`

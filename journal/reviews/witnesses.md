@@ -13,7 +13,7 @@ A review of [the witness of each position](../bugs/bookmark-put-back.md), by som
 **Broke.**
 
 - With the bookmark put back, the segment that a refused writer leaves could pass for the lost one. That is [mended](../bugs/segment-in-a-lost-place.md). It was what was left of a wider hole: before witnesses, 118 of 120 such cases went wrong.
-- [cleanup.md](../../docs/cleanup.md) said that deleting `end` is enough to go on after a loss. Mended.
+- [cleanup.md](../../spec/cleanup.md) said that deleting `end` is enough to go on after a loss. Mended.
 
 **The tests that it changed** are as strict. Exact counts of requests rose by just the witness's. Tests of the bookmark and the other proofs now lose the witnesses too, and the simulation tests each of the two without the other. No limit, timing or seed was changed.
 Two things were missing, and are mended. `a_read_that_was_held_up_does_not_excuse_a_claim_from_the_bookmark` had come to pass by the witness alone. And no test in `gaps.rs` had a bucket with delays, so none met the rules for a busy log.

@@ -5,7 +5,7 @@
 **The model** searched 109,520,135 states in 28 searches at `f97fdff`, and none breaks a promise. Of 66 rules removed in turn it caught
 64, and the other two proved needless for safety. **The simulation** ran 24,000 seeds and 2,100 wide ones at `f97fdff`, and 12 failed, for four causes.
 At `5cd4a4c` the same seeds made over a million commits through 336,275 crashes and broke no promise, but one wide seed ran out of real time.
-There it catches each of 68 removals. [Every run and cause is listed](../../docs/simulation.md#figures).
+There it catches each of 68 removals. [Every run and cause is listed](../../internals/simulation.md#figures).
 
 ## The checks of `25b68db`
 
@@ -124,7 +124,7 @@ The store's own record was linearizable in each of those runs on 12 or 13 machin
 | 13 | With S3's latencies, the hottest table took no commit for 0.5 to 1.1 s, 17 times in the first minute of `corvid`, mostly with no fault under way. Twelve of those gaps began within a second after a `direct` client began a transaction that then starved, as in finding 10. Probably the relay's transactions queue behind its first part until that is aborted, after 0.8 s | At `83db1a4` the first minute had 23 gaps, of up to 1.9 s. Since `d1db4e2` the relay drives such a client's transactions. In the first 98 s of two runs at `1e387a3`, one gap had no fault under way: 0.7 s, just after the start |
 | 14 | With no relay, Corvid's load is not saved on 12 machines, even with no fault. The rate fell from 229 to 103 a second within 70 s, while the median transaction went from 2 s to 17 s and the median append to 1.7 s. The busiest of the store's machines and the clients' were at over 80% of their cores | Since `de6f095` [one writer drives everyone's transactions](../driver.md). At `1e387a3` the whole load was saved with no relay, on one machine and on 12, in one run each |
 | 15 | Behind a round trip of 1 or 2 s, a reader of a busy table with 15 s of retention began again whenever cleanup overtook it, with no bound. Four calls took over 50 round trips, and one 113 s | Fixed in `d5ac6bb`, with a regression test, and checked again with the seed that failed. After 30 s such a reader now gets `ExpiredError`, even of the latest version. No answer was wrong |
-| 16 | While listings lag, importing a file that was just uploaded gives `NotFoundError`, even by the file's own name. [compaction.md](../../docs/compaction.md) admits this only of folders | Fixed since: a named file is read, not listed. The check turns to the name when the listing does not show the file |
+| 16 | While listings lag, importing a file that was just uploaded gives `NotFoundError`, even by the file's own name. [compaction.md](../../spec/compaction.md) admits this only of folders | Fixed since: a named file is read, not listed. The check turns to the name when the listing does not show the file |
 | 17 | On a machine with no spare CPU, a read got `InvalidInputError` for a 403 while only one of the store's six nodes refused. Probably the other nodes all seemed silent, so that each retry went back to that one | It happened once. Since then a refused request goes to every other endpoint first. Only a unit test shows that this was the cause |
 
 ## Earlier, on separate machines

@@ -216,7 +216,7 @@ The doubters imported their files by name, where the check as it stands gives th
 
 ## The next bottleneck
 
-- **Over time, it is upserts of scattered keys.** Those of `corvid` are neighbours. An upsert reads nothing, but without [the key index](../../docs/format-index.md) resolving it reads the keys of every row group whose bounds may hold one of its own, and with random keys that is the whole table.
+- **Over time, it is upserts of scattered keys.** Those of `corvid` are neighbours. An upsert reads nothing, but without [the key index](../../spec/format-index.md) resolving it reads the keys of every row group whose bounds may hold one of its own, and with random keys that is the whole table.
 - **For appends, it is the transactions on their table.** With a hundred a second there is always one undecided, and an append waits for its verdict: 140 ms at the median, where it would be 60.
   One relay coordinates all of a lake's transactions, and more relays do not help with that.
 - **For the lake, it is cold readers, and the store that serves them.** A read is over 40 requests, so a thousand a second are several times the requests of all the writers.

@@ -16,11 +16,9 @@ from conftest import command
 
 ROOT = Path(__file__).parents[2]
 BLOCK = re.compile(r"(?<!<!-- not run -->\n)^```(python|console)\n(.*?)^```", re.M | re.S)
-PATHS = [
-    path
-    for pattern in ("*", "docs/*", "journal/*", "journal/*/*", "*/README", "testing/*/README")
-    for path in ROOT.glob(f"{pattern}.md")
-]
+FOLDERS = (".", "docs", "spec", "internals", "journal", "journal/*")
+PATTERNS = [*(f"{folder}/*.md" for folder in FOLDERS), "*/README.md", "testing/*/README.md"]
+PATHS = {path for pattern in PATTERNS for path in ROOT.glob(pattern)}
 DOCUMENTS = {str(path.relative_to(ROOT)): path.read_text() for path in sorted(PATHS)}
 
 

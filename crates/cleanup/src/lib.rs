@@ -3,7 +3,7 @@
 //! A cleaner first appends a *fence*, which makes the log refuse whatever could bring certain
 //! objects back into use. It then deletes only objects that its own fence has made garbage for
 //! good. So it needs no lock: any number may run, and any may freeze before any request and send it
-//! days later. `docs/cleanup.md` has the rules and why they hold.
+//! days later. `spec/cleanup.md` has the rules and why they hold.
 
 #![warn(clippy::disallowed_methods)]
 

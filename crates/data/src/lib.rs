@@ -2,7 +2,7 @@
 //!
 //! A [`Shape`] is a definition as Arrow sees it. A [`Writer`] turns batches into [`DataFile`]s, and
 //! a [`Reader`] turns files back into batches under any later definition. A [`Predicate`] picks
-//! rows, and gives the [`Filter`] that skips files. `docs/format-data.md` is the specification.
+//! rows, and gives the [`Filter`] that skips files. `spec/format-data.md` is the specification.
 //!
 //! [`DataFile`]: ledgerline_format::DataFile
 //! [`Filter`]: ledgerline_format::Filter

@@ -1,4 +1,4 @@
-//! Whether a write may follow a commit that it did not see. `docs/conflicts.md` has the table.
+//! Whether a write may follow a commit that it did not see. `spec/conflicts.md` has the table.
 
 use serde::{Deserialize, Serialize};
 

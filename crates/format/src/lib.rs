@@ -4,7 +4,7 @@
 //! [`Commit`]s. Records are decisions already taken, so replay never checks anything: the rules
 //! live in [`admit`], which turns a [`Request`] into a record, and in [`conflict`].
 //!
-//! `docs/format.md` is the specification.
+//! `spec/format.md` is the specification.
 
 #![warn(clippy::disallowed_methods)]
 

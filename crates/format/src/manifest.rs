@@ -1,4 +1,4 @@
-//! The files and dead rows of a table at one version. `docs/format-manifest.md` has the pieces.
+//! The files and dead rows of a table at one version. `spec/format-manifest.md` has the pieces.
 
 use std::ops::{Add, RangeInclusive, Sub};
 

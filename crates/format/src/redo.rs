@@ -2,7 +2,7 @@
 //!
 //! What the statement does to a row depends on that row alone, and whether it inserts a key depends
 //! on the rows of that key alone. So a *pass* undoes its work on the rows that have gone and on the keys
-//! that have changed, and runs it on the rows that have come. `docs/conflicts.md` has the rules for users.
+//! that have changed, and runs it on the rows that have come. `spec/conflicts.md` has the rules for users.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -8,7 +8,7 @@
 //!
 //! Nothing here is in the log. A *root* lists the runs and is overwritten at will. An old root, a
 //! lost one or a damaged run therefore costs time, and never changes an answer.
-//! `docs/format-index.md` is the specification.
+//! `spec/format-index.md` is the specification.
 //!
 //! `part` and `root` are the formats and their rules, with no I/O. `store` and `disk` move parts.
 //! `lookup`, `build` and `check` are what an [`Index`] does.

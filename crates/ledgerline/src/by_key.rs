@@ -1,7 +1,7 @@
 //! The rows that changes by key have superseded: finding them, and marking them dead.
 //!
 //! A change by key commits without looking for its old rows. Until it is resolved, every reader
-//! leaves them out by their keys. `docs/format.md` has the rules.
+//! leaves them out by their keys. `spec/format.md` has the rules.
 
 use std::sync::Arc;
 

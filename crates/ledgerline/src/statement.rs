@@ -1,5 +1,5 @@
 //! Deletes, updates and merges that stand alone. Nobody has seen the rows that they read, so they
-//! are redone on what has changed meanwhile, and not refused. `docs/conflicts.md` has the rules.
+//! are redone on what has changed meanwhile, and not refused. `spec/conflicts.md` has the rules.
 
 use std::fmt::Debug;
 use std::sync::Arc;

@@ -4,7 +4,7 @@
 //! at most two rounds of requests: the indexes of some pieces, then some of their blocks.
 //!
 //! Files lie in *runs*, each for one range of ids. Removing a file only marks its id, so a
-//! checkpoint writes one new run and little else. `docs/format-manifest.md` is the specification.
+//! checkpoint writes one new run and little else. `spec/format-manifest.md` is the specification.
 
 #![warn(clippy::disallowed_methods)]
 

@@ -111,7 +111,7 @@ def test_the_catalog_refuses_a_giant_body(words):
 
 
 def frame(kind, body):
-    """A plain frame, from docs/format.md alone."""
+    """A plain frame, from spec/format.md alone."""
     checked, crc = b"\x01" + kind + b"\x00" + body, 0xFFFFFFFF
     for byte in checked:
         crc ^= byte
@@ -121,7 +121,7 @@ def frame(kind, body):
 
 
 def sealed_post(url, relay_key, path, call):
-    """A relay's status and answer, by docs/commits.md and none of the project's code."""
+    """A relay's status and answer, by spec/commits.md and none of the project's code."""
     private = X25519PrivateKey.generate()
     my_key = private.public_key().public_bytes_raw()
     secret = private.exchange(X25519PublicKey.from_public_bytes(relay_key))

@@ -114,7 +114,7 @@ def finish(place, recorder):
 
 
 def _note_trimming(place, recorder):
-    """Looks in the bucket, at keys that docs/format.md names, for signs of a trimmed log."""
+    """Looks in the bucket, at keys that spec/format.md names, for signs of a trimmed log."""
     s3, home, floors = place.s3(), f"{place.uri.removeprefix('s3:/')}/lake", 0
     while s3.request("GET", f"{home}/floor/{floors}")[0] == 200:
         floors += 1

@@ -88,7 +88,7 @@ def lost_answers(recorder, meddlers):
 
 
 def wrong_reply(recorder, meddler, seconds, key="/probes/"):
-    """docs/format.md names the keys by which a process reads the store's clock."""
+    """spec/format.md names the keys by which a process reads the store's clock."""
     return _meddling(recorder, [meddler], "misdate", amount=seconds, key=key)
 
 

@@ -27,7 +27,7 @@ def value_of(body):
 
 
 def outcome_of(status):
-    """The table in docs/store.md."""
+    """The table in internals/store.md."""
     if status in (200, 204):
         return "ok"
     if status == 412:

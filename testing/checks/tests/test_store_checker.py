@@ -1,4 +1,4 @@
-"""The store's checker must accept what docs/store.md allows, and nothing else."""
+"""The store's checker must accept what internals/store.md allows, and nothing else."""
 
 import pytest
 

@@ -2,7 +2,7 @@
 //!
 //! One model of everything would never finish, so there are several. `log` shows that positions in
 //! a bucket behave as one sequence with atomic appends. The others take that as given, and run
-//! the shipped rules of `ledgerline-format` on it. `docs/model.md` says what each leaves out.
+//! the shipped rules of `ledgerline-format` on it. `internals/model.md` says what each leaves out.
 
 mod cases;
 mod cleanup;

@@ -2,7 +2,7 @@
 //!
 //! A seed decides a plan: how many processes there are, what they do and what goes wrong. They run
 //! on one thread and on Tokio's paused clock, so the seed decides everything else too. Afterwards
-//! what they were told is held against what the bucket saw. `docs/simulation.md` has the details.
+//! what they were told is held against what the bucket saw. `internals/simulation.md` has the details.
 
 #![warn(clippy::disallowed_methods)]
 

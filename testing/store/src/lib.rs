@@ -1,5 +1,5 @@
 //! A replicated stand-in for a cloud object store. It speaks S3, offers put-if-absent, has no
-//! rename, and can be made as slow and as unreliable as the real thing. See `docs/store.md`.
+//! rename, and can be made as slow and as unreliable as the real thing. See `internals/store.md`.
 //!
 //! ```text
 //! server, s3   one port: S3, admin calls and the other nodes

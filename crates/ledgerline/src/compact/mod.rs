@@ -1,4 +1,4 @@
-//! Compaction: the same rows with the same ids, in fewer files. `docs/compaction.md` explains it.
+//! Compaction: the same rows with the same ids, in fewer files. `spec/compaction.md` explains it.
 //!
 //! A run goes round: it surveys the table, cuts the free work into jobs, and takes them in random
 //! order. Each job reserves its files in the log first, so any number of runs can share a table.

@@ -1,4 +1,4 @@
-//! Every cell of the tables in `docs/conflicts.md`, which this reads.
+//! Every cell of the tables in `spec/conflicts.md`, which this reads.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::{World, compact, latest, merge, only, pairs, rewrite, rows, set};
 
-const DOCUMENT: &str = include_str!("../../../../docs/conflicts.md");
+const DOCUMENT: &str = include_str!("../../../../spec/conflicts.md");
 
 /// Holds back a process's claims on logs, so that its commit is ready but comes second.
 #[derive(Debug)]

@@ -6,7 +6,7 @@ use ledgerline_log::Target;
 use super::Client;
 use crate::rows::{self, EVERY_KEY, Scan};
 
-/// Just over one chunk, as `docs/format.md` gives it.
+/// Just over one chunk, as `spec/format.md` gives it.
 const FILES: std::ops::Range<u64> = 2049..2060;
 
 impl Client {

@@ -12,7 +12,7 @@ use super::{Evidence, Finding, require};
 use crate::history::Reserving;
 use crate::world::{Past, World};
 
-/// As `docs/format.md` gives it.
+/// As `spec/format.md` gives it.
 const LEASE: Duration = Duration::from_secs(12);
 
 /// The reservations that have not been ended, by id, each with its files and when it lapses.

@@ -10,7 +10,7 @@ const GENERATION: Duration = Duration::from_secs(15);
 #[derive(Debug, Default)]
 pub struct Verdicts {
     first: BTreeMap<TxnId, Verdict>,
-    /// As `docs/format.md` defines it, at the end of the log.
+    /// As `spec/format.md` defines it, at the end of the log.
     horizon: Position,
 }
 
