@@ -156,23 +156,23 @@ def _with_uuids(to_table: Callable[[Any], Any], columns: Any) -> tuple[Any, Any]
     try:
         return to_table(columns), columns
     except pa.ArrowException:
-        columns = _uuids_as_text(columns)
+        columns = uuids_as_text(columns)
     return to_table(columns), columns
 
 
-def _uuids_as_text(value: Any) -> Any:
+def uuids_as_text(value: Any) -> Any:
     if is_a(value, "uuid", "UUID"):
         return str(value)
     if isinstance(value, dict):
-        return {name: _uuids_as_text(member) for name, member in value.items()}
+        return {name: uuids_as_text(member) for name, member in value.items()}
     if type(value) in (list, tuple):
-        return type(value)(map(_uuids_as_text, value))
+        return type(value)(map(uuids_as_text, value))
     if is_a(value, "pandas", "DataFrame"):
-        return value.apply(_uuids_as_text)
+        return value.apply(uuids_as_text)
     if is_a(value, "pandas", "Series") and value.dtype == object:
-        return type(value)(_uuids_as_text(value.tolist()), value.index, dtype=object)
+        return type(value)(uuids_as_text(value.tolist()), value.index, dtype=object)
     if is_a(value, "numpy", "ndarray") and value.dtype == object and value.ndim == 1:
-        return _uuids_as_text(value.tolist())
+        return uuids_as_text(value.tolist())
     return value
 
 
@@ -345,20 +345,22 @@ def optional_condition(where: str | None) -> str | None:
 
 def assignments(values: Assignments) -> list[tuple[str, object]]:
     """Each column's SQL, or else the capsule of a stream of its one value."""
+    return [
+        (column, value if isinstance(value, str) else one_value(column, value))
+        for column, value in values.items()
+    ]
 
-    def new_value(column: str, value: object) -> object:
-        if isinstance(value, str):
-            return value
-        value = value.value if isinstance(value, Literal) else value
-        if isinstance(value, int) and not -(2**63) <= value < 2**63:
-            value = Decimal(value)
-        elif isinstance(value, Fraction):
-            value = float(value)
-        elif is_a(value, "pyarrow", "Scalar"):
-            return _capsule({column: _column_of_scalar(value)})
-        return _capsule({column: [value]})
 
-    return [(column, new_value(column, value)) for column, value in values.items()]
+def one_value(name: str, value: object) -> object:
+    """The capsule of a stream of just this value."""
+    value = value.value if isinstance(value, Literal) else value
+    if isinstance(value, int) and not -(2**63) <= value < 2**63:
+        value = Decimal(value)
+    elif isinstance(value, Fraction):
+        value = float(value)
+    elif is_a(value, "pyarrow", "Scalar"):
+        return _capsule({name: _column_of_scalar(value)})
+    return _capsule({name: [value]})
 
 
 def _column_of_scalar(scalar: Any) -> Any:

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
 from typing import Any, Literal
 
-from . import _convert, _native
+from . import _convert, _native, _sql
 from ._interrupts import names_commits
 from ._read import Result, Snapshot
 from ._records import Commit, Isolation, Pin
@@ -132,13 +132,30 @@ class Lake:
         """Drops a table. Cleanup removes its files once its retention is over."""
         self._handle.drop_table(name)
 
-    def sql(self, statements: str) -> Result:
+    def sql(
+        self,
+        statements: str,
+        *,
+        tables: _sql.Tables | None = None,
+        params: _sql.Params | None = None,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
+    ) -> Result:
         """Runs SQL statements in turn, up to the first error, and gives the last one's result.
 
         Writes are made at once. A query's tables are fixed now, and it runs when it is read.
         A `BEGIN` needs its `COMMIT` in the same call: `Transaction.sql` spans several.
+
+        Args:
+            statements: One or more, with semicolons between.
+            tables: Frames, or any rows that `append` takes, to read by these names. Each is
+                copied first, and hides a table of the same name.
+            params: The values of `$name`, or a list of those of `$1` or `?`. They are never SQL.
+            writer: With `sequence` and `epoch`, applies one write or one transaction exactly once.
         """
-        return Result(self, self._handle.sql(statements))
+        token = _convert.token(writer, sequence, epoch)
+        return Result(self, _sql.run(self._handle.sql, statements, tables, params, token))
 
     def transaction(
         self,

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
 from typing import TYPE_CHECKING, Any, cast
 
-from . import _convert, _native
+from . import _convert, _native, _sql
 from ._convert import Rows
 from ._feed import feed
 from ._interrupts import names_commits
@@ -227,9 +227,11 @@ class Snapshot:
         """One of its tables."""
         return TableView(self._lake, name, self._snapshot.table(name))
 
-    def sql(self, query: str) -> Result:
-        """Runs a SQL query on these versions."""
-        return Result(self._lake, self._snapshot.sql(query))
+    def sql(
+        self, query: str, *, tables: _sql.Tables | None = None, params: _sql.Params | None = None
+    ) -> Result:
+        """Runs a SQL query on these versions. `tables` and `params` are as in `Lake.sql`."""
+        return Result(self._lake, _sql.run(self._snapshot.sql, query, tables, params))
 
     def pin(self, name: str, ttl: timedelta | float = timedelta(days=90)) -> Pin:
         """Keeps these versions readable for `ttl`, past their retention and even after a drop."""

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
-from . import _convert, _native, _spent
+from . import _convert, _native, _spent, _sql
 from ._convert import Rows
 from ._interrupts import names_commits
 from ._read import Result, Scan, TableView
@@ -49,9 +49,24 @@ class Transaction:
         table = Table(self._lake, table._id, table.name)
         return TransactionTable(self._handle, table, self._sources)
 
-    def sql(self, statements: str) -> Result:
-        """Runs SQL as part of the transaction. A statement that fails has no effect."""
-        return Result(self._lake, self._handle.sql(statements))
+    def sql(
+        self,
+        statements: str,
+        *,
+        tables: _sql.Tables | None = None,
+        params: _sql.Params | None = None,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
+    ) -> Result:
+        """Runs SQL as part of the transaction. A statement that fails has no effect.
+
+        It takes what `Lake.sql` does. A `writer` makes the whole transaction apply exactly once.
+        """
+        token = _convert.token(writer, sequence, epoch)
+        source = _sql.run(self._handle.sql, statements, tables, params, token)
+        self._sources.extend(filter(_spent.is_read_once, (tables or {}).values()))
+        return Result(self._lake, source)
 
     def commit(self) -> dict[str, int]:
         """Saves every write or none, and gives `versions`. It ends the transaction either way."""

@@ -29,10 +29,11 @@ where
     check_schema(schema).map_err(raise).and_then(|()| T::try_from(schema).map_err(invalid))
 }
 
-/// Moves a stream out of its capsule.
+/// Moves a stream out of its capsule. `with_schema` has an empty batch come first.
 pub fn import_stream<'a>(
     capsule: &Capsule<'_>,
     receiver: &'a mut Receiver,
+    with_schema: bool,
 ) -> PyResult<impl Iterator<Item = Result<RecordBatch, ArrowError>> + use<'a>> {
     let pointer = capsule.pointer_checked(Some(STREAM))?.cast::<FFI_ArrowArrayStream>();
     // SAFETY: a capsule of this name holds an ArrowArrayStream, which is left marked as released.
@@ -45,7 +46,8 @@ pub fn import_stream<'a>(
         }
     }
     let batches = RecordBatchStreamReader::try_new(stream).map_err(invalid)?;
-    Ok(batches.map(|batch| receiver.receive(&batch?)))
+    let empty = with_schema.then(|| Ok(RecordBatch::new_empty(batches.schema())));
+    Ok(empty.into_iter().chain(batches).map(|batch| receiver.receive(&batch?)))
 }
 
 pub fn export_schema<'py>(

@@ -42,7 +42,10 @@ struct Call {
 
 /// A call that is under way. One that fails is dropped, so it never takes half its rows for all.
 #[pyclass(frozen, module = "ledgerline._native")]
-pub struct Feed(Local<Mutex<Option<Call>>>);
+pub struct Feed {
+    call: Local<Mutex<Option<Call>>>,
+    with_schemas: bool,
+}
 
 impl Feed {
     pub fn new<T, F>(call: impl FnOnce(Rows) -> F) -> Self
@@ -53,11 +56,17 @@ impl Feed {
         let slot = Arc::new(Mutex::default());
         let outcome = |value: T| Box::new(|py: Python<'_>| value.into_py_any(py)) as Outcome;
         let work = call(Rows::stream(rows_from(slot.clone()))).map_ok(outcome).boxed();
-        Self(Local::new(Mutex::new(Some(Call { slot, work, receiver: Receiver::default() }))))
+        let call = Call { slot, work, receiver: Receiver::default() };
+        Self { call: Local::new(Mutex::new(Some(call))), with_schemas: false }
+    }
+
+    /// Has an empty batch come before each stream, for a call that needs the columns of no rows.
+    pub fn with_schemas(self) -> Self {
+        Self { with_schemas: true, ..self }
     }
 
     fn take(&self) -> PyResult<Call> {
-        lock(self.0.get()?).take().ok_or_else(|| invalid("this call has ended"))
+        lock(self.call.get()?).take().ok_or_else(|| invalid("this call has ended"))
     }
 }
 
@@ -71,20 +80,24 @@ impl Feed {
         if let Ok(source) = rows.cast::<Source>() {
             // Read directly, so that its errors keep their types.
             let mut batches = source.get().batches()?;
+            if self.with_schemas {
+                run(py, call.give(RecordBatch::new_empty(source.get().schema.clone())))?;
+            }
             while let Some(batch) = run(py, batches.try_next())? {
                 run(py, call.give(batch))?;
             }
         } else {
             let kept = |batch: Result<_, _>| if may_change { copy(&batch?) } else { batch };
             let mut receiver = std::mem::take(&mut call.receiver);
-            let mut reader = import_stream(rows.cast()?, &mut receiver)?.map(kept);
+            let mut reader =
+                import_stream(rows.cast()?, &mut receiver, self.with_schemas)?.map(kept);
             while let Some(batch) = py.detach(|| reader.next()).transpose().map_err(invalid)? {
                 run(py, call.give(batch))?;
             }
             drop(reader);
             call.receiver = receiver;
         }
-        *lock(self.0.get()?) = Some(call);
+        *lock(self.call.get()?) = Some(call);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use crate::capsule::{Capsule, import_schema};
 use crate::errors::{commit_id, raise};
 use crate::read::{Source, View};
 use crate::runtime::{Local, Threads, run, wait};
-use crate::sql::sql;
+use crate::sql::{Inputs, sql};
 use crate::table::Table;
 use crate::values::{self, Commit, Token, json, variant};
 use crate::write::Writer;
@@ -88,8 +88,8 @@ impl Lake {
         Ok(run(py, self.lake.get()?.create_table(name, &schema, &options))?.id().0)
     }
 
-    fn sql(&self, py: Python<'_>, text: &str) -> PyResult<Source> {
-        sql(py, Session::new(self.lake.get()?.clone()), text)
+    fn sql(&self, py: Python<'_>, text: &str, inputs: &Inputs) -> PyResult<Source> {
+        sql(py, Session::new(self.lake.get()?.clone()), text, inputs)
     }
 
     fn table_id(&self, py: Python<'_>, name: &str) -> PyResult<u64> {
@@ -227,8 +227,8 @@ impl Transaction {
         Ok(commits.into_iter().map(|(name, commit)| (name, values::commit(commit))).collect())
     }
 
-    fn sql(&self, py: Python<'_>, text: &str) -> PyResult<Source> {
-        sql(py, Session::within(self.0.get()?.clone()), text)
+    fn sql(&self, py: Python<'_>, text: &str, inputs: &Inputs) -> PyResult<Source> {
+        sql(py, Session::within(self.0.get()?.clone()), text, inputs)
     }
 
     fn abort(&self, py: Python<'_>) -> PyResult<()> {
@@ -247,8 +247,8 @@ pub struct Snapshot(Local<ledgerline::Snapshot>);
 
 #[pymethods]
 impl Snapshot {
-    fn sql(&self, py: Python<'_>, text: &str) -> PyResult<Source> {
-        sql(py, Session::over(self.0.get()?.clone()), text)
+    fn sql(&self, py: Python<'_>, text: &str, inputs: &Inputs) -> PyResult<Source> {
+        sql(py, Session::over(self.0.get()?.clone()), text, inputs)
     }
 
     fn versions(&self) -> PyResult<BTreeMap<String, u64>> {

@@ -36,6 +36,8 @@ mod _native {
     #[pymodule_export]
     use crate::runtime::prepare_to_fork;
     #[pymodule_export]
+    use crate::sql::{Frame, Inputs};
+    #[pymodule_export]
     use crate::table::Table;
     #[pymodule_export]
     use crate::write::Writer;

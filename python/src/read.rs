@@ -65,7 +65,7 @@ enum Origin {
 /// Rows that may be read any number of times.
 #[pyclass(frozen, module = "ledgerline._native")]
 pub struct Source {
-    schema: SchemaRef,
+    pub schema: SchemaRef,
     origin: Local<Origin>,
 }
 

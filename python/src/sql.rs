@@ -1,22 +1,59 @@
 //! SQL, on threads of its own, so that a long query does not starve the network's.
 
-use futures::{FutureExt, StreamExt, future, stream};
+use std::collections::BTreeMap;
+
+use futures::{FutureExt, StreamExt, TryFutureExt, future, stream};
 use ledgerline::Batches;
 use ledgerline_sql::Session;
 use pyo3::prelude::*;
 use tokio::runtime::Handle;
 
+use crate::capsule::Capsule;
+use crate::feed::Feed;
 use crate::read::Source;
 use crate::runtime::{Threads, run};
+use crate::values::{self, Token};
+use crate::write::one_value;
 
 pub struct Answer {
     pub answer: ledgerline_sql::Answer,
     threads: Handle,
 }
 
-pub fn sql(py: Python<'_>, session: Session, text: &str) -> PyResult<Source> {
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct Frame(ledgerline_sql::Frame);
+
+#[pymethods]
+impl Frame {
+    #[staticmethod]
+    fn feed() -> Feed {
+        Feed::new(|rows| ledgerline_sql::Frame::new(rows).map_ok(Self)).with_schemas()
+    }
+}
+
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct Inputs(ledgerline_sql::Inputs);
+
+#[pymethods]
+impl Inputs {
+    #[new]
+    fn new(
+        tables: BTreeMap<String, Bound<'_, Frame>>,
+        params: BTreeMap<String, Capsule<'_>>,
+        token: Token,
+    ) -> PyResult<Self> {
+        let params = params.into_iter().map(|(name, value)| Ok((name, one_value(&value)?)));
+        Ok(Self(ledgerline_sql::Inputs {
+            tables: tables.into_iter().map(|(name, it)| (name, it.get().0.clone())).collect(),
+            params: params.collect::<PyResult<_>>()?,
+            token: values::token(token),
+        }))
+    }
+}
+
+pub fn sql(py: Python<'_>, session: Session, text: &str, inputs: &Inputs) -> PyResult<Source> {
     let threads = Threads::get(py)?.for_queries(py)?;
-    let mut work = session.run_script(text).boxed();
+    let mut work = session.run_with(text, &inputs.0).boxed();
     // DataFusion spawns its tasks wherever it is polled.
     let work = future::poll_fn(|context| {
         let _entered = threads.enter();

@@ -6,7 +6,7 @@ use ledgerline_expr::sql;
 use ledgerline_ffi::Receiver;
 use pyo3::prelude::*;
 
-use crate::capsule::import_stream;
+use crate::capsule::{Capsule, import_stream};
 use crate::errors::{invalid, raise};
 use crate::feed::Feed;
 use crate::runtime::{Local, run};
@@ -109,10 +109,15 @@ fn new_value(value: &Bound<'_, PyAny>) -> PyResult<Expression> {
     if let Ok(text) = value.extract::<String>() {
         return Ok(sql(text));
     }
-    let batch = import_stream(value.cast()?, &mut Receiver::default())?.next().transpose();
+    one_value(value.cast()?).map(ledgerline_expr::value)
+}
+
+/// The one value of an Arrow stream.
+pub fn one_value(stream: &Capsule<'_>) -> PyResult<ScalarValue> {
+    let batch = import_stream(stream, &mut Receiver::default(), false)?.next().transpose();
     let batch =
         batch.map_err(invalid)?.filter(|batch| batch.num_rows() == 1 && batch.num_columns() == 1);
     let batch = batch.ok_or_else(|| invalid("expected one value"))?;
     ledgerline_data::extension::check_values(batch.schema_ref().field(0)).map_err(raise)?;
-    ScalarValue::try_from_array(batch.column(0), 0).map(ledgerline_expr::value).map_err(invalid)
+    ScalarValue::try_from_array(batch.column(0), 0).map_err(invalid)
 }

@@ -93,6 +93,12 @@ impl From<Batches> for Rows {
     }
 }
 
+impl From<Rows> for Batches {
+    fn from(rows: Rows) -> Self {
+        rows.batches
+    }
+}
+
 impl From<RecordBatch> for Rows {
     fn from(batch: RecordBatch) -> Self {
         vec![batch].into()

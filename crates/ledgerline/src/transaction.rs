@@ -325,9 +325,13 @@ impl TransactionTable {
         draft.move_offsets(offsets).map(|()| draft.set_token(self.terms.token.as_ref()))
     }
 
-    /// A repeat that can no longer be made adds no rows, and its commit gets the first answer.
     async fn write(&self, write: impl Future<Output = Result<()>>) -> Result<()> {
-        let made = Box::pin(write).await;
+        self.or_repeat(Box::pin(write).await).await
+    }
+
+    /// Excuses a write that failed, if it repeats a batch that this handle's writer has saved. It
+    /// then adds no rows, and the commit gets the first answer.
+    pub async fn or_repeat(&self, made: Result<()>) -> Result<()> {
         match self.table.is_late_repeat(self.terms.token.as_ref(), &made).await? {
             true => self.add(Vec::new()).await,
             false => made,

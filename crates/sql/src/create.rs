@@ -65,6 +65,11 @@ impl Create {
         Ok(Self { name: plain_name(&name)?, if_not_exists, columns, options, query })
     }
 
+    /// Whether a second run would do nothing, and the first writes no rows.
+    pub fn only_ensures(&self) -> bool {
+        self.if_not_exists && self.query.is_none()
+    }
+
     /// The tables that its query reads must be in `engine`.
     pub async fn run(mut self, lake: &Lake, engine: &Engine) -> Result<()> {
         let mut fields = Vec::new();

@@ -70,10 +70,11 @@ impl Engine {
     }
 
     pub fn add(&self, name: &str, table: impl TableProvider + 'static) -> Result<()> {
-        self.context
-            .register_table(TableReference::bare(name), Arc::new(table))
-            .map(drop)
-            .map_err(failed)
+        self.add_shared(name, Arc::new(table))
+    }
+
+    pub fn add_shared(&self, name: &str, table: Arc<dyn TableProvider>) -> Result<()> {
+        self.context.register_table(TableReference::bare(name), table).map(drop).map_err(failed)
     }
 
     /// A plan that may be built upon. Its types are not final until [`Self::answer`] settles it.

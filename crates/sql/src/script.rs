@@ -8,8 +8,8 @@ use std::mem::replace;
 
 use ledgerline::{Error, Result, Sent};
 
-use crate::statement::{Kind, check_transactions};
-use crate::{Answer, Session, Statement, parse};
+use crate::statement::{Kind, check_transactions, parse_with};
+use crate::{Answer, Inputs, Session, Statement, invalid};
 
 /// The statements that are still to run, and what those before them have done.
 #[derive(Debug)]
@@ -36,8 +36,52 @@ impl From<Vec<Statement>> for Script {
 impl Script {
     /// Parses statements that stand by themselves: each `BEGIN` among them must be ended too.
     pub fn parse(text: &str) -> Result<Self> {
-        let statements = parse(text)?;
+        Self::parse_with(text, &Inputs::default())
+    }
+
+    /// The same, for statements that have frames, parameters or a named writer.
+    pub fn parse_with(text: &str, inputs: &Inputs) -> Result<Self> {
+        let statements = parse_with(text, inputs)?;
         check_transactions(&statements).map(|()| statements.into())
+    }
+
+    /// The same, for what is typed at a prompt, where a transaction may span several scripts.
+    pub fn parse_part(text: &str, inputs: &Inputs) -> Result<Self> {
+        if inputs.token.is_some() {
+            return Err(invalid("a writer and a sequence need their statements given at once"));
+        }
+        parse_with(text, inputs).map(Self::from)
+    }
+
+    /// A second commit with the same sequence would pass for a repeat of the first, and be lost.
+    fn check_one_batch(&self, session: &Session) -> Result<()> {
+        let (mut is_open, mut is_counted, mut commits) =
+            (session.transaction().is_some(), false, 0);
+        for Statement { kind, .. } in &self.statements {
+            match kind {
+                Kind::Query(_) | Kind::ShowTables => {}
+                Kind::Create(create) if create.only_ensures() => {}
+                Kind::Create(_) | Kind::Alter(_) | Kind::Drop { .. } => {
+                    return Err(invalid(
+                        "a writer and a sequence go with writes of rows: create, alter or drop \
+                         tables in another call",
+                    ));
+                }
+                Kind::Begin(_) | Kind::Commit | Kind::Rollback => {
+                    (is_open, is_counted) = (!is_open, false)
+                }
+                Kind::Insert(_) | Kind::Change(_) => {
+                    commits += usize::from(!replace(&mut is_counted, is_open))
+                }
+            }
+        }
+        match commits {
+            0 => Err(invalid("a writer and a sequence need a statement that writes rows")),
+            1 => Ok(()),
+            _ => Err(invalid(
+                "a sequence is for one commit: put its writes between BEGIN and COMMIT",
+            )),
+        }
     }
 
     /// Whether no statement is left.
@@ -52,6 +96,9 @@ impl Script {
 
     /// Runs the next statement, if there is one.
     pub async fn run_next(&mut self, session: &mut Session) -> Result<Option<Answer>> {
+        if self.begun == 0 && self.statements.iter().any(|it| it.terms.token.is_some()) {
+            self.check_one_batch(session)?;
+        }
         self.look_ahead(session).await;
         let Some(next) = self.statements.pop_front() else { return Ok(None) };
         self.begun += 1;

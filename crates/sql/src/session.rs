@@ -5,16 +5,18 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use arrow::array::{ArrayRef, StringArray, UInt64Array};
+use arrow::array::{ArrayRef, BooleanArray, StringArray, UInt64Array};
 use datafusion::logical_expr::dml::InsertOp;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use ledgerline::{
-    Batches, Error, Lake, Reason, Result, Rows, Run, Snapshot, Transaction, TransactionTable,
+    Batches, Commit, Error, Lake, Reason, Result, Rows, Run, Snapshot, Transaction,
+    TransactionTable,
 };
 
 use crate::apart::Sources;
 use crate::engine::Engine;
+use crate::inputs::{Inputs, Terms};
 use crate::insert::Insert;
 use crate::stack::with_room;
 use crate::statement::Kind;
@@ -62,8 +64,13 @@ impl Session {
     }
 
     /// Runs a script up to its first error, and gives the answer to its last statement.
-    pub async fn run_script(mut self, text: &str) -> Result<Answer> {
-        let mut script = Script::parse(text)?;
+    pub async fn run_script(self, text: &str) -> Result<Answer> {
+        self.run_with(text, &Inputs::default()).await
+    }
+
+    /// The same, for a script that has frames, parameters or a named writer.
+    pub async fn run_with(mut self, text: &str, inputs: &Inputs) -> Result<Answer> {
+        let mut script = Script::parse_with(text, inputs)?;
         while let Some(answer) = script.run_next(&mut self).await? {
             if script.is_done() {
                 return Ok(answer);
@@ -92,13 +99,14 @@ impl Session {
         })
     }
 
-    async fn run_in_place(&mut self, Statement { kind, wanted }: Statement) -> Result<Answer> {
+    async fn run_in_place(&mut self, statement: Statement) -> Result<Answer> {
+        let Statement { kind, wanted, terms } = statement;
         let before = self.begun;
         self.spoil();
         kind.check_place(matches!(self.scope, Scope::Transaction(_)))?;
         match (kind, before) {
             (kind @ (Kind::Commit | Kind::Rollback), Some(standing)) => {
-                self.end(matches!(kind, Kind::Commit), standing).await
+                self.end(matches!(kind, Kind::Commit), standing, &terms).await
             }
             (_, Some(Standing::Spoilt)) => {
                 Err(invalid("a statement of this transaction failed: ROLLBACK and begin again"))
@@ -108,7 +116,7 @@ impl Session {
                 self.begun = Some(Standing::Sound);
                 Ok(Answer::nothing())
             }
-            (kind, _) => self.execute(kind, wanted).await.inspect(|_| self.begun = before),
+            (kind, _) => self.execute(kind, wanted, &terms).await.inspect(|_| self.begun = before),
         }
     }
 
@@ -117,7 +125,7 @@ impl Session {
         self.begun = self.begun.and(Some(Standing::Spoilt));
     }
 
-    async fn end(&mut self, commit: bool, standing: Standing) -> Result<Answer> {
+    async fn end(&mut self, commit: bool, standing: Standing, terms: &Terms) -> Result<Answer> {
         self.begun = None;
         match std::mem::replace(&mut self.scope, Scope::Latest) {
             Scope::Transaction(_) if commit && standing == Standing::Spoilt => {
@@ -125,14 +133,17 @@ impl Session {
             }
             Scope::Transaction(transaction) if commit => {
                 let commits = transaction.commit().await?;
-                let versions = numbers(commits.values().map(|commit| commit.version));
-                Answer::report([("table", names(commits.keys())), ("version", versions)])
+                report(
+                    ("table", names(commits.keys())),
+                    &Vec::from_iter(commits.into_values()),
+                    terms,
+                )
             }
             _ => Ok(Answer::nothing()),
         }
     }
 
-    async fn execute(&self, kind: Kind, wanted: Wanted) -> Result<Answer> {
+    async fn execute(&self, kind: Kind, wanted: Wanted, terms: &Terms) -> Result<Answer> {
         let (lake, engine) = (&self.lake, Engine::new()?);
         match (kind, &self.scope) {
             (Kind::Query(query), scope) => {
@@ -161,20 +172,20 @@ impl Session {
                 dropped => dropped.map(|()| Answer::nothing()),
             },
             (write, Scope::Transaction(transaction)) => {
-                let rows = stage(write, &wanted, transaction, None, &engine).await?;
+                let rows = stage(write, &wanted, terms, transaction, None, &engine).await?;
                 Answer::report([("rows", numbers([rows]))])
             }
             (Kind::Insert(insert), Scope::Latest) if insert.how == InsertOp::Append => {
-                insert_alone(insert, &wanted, lake, engine).await
+                insert_alone(insert, &wanted, terms, lake, engine).await
             }
             (Kind::Change(change), Scope::Latest) => {
                 let attempt = |run| async {
                     let (change, engine) = (Kind::Change(change.clone()), engine.twin()?);
-                    Box::pin(write_alone(change, &wanted, lake, Some(run), &engine)).await
+                    Box::pin(write_alone(change, &wanted, terms, lake, Some(run), &engine)).await
                 };
                 Run::until_saved(attempt).await
             }
-            (write, Scope::Latest) => write_alone(write, &wanted, lake, None, &engine).await,
+            (write, Scope::Latest) => write_alone(write, &wanted, terms, lake, None, &engine).await,
         }
     }
 }
@@ -183,11 +194,20 @@ impl Session {
 async fn insert_alone(
     insert: Insert,
     wanted: &Wanted,
+    terms: &Terms,
     lake: &Lake,
     mut engine: Engine,
 ) -> Result<Answer> {
     for _ in 1..INSERT_TRIES {
-        match Box::pin(write_alone(Kind::Insert(insert.clone()), wanted, lake, None, &engine)).await
+        match Box::pin(write_alone(
+            Kind::Insert(insert.clone()),
+            wanted,
+            terms,
+            lake,
+            None,
+            &engine,
+        ))
+        .await
         {
             Err(Error::Conflict { reason: Reason::SameKey | Reason::Replaced, .. }) => {
                 engine = Engine::new()?
@@ -195,47 +215,68 @@ async fn insert_alone(
             result => return result,
         }
     }
-    Box::pin(write_alone(Kind::Insert(insert), wanted, lake, None, &engine)).await
+    Box::pin(write_alone(Kind::Insert(insert), wanted, terms, lake, None, &engine)).await
 }
 
 async fn write_alone(
     write: Kind,
     wanted: &Wanted,
+    terms: &Terms,
     lake: &Lake,
     run: Option<Run>,
     engine: &Engine,
 ) -> Result<Answer> {
     let transaction = wanted.transaction(lake).await?;
-    let staged = stage(write, wanted, &transaction, run.clone(), engine).await?;
-    let versions = transaction.commit().await?.into_values().map(|c| c.version);
+    let staged = stage(write, wanted, terms, &transaction, run.clone(), engine).await?;
+    let commits = Vec::from_iter(transaction.commit().await?.into_values());
     let rows = run.map_or(staged, |run| run.rows.load(Ordering::Relaxed));
-    Answer::report([("rows", numbers([rows])), ("version", numbers(versions))])
+    let rows = if commits.iter().any(|it| it.replayed) { 0 } else { rows };
+    report(("rows", numbers([rows])), &commits, terms)
+}
+
+/// A named writer is also told whether it had saved this batch before.
+fn report(first: (&str, ArrayRef), commits: &[Commit], terms: &Terms) -> Result<Answer> {
+    let versions = ("version", numbers(commits.iter().map(|it| it.version)));
+    let replayed = BooleanArray::from_iter(commits.iter().map(|it| it.replayed));
+    match terms.token {
+        Some(_) => Answer::report([first, versions, ("replayed", Arc::new(replayed))]),
+        None => Answer::report([first, versions]),
+    }
 }
 
 /// Makes a write within a transaction, and counts its rows.
 async fn stage(
     write: Kind,
     wanted: &Wanted,
+    terms: &Terms,
     within: &Transaction,
     run: Option<Run>,
     engine: &Engine,
 ) -> Result<u64> {
-    let sources = Box::pin(Sources::of(&write, wanted, within, engine)).await?;
-    wanted.load_with(within.lake(), &sources.views, engine).await?;
-    match write {
-        Kind::Insert(rows) => {
-            let table = within.table(&rows.table).await?;
-            insert(rows, &sources, &table, engine).await
+    let not_ours = || invalid("this transaction is ended by whoever began it, not by SQL");
+    let name = write.target().ok_or_else(not_ours)?.clone();
+    let made = async {
+        let sources = Box::pin(Sources::of(&write, wanted, within, engine)).await?;
+        wanted.load_with(within.lake(), &sources.views, engine).await?;
+        let table = terms.target(within, &name).await?;
+        match write {
+            Kind::Insert(rows) => insert(rows, &sources, &table, engine).await,
+            Kind::Change(change) => {
+                let view = match wanted.among(&sources.views, &name) {
+                    Some(view) => view.clone(),
+                    None => table.view().await?,
+                };
+                edits::apply(*change, view, &sources, &table, run, engine).await
+            }
+            _ => Err(not_ours()),
         }
-        Kind::Change(change) => {
-            let table = within.table(&change.table).await?;
-            let view = match wanted.among(&sources.views, &change.table) {
-                Some(view) => view.clone(),
-                None => table.view().await?,
-            };
-            edits::apply(*change, view, &sources, &table, run, engine).await
+    };
+    match made.await {
+        // A repeat may fail on what its first run wrote, as an insert does on its own keys.
+        Err(error) if terms.token.is_some() => {
+            Box::pin(terms.target(within, &name).await?.or_repeat(Err(error))).await.map(|()| 0)
         }
-        _ => Err(invalid("this transaction is ended by whoever began it, not by SQL")),
+        made => made,
     }
 }
 

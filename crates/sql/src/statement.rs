@@ -7,12 +7,14 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use ledgerline::{Isolation, Result};
 use ledgerline_data::memory;
-use ledgerline_expr::language::{Ledgerline, tidy, with_parser};
+use ledgerline_expr::language::{Ledgerline, tidy_with, with_parser};
 
 use crate::alter::Alter;
 use crate::change::Change;
 use crate::create::Create;
+use crate::inputs::{Inputs, Terms};
 use crate::insert::Insert;
+use crate::params::Binder;
 use crate::stack::{MOST_CONNECTIVES, STACK_BYTES, with_room};
 use crate::tables::Wanted;
 use crate::{invalid, refuse, unsupported};
@@ -22,6 +24,7 @@ use crate::{invalid, refuse, unsupported};
 pub struct Statement {
     pub(crate) kind: Kind,
     pub(crate) wanted: Wanted,
+    pub(crate) terms: Terms,
 }
 
 #[derive(Debug)]
@@ -40,27 +43,34 @@ pub(crate) enum Kind {
 
 /// Parses statements that are separated by semicolons.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
-    memory::check_untouched(STACK_BYTES as u64)?;
-    with_room(|| with_parser(text, parse_all)).map_err(invalid)?
+    parse_with(text, &Inputs::default())
 }
 
-fn parse_all(mut parser: Parser<'_>) -> Result<Vec<Statement>> {
-    let mut statements = Vec::new();
+/// The same, for statements that have frames, parameters or a named writer.
+pub(crate) fn parse_with(text: &str, inputs: &Inputs) -> Result<Vec<Statement>> {
+    memory::check_untouched(STACK_BYTES as u64)?;
+    with_room(|| with_parser(text, |parser| parse_all(parser, inputs))).map_err(invalid)?
+}
+
+fn parse_all(mut parser: Parser<'_>, inputs: &Inputs) -> Result<Vec<Statement>> {
+    let (mut statements, mut binder) = (Vec::new(), Binder::new(&inputs.params));
     loop {
         while parser.consume_token(&Token::SemiColon) {}
         if parser.peek_token() == Token::EOF {
-            return Ok(statements);
+            return binder.finish().map(|()| statements);
         }
         let mut statement = parser.parse_statement().map_err(invalid)?;
-        if tidy(&mut statement)? > MOST_CONNECTIVES {
+        if tidy_with(&mut statement, |it| binder.bind(it))? > MOST_CONNECTIVES {
             let problem = format!("it has more than {MOST_CONNECTIVES} ANDs and ORs");
             return Err(invalid(format!("{problem}: use IN, or join to the values")));
         }
         if parser.peek_token() != Token::EOF {
             parser.expect_token(&Token::SemiColon).map_err(invalid)?;
         }
-        let wanted = Wanted::by(&mut statement)?;
-        statements.push(Statement { kind: classify(statement)?, wanted });
+        let mut wanted = Wanted::by(&mut statement)?;
+        let kind = classify(statement)?;
+        wanted.take_frames(&inputs.tables, kind.target())?;
+        statements.push(Statement { kind, wanted, terms: Terms { token: inputs.token.clone() } });
     }
 }
 
@@ -149,6 +159,15 @@ pub(crate) fn check_transactions(statements: &[Statement]) -> Result<()> {
 }
 
 impl Kind {
+    /// The table whose rows it changes.
+    pub(crate) fn target(&self) -> Option<&String> {
+        match self {
+            Self::Insert(insert) => Some(&insert.table),
+            Self::Change(change) => Some(&change.table),
+            _ => None,
+        }
+    }
+
     pub(crate) fn check_place(&self, in_transaction: bool) -> Result<()> {
         match (self, in_transaction) {
             (Self::Begin(_), true) => Err(invalid("a transaction has begun already")),

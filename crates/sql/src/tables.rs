@@ -20,7 +20,7 @@ use crate::engine::Engine;
 use crate::provider::Provider;
 use crate::statement::Kind;
 use crate::statement::plain_name;
-use crate::{failed, invalid, unsupported};
+use crate::{Frame, failed, invalid, unsupported};
 
 /// Where a statement finds the tables for which it names no version.
 #[derive(Clone, Debug)]
@@ -36,6 +36,7 @@ pub struct Wanted {
     versions: BTreeSet<(String, Version)>,
     times: BTreeMap<ast::Expr, BTreeSet<String>>,
     functions: BTreeSet<String>,
+    frames: BTreeMap<String, Frame>,
 }
 
 impl Wanted {
@@ -67,6 +68,24 @@ impl Wanted {
             }
         }
         Ok(wanted)
+    }
+
+    /// Has it read these frames in the place of the tables of their names.
+    pub fn take_frames(
+        &mut self,
+        frames: &BTreeMap<String, Frame>,
+        target: Option<&String>,
+    ) -> Result<()> {
+        let old = self.versions.iter().map(|(name, _)| name).chain(self.times.values().flatten());
+        if let Some(name) = old.chain(target).find(|name| frames.contains_key(*name)) {
+            return Err(invalid(format!(
+                "{name:?} is a frame, which cannot be changed and has no versions: to use the \
+                 table, give the frame another name"
+            )));
+        }
+        let read = frames.iter().filter(|(name, _)| self.current.remove(*name));
+        self.frames = read.map(|(name, frame)| (name.clone(), frame.clone())).collect();
+        Ok(())
     }
 
     /// The tables that must be one snapshot, if they are several.
@@ -116,6 +135,9 @@ impl Wanted {
     pub async fn load_with(&self, lake: &Lake, views: &[TableView], engine: &Engine) -> Result<()> {
         for (name, view) in self.current.iter().zip(views) {
             engine.add(name, Provider(view.clone()))?;
+        }
+        for (name, Frame(rows)) in &self.frames {
+            engine.add_shared(name, rows.clone())?;
         }
         for (name, version) in &self.versions {
             let view = lake.table(name).await?.view(Target::Version(*version)).await?;

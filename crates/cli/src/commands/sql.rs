@@ -2,14 +2,18 @@
 
 use std::io::{self, IsTerminal};
 
-use ledgerline::{Error, Sent};
-use ledgerline_sql::{Script, Session, is_complete, parse};
+use arrow::array::RecordBatch;
+use futures::{StreamExt, stream};
+use ledgerline::{Batches, Error, Rows, Sent};
+use ledgerline_sql::{Frame, Inputs, ScalarValue, Script, Session, is_complete};
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
 use tokio::task::block_in_place;
 
-use crate::context::Context;
+use super::write::Once;
+use crate::context::{Context, pair};
 use crate::failure::{Failure, Result};
+use crate::files;
 use crate::output::Format;
 
 #[derive(clap::Args)]
@@ -22,6 +26,40 @@ pub struct Sql {
     /// Read the tables as this pin holds them.
     #[arg(long, value_name = "NAME")]
     pin: Option<String>,
+    /// Read a .parquet, .csv, .tsv, .jsonl or .arrow file as a table. May be repeated.
+    #[arg(long, value_name = "NAME=FILE", value_parser = pair)]
+    table: Vec<(String, String)>,
+    #[command(flatten)]
+    dialect: files::Dialect,
+    /// The text that $NAME stands for. NAME:=VALUE gives a number, true, false or null. May be repeated.
+    #[arg(long, value_name = "NAME=TEXT", value_parser = param)]
+    param: Vec<(String, ScalarValue)>,
+    #[command(flatten)]
+    once: Once,
+}
+
+fn param(text: &str) -> Result<(String, ScalarValue), &'static str> {
+    let (name, value) = pair(text)?;
+    let Some(name) = name.strip_suffix(':') else { return Ok((name, value.into())) };
+    let typed = match value.as_str() {
+        "null" => Some(ScalarValue::Null),
+        "true" | "false" => Some((value == "true").into()),
+        text => number(text),
+    };
+    Ok((name.to_owned(), typed.ok_or("after := expected a number, true, false or null")?))
+}
+
+/// As in SQL, it is exact unless it has an exponent.
+fn number(text: &str) -> Option<ScalarValue> {
+    if text.contains(['e', 'E']) {
+        return text.parse::<f64>().ok().filter(|it| it.is_finite()).map(Into::into);
+    }
+    let (whole, places) = text.split_once('.').unwrap_or((text, ""));
+    let unscaled = format!("{whole}{places}").parse::<i128>().ok();
+    let unscaled = unscaled.filter(|it| it.unsigned_abs() < 10_u128.pow(38))?;
+    let scale = i8::try_from(places.len()).ok().filter(|it| *it <= 38)?;
+    text.parse::<f64>().ok()?;
+    Some(text.parse::<i64>().map_or(ScalarValue::Decimal128(Some(unscaled), 38, scale), Into::into))
 }
 
 impl Sql {
@@ -35,12 +73,25 @@ impl Sql {
             Some(pin) => Session::over(lake.pinned(pin, None).await?),
             None => Session::new(lake.clone()),
         };
+        let inputs = self.inputs().await?;
         let script = match &self.statement {
             Some(script) => script,
-            None if self.prompts() => return self.prompt(context, session).await,
+            None if self.prompts() => return self.prompt(context, session, &inputs).await,
             None => &io::read_to_string(io::stdin())?,
         };
-        self.each(context, &mut session, Script::parse(script)?).await
+        self.each(context, &mut session, Script::parse_with(script, &inputs)?).await
+    }
+
+    async fn inputs(&self) -> Result<Inputs> {
+        let (params, token) = (self.param.iter().cloned().collect(), self.once.token());
+        let mut inputs = Inputs { params, token, ..Inputs::default() };
+        for (name, path) in &self.table {
+            let schema = files::schema(path.as_ref(), self.dialect)?;
+            let rows = Batches::from(files::rows(vec![path.into()], self.dialect, schema.clone()));
+            let rows = stream::iter([Ok(RecordBatch::new_empty(schema))]).chain(rows);
+            inputs.tables.insert(name.clone(), Frame::new(Rows::stream(rows)).await?);
+        }
+        Ok(inputs)
     }
 
     async fn each(
@@ -69,11 +120,13 @@ impl Sql {
         Ok(())
     }
 
-    async fn prompt(&self, context: &Context, mut session: Session) -> Result<()> {
+    async fn prompt(&self, context: &Context, mut session: Session, inputs: &Inputs) -> Result<()> {
         let mut editor = DefaultEditor::new().map_err(io::Error::other)?;
         eprintln!("End each statement with a semicolon. Ctrl-D leaves.");
         while let Some(text) = block_in_place(|| read(&mut editor, session.has_begun()))? {
-            let work = async { self.each(context, &mut session, parse(&text)?.into()).await };
+            let work = async {
+                self.each(context, &mut session, Script::parse_part(&text, inputs)?).await
+            };
             let sent = Sent::default();
             let result = tokio::select! {
                 result = sent.watch(work) => result,

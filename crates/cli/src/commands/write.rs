@@ -71,7 +71,13 @@ pub struct Append {
     files: Vec<PathBuf>,
     #[command(flatten)]
     dialect: files::Dialect,
-    /// Append exactly once, as this writer.
+    #[command(flatten)]
+    once: Once,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Once {
+    /// Write exactly once, as this writer.
     #[arg(long, requires = "sequence", value_name = "NAME")]
     writer: Option<String>,
     /// The writer's batch number. One that it has already reached adds nothing.
@@ -82,11 +88,17 @@ pub struct Append {
     epoch: u64,
 }
 
+impl Once {
+    pub fn token(&self) -> Option<Token> {
+        Some(Token { name: self.writer.clone()?, epoch: self.epoch, sequence: self.sequence? })
+    }
+}
+
 impl Append {
     pub async fn run(self, context: &Context) -> Result<()> {
         let mut table = context.table(&self.table).await?;
-        if let Some((name, sequence)) = self.writer.zip(self.sequence) {
-            table = table.once(Token { name, epoch: self.epoch, sequence });
+        if let Some(token) = self.once.token() {
+            table = table.once(token);
         }
         let commit =
             table.append(files::rows(self.files, self.dialect, table.schema().await?)).await?;

@@ -57,7 +57,7 @@ pub use in_place::uncast;
 pub use keys::{computing, name_keys};
 pub use last::last_touches;
 pub use order::sort_key;
-pub use parse::{parse, tidy};
+pub use parse::{parse, tidy, tidy_with};
 pub use parts::require;
 pub use peers::{Purpose, unify};
 pub use planner::{session, unwound};

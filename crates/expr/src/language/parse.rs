@@ -43,6 +43,14 @@ fn plan(mut parser: Parser<'_>, schema: &DFSchema) -> Result<Expr, String> {
 /// Readies freshly parsed SQL for planning, or refuses it as too deep or for a clause that would
 /// not be honoured. Counts its ANDs and ORs.
 pub fn tidy(sql: &mut (impl Visit + VisitMut)) -> Result<usize> {
+    tidy_with(sql, |_| Ok(()))
+}
+
+/// The same. `bind` may put in constants, once the SQL is shallow enough to walk.
+pub fn tidy_with<S: Visit + VisitMut>(
+    sql: &mut S,
+    bind: impl FnOnce(&mut S) -> Result<()>,
+) -> Result<usize> {
     let mut tidy = Tidy::default();
     let _ = walk::visit_mut(sql, &mut tidy);
     let problem = if tidy.relations > MOST_RELATIONS {
@@ -50,6 +58,8 @@ pub fn tidy(sql: &mut (impl Visit + VisitMut)) -> Result<usize> {
     } else if !tidy.cut_off.is_empty() {
         format!("it nests more than {DEEPEST} deep")
     } else {
+        bind(sql)?;
+        let _ = walk::expressions_mut(sql, reparse);
         return clauses::check(sql)
             .and_then(|()| doubling::prepare(sql))
             .map(|()| tidy.connectives);
@@ -62,8 +72,7 @@ pub fn tidy(sql: &mut (impl Visit + VisitMut)) -> Result<usize> {
     Err(invalid(problem))
 }
 
-/// Balances long runs of AND or of OR, and cuts off whatever is still too deep. Also marks numbers
-/// with an exponent as floats, since no decimal may hold them.
+/// Balances long runs of AND or of OR, and cuts off whatever is still too deep.
 #[derive(Default)]
 struct Tidy {
     depth: usize,
@@ -118,31 +127,37 @@ impl VisitorMut for Tidy {
         ControlFlow::Continue(())
     }
 
-    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
-        quantified::reparse(expr);
-        patterns::reparse(expr);
-        spans::reparse(expr);
-        reattach_null_treatment(expr);
-        respell_compared_tuples(expr);
-        planner::reparse(expr);
-        if let ast::Expr::Value(literal) = expr
-            && let ast::Value::Number(text, _) = &mut literal.value
-        {
-            text.retain(|letter| letter != '_');
-        }
-        if let ast::Expr::Value(literal) = expr
-            && let ast::Value::Number(text, _) = &literal.value
-            && text.contains(['e', 'E'])
-        {
-            *expr = ast::Expr::TypedString(ast::TypedString {
-                data_type: ast::DataType::DoublePrecision,
-                value: ast::Value::SingleQuotedString(text.clone()).into(),
-                uses_odbc_syntax: false,
-            });
-        }
+    fn post_visit_expr(&mut self, _: &mut ast::Expr) -> ControlFlow<()> {
         self.depth -= 1;
         ControlFlow::Continue(())
     }
+}
+
+/// Mends what the parser misreads, and marks numbers with an exponent as floats, since no decimal
+/// may hold them.
+fn reparse(expr: &mut ast::Expr) -> ControlFlow<()> {
+    quantified::reparse(expr);
+    patterns::reparse(expr);
+    spans::reparse(expr);
+    reattach_null_treatment(expr);
+    respell_compared_tuples(expr);
+    planner::reparse(expr);
+    if let ast::Expr::Value(literal) = expr
+        && let ast::Value::Number(text, _) = &mut literal.value
+    {
+        text.retain(|letter| letter != '_');
+    }
+    if let ast::Expr::Value(literal) = expr
+        && let ast::Value::Number(text, _) = &literal.value
+        && text.contains(['e', 'E'])
+    {
+        *expr = ast::Expr::TypedString(ast::TypedString {
+            data_type: ast::DataType::DoublePrecision,
+            value: ast::Value::SingleQuotedString(text.clone()).into(),
+            uses_odbc_syntax: false,
+        });
+    }
+    ControlFlow::Continue(())
 }
 
 /// In `lag(abs(kg) IGNORE NULLS) OVER ()`, the parser gives the clause to `abs`.

@@ -1,0 +1,32 @@
+//! What a caller gives beside the text of its statements.
+
+use std::collections::BTreeMap;
+
+use datafusion::common::ScalarValue;
+use ledgerline::{Result, Token, Transaction, TransactionTable};
+
+use crate::Frame;
+
+/// The frames, the values and the named writer of one call.
+#[derive(Clone, Debug, Default)]
+pub struct Inputs {
+    /// Each can be read by its name, in the place of any table of that name.
+    pub tables: BTreeMap<String, Frame>,
+    /// The values of `$name`. That of `$1`, or of the first `?`, goes by the name `1`.
+    pub params: BTreeMap<String, ScalarValue>,
+    /// Has the writes applied exactly once. They must be one statement or one transaction.
+    pub token: Option<Token>,
+}
+
+/// What a statement adds to its write.
+#[derive(Debug)]
+pub struct Terms {
+    pub token: Option<Token>,
+}
+
+impl Terms {
+    /// The table to write to.
+    pub async fn target(&self, within: &Transaction, name: &str) -> Result<TransactionTable> {
+        Ok(self.token.iter().cloned().fold(within.table(name).await?, |it, token| it.once(token)))
+    }
+}
