@@ -187,7 +187,8 @@ pub async fn work(choice: Choice, share: Share) -> Result<()> {
         store.slow_down(&workload.store).await?;
     }
     let plan = Plan { workload, settings, seed, lake, start, dawn, machine, machines, host };
-    drive(&plan, &out, &mut store).await
+    drive(&plan, &out, &mut store).await?;
+    crate::gather::send(&plan, &out).await
 }
 
 pub async fn check(folders: &[PathBuf], skew_ms: f64, reporting: Reporting) -> Result<ExitCode> {

@@ -11,6 +11,7 @@ mod backdate;
 mod between;
 mod check;
 mod commands;
+mod gather;
 mod keyed;
 mod meter;
 mod past;
@@ -77,6 +78,9 @@ enum Command {
         /// Folders of records. Those within them are read too.
         #[arg(required = true)]
         folders: Vec<PathBuf>,
+        /// First fetch the records that `work` left in this lake, into the first folder.
+        #[arg(long, value_name = "URI")]
+        lake: Option<String>,
         /// How far apart the machines' clocks may be.
         #[arg(long, default_value_t = 0.0)]
         skew_ms: f64,
@@ -168,7 +172,11 @@ impl Command {
             Self::Run { choice, lake, out, reporting, console } => {
                 return commands::run(choice, lake, out, reporting, console).await;
             }
-            Self::Check { folders, skew_ms, reporting } => {
+            Self::Check { folders, lake, skew_ms, reporting } => {
+                if let Some(lake) = lake {
+                    stage::Store::found(&lake)?.speed_up().await;
+                    gather::fetch(&lake, &folders[0]).await?;
+                }
                 return commands::check(&folders, skew_ms, reporting).await;
             }
             Self::WithStore { settings, command } => {

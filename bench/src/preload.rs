@@ -44,7 +44,7 @@ pub async fn dawn(bucket: Arc<dyn Bucket>) -> Result<Option<Time>> {
     Ok(Some(Time(serde_json::from_slice(&object.bytes)?)))
 }
 
-fn plain(bucket: Arc<dyn Bucket>) -> Objects {
+pub fn plain(bucket: Arc<dyn Bucket>) -> Objects {
     Objects::new(bucket, Env::system(), Policy { hedge: false, ..Policy::default() })
 }
 
@@ -188,15 +188,19 @@ async fn load_keyed_rows(store: Arc<dyn Bucket>, rows: u64) -> Result<()> {
     Ok(())
 }
 
-async fn copy(memory: &Memory, store: &Objects) -> Result<usize> {
+pub async fn keys_under(bucket: &dyn Bucket, prefix: &str) -> Result<Vec<String>> {
     let mut keys = Vec::<String>::new();
     loop {
-        let page = memory.list("", keys.last().map(String::as_str)).await?;
+        let page = bucket.list(prefix, keys.last().map(String::as_str)).await?;
         if page.is_empty() {
-            break;
+            return Ok(keys);
         }
         keys.extend(page.into_iter().map(|listed| listed.key));
     }
+}
+
+async fn copy(memory: &Memory, store: &Objects) -> Result<usize> {
+    let mut keys = keys_under(memory, "").await?;
     // In order, the keys would all go to one prefix at a time, and meet its rate limit.
     rand::seq::SliceRandom::shuffle(keys.as_mut_slice(), &mut rand::rng());
     let mut puts = tokio::task::JoinSet::new();

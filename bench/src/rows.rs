@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 pub const BLOCK: u64 = 10_000;
 /// The most blocks that one append may write.
 pub const APPEND_BLOCKS: u64 = 100;
+/// The rows of a large append, which make 10 MB.
+pub const LARGE: u64 = 54 * BLOCK;
 const FIRST_APPEND_BLOCK: u64 = 1 << 32;
 const BLOCKS_PER_DAY: u64 = 20;
 const DEPOTS: [&str; 6] = ["Antwerp", "Busan", "Durban", "Gdansk", "Santos", "Tacoma"];
@@ -199,12 +201,15 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_thousand_rows_make_a_file_of_20_to_32_kb() -> Result<()> {
+    async fn a_thousand_rows_make_20_to_32_kb_and_a_large_append_10_mb() -> Result<()> {
         let lake = Lake::open("memory://", Options::default())?;
         let options = TableOptions { key: vec!["id".to_owned()], ..TableOptions::default() };
         let table = lake.create_table("t", &SCHEMA, &options).await?;
         let staged = table.stage(Lot::appended(0, tag(7, 7), 1000).on_day(tag(7, 7), 0)?).await?;
         assert!((20_000..=32_000).contains(&staged.files[0].bytes), "{}", staged.files[0].bytes);
+        let large = table.stage(Lot::appended(0, 7, LARGE).on_day(7, 0)?).await?;
+        let bytes: u64 = large.files.iter().map(|file| file.bytes).sum();
+        assert!((10_000_000..11_000_000).contains(&bytes), "{bytes}");
         Ok(())
     }
 

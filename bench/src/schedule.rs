@@ -1,5 +1,6 @@
 //! When each actor acts, and on what. All of it follows from the seed, and none from how the run goes.
 
+use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -52,11 +53,9 @@ impl Zipf {
         self.cumulative[..ranks - 1].partition_point(|sum| *sum < point)
     }
 
-    /// Two different ranks, if there are two.
-    pub fn pick_two(&self, chance: &mut StdRng) -> Vec<usize> {
-        let first = self.pick(chance);
-        let second = (0..1000).map(|_| self.pick(chance)).find(|rank| *rank != first);
-        [first].into_iter().chain(second).collect()
+    /// This many different ranks, if there are so many.
+    pub fn pick_several(&self, count: usize, chance: &mut StdRng) -> Vec<usize> {
+        (0..1000).map(|_| self.pick(chance)).unique().take(count).collect()
     }
 }
 
@@ -92,6 +91,13 @@ pub fn stream(streams: &Streams, end: f64, chance: &mut StdRng) -> Vec<f64> {
     surged(times, period, streams.surge, end, chance)
 }
 
+/// The tables that a stream's next commit writes to.
+pub fn written(streams: &Streams, tables: &Zipf, chance: &mut StdRng) -> Vec<usize> {
+    let is_wide = chance.random::<f64>() < streams.multi_table_share;
+    let count = if is_wide { chance.random_range(2..=streams.most_tables) } else { 1 };
+    tables.pick_several(count, chance)
+}
+
 /// When one analyst's reads are due.
 pub fn reads(analysts: &Analysts, end: f64, chance: &mut StdRng) -> Vec<f64> {
     let period = analysts.people as f64 / analysts.rate;
@@ -125,6 +131,18 @@ mod tests {
         let picks: Vec<_> = (0..100_000).map(|_| tables.pick(&mut chance)).collect();
         assert!((49_000..51_000).contains(&picks.iter().filter(|rank| **rank == 0).count()));
         assert!(picks.iter().any(|rank| *rank > 1000));
+    }
+
+    #[test]
+    fn three_tenths_of_the_fleets_commits_write_to_its_hottest_table() -> anyhow::Result<()> {
+        let Workload { lake, streams, .. } = Workload::load("fleet", &[])?;
+        let tables = Zipf::with_first_share(lake.tables, lake.hottest_share);
+        let mut chance = chance(1, "test", 0);
+        let all = Vec::from_iter((0..100_000).map(|_| written(&streams, &tables, &mut chance)));
+        let hot = all.iter().filter(|tables| tables.contains(&0)).count();
+        assert!((29_500..31_000).contains(&hot), "{hot}");
+        assert!(all.iter().map(Vec::len).unique().sorted().eq(1..=8));
+        Ok(())
     }
 
     #[test]

@@ -81,6 +81,9 @@ pub struct Streams {
     pub rate: f64,
     pub rows: u64,
     pub multi_table_share: f64,
+    pub most_tables: usize,
+    pub large_share: f64,
+    pub new_handle_share: f64,
     pub burst_every_s: f64,
     pub burst_share: f64,
     pub surge: Option<Surge>,
@@ -140,7 +143,7 @@ pub struct Merges {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Upkeep {
-    pub maintainer: bool,
+    pub maintainers: usize,
     pub compactors: usize,
     pub compact_every_s: f64,
     pub vacuum_every_s: f64,
@@ -157,6 +160,7 @@ pub struct Analysts {
     pub pinned_share: f64,
     pub old_share: f64,
     pub snapshot_share: f64,
+    pub new_handle_share: f64,
     pub surge: Option<Surge>,
 }
 
@@ -250,6 +254,7 @@ impl Workload {
                 && (streams.rows < BLOCK || streams.rows % BLOCK == 0),
             "streams.rows must be 1 to {BLOCK}, or a multiple of that up to {most}"
         );
+        ensure!(streams.most_tables >= 2, "streams.most_tables must be at least 2");
         ensure!(streams.writers == 0 || streams.rate > 0.0, "writers need a rate");
         ensure!(analysts.people == 0 || analysts.rate > 0.0, "analysts need a rate");
         ensure!(

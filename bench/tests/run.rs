@@ -114,3 +114,42 @@ fn changes_check_out_until_their_records_are_doctored() -> Result<()> {
     assert_eq!(bench(folder.path(), &["check", "records"])?.0, Some(3), "a plan with other keys");
     Ok(())
 }
+
+const SMALL_FLEET: [&str; 10] = [
+    "duration_s=4",
+    "drain_s=120",
+    "processes=2",
+    "commit.relays=0",
+    "lake={tables=10, hot_tables=1}",
+    "history={commits=0, days=0, expires=false}",
+    "streams={writers=4, rate=10, rows=10, multi_table_share=0.5, new_handle_share=0.3}",
+    "upkeep.maintainers=2",
+    "analysts={people=4, rate=8, processes=2, new_handle_share=0.5}",
+    "newcomers={writers_per_s=0, readers_per_s=0}",
+];
+
+#[test]
+fn two_machines_share_a_run_and_a_third_checks_it_from_the_bucket() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let step = |name: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline-bench"));
+        command.current_dir(folder.path()).args([name, "fleet", "--lake", "lake", "--seed", "7"]);
+        command.args(SMALL_FLEET.iter().flat_map(|setting| ["--set", setting]));
+        command
+    };
+    assert!(step("prepare").status()?.success());
+    let start = (std::time::UNIX_EPOCH.elapsed()?.as_secs() + 12).to_string();
+    let machines = ["0", "1"].map(|it| {
+        step("work")
+            .args(["--start", &start, "--machines", "2", "--machine", it, "--out", it])
+            .spawn()
+    });
+    for machine in machines {
+        assert!(machine?.wait()?.success());
+    }
+    let (code, result) =
+        bench(folder.path(), &["check", "all", "--lake", "lake", "--allow-misses"])?;
+    assert_eq!((code, &result["figures"]["load.unsaved"]), (Some(0), &0.0.into()));
+    assert!(result["figures"]["multi_table.count"].as_f64() > Some(5.0));
+    Ok(())
+}

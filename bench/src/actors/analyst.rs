@@ -33,6 +33,11 @@ async fn analyse(process: Arc<Process>, lake: Lake, number: usize) -> Result<()>
     let (mut chance, mut known) = (chance(plan.seed, "analyst", number as u64), BTreeSet::new());
     for due in schedule::reads(analysts, plan.workload.duration_s, &mut chance) {
         let (sought, tables) = choose(&process, &mut chance);
+        if chance.random::<f64>() < analysts.new_handle_share {
+            plan.sleep_until(due).await;
+            read(&process, &process.lake()?, sought, &tables, Warmth::First, due).await;
+            continue;
+        }
         let is_warm = tables.iter().all(|table| known.contains(table));
         known.extend(tables.iter().copied());
         plan.sleep_until(due).await;
@@ -57,7 +62,7 @@ fn choose(process: &Process, chance: &mut StdRng) -> (Sought, Vec<usize>) {
     } else if point < analysts.pinned_share + analysts.old_share && !process.past.tick.is_zero() {
         (Sought::Old(chance.random_range(process.past.old_ticks())), vec![tables.pick(chance)])
     } else if point >= 1.0 - analysts.snapshot_share && workload.lake.tables > 1 {
-        (Sought::Snapshot, tables.pick_two(chance))
+        (Sought::Snapshot, tables.pick_several(2, chance))
     } else {
         (Sought::Latest, vec![tables.pick(chance)])
     }

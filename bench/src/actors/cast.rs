@@ -80,6 +80,7 @@ impl Part {
 }
 
 pub fn cast(Plan { workload, seed, .. }: &Plan) -> Vec<Part> {
+    let upkeep = &workload.upkeep;
     let residents = [
         (Role::Relay, workload.commit.relays),
         (Role::Observer, 1),
@@ -88,7 +89,7 @@ pub fn cast(Plan { workload, seed, .. }: &Plan) -> Vec<Part> {
         (Role::Scanner, workload.changes_by_key().into()),
         (Role::Merges, BATCH_PROCESSES.min(workload.merges.jobs)),
         (Role::Statements, workload.statements.keys().next().is_some().into()),
-        (Role::Upkeep, BATCH_PROCESSES.min(workload.upkeep.compactors).max(1)),
+        (Role::Upkeep, BATCH_PROCESSES.min(upkeep.compactors).max(upkeep.maintainers).max(1)),
     ];
     let residents = residents
         .into_iter()

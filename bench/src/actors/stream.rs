@@ -13,6 +13,7 @@ use futures::future::{join_all, try_join_all};
 use ledgerline::{Isolation, Lake, Table};
 use rand::Rng;
 use rand::rngs::StdRng;
+use tokio::task::spawn_blocking;
 
 use super::blows::Blows;
 use super::{Process, Role, outcome, together};
@@ -20,7 +21,7 @@ use crate::keyed::IS_GONE;
 use crate::meter::Uploads;
 use crate::plan::connect;
 use crate::record::{Began, Ended, Kind, Record};
-use crate::rows::{Lot, Tag, table_name, tag};
+use crate::rows::{LARGE, Lot, Tag, table_name, tag};
 use crate::schedule::{self, Zipf, chance};
 use crate::stage::{free_memory_share, resident_megabytes};
 
@@ -36,6 +37,8 @@ struct Writer {
     days: Zipf,
     /// The tables that the commits planned so far write to.
     planned: BTreeSet<usize>,
+    /// The commits for which it opens the lake anew.
+    anew: BTreeSet<Tag>,
     open: BTreeMap<usize, Table>,
 }
 
@@ -89,17 +92,23 @@ pub async fn newcomer(process: &Arc<Process>) -> Result<()> {
     Ok(())
 }
 
+fn open_lake(process: &Process) -> Result<(Lake, Uploads)> {
+    let (bucket, uploads) = process.meter.wrap_writer(connect(&process.plan.lake)?);
+    Ok((process.plan.open(bucket)?, uploads))
+}
+
 impl Writer {
     fn new(process: &Arc<Process>, number: usize, blows: Blows) -> Result<Self> {
-        let (bucket, uploads) = process.meter.wrap_writer(connect(&process.plan.lake)?);
+        let (lake, uploads) = open_lake(process)?;
         Ok(Self {
             process: process.clone(),
-            lake: process.plan.open(bucket)?,
+            lake,
             uploads,
             blows,
             chance: chance(process.plan.seed, "writer", number as u64),
             days: Zipf::new(process.plan.workload.lake.days, 1.0),
             planned: BTreeSet::new(),
+            anew: BTreeSet::new(),
             open: BTreeMap::new(),
         })
     }
@@ -109,15 +118,16 @@ impl Writer {
         let (workload, tables) = (&process.plan.workload, &process.past.tables);
         let times = schedule::stream(&workload.streams, workload.duration_s, &mut self.chance);
         let commits = times.into_iter().enumerate().map(|(sequence, time)| {
-            let tables = match self.chance.random::<f64>() < workload.streams.multi_table_share {
-                true => tables.pick_two(&mut self.chance),
-                false => vec![tables.pick(&mut self.chance)],
-            };
+            let tables = schedule::written(&workload.streams, tables, &mut self.chance);
             let kind = match tables.len() {
                 1 if workload.changes_by_key() => Kind::Change,
                 1 => Kind::Append,
                 _ => Kind::MultiTable,
             };
+            if self.chance.random::<f64>() < workload.streams.new_handle_share {
+                self.planned.clear();
+                self.anew.insert(tag(number, sequence));
+            }
             self.intend(tag(number, sequence), kind, &tables, time)
         });
         commits.collect()
@@ -125,10 +135,12 @@ impl Writer {
 
     /// Plans a commit, and writes it down.
     fn intend(&mut self, tag: Tag, kind: Kind, tables: &[usize], scheduled: f64) -> Began {
-        let rows = self.process.plan.workload.streams.rows;
+        let streams = &self.process.plan.workload.streams;
+        let is_large = self.chance.random::<f64>() < streams.large_share;
+        let rows = |table| if is_large && table == tables[0] { LARGE } else { streams.rows };
         let lot = |table: &usize| match self.process.keys {
             Some(_) => Lot::scattered(*table, self.chance.random()),
-            None => Lot::appended(*table, tag, rows),
+            None => Lot::appended(*table, tag, rows(*table)),
         };
         let lots = tables.iter().map(lot).collect();
         let is_first = !tables.iter().all(|table| self.planned.contains(table));
@@ -150,14 +162,13 @@ impl Writer {
     async fn commit(&mut self, began: &Began) -> Result<()> {
         let process = self.process.clone();
         let (plan, free) = (&process.plan, process.plan.now());
-        let rows = began.lots.iter().map(|lot| match &process.keys {
-            Some(keys) => keys.batch(lot, began.tag),
-            None => lot.on_day(began.tag, self.days.pick(&mut self.chance)),
-        });
-        let rows = rows.collect::<Result<Vec<_>>>()?;
+        let rows = self.rows(began).await?;
         plan.sleep_until(began.scheduled).await;
 
         let called = plan.now();
+        if self.anew.contains(&began.tag) {
+            self.reopen()?;
+        }
         self.uploads.forget();
         let versions = match self.open_tables(began).await {
             Ok(tables) if process.keys.is_some() => {
@@ -175,6 +186,28 @@ impl Writer {
             basis: None,
             outcome: outcome(versions),
         }));
+        Ok(())
+    }
+
+    async fn rows(&mut self, began: &Began) -> Result<Vec<RecordBatch>> {
+        let (tag, mut batches) = (began.tag, Vec::new());
+        for lot in began.lots.iter().cloned() {
+            let day = self.days.pick(&mut self.chance);
+            batches.push(match &self.process.keys {
+                Some(keys) => keys.batch(&lot, tag)?,
+                // The other writers of this process share its thread, and would have their own.
+                None if lot.rows >= LARGE => spawn_blocking(move || lot.on_day(tag, day)).await??,
+                None => lot.on_day(tag, day)?,
+            });
+        }
+        Ok(batches)
+    }
+
+    fn reopen(&mut self) -> Result<()> {
+        let old = self.lake.clone();
+        (self.lake, self.uploads) = open_lake(&self.process)?;
+        self.open.clear();
+        tokio::spawn(async move { old.close().await });
         Ok(())
     }
 

@@ -20,7 +20,7 @@ pub async fn upkeep(process: &Arc<Process>) -> Result<()> {
     let cleaners = part.share(workload.lake.hot_tables);
     let cleaners = cleaners.map(|rank| clean_hot_table(process.clone(), rank).boxed());
     let rest = (part.index == 0).then(|| clean_the_rest(process.clone()).boxed());
-    let is_maintainer = part.index == 0 && workload.upkeep.maintainer;
+    let is_maintainer = part.index < workload.upkeep.maintainers;
     let maintainer = is_maintainer.then(|| maintain(process.clone()).boxed());
     together(compactors.chain(cleaners).chain(rest).chain(maintainer)).await
 }

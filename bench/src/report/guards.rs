@@ -157,7 +157,10 @@ impl Figures {
         }
         self.set("harness.sockets_max", series("sockets").map(|(_, v)| v).reduce(f64::max));
         self.set("harness.out_of_memory", series("out_of_memory").count() as f64);
-        self.set("maintainer.failures", series("maintainer_failures").map(|(_, v)| v).next());
+        self.set(
+            "maintainer.failures",
+            series("maintainer_failures").map(|(_, v)| v).sum1::<f64>(),
+        );
         self.set("memory.writer_mb", series("writer_mb").map(|(_, v)| v).reduce(f64::max));
         let [put, get] =
             ["put_s", "get_s"].map(|name| Waits::of_seconds(series(name).map(|s| s.1)));
