@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledgerline_bucket::{Bucket, Creation, Failure, Listed, Object};
+use ledgerline_bucket::{Bucket, Cause, Creation, Failure, Listed, Object};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,8 @@ pub struct Requests {
     /// For Parquet files.
     pub data: Bill,
     pub metadata: Bill,
+    /// Of both kinds, by a relay for its readers. They are in neither of the above.
+    pub for_readers: Bill,
     pub metadata_bytes_sent: u64,
     pub bytes_received: u64,
 }
@@ -100,7 +102,9 @@ impl Meter {
 
     fn count(&self, key: &str, request: Bill, bytes_sent: usize) {
         let mut total = self.0.lock();
-        if is_data(key) {
+        if Cause::current() == Cause::Readers {
+            total.for_readers = total.for_readers + request;
+        } else if is_data(key) {
             total.data = total.data + request;
         } else {
             total.metadata = total.metadata + request;

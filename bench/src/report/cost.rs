@@ -1,4 +1,4 @@
-//! What a commit costs in requests: those of everyone but readers.
+//! What a commit costs in requests: those of everyone but readers, and but relays on their behalf.
 
 use std::collections::BTreeMap;
 
@@ -53,6 +53,12 @@ impl Figures {
         let reads = records.reads.iter().filter(|read| read.sought != Sought::Scan).count();
         let gets = metadata.spent(&ONLOOKERS[..2]).reads;
         self.set("read.requests_mean", (reads > 0).then_some(gets as f64 / reads as f64));
+        let (own, relayed) = (all.spent(&ONLOOKERS[..2]), all.spent_for_readers());
+        let per_read = |total: f64| (reads > 0).then_some(total / reads as f64);
+        self.set("read.dollars_per_million", per_read(own.dollars() * 1e6));
+        self.set("read.relays_requests_mean", per_read((relayed.reads + relayed.writes) as f64));
+        self.set("read.relays_dollars_per_million", per_read(relayed.dollars() * 1e6));
+        self.set("cost.with_relayed_reads", all.per_million(bill + relayed));
     }
 }
 
@@ -79,15 +85,23 @@ impl<'a> Period<'a> {
                 _ => {}
             }
         }
+        let bill = bill.less(self.spent_for_readers());
         let bill = if self.records.served.is_empty() { self.spent(&[""]) } else { bill };
         bill.less(self.spent(&ONLOOKERS))
     }
 
-    /// The requests of the processes whose names begin so.
+    /// The requests of the processes whose names begin so, but for those that they made for readers.
     fn spent(&self, prefixes: &[&str]) -> Bill {
+        self.sum(prefixes, |spent| if self.with_data { spent.bill() } else { spent.metadata })
+    }
+
+    fn spent_for_readers(&self) -> Bill {
+        self.sum(&[""], |spent| spent.for_readers)
+    }
+
+    fn sum(&self, prefixes: &[&str], bill: impl Fn(&Requests) -> Bill + Copy) -> Bill {
         let is_named = |process: &str| prefixes.iter().any(|prefix| process.starts_with(prefix));
         let spent = self.records.spent.iter().filter(|(process, _)| is_named(process));
-        let bill = |spent: &Requests| if self.with_data { spent.bill() } else { spent.metadata };
         let bills = spent.map(|(_, series)| {
             let by = |time| latest(series, time).map_or(Bill::default(), bill);
             by(f64::MAX).less(by(self.from))
@@ -134,13 +148,16 @@ mod tests {
         records.add(Record::Ended(Ended { tag, due: at, lag: 0.0, at, basis: None, outcome }));
         records.add(Record::Chore(Chore { is_compaction: true, commits: 1, ..Chore::default() }));
         let counts = serde_json::from_str(
-            r#"{"put": {"data": 2, "log": 1}, "get": {"data": 110, "log": 25}, "list": {"data": 1}}"#,
+            r#"{"put": {"data": 2, "log": 1}, "get": {"data": 110, "log": 32}, "list": {"data": 1}}"#,
         )?;
         records.add(Record::Served { at: -1.0, node: 0, counts: BTreeMap::new() });
         records.add(Record::Served { at, node: 0, counts });
         let [data, metadata] = [100, 20].map(|reads| Bill { writes: 0, reads });
         let requests = Requests { data, metadata, ..Requests::default() };
         records.add(Record::Spent { process: "analysts-0".to_owned(), at, requests });
+        let requests =
+            Requests { for_readers: Bill { writes: 0, reads: 7 }, ..Requests::default() };
+        records.add(Record::Spent { process: "relays-0".to_owned(), at, requests });
 
         let mut figures = Figures::default();
         figures.add_costs(&Workload::load("base", &[])?, &records);

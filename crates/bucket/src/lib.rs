@@ -6,6 +6,7 @@
 
 mod address;
 mod budget;
+mod cause;
 mod clock;
 #[cfg(feature = "cloud")]
 mod cloud;
@@ -32,6 +33,7 @@ use bytes::Bytes;
 use ledgerline_format::Time;
 
 pub use address::address;
+pub use cause::Cause;
 pub use env::Env;
 pub use folder::Folder;
 pub use folder::mounts::first_mount_of;

@@ -1,5 +1,5 @@
 //! Lets many callers share one piece of work. It runs on a task of its own, so none can end it by
-//! hanging up.
+//! hanging up. Its [`Cause`] is that of the caller who began it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
+use ledgerline_bucket::Cause;
 use ledgerline_format::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -75,6 +76,7 @@ impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> Sharing<
     ) -> Shared<oneshot::Receiver<Result<T>>> {
         let (lanes, turns, last) = (self.lanes.clone(), lane.turns.clone(), lane.began);
         let (tell, result) = oneshot::channel();
+        let work = Cause::current().scope(work);
         lane.tasks += 1;
         tokio::spawn(async move {
             let _turn = turns.acquire().await;

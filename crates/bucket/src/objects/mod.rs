@@ -27,7 +27,7 @@ use crate::budget::Budget;
 use crate::clock::Clock;
 use crate::places::Priority;
 use crate::race::{Plan, race};
-use crate::{Bucket, Env, Failure, ListStep, Listed, Object, ReadLimiter};
+use crate::{Bucket, Cause, Env, Failure, ListStep, Listed, Object, ReadLimiter};
 
 /// A store that has refused a request for this long means it. A shorter refusal may come from one
 /// node whose clock is wrong, from a token that is being renewed, or from a throttled key service.
@@ -343,8 +343,8 @@ impl Objects {
         T: Send + 'static,
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        let sent = Instant::now();
-        let answer = race(&self.env, plan, attempt).await;
+        let (sent, cause) = (Instant::now(), Cause::current());
+        let answer = race(&self.env, plan, move || cause.scope(attempt())).await;
         let answer = answer.inspect_err(|failure| self.note_failure(key, failure.to_string()))?;
         *self.last_answer.lock() = Some(Instant::now());
         self.hear_reply(sent);

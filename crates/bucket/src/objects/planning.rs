@@ -7,10 +7,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::{Hedging, LASTING_REFUSAL, Objects};
-use crate::Latency;
 use crate::latency::Gauge;
 use crate::places::{Places, Priority};
 use crate::race::Plan;
+use crate::{Cause, Latency};
 
 /// Without hedging, a request is still sent again after this long, in case its server froze.
 const STUCK: Duration = Duration::from_millis(800);
@@ -50,7 +50,9 @@ impl Objects {
         let transfer = if bytes <= MEDIUM_BYTES { per_mib.mul_f64(mibs) } else { at_worst };
         let (transfer, stuck) = (transfer.min(at_worst), STUCK.max(usual * 8) + at_worst);
         let is_quick = bytes <= SMALL_BYTES || bytes <= MEDIUM_BYTES && per_mib <= QUICK_MIB;
-        let is_thrifty = self.thrifty_until.lock().is_some_and(|until| Instant::now() < until);
+        let is_for_readers = Cause::current() == Cause::Readers;
+        let is_thrifty =
+            is_for_readers || self.thrifty_until.lock().is_some_and(|until| Instant::now() < until);
         let (copies, delay) = match hedging {
             _ if !self.bucket.is_remote() => (1, self.policy.patience + at_worst),
             _ if !self.policy.hedge => (1, stuck),
@@ -64,7 +66,7 @@ impl Objects {
             Hedging::Copies(copies) => (copies.max(1), usual * 2 + transfer),
         };
         let priority = match hedging {
-            _ if self.is_low_priority => Priority::Low,
+            _ if self.is_low_priority || is_for_readers => Priority::Low,
             Hedging::Idle => Priority::Low,
             Hedging::Normal => Priority::Normal,
             Hedging::Prompt | Hedging::Copies(_) => Priority::High,

@@ -14,6 +14,7 @@ mod together;
 mod verdicts;
 mod view;
 
+use ledgerline_bucket::Cause;
 use ledgerline_format::{Error, Result};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -46,7 +47,9 @@ pub(crate) fn stopping() -> Error {
 pub(crate) async fn on_own_task<T: Send + 'static>(
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Result<T> {
-    AbortOnDropHandle::new(tokio::spawn(work)).await.map_err(|_| stopping())?
+    AbortOnDropHandle::new(tokio::spawn(Cause::current().scope(work)))
+        .await
+        .map_err(|_| stopping())?
 }
 
 /// A short cut that fails leaves the long way. But if it failed because the bucket or the process

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_bucket::Cause;
 use ledgerline_format::{LogId, Result};
 use ledgerline_log::{Head, Log};
 use tokio::sync::Semaphore;
@@ -24,6 +25,10 @@ pub(super) enum Caller {
 }
 
 impl Caller {
+    pub fn cause(self) -> Cause {
+        if self == Self::Writer { Cause::Own } else { Cause::Readers }
+    }
+
     /// The least time between the beginnings of two looks at one log.
     fn gap(self) -> Duration {
         Duration::from_millis(if self == Self::Writer { 5 } else { 30 })
@@ -52,6 +57,10 @@ impl Looks {
 
     /// A confirmed head, from a look at the bucket that began after this call.
     pub async fn fresh(&self, log: &Arc<Log>, caller: Caller) -> Result<Arc<Head>> {
+        caller.cause().scope(self.look(log, caller)).await
+    }
+
+    async fn look(&self, log: &Arc<Log>, caller: Caller) -> Result<Arc<Head>> {
         if let Some((head, true)) = self.open_for(log, caller).await? {
             return Ok(head);
         }
@@ -69,7 +78,7 @@ impl Looks {
     pub async fn any(&self, log: &Arc<Log>) -> Result<Arc<Head>> {
         match log.cached() {
             Some(head) => Ok(head),
-            None => Ok(self.open(log).await?.0),
+            None => Ok(Cause::Own.scope(self.open(log)).await?.0),
         }
     }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_bucket::Hedging;
+use futures::future::try_join;
+use ledgerline_bucket::{Cause, Hedging};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Error, FileName, LogId, Result, TableId};
 use ledgerline_log::{Description, Head, Log, Logs, Report};
@@ -37,7 +38,7 @@ pub(crate) struct Reads {
     looks: Looks,
     cache: Cache,
     nonces: Nonces,
-    echoes: Sharing<(), [u8; 32]>,
+    echoes: Sharing<Cause, [u8; 32]>,
     places: Semaphore,
 }
 
@@ -88,7 +89,8 @@ impl Reads {
         let echo = async {
             if read.challenge.is_none_or(is_met) { Ok(None) } else { self.echo().await.map(Some) }
         };
-        let (found, echo) = futures::try_join!(Box::pin(self.find(read.query)), echo)?;
+        let cause = if is_limited { Cause::Readers } else { Cause::Own };
+        let (found, echo) = cause.scope(try_join(Box::pin(self.find(read.query)), echo)).await?;
         Ok(Reply::Findings(Findings { found, echo }))
     }
 
@@ -115,7 +117,7 @@ impl Reads {
             let name = std::array::from_fn(|_| objects.env().random() as u8);
             objects.put(&layout::pass(&name), Bytes::new(), Hedging::Prompt).await.map(|()| name)
         };
-        Ok(self.echoes.run((), Until::ItBegins(ECHO_GAP), write).await?.0)
+        Ok(self.echoes.run(Cause::current(), Until::ItBegins(ECHO_GAP), write).await?.0)
     }
 
     async fn guess(self: &Arc<Self>, name: &str) -> Result<Option<TableId>> {
@@ -174,8 +176,7 @@ impl Reads {
         name: FileName,
         range: Option<Range<u64>>,
     ) -> Result<Bytes> {
-        let (objects, ends) =
-            (self.logs.objects().low_priority(), range.map(|it| (it.start, it.end)));
+        let (objects, ends) = (self.logs.objects().clone(), range.map(|it| (it.start, it.end)));
         let read = async move {
             let key = layout::file(table.into(), Area::Checkpoints, name);
             // One byte too many shows that a file is too long, without fetching it all.

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_bucket::{Cause, Hedging};
 use ledgerline_format::layout::{PASSES, ROSTER};
 use ledgerline_format::{Error, Filter, Segment, TableId};
 use ledgerline_kit::{Process, World};
@@ -298,6 +298,30 @@ fn an_overloaded_relay_does_not_turn_away_a_process_that_follows_the_log() {
             let view = tokio::time::timeout(Duration::from_secs(2), read).await;
             assert_eq!(view.unwrap().unwrap().mark.version, saved);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn each_of_a_relays_requests_bears_its_cause() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, true).await;
+        let counts = Arc::new([Cause::Own, Cause::Readers].map(|_| AtomicU64::new(0)));
+        let (seen, folder) = (counts.clone(), table.to_string());
+        world.watch(move |_, key| {
+            seen[Cause::current() as usize].fetch_add(key.contains(&folder).into(), Relaxed);
+        });
+        let causes = async || {
+            sleep(Duration::from_secs(1)).await;
+            counts.each_ref().map(|count| count.swap(0, Relaxed) > 0)
+        };
+        for _ in 0..2 {
+            version(&world.newcomer()).await;
+            assert_eq!(causes().await, [false, true]);
+        }
+        let me = world.newcomer();
+        me.append(&[me.writer.table_id("t").await.unwrap()]).await.unwrap();
+        assert_eq!(causes().await, [true, false]);
         Ok(())
     });
 }
