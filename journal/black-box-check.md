@@ -55,7 +55,7 @@ the faked time. So the store starts 570 s behind and leaps. To a process that li
 **Short cuts that the load never took.** Readers came to go by gists and labels, but only when a handle is new, a log is busy, or a pin has over an hour left.
 The load's handles were nearly all warm, its renamed tables were idle, and its longest pin lasted exactly an hour. So `--newcomers` has one client swap, drop and reuse the names of
 busy tables and of a month's pin, while new and drowsy handles read them. With one writer the states form a line, and each read must equal one that was current while it ran. Four
-bugs were planted to see that the short cuts are reached, and [each was caught](../docs/guarantees.md#it-can-fail) in 45 s. The label of a released pin showed only twice, as it is stale only for a moment.
+bugs were planted to see that the short cuts are reached, and [each was caught](../internals/checks.md#it-can-fail) in 45 s. The label of a released pin showed only twice, as it is stale only for a moment.
 A reviewer planted four more, on a debug build and two cores. An unread tail after a gist and a missed key of text were caught in 40 s. A released pin took 150 s. A table's stale label
 passed both, and showed once in 180 s with 70% transactions. So a small run says little about labels, and nothing fails a run whose newcomers got no answers: look at its counts.
 

@@ -1,6 +1,6 @@
 # An engine's stream must miss no append
 
-[docs/engines.md](../docs/engines.md#incremental-and-streaming-reads) says what it does. The options that lost were ruled out by reading Iceberg's
+[docs/engines.md](../spec/catalog.md#incremental-and-streaming-reads) says what it does. The options that lost were ruled out by reading Iceberg's
 Java client and PyIceberg, and were not built.
 
 ## The problem

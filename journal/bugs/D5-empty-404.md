@@ -4,7 +4,7 @@
 
 **Cause.** Any 404 with no body was a missing key, as a HEAD's must be. Nearly any 2xx was a success.
 
-**Fix.** `cloud/proof.rs` says what the store's own answer to each operation looks like, and nothing else counts: see [the table](../../docs/buckets.md#only-the-buckets-own-word). No HEAD is sent any more.
+**Fix.** `cloud/proof.rs` says what the store's own answer to each operation looks like, and nothing else counts: see [the table](../../spec/buckets.md#only-the-buckets-own-word). No HEAD is sent any more.
 
 **Test.** `crates/bucket/tests/replies.rs`, against scripted S3, Google and Azure, and `test_silence.py`. The contract suite still passes on Ceph. The real Google and Azure were never run.
 

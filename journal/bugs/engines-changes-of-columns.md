@@ -9,7 +9,7 @@ The comparison of two schemas did not look into lists and maps. And it numbered 
 **Fix.** An earlier schema's id stands for that schema, if the request also requires the current one. It is then judged like any other, so no dropped column comes back.
 Lists and maps are looked into, and new fields are added last, in the order of their ids.
 
-DuckDB requires nothing when it names an earlier schema, so its request could drop a column that someone has added meanwhile. That stays [refused](../../docs/engines.md#what-is-refused).
+DuckDB requires nothing when it names an earlier schema, so its request could drop a column that someone has added meanwhile. That stays [refused](../../spec/catalog.md#what-is-refused).
 So does a swap of two names in one commit, which is no longer answered as if it had lost a race.
 
 **Test.** In `test_iceberg_write.py`: `test_a_change_of_columns_can_be_undone`, `test_an_earlier_schema_brings_back_no_dropped_column_and_replaces_no_table`,

@@ -5,7 +5,7 @@ And once every member that a file had of a struct in a list or a map was dropped
 
 **Cause.** PyIceberg binds a filter to each file's types. DuckDB has no member left by which to tell a null. The catalog judged a file by its own form alone, and only once.
 
-**Fix.** Engines are shown [a copy](../../docs/engines.md#copies) of such a file. Files are judged again after a widening or the drop of a member, and so is an earlier copy.
+**Fix.** Engines are shown [a copy](../../spec/catalog.md#copies) of such a file. Files are judged again after a widening or the drop of a member, and so is an earlier copy.
 A column of integers is left narrow if its bounds show no null and neither end of `int32`, as PyIceberg is wrong only at those.
 
 **Test.** `test_pyiceberg_filters_a_widened_column_by_its_new_type`, `test_a_widening_copies_only_the_integers_that_pyiceberg_would_misjudge` and `test_a_struct_whose_members_are_all_new_keeps_its_nulls`.

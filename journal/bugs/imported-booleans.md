@@ -4,7 +4,7 @@
 
 **Cause.** pyarrow writes booleans in runs, which Iceberg's reader for Spark cannot decode. The catalog judged a file by its types, and not by its encodings.
 
-**Fix.** Engines are shown [a copy](../../docs/engines.md#copies) of such a file.
+**Fix.** Engines are shown [a copy](../../spec/catalog.md#copies) of such a file.
 
 **Test.** Two more of the odd tables in `test_iceberg_forms.py`, which every engine reads: `flags` and `split`.
 

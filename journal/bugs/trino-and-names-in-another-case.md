@@ -5,7 +5,7 @@ A sibling of [DuckDB's](members-that-differ-in-case.md).
 
 **Cause.** Trino finds a file's column by its id, and then reads the first that has the same name in lower case.
 
-**Fix.** Engines are shown [a copy](../../docs/engines.md#copies) of a file that has two such names side by side. In the copy they are named apart, and keep their ids.
+**Fix.** Engines are shown [a copy](../../spec/catalog.md#copies) of a file that has two such names side by side. In the copy they are named apart, and keep their ids.
 
 **Test.** `test_no_file_that_engines_are_shown_has_two_names_in_different_cases`, and with Trino `test_names_that_differ_only_in_case_keep_their_values`.
 

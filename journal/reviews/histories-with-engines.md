@@ -36,7 +36,7 @@ Of `ee91366`, `806aae7`, `7ebe05c`, `7d1d4b4` and `8037f85`, by someone who wrot
 | PyIceberg's own faults, in its SQLite catalog and in ours | **Its filters of [widened columns](../bugs/files-from-before-a-change-of-columns.md) are fixed, at the price of copies. Its [deletes beside nulls](../bugs/pyiceberg-nulls-in-filters.md) lose rows, and are open** |
 
 **Left.** Once DuckDB has met the namespace `S`, it says that the tables of `s` do not exist. An engine that gives a dropped column's name to a new one, in a table with imported files, is told that the outcome is unknown, though it is saved;
-engines are then [refused that table](../../docs/engines.md#what-is-refused), as after a native change.
+engines are then [refused that table](../../spec/catalog.md#what-is-refused), as after a native change.
 
 Trino's tests pass, before and after these fixes.
 

@@ -7,4 +7,5 @@ Each record names the builds that it measured. [Performance](../../docs/performa
 - [performance.md](performance.md): the main job on one machine before 0.1.0, with the baseline, the peers and two plots.
 - [machines.md](machines.md): separate machines, ten times the load and half an hour of `corvid`, before 0.1.0.
 - [scale.md](scale.md): long histories, many files, many tables and giant commits, before 0.1.0.
+- [reads.md](reads.md): TPC-H beside DataFusion, and loads through the catalog, before 0.1.0.
 - [checks.md](checks.md): runs of the model, the simulation and the black-box check, and what they found.

@@ -3,12 +3,12 @@
 **This is a record of older builds, and some of its claims no longer hold.** [Performance](../../docs/performance.md) has today's figures.
 
 What a long history, many files, many tables and a giant commit cost. [performance.md](performance.md) has the main job, and the
-load at which it breaks. [operations.md](../../docs/operations.md#sizing-for-6-pb) sizes a lake of 6 PB from these figures.
+load at which it breaks. [operations.md](../../docs/sizing.md) sizes a lake of 6 PB from these figures.
 
 Each figure is from one run of the command above it, on the `s3` profile, with a store of 5 nodes on the same 32-core machine. **Quiet** means
 that the machine ran only trials, up to seven at once, which kept about a quarter of its cores busy. **Busy** means other work at a load average of 50 to 170, which only adds time. Times are in ms, a
 median comes with its worst in brackets, and **bold** is over its limit. Except under "Rows", **the data files do not exist**; all the metadata does.
-The counts of requests are from before [bookmarks and witnesses](../../docs/operations.md#sizing-for-6-pb), which add some.
+The counts of requests are from before [bookmarks and witnesses](../../docs/sizing.md), which add some.
 
 "Streams" are 400 writers in one process, making 300 appends a second through a relay. A "new process" is timed from its first
 request to its finished plan, and its peak memory includes about 60 MB of the program's code.

@@ -15,7 +15,7 @@
 //! doubled. Then read `send.rs`, for what the caller is told. The layers between them choose only
 //! where and when, and each states the one or two duties that it has to safety.
 //!
-//! `docs/glossary.md` has the words. R1, R2 and so on are the rules in `spec/format.md`.
+//! `spec/glossary.md` has the words. R1, R2 and so on are the rules in `spec/format.md`.
 
 #![warn(clippy::disallowed_methods)]
 

@@ -1,4 +1,4 @@
-//! A lake as an Iceberg REST catalog, so that engines need no plug-in. See `docs/engines.md`.
+//! A lake as an Iceberg REST catalog, so that engines need no plug-in. See `spec/catalog.md`.
 //!
 //! ```text
 //! routes ─ mirror/   a version of a table as Iceberg's metadata, cached in the bucket

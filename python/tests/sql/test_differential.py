@@ -63,7 +63,7 @@ def test_answers_through_the_catalog_are_duckdbs(way, count, seed, lake, folder)
 
 
 def test_every_excused_difference_is_in_the_documents():
-    page = " ".join((Path(__file__).parents[3] / "docs/sql.md").read_text().split())
+    page = " ".join((Path(__file__).parents[3] / "spec/sql.md").read_text().split())
     excuses = {rule.excuse for rules in grammar.RULES.values() for rule in rules if rule.theirs}
     assert excuses
     assert {words for words in excuses if words not in page} == set()

@@ -2,7 +2,7 @@
 //!
 //! DataFusion parses, plans and evaluates. Where its rules would give a wrong value, such as an
 //! integer that wraps or an interval that is compared field by field, [`settle`] rewrites the
-//! expression or refuses it. `docs/sql.md` states the rules that result.
+//! expression or refuses it. `spec/sql.md` states the rules that result.
 
 mod arithmetic;
 mod bytes;
