@@ -91,6 +91,7 @@ class Lake:
         grace: timedelta | float | None = None,
         isolation: Isolation = "write-serializable",
         properties: Mapping[str, str] | None = None,
+        exist_ok: bool = False,
     ) -> Table:
         """Creates a table, whose version 0 is empty.
 
@@ -103,6 +104,8 @@ class Lake:
             grace: How long a write may take, from its first file to its commit. 6 hours.
             isolation: The weakest isolation that a write to it may use.
             properties: Free-form settings. `compression` and `bounds-columns` steer writers.
+            exist_ok: Gives the table as it is if it exists. That must take every row of `schema`,
+                and have the key and partitions that are given, or `AlreadyExistsError` says why.
         """
         id = self._handle.create_table(
             name,
@@ -113,6 +116,7 @@ class Lake:
             _convert.optional_span("grace", grace),
             isolation,
             dict(properties or {}),
+            exist_ok,
         )
         return Table(self, id, name)
 

@@ -30,6 +30,8 @@ class Table(RowWrites[Commit]):
 
     Each write makes one version. With `writer` and `sequence` it is applied exactly once: a
     sequence no higher than the writer's last adds nothing. `epoch` comes from `claim_writer`.
+    With `merge_schema=True` it also adds the columns and nested fields that the table lacks, and
+    widens those whose type is wider in its rows.
     A write that Ctrl-C interrupts may or may not be saved.
     """
 
@@ -95,9 +97,9 @@ class Table(RowWrites[Commit]):
 
     # Writing. `append` and the other writes of rows are inherited.
 
-    def stage(self, rows: Rows) -> Staged:
+    def stage(self, rows: Rows, *, merge_schema: bool = False) -> Staged:
         """Uploads rows without adding them. `commit` them within the table's grace period."""
-        return Staged(*feed(self._handle.stage(), rows))
+        return Staged(*feed(self._handle.stage(merge_schema), rows))
 
     def restore(self, version: int | TableView) -> Commit:
         """Makes a new version with the rows and columns of an old one.

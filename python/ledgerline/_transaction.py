@@ -134,9 +134,9 @@ class TransactionTable(RowWrites[None]):
         """The columns of that version."""
         return self._view().schema
 
-    def stage(self, rows: Rows) -> Staged:
+    def stage(self, rows: Rows, *, merge_schema: bool = False) -> Staged:
         """Uploads rows without adding them."""
-        return self._table.stage(self._taken(rows))
+        return self._table.stage(self._taken(rows), merge_schema=merge_schema)
 
     def _write(self, call: _native.Feed, rows: Rows, **how: bool) -> None:
         super()._write(call, self._taken(rows), **how)

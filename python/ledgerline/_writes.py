@@ -21,10 +21,16 @@ class RowWrites(ABC, Generic[Outcome]):
     """Each write gives its `Commit`, or within a transaction nothing."""
 
     def append(
-        self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
+        self,
+        rows: Rows,
+        *,
+        merge_schema: bool = False,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
     ) -> Outcome:
         """Adds rows. This conflicts with no other change of rows, and does not check keys."""
-        return self._write(self._writer(writer, sequence, epoch).append(), rows)
+        return self._write(self._writer(writer, sequence, epoch).append(merge_schema), rows)
 
     def commit(
         self,
@@ -43,6 +49,7 @@ class RowWrites(ABC, Generic[Outcome]):
         rows: Rows,
         *,
         missing: Literal["keep", "null"] = "keep",
+        merge_schema: bool = False,
         since: int | None = None,
         writer: str | None = None,
         sequence: int | None = None,
@@ -55,7 +62,7 @@ class RowWrites(ABC, Generic[Outcome]):
         `since`, it is refused if any of its keys has changed after that version.
         """
         to = _since(self._writer(writer, sequence, epoch), since)
-        return self._write(to.upsert(str(missing)), rows, keeps=missing == "keep")
+        return self._write(to.upsert(str(missing), merge_schema), rows, keeps=missing == "keep")
 
     def delete(
         self,
@@ -86,6 +93,7 @@ class RowWrites(ABC, Generic[Outcome]):
         deleted: str | None = None,
         *,
         missing: Literal["keep", "null"] = "keep",
+        merge_schema: bool = False,
         since: int | None = None,
         writer: str | None = None,
         sequence: int | None = None,
@@ -99,7 +107,9 @@ class RowWrites(ABC, Generic[Outcome]):
         if not isinstance(deleted, str | None):
             raise InvalidInputError(f"deleted must be a column's name, not {deleted!r}")
         to = _since(self._writer(writer, sequence, epoch), since)
-        return self._write(to.apply(deleted, str(missing)), rows, keeps=missing == "keep")
+        return self._write(
+            to.apply(deleted, str(missing), merge_schema), rows, keeps=missing == "keep"
+        )
 
     def update(
         self,
@@ -123,6 +133,7 @@ class RowWrites(ABC, Generic[Outcome]):
         where: str | None = None,
         *,
         allow_empty: bool = False,
+        merge_schema: bool = False,
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
@@ -134,7 +145,7 @@ class RowWrites(ABC, Generic[Outcome]):
         """
         to = self._writer(writer, sequence, epoch)
         allow_empty = allow_empty or _convert.is_rereadable(rows)
-        call = to.overwrite(_convert.optional_condition(where), allow_empty)
+        call = to.overwrite(_convert.optional_condition(where), allow_empty, merge_schema)
         return self._write(call, rows, needs_all=True)
 
     def _write(self, call: _native.Feed, rows: Rows, **how: bool) -> Outcome:

@@ -65,6 +65,18 @@ impl Feed {
         Self { with_schemas: true, ..self }
     }
 
+    /// A write, whose rows may bring their columns with them.
+    pub fn merging<T, F>(merge_schema: bool, write: impl FnOnce(Rows) -> F) -> Self
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        Self {
+            with_schemas: merge_schema,
+            ..Self::new(|rows| write(rows.merge_schema(merge_schema)))
+        }
+    }
+
     fn take(&self) -> PyResult<Call> {
         lock(self.call.get()?).take().ok_or_else(|| invalid("this call has ended"))
     }

@@ -74,6 +74,7 @@ impl Lake {
         grace: Option<Duration>,
         isolation: &str,
         properties: BTreeMap<String, String>,
+        exist_ok: bool,
     ) -> PyResult<u64> {
         let defaults = TableOptions::default();
         let options = TableOptions {
@@ -85,7 +86,11 @@ impl Lake {
             properties,
         };
         let (py, schema) = (schema.py(), import_schema(schema)?);
-        Ok(run(py, self.lake.get()?.create_table(name, &schema, &options))?.id().0)
+        let table = match exist_ok {
+            true => run(py, self.lake.get()?.ensure_table(name, &schema, &options))?,
+            false => run(py, self.lake.get()?.create_table(name, &schema, &options))?,
+        };
+        Ok(table.id().0)
     }
 
     fn sql(&self, py: Python<'_>, text: &str, inputs: &Inputs) -> PyResult<Source> {

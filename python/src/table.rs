@@ -41,9 +41,9 @@ impl Table {
         Ok(values::token(token).map_or_else(|| table.clone(), |token| table.once(token)).into())
     }
 
-    fn stage(&self) -> PyResult<Feed> {
+    fn stage(&self, merge_schema: bool) -> PyResult<Feed> {
         let table = self.0.get()?.clone();
-        Ok(Feed::new(|rows| async move {
+        Ok(Feed::merging(merge_schema, |rows| async move {
             let staged = table.stage(rows).await?;
             Ok((staged.to_bytes().to_vec(), staged.rows()))
         }))

@@ -48,9 +48,9 @@ macro_rules! either {
 
 #[pymethods]
 impl Writer {
-    fn append(&self) -> PyResult<Feed> {
+    fn append(&self, merge_schema: bool) -> PyResult<Feed> {
         let to = self.0.get()?.clone();
-        Ok(Feed::new(|rows| either!(to.append(rows))))
+        Ok(Feed::merging(merge_schema, |rows| either!(to.append(rows))))
     }
 
     fn commit(&self, py: Python<'_>, staged: Vec<Vec<u8>>) -> PyResult<Option<Commit>> {
@@ -59,9 +59,9 @@ impl Writer {
         run(py, either!(to.commit(staged)))
     }
 
-    fn upsert(&self, missing: &str) -> PyResult<Feed> {
+    fn upsert(&self, missing: &str, merge_schema: bool) -> PyResult<Feed> {
         let (to, missing) = (self.0.get()?.clone(), missing.parse().map_err(raise)?);
-        Ok(Feed::new(|rows| either!(to.upsert(rows.missing(missing)))))
+        Ok(Feed::merging(merge_schema, |rows| either!(to.upsert(rows.missing(missing)))))
     }
 
     fn delete_keys(&self) -> PyResult<Feed> {
@@ -69,9 +69,11 @@ impl Writer {
         Ok(Feed::new(|keys| either!(to.delete_keys(keys))))
     }
 
-    fn apply(&self, deleted: Option<String>, missing: &str) -> PyResult<Feed> {
+    fn apply(&self, deleted: Option<String>, missing: &str, merge_schema: bool) -> PyResult<Feed> {
         let (to, missing) = (self.0.get()?.clone(), missing.parse().map_err(raise)?);
-        Ok(Feed::new(|rows| either!(to.apply(rows.missing(missing), deleted.as_deref()))))
+        Ok(Feed::merging(merge_schema, |rows| {
+            either!(to.apply(rows.missing(missing), deleted.as_deref()))
+        }))
     }
 
     fn since(&self, version: Version) -> PyResult<Self> {
@@ -98,9 +100,16 @@ impl Writer {
         run(py, either!(to.update(values, filter)))
     }
 
-    fn overwrite(&self, filter: Option<String>, allow_empty: bool) -> PyResult<Feed> {
+    fn overwrite(
+        &self,
+        filter: Option<String>,
+        allow_empty: bool,
+        merge_schema: bool,
+    ) -> PyResult<Feed> {
         let (to, filter) = (self.0.get()?.clone(), filter.map(sql));
-        Ok(Feed::new(|rows| either!(to.overwrite(rows.allow_empty(allow_empty), filter))))
+        Ok(Feed::merging(merge_schema, |rows| {
+            either!(to.overwrite(rows.allow_empty(allow_empty), filter))
+        }))
     }
 }
 

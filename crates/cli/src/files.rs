@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchIterator, RecordBatchReader};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::{ipc, json};
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -32,6 +32,27 @@ pub struct Dialect {
 /// A file's columns. Those of a text file are guessed from all its rows.
 pub fn schema(path: &Path, dialect: Dialect) -> Result<SchemaRef> {
     columns(path, dialect).map_err(|error| unreadable(path, &error))
+}
+
+/// `known`, and after its own the columns and nested fields that only this file has.
+pub fn with_new_columns(known: &Schema, path: &Path, dialect: Dialect) -> Result<SchemaRef> {
+    fn union(known: &Fields, more: &Fields) -> Fields {
+        let own = known
+            .iter()
+            .map(|it| more.find(it.name()).map_or(it.clone(), |(_, more)| grow(it, more)));
+        own.chain(more.iter().filter(|it| known.find(it.name()).is_none()).cloned()).collect()
+    }
+    fn grow(known: &FieldRef, more: &FieldRef) -> FieldRef {
+        let kind = match (known.data_type(), more.data_type()) {
+            (DataType::Struct(known), DataType::Struct(more)) => {
+                DataType::Struct(union(known, more))
+            }
+            (DataType::List(known), DataType::List(more)) => DataType::List(grow(known, more)),
+            _ => return known.clone(),
+        };
+        Arc::new(Field::clone(known).with_data_type(kind))
+    }
+    Ok(Schema::new(union(known.fields(), schema(path, dialect)?.fields())).into())
 }
 
 /// The rows of some files. Text is read as the types of `table`, so `007` stays a string.

@@ -176,7 +176,7 @@ pub(crate) fn any_alike<'a>(names: impl Iterator<Item = &'a String>) -> bool {
     names.map(|name| name.to_lowercase()).any(|name| !seen.insert(name))
 }
 
-fn children_mut(kind: &mut Type) -> Vec<&mut Field> {
+pub(crate) fn children_mut(kind: &mut Type) -> Vec<&mut Field> {
     match kind {
         Type::Struct(fields) => fields.iter_mut().collect(),
         Type::List(item) | Type::FixedList(item, _) => vec![item],
@@ -195,7 +195,7 @@ pub(crate) fn children(kind: &Type) -> Vec<Field> {
 }
 
 /// A writer that missed this revision would put a reused name's values under the name's old id.
-fn note_taken(next: &mut Definition, parent: ColumnId, id: ColumnId, name: &str) {
+pub(crate) fn note_taken(next: &mut Definition, parent: ColumnId, id: ColumnId, name: &str) {
     let mut others = next.former_names.iter().filter(|former| former.id != id);
     if others.any(|former| former.parent == parent && former.name == name) {
         next.reads_from_revision = next.revision;

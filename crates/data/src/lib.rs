@@ -24,6 +24,7 @@ mod keys;
 pub mod late_times;
 mod local;
 pub mod memory;
+mod merge;
 mod nesting;
 mod odd_floats;
 mod order;
@@ -34,6 +35,7 @@ mod properties;
 mod read;
 mod seal;
 mod shape;
+mod spool;
 mod stats;
 mod text;
 mod types;
@@ -54,6 +56,7 @@ pub use keys::{
     KeyCollector, KeyHasher, Keys, MOST_RANGES, Superseded, cover, key_hashes, key_text,
 };
 pub use local::read_local;
+pub use merge::{merge, misfit};
 pub use order::RowOrder;
 pub use partition::{apply as apply_transform, partition_text};
 pub use portable::{
@@ -63,6 +66,7 @@ pub use properties::check_property_name;
 pub use read::{Batches, FileBatches, Positions, Reader};
 pub use seal::{check_seal, seal};
 pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};
+pub use spool::Spool;
 pub use stats::batch_bounds;
 pub use text::{as_text, from_text, loosened};
 pub use types::{arrow_type, leaf_type, widens};

@@ -24,12 +24,13 @@ pub struct Rows {
     pub(crate) batches: Batches,
     may_be_empty: bool,
     pub(crate) missing: Missing,
+    pub(crate) merges_schema: bool,
 }
 
 impl Rows {
     /// Rows that arrive over time. An error in the stream ends the write, with nothing saved.
     pub fn stream(batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static) -> Self {
-        Self { batches: batches.boxed(), may_be_empty: false, missing: Missing::Keep }
+        batches.boxed().into()
     }
 
     /// Whether they may overwrite others if they are none. By default a stream may not, because
@@ -43,6 +44,13 @@ impl Rows {
         Self { missing, ..self }
     }
 
+    /// Whether their commit also adds the columns that the table lacks, and widens those that are
+    /// narrower there. The write then reads the table's definition, and takes all the rows, into
+    /// memory or a temporary file, before it uploads any.
+    pub fn merge_schema(self, merges_schema: bool) -> Self {
+        Self { merges_schema, ..self }
+    }
+
     /// The same rows, which end in an error if they are none and must not be.
     pub(crate) fn for_overwrite(self) -> Self {
         let Self { mut batches, may_be_empty: mut may_end, .. } = self;
@@ -52,6 +60,7 @@ impl Rows {
             let is_refused = next.is_none() && !std::mem::replace(&mut may_end, true);
             Poll::Ready(if is_refused { Some(Err(invalid(NO_ROWS))) } else { next })
         }))
+        .merge_schema(self.merges_schema)
     }
 
     /// Makes a write, and makes it again if it went by a definition that was out of date.
@@ -61,7 +70,8 @@ impl Rows {
     where
         F: Future<Output = Result<T>>,
     {
-        let write = move |rows: Self| write(rows.missing(self.missing));
+        let write =
+            move |rows: Self| write(rows.missing(self.missing).merge_schema(self.merges_schema));
         let kept = Arc::new(Mutex::new(Some(Vec::new())));
         let (keeping, mut bytes) = (kept.clone(), 0);
         let mut batches = self.batches.inspect_ok(move |batch| {
@@ -89,7 +99,7 @@ impl Rows {
 
 impl From<Batches> for Rows {
     fn from(batches: Batches) -> Self {
-        Self { batches, may_be_empty: false, missing: Missing::Keep }
+        Self { batches, may_be_empty: false, missing: Missing::Keep, merges_schema: false }
     }
 }
 

@@ -35,6 +35,8 @@ mod compact;
 mod destination;
 mod draft;
 mod edit;
+mod ensure;
+mod grown;
 mod history;
 mod import;
 mod index;

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::draft::omissions::{Missing, Omissions, loosened};
 use crate::draft::staged::StagedKeys;
-use crate::{Result, Rows, Table, TableId, invalid};
+use crate::grown::{Gathered, Grown};
+use crate::{Expression, Result, Rows, Table, TableId, invalid};
 
 const LOOKS_AT_ONCE: usize = 64;
 /// A write of up to this much sends its files with its commit. A longer one gains little by that.
@@ -37,9 +38,12 @@ pub struct Staged {
     /// Present if it is a change by key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) by_key: Option<StagedKeys>,
+    /// Present if its files have columns that its commit must add or widen.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) grown: Option<Grown>,
 }
 
-/// A change by key has a kind of its own, so that no older release takes it for an append.
+/// A change by key or of columns has a kind of its own, so that no older release takes it for a plain append.
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
 struct StagedChanges(Staged);
@@ -49,7 +53,8 @@ codec::kinds!(b'W' => Staged, b'w' => StagedChanges);
 impl Staged {
     /// Files that this table's handle has uploaded.
     pub(crate) fn of(table: &Table, files: Vec<DataFile>) -> Self {
-        Self { table: table.id, files, by: Some(table.lake.handle()), keys: None, by_key: None }
+        let by = Some(table.lake.handle());
+        Self { table: table.id, files, by, keys: None, by_key: None, grown: None }
     }
 
     /// How many rows it holds.
@@ -59,9 +64,9 @@ impl Staged {
 
     /// A form to send to the process that commits.
     pub fn to_bytes(&self) -> Bytes {
-        match self.by_key {
-            Some(_) => codec::encode(&StagedChanges(self.clone())),
-            None => codec::encode(self),
+        match self.by_key.is_some() || self.grown.is_some() {
+            true => codec::encode(&StagedChanges(self.clone())),
+            false => codec::encode(self),
         }
     }
 
@@ -114,6 +119,8 @@ pub(crate) struct Stager {
     /// Whether the shape is only the last one seen, so that rows may fit a newer one.
     may_be_stale: bool,
     may_enclose: bool,
+    /// Present if the shape is not saved yet.
+    pub grown: Option<Grown>,
 }
 
 impl Stager {
@@ -128,7 +135,37 @@ impl Stager {
         };
         let (shape, folder) = futures::try_join!(shape, table.lake.folder(table.id))?;
         shape.definition().check_writable()?;
-        Ok(Self { table: table.clone(), folder, shape, may_be_stale, may_enclose: true })
+        Ok(Self {
+            table: table.clone(),
+            folder,
+            shape,
+            may_be_stale,
+            may_enclose: true,
+            grown: None,
+        })
+    }
+
+    /// Has it keep to a definition that may not be saved yet.
+    pub fn growing(self, grown: Grown) -> Self {
+        let shape = grown.shape();
+        Self { shape, may_be_stale: false, grown: Some(grown).filter(Grown::is_new), ..self }
+    }
+
+    /// Takes up the columns of rows that [ask for it](Rows::merge_schema), but for `deleted`.
+    pub async fn merging(self, mut rows: Rows, deleted: Option<&str>) -> Result<(Self, Rows)> {
+        if !rows.merges_schema {
+            return Ok((self, rows));
+        }
+        let gathered = Box::pin(Gathered::of(&mut rows, deleted)).await?;
+        let start = match self.grown.clone() {
+            Some(grown) => grown,
+            // By an older one, it would write to a column that was dropped, and not add that again.
+            None if self.may_be_stale => Grown::of(Box::pin(self.table.definition()).await?),
+            None => Grown::of(self.shape.definition().clone()),
+        };
+        let stager = self.growing(start.with(&gathered.columns)?);
+        let rows = gathered.rows(stager.shape.clone()).missing(rows.missing);
+        Ok((stager, rows))
     }
 
     /// Has even the smallest files uploaded.
@@ -142,7 +179,8 @@ impl Stager {
         rows: Rows,
         inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
     ) -> Result<Staged> {
-        Ok(self.stage_by_key(rows.missing(Missing::Null), inspect).await?.0)
+        let (stager, rows) = self.merging(rows, None).await?;
+        Ok(stager.stage_by_key(rows.missing(Missing::Null), inspect).await?.0)
     }
 
     /// The same, and notes what the rows leave out if that is to be kept.
@@ -183,19 +221,27 @@ impl Stager {
         }
         files.extend(writer.finish().await?);
         let keys = keys.map(KeySet::from_iter);
-        let staged = Staged { table: self.table.id, files, keys, by: None, by_key: None };
+        let staged =
+            Staged { table: self.table.id, files, keys, by: None, by_key: None, grown: self.grown };
         Ok((staged, Arc::new(omissions)))
     }
 
-    /// Stages the rows of an overwrite, which must all lie in its range.
-    pub async fn stage_within(self, range: Option<&Predicate>, rows: Rows) -> Result<Staged> {
-        let check = |_: &_, batch: &RecordBatch| match range {
+    /// Stages the rows of an overwrite, which must all lie in its range. Gives that range too.
+    pub async fn stage_within(
+        self,
+        range: Option<Expression>,
+        rows: Rows,
+    ) -> Result<(Staged, Option<Predicate>)> {
+        let (stager, rows) = self.merging(rows, None).await?;
+        let now = stager.table.lake.logs().objects().now();
+        let range = range.map(|range| range.condition(&stager.shape, now)).transpose()?;
+        let check = |_: &_, batch: &RecordBatch| match &range {
             Some(range) if !range.holds_for(batch)? => Err(invalid(format!(
                 "some of the new rows lie outside what they overwrite, {range}"
             ))),
             _ => Ok(()),
         };
-        self.stage(rows, check).await
+        Ok((stager.stage(rows, check).await?, range))
     }
 
     /// The key's columns of a user's rows, in the table's types.

@@ -135,7 +135,7 @@ impl Table {
     pub async fn commit(&self, staged: impl IntoIterator<Item = Staged>) -> Result<Commit> {
         let staged = Vec::from_iter(staged);
         self.check_staged(&staged).await?;
-        if staged.iter().all(|it| it.by_key.is_none()) {
+        if staged.iter().all(|it| it.by_key.is_none() && it.grown.is_none()) {
             return self.add(staged).await;
         }
         let change = async {
@@ -148,7 +148,7 @@ impl Table {
 
     async fn add(&self, staged: Vec<Staged>) -> Result<Commit> {
         let mut draft = Draft::alone(self);
-        draft.add(staged)?;
+        draft.add_staged(staged, None).await?;
         draft::commit_one(draft).await
     }
 

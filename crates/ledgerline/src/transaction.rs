@@ -339,14 +339,14 @@ impl TransactionTable {
     }
 
     async fn add(&self, staged: Vec<Staged>) -> Result<()> {
-        let kept = Some(Kept::Staged(staged.clone()));
+        let kept = staged.iter().all(|it| it.grown.is_none()).then(|| Kept::Staged(staged.clone()));
         self.member().await?.add(Made::Files(staged), &self.terms, kept).await
     }
 
     /// Goes by the last definition seen, if it can keep the rows in case that is out of date.
     async fn write_blind(&self, how: Blind, mut rows: Rows) -> Result<()> {
         self.member().await?.draft.check_token(self.terms.token.as_ref())?;
-        if self.member().await?.may_keep() {
+        if !rows.merges_schema && self.member().await?.may_keep() {
             let copied;
             (rows, copied) = Copied::of(rows).await?;
             if let Some(copied) = copied {
@@ -410,11 +410,13 @@ impl TransactionTable {
     pub async fn overwrite(&self, rows: impl Into<Rows>, filter: Option<Expression>) -> Result<()> {
         let rows = rows.into().for_overwrite();
         let write = async {
-            let range = self.draft_to_write().await?.view().await?.predicate(filter)?;
-            let staged = self.stager().await?.stage_within(range.as_ref(), rows).await?;
+            self.draft_to_write().await?.view().await?;
+            let stager = self.stager().await?;
+            let planned_by = stager.shape.definition().clone();
+            let staged = stager.stage_within(filter, rows).await?;
             let mut draft = self.draft_to_write().await?;
             draft
-                .overwrite_with(staged, range)
+                .overwrite_with(staged, planned_by)
                 .await
                 .map(|()| draft.set_token(self.terms.token.as_ref()))
         };

@@ -3,17 +3,11 @@
 //! A statement may read a table several times, and may be run again, but a stream gives its rows once.
 //! So they are all taken first. Those that do not fit in memory go to a file with no name.
 
-use std::fs::File;
-use std::io::{BufWriter, Seek};
-use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, make_array, new_null_array};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
-use arrow::ipc::reader::StreamReader;
-use arrow::ipc::writer::StreamWriter;
 use datafusion::catalog::TableProvider;
 use datafusion::catalog::streaming::StreamingTable;
 use datafusion::common::scalar::copy_array_data;
@@ -23,10 +17,10 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
 use futures::{TryStreamExt, stream};
 use ledgerline::{Batches, Result, Rows, TableOptions};
-use ledgerline_data::{Shape, conform, define, extension, loosened, slices};
+use ledgerline_data::{Shape, Spool, conform, define, extension, loosened, slices};
 use ledgerline_expr::language::with_one_nan;
 
-use crate::{failed, invalid, redo};
+use crate::{failed, invalid, to_datafusion};
 
 /// A copy of some rows, in the types that a table would give them. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -37,41 +31,30 @@ impl Frame {
     ///
     /// Columns are matched by name, and each has the type of the first batch that gives it one.
     pub async fn new(rows: impl Into<Rows>) -> Result<Self> {
-        Self::within(rows.into().into(), redo::room().bytes).await
+        Self::spooled(rows.into().into(), Spool::default()).await
     }
 
-    async fn within(mut batches: Batches, mut room: usize) -> Result<Self> {
-        let (mut columns, mut held, mut spilled) = (Columns::default(), Vec::new(), None);
+    async fn spooled(mut batches: Batches, mut spool: Spool) -> Result<Self> {
+        let mut columns = Columns::default();
         while let Some(batch) = batches.try_next().await? {
             columns.note(batch.schema_ref())?;
             for slice in slices(&batch).filter(|it| it.num_rows() > 0) {
-                let copy = columns.copy(&slice)?;
-                room = room.saturating_sub(copy.get_array_memory_size());
-                match &mut spilled {
-                    None if room > 0 => held.push(copy),
-                    None => spilled = Some(Spilled::begin(&copy).map_err(cannot_spill)?),
-                    Some(spilled) => spilled.push(&copy).map_err(cannot_spill)?,
-                }
+                spool.push(columns.copy(&slice)?)?;
             }
         }
         if columns.0.is_empty() {
             return Err(invalid("these rows have no columns: give an empty frame with a schema"));
         }
-        let schema = columns.schema();
-        let held = held.iter().map(|batch| completed(batch, &schema));
-        let held = held.collect::<Result<Vec<_>, _>>().map_err(invalid)?;
-        Ok(Self(match spilled {
-            None => Arc::new(MemTable::try_new(schema, vec![held]).map_err(failed)?),
-            Some(spilled) => {
-                let all = Arc::new(Large { schema: schema.clone(), held, spilled: spilled.into() });
-                Arc::new(StreamingTable::try_new(schema, vec![all]).map_err(failed)?)
-            }
+        let (schema, has_spilled) = (columns.schema(), spool.has_spilled());
+        let rows = Spooled { schema: schema.clone(), spool };
+        Ok(Self(if has_spilled {
+            Arc::new(StreamingTable::try_new(schema, vec![Arc::new(rows)]).map_err(failed)?)
+        } else {
+            // This kind of table tells the planner its size.
+            let held = rows.batches().collect::<Result<_>>()?;
+            Arc::new(MemTable::try_new(schema, vec![held]).map_err(failed)?)
         }))
     }
-}
-
-fn cannot_spill(error: ArrowError) -> ledgerline::Error {
-    invalid(format!("these rows fit neither in memory nor in TMPDIR: {error}"))
 }
 
 /// Each has the shape of a table of that column alone, unless no table can hold its type.
@@ -133,55 +116,27 @@ fn completed(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, Arr
     RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &rows)
 }
 
-/// Each batch stands alone in the file, so any number of scans may read it at once.
 #[derive(Debug)]
-struct Spilled {
-    file: File,
-    batches: Vec<Range<u64>>,
-}
-
-impl Spilled {
-    fn begin(first: &RecordBatch) -> Result<Self, ArrowError> {
-        let mut spilled = Self { file: tempfile::tempfile()?, batches: Vec::new() };
-        spilled.push(first).map(|()| spilled)
-    }
-
-    fn push(&mut self, batch: &RecordBatch) -> Result<(), ArrowError> {
-        let start = self.file.stream_position()?;
-        let mut writer = StreamWriter::try_new(BufWriter::new(&self.file), batch.schema_ref())?;
-        writer.write(batch)?;
-        writer.into_inner()?.into_inner().map_err(|error| error.into_error())?;
-        self.batches.push(start..self.file.stream_position()?);
-        Ok(())
-    }
-
-    fn read(&self, at: usize) -> Result<RecordBatch, ArrowError> {
-        let Range { start, end } = self.batches[at];
-        let mut bytes = vec![0; (end - start) as usize];
-        self.file.read_exact_at(&mut bytes, start)?;
-        let batch = StreamReader::try_new(&bytes[..], None)?.next();
-        batch.unwrap_or_else(|| Err(ArrowError::IpcError("a spilled batch is missing".into())))
-    }
-}
-
-#[derive(Debug)]
-struct Large {
+struct Spooled {
     schema: SchemaRef,
-    held: Vec<RecordBatch>,
-    spilled: Arc<Spilled>,
+    spool: Spool,
 }
 
-impl PartitionStream for Large {
+impl Spooled {
+    fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
+        let schema = self.schema.clone();
+        self.spool.batches().map(move |batch| completed(&batch?, &schema).map_err(invalid))
+    }
+}
+
+impl PartitionStream for Spooled {
     fn schema(&self) -> &SchemaRef {
         &self.schema
     }
 
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let (spilled, schema) = (self.spilled.clone(), self.schema.clone());
-        let rest =
-            (0..spilled.batches.len()).map(move |at| Ok(completed(&spilled.read(at)?, &schema)?));
-        let all = stream::iter(self.held.clone().into_iter().map(Ok).chain(rest));
-        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), all))
+        let batches = stream::iter(self.batches()).map_err(to_datafusion);
+        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
     }
 }
 
@@ -202,9 +157,9 @@ mod tests {
             ("id", Arc::new(arrow::array::Int64Array::from(vec![1, 2, 1, 2, 3])) as ArrayRef),
             ("note", Arc::new(arrow::array::StringArray::from(notes))),
         ]);
-        for room in [0, 200, usize::MAX] {
+        for room in [0, 20, u64::MAX] {
             let rows = Rows::from(vec![early.clone(), early.clone(), late.clone()]);
-            let Frame(table) = Frame::within(rows.into(), room).await.unwrap();
+            let Frame(table) = Frame::spooled(rows.into(), Spool::within(room)).await.unwrap();
             for _ in 0..2 {
                 let read = SessionContext::new().read_table(table.clone()).unwrap().collect().await;
                 let read = concat_batches(&table.schema(), &read.unwrap()).unwrap();

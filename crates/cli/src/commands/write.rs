@@ -23,6 +23,9 @@ pub struct Create {
     /// Take only its columns.
     #[arg(long)]
     empty: bool,
+    /// If a table that fits has the name, leave it as it is and add no rows.
+    #[arg(long)]
+    exist_ok: bool,
     /// A column, year(c), month(c), day(c), hour(c) or bucket(n, c). May be repeated.
     #[arg(long, value_name = "BY")]
     partition_by: Vec<String>,
@@ -52,14 +55,29 @@ impl Create {
             ..defaults
         };
         let (name, schema) = (self.table, files::schema(&self.from, self.dialect)?);
-        if self.empty {
-            context.lake()?.create_table(&name, &schema, &options).await?;
-            return context
-                .print_saved(json!({ "version": 0 }), format!("created {name}: version 0"));
+        let lake = context.lake()?;
+        let created = if self.empty {
+            lake.create_table(&name, &schema, &options).await.map(|_| None)
+        } else {
+            let rows = files::rows(vec![self.from], self.dialect, schema.clone());
+            lake.create_table_as(&name, &schema, &options, rows).await.map(Some)
+        };
+        match created {
+            Ok(None) => {
+                context.print_saved(json!({ "version": 0 }), format!("created {name}: version 0"))
+            }
+            Ok(Some(it)) => {
+                context.print_commit(format!("created {name} with {} rows", it.rows_added), it)
+            }
+            Err(Error::AlreadyExists(_)) if self.exist_ok => {
+                let version = lake.ensure_table(&name, &schema, &options).await?.version().await?;
+                context.print(
+                    json!({ "version": version, "existed": true }),
+                    format!("{name} exists: version {version}"),
+                )
+            }
+            Err(error) => Err(error.into()),
         }
-        let rows = files::rows(vec![self.from], self.dialect, schema.clone());
-        let commit = context.lake()?.create_table_as(&name, &schema, &options, rows).await?;
-        context.print_commit(format!("created {name} with {} rows", commit.rows_added), commit)
     }
 }
 
@@ -71,6 +89,9 @@ pub struct Append {
     files: Vec<PathBuf>,
     #[command(flatten)]
     dialect: files::Dialect,
+    /// Also add the columns that the table lacks, and widen those that a Parquet or Arrow file has wider.
+    #[arg(long)]
+    merge_schema: bool,
     #[command(flatten)]
     once: Once,
 }
@@ -100,8 +121,12 @@ impl Append {
         if let Some(token) = self.once.token() {
             table = table.once(token);
         }
-        let commit =
-            table.append(files::rows(self.files, self.dialect, table.schema().await?)).await?;
+        let mut schema = table.schema().await?;
+        for path in self.files.iter().filter(|_| self.merge_schema) {
+            schema = files::with_new_columns(&schema, path, self.dialect)?;
+        }
+        let rows = files::rows(self.files, self.dialect, schema).merge_schema(self.merge_schema);
+        let commit = table.append(rows).await?;
         context.print_commit(format!("added {} rows to {}", commit.rows_added, self.table), commit)
     }
 }

@@ -47,6 +47,7 @@ pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, C
         let alone = drafts[written].alone.take();
         match alone.filter(|_| writes == 1 && drafts[written].offsets.is_none()) {
             Some(it) => alone::commit(drafts.remove(written), it, drafts).await,
+            None if drafts.iter().any(Draft::grows) => Box::pin(super::grow::commit(drafts)).await,
             None => commit_as_they_are(drafts).await,
         }
     })
@@ -240,7 +241,7 @@ impl Draft {
             replaces: (!self.replaces.is_empty()).then(|| Filter::Or(self.replaces.clone())),
             token: self.token.clone(),
             offsets: self.offsets.clone().map(Arc::new),
-            definition: self.upgrade.clone(),
+            definition: self.upgrade.clone().or_else(|| self.new_definition()),
             ..Change::default()
         }))
     }

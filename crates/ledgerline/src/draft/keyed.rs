@@ -17,6 +17,7 @@ use ledgerline_format::{DataFile, IdSet, LeftOut};
 use super::omissions::{Missing, Omissions};
 use super::partial::Given;
 use super::{CHUNK_BYTES, Draft};
+use crate::grown::Grown;
 use crate::stage::Stager;
 use crate::{Operation, Plan, Result, Rows, Staged, Version, invalid};
 
@@ -53,6 +54,8 @@ impl Written {
 pub(crate) struct KeyedWrite {
     pub(super) operation: Operation,
     pub(super) chunks: Vec<Written>,
+    /// Present if it went by columns that are not saved yet, until a draft has taken it in.
+    pub(super) grown: Option<Grown>,
 }
 
 impl KeyedWrite {
@@ -63,7 +66,13 @@ impl KeyedWrite {
 
 impl Keyed<'_> {
     /// Uploads the rows. It needs no draft, so whatever makes them may use the draft meanwhile.
-    pub(crate) async fn stage(self, stager: Stager, mut rows: Rows) -> Result<KeyedWrite> {
+    pub(crate) async fn stage(self, stager: Stager, rows: Rows) -> Result<KeyedWrite> {
+        let (stager, mut rows) = match self {
+            Self::Upsert => stager.merging(rows, None).await?,
+            Self::Delete => (stager, rows),
+            Self::Apply { deleted } => stager.merging(rows, deleted).await?,
+        };
+        let grown = stager.grown.clone();
         let (operation, chunks) = match self {
             Self::Upsert => (Operation::Upsert, vec![upserts(stager, rows).await?]),
             Self::Delete => (Operation::Delete, vec![deletes(stager, rows).await?]),
@@ -78,7 +87,7 @@ impl Keyed<'_> {
                 }
             }
         };
-        Ok(KeyedWrite { operation, chunks })
+        Ok(KeyedWrite { operation, chunks, grown })
     }
 }
 
@@ -96,16 +105,17 @@ impl Draft {
     /// Takes in a change by key whose rows are uploaded: all of it, or after an error none.
     pub(crate) async fn add_by_key(
         &mut self,
-        change: KeyedWrite,
+        mut change: KeyedWrite,
         since: Option<Version>,
     ) -> Result<()> {
         if let Some(version) = since {
             self.check_exists(version).await?;
         }
-        if change.chunks.len() == 1 {
+        if change.chunks.len() == 1 && self.grown.is_none() && change.grown.is_none() {
             self.replace(change).await?;
         } else {
             let mut draft = self.clone();
+            Box::pin(draft.adopt_by_key(&mut change)).await?;
             draft.replace(change).await?;
             *self = draft;
         }

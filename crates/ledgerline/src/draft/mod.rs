@@ -5,6 +5,7 @@
 
 mod commit;
 mod fill;
+mod grow;
 mod keyed;
 mod offsets;
 pub mod omissions;
@@ -29,6 +30,7 @@ pub(crate) use keyed::KeyedWrite;
 use partial::{Given, Keeping};
 use redo::Trail;
 
+use crate::grown::Grown;
 use crate::stage::{MOST_ENCLOSED_BYTES, MOST_LISTED_KEYS, Stager};
 use crate::view::{Overlay, Reads};
 use crate::{
@@ -76,6 +78,10 @@ pub struct Draft {
     offsets: Option<Offsets>,
     /// The definition by which its commit takes up a feature.
     upgrade: Option<Arc<Definition>>,
+    /// Present once a write has needed more or wider columns.
+    grown: Option<Grown>,
+    /// The oldest revision that its values were given by. A file that is written again forgets that.
+    oldest_revision: u32,
     overlay: Arc<Overlay>,
     /// The rows of the removed files that were live, and those that were dead.
     removed_live: IdSet,
@@ -127,6 +133,8 @@ impl Draft {
             token: None,
             offsets: None,
             upgrade: None,
+            grown: None,
+            oldest_revision: u32::MAX,
             overlay: Arc::default(),
             removed_live: IdSet::new(),
             removed_dead: IdSet::new(),
@@ -184,10 +192,15 @@ impl Draft {
 
     /// The table as this draft has left it so far. From now on the draft depends on that version.
     pub async fn view(&mut self) -> Result<TableView> {
-        let mut view = self.peek().await?;
+        let ground = self.ground().await?;
+        if self.is_outrun_by(&ground.definition) {
+            Box::pin(self.grow_from(ground.definition.clone())).await?;
+        }
+        self.grown.take_if(|it| it.definition.revision <= ground.definition.revision);
+        let mut view = self.laid_over(ground.clone())?;
         let leaves_out = self.left_out().is_some_and(|it| !it.among(view.definition()).is_empty());
         if leaves_out {
-            Box::pin(self.refill(view.log_view().clone())).await?;
+            Box::pin(self.refill(ground.clone())).await?;
             view.overlay = self.overlay.clone();
         }
         let mut removals = Vec::new();
@@ -199,19 +212,28 @@ impl Draft {
             self.kill_keys(keys, removals);
         }
         self.given.clear();
-        self.base = Some(view.log_view().clone());
+        self.base = Some(ground);
         view.overlay = self.overlay.clone();
         Ok(view)
     }
 
     /// A view that binds the draft to nothing, and so is good only for reading its own files.
     async fn peek(&self) -> Result<TableView> {
+        self.laid_over(self.ground().await?)
+    }
+
+    /// The version that it has read, or would read now.
+    async fn ground(&self) -> Result<View> {
         let Table { lake, id, .. } = &self.table;
-        let base = match (self.base.as_ref().or(self.start.as_ref()), &self.cut) {
+        Ok(match (self.base.as_ref().or(self.start.as_ref()), &self.cut) {
             (Some(base), _) => base.clone(),
             (None, Some(cut)) => cut.get(lake).await?.view(*id, Target::Latest).await?,
             (None, None) => lake.logs().view(*id, Target::Latest).await?,
-        };
+        })
+    }
+
+    fn laid_over(&self, ground: View) -> Result<TableView> {
+        let base = self.with_own_columns(ground);
         let files = self.overlay.added.iter().map(|live| &live.file);
         self.check_fit(&base, files, self.unread.iter().map(|(_, revision)| *revision))?;
         let is_strict = self.isolation.max(base.definition.isolation) == Isolation::Serializable;
@@ -245,6 +267,7 @@ impl Draft {
     pub(crate) async fn stager(&self) -> Result<Stager> {
         let seen = self.base.as_ref().map(|base| base.definition.clone());
         let stager = Stager::new(&self.table, seen.map(ledgerline_data::Shape::new)).await?;
+        let stager = self.grown.iter().cloned().fold(stager, Stager::growing);
         // What it encloses stays in memory until it commits.
         let added = &self.overlay.added;
         let enclosed =
@@ -264,8 +287,8 @@ impl Draft {
         Ok(())
     }
 
-    /// Appends staged rows.
-    pub fn add(&mut self, staged: Vec<Staged>) -> Result<()> {
+    /// Appends staged rows, whose columns it must have [adopted](Self::adopt).
+    fn add(&mut self, staged: Vec<Staged>) -> Result<()> {
         self.check_ours(&staged)?;
         for Staged { keys, .. } in &staged {
             self.appended = self.appended.take().zip(keys.as_ref()).and_then(|(mut all, more)| {
@@ -291,6 +314,7 @@ impl Draft {
     fn add_files(&mut self, files: impl Iterator<Item = DataFile>) {
         let overlay = Arc::make_mut(&mut self.overlay);
         for file in files {
+            self.oldest_revision = self.oldest_revision.min(file.revision);
             let first_row = overlay.next_row();
             overlay.added.push(LiveFile { id: first_row, first_row, file });
         }

@@ -34,9 +34,13 @@ impl Draft {
         if self.offsets.is_none() || writer.definition(id).await?.has_feature(OFFSETS) {
             return Ok(());
         }
-        let latest = writer.latest_definition(id).await?;
+        let latest = match self.grown.as_ref().filter(|it| it.is_new()) {
+            Some(grown) => grown.saved.clone(),
+            None => writer.latest_definition(id).await?,
+        };
         if !latest.has_feature(OFFSETS) {
             let list = |next: &mut Definition| {
+                self.new_definition().iter().for_each(|grown| next.clone_from(grown));
                 next.writer_features.push(OFFSETS.to_owned());
                 Ok(())
             };
@@ -48,7 +52,7 @@ impl Draft {
     /// Whether another definition came before the one with which it takes up the feature.
     pub(super) async fn lost_upgrade(&self, error: &Error) -> Result<bool> {
         let (Some(upgrade), Error::Conflict { table, reason: Reason::Definition, .. }) =
-            (&self.upgrade, error)
+            (self.upgrade.as_ref().filter(|_| !self.grows()), error)
         else {
             return Ok(false);
         };

@@ -15,7 +15,7 @@ use crate::{Definition, Error, Result, invalid};
 /// A column of text beside the table's, for a batch whose rows leave out different fields. It lists
 /// those that each row leaves out though the batch has them. Two zero bytes part the fields, and
 /// one the names in a field's path.
-const NOTES_COLUMN: &str = "_ledgerline_left_out";
+pub const NOTES_COLUMN: &str = "_ledgerline_left_out";
 
 /// What becomes of a column, or a field of a struct, that an upsert leaves out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -109,6 +109,13 @@ impl Omissions {
     /// What any row leaves out. None if there is no row.
     pub fn left_out(&self) -> Option<LeftOut> {
         self.kinds.iter().map(|(_, left_out)| left_out.clone()).reduce(LeftOut::union)
+    }
+
+    /// The same rows, as if they had been given to a definition that has all their names.
+    pub fn by_names_of(&self, other: &Arc<Definition>) -> Self {
+        let kind = |fields| (other.clone(), LeftOut { fields, from: other.next_column });
+        let kinds = self.kept_in(other).into_iter().map(kind).collect();
+        Self { kinds, places: BTreeMap::new(), kind_of: self.kind_of.clone(), ..*self }
     }
 
     /// For each kind, the outermost fields that it leaves out of this definition, or a later one.

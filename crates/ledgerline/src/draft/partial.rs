@@ -83,7 +83,11 @@ impl Draft {
 
     /// The same write, with the values that it leaves out of the rows that the draft has so far.
     pub(super) async fn fill(&self, mut write: KeyedWrite) -> Result<KeyedWrite> {
-        let mut view = self.peek().await?;
+        let ground = self.ground().await?;
+        if self.is_outrun_by(&ground.definition) {
+            return Err(self.redefined().await?);
+        }
+        let mut view = self.laid_over(ground)?;
         view.reads = None;
         for chunk in &mut write.chunks {
             self.check_fit(view.log_view(), &chunk.files, [chunk.revision])?;
@@ -142,8 +146,11 @@ impl Draft {
     }
 
     fn has_stale_values(&self, error: &Error) -> bool {
-        let Error::Conflict { table, reason, .. } = error else { return false };
-        self.may_fill_again() && table == self.table.name() && !reason.is_final()
+        let Error::Conflict { table, reason, version, .. } = error else { return false };
+        // A definition that it has gone by already would refuse the next copy too.
+        let is_final =
+            reason.is_final() || *reason == Reason::Definition && Some(*version) <= self.filled_at;
+        self.may_fill_again() && table == self.table.name() && !is_final
     }
 }
 

@@ -25,8 +25,8 @@ use super::Draft;
 use super::redo::Trail;
 use crate::view::{Overlay, filter_of};
 use crate::{
-    Alone, Edit, Editing, Expression, LiveFile, Named, Operation, Plan, Result, Rows, Staged,
-    TableView, invalid,
+    Alone, Definition, Edit, Editing, Expression, LiveFile, Named, Operation, Plan, Result, Rows,
+    Staged, TableView, invalid,
 };
 
 /// A commit describes the rows that it takes away by at most this many bounds.
@@ -184,17 +184,33 @@ impl Draft {
     }
 
     pub async fn overwrite(&mut self, rows: Rows, filter: Option<Expression>) -> Result<()> {
-        let predicate = self.view().await?.predicate(filter)?;
-        let staged = self.stager().await?.stage_within(predicate.as_ref(), rows).await?;
-        self.overwrite_with(staged, predicate).await
+        self.view().await?;
+        let stager = self.stager().await?;
+        let planned_by = stager.shape.definition().clone();
+        self.overwrite_with(stager.stage_within(filter, rows).await?, planned_by).await
+    }
+
+    /// Takes in what [`Stager::stage_within`](crate::stage::Stager::stage_within) gave. `planned_by`
+    /// is the definition that the stager began with.
+    pub async fn overwrite_with(
+        &mut self,
+        (mut staged, range): (Staged, Option<Predicate>),
+        planned_by: Arc<Definition>,
+    ) -> Result<()> {
+        if self.grown.is_none() && staged.grown.is_none() {
+            return self.replace_range(staged, range).await;
+        }
+        let planned_by = staged.grown.as_ref().map_or(planned_by, |it| it.definition.clone());
+        let mut draft = self.clone();
+        Box::pin(draft.adopt(std::slice::from_mut(&mut staged))).await?;
+        if range.is_some() && draft.view().await?.definition().fields != planned_by.fields {
+            return Err(self.redefined().await?);
+        }
+        draft.replace_range(staged, range).await.map(|()| *self = draft)
     }
 
     /// Files that are replaced as a whole leave the table, so that cleanup can take them.
-    pub async fn overwrite_with(
-        &mut self,
-        staged: Staged,
-        predicate: Option<Predicate>,
-    ) -> Result<()> {
+    async fn replace_range(&mut self, staged: Staged, predicate: Option<Predicate>) -> Result<()> {
         let view = self.view().await?;
         let plan = search(&view, predicate.as_ref()).await?;
         // It reads their keys only if it meets a change by key that wrote outside its range.

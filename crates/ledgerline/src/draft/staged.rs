@@ -50,28 +50,30 @@ impl Table {
         }
         let names = self.lake.writer().data_names(self.id).await?;
         let by_key = Some(StagedKeys { chunks, name: all.is_empty().then(names) });
-        Ok(Staged { by_key, ..Staged::of(self, all) })
+        Ok(Staged { by_key, grown: write.grown, ..Staged::of(self, all) })
     }
 }
 
 impl Draft {
     /// Takes in staged writes in their order: all of them, or after an error none.
-    pub async fn add_staged(&mut self, staged: Vec<Staged>, since: Option<Version>) -> Result<()> {
-        if staged.iter().all(|it| it.by_key.is_none()) {
+    pub async fn add_staged(
+        &mut self,
+        mut staged: Vec<Staged>,
+        since: Option<Version>,
+    ) -> Result<()> {
+        let is_plain = |it: &Staged| it.by_key.is_none() && it.grown.is_none();
+        if self.grown.is_none() && staged.iter().all(is_plain) {
             return self.add(staged);
         }
         self.check_ours(&staged)?;
         let mut draft = self.clone();
+        Box::pin(draft.adopt(&mut staged)).await?;
         for mut one in staged {
             let Some(StagedKeys { chunks, name }) = one.by_key.take() else {
                 draft.add(vec![one])?;
                 continue;
             };
-            for name in names_of(one.files.clone()).into_iter().chain(name) {
-                if !draft.staged.insert(name) {
-                    return Err(invalid("the same staged rows are given twice"));
-                }
-            }
+            draft.note_staged(&one.files, name)?;
             let mut files = one.files.into_iter();
             let written = |chunk: Chunk| Written {
                 keys: Arc::new(
@@ -82,11 +84,18 @@ impl Draft {
                 omissions: chunk.omissions,
             };
             let chunks = chunks.into_iter().map(written).collect();
-            let write = KeyedWrite { operation: Operation::Merge, chunks };
+            let write = KeyedWrite { operation: Operation::Merge, chunks, grown: one.grown };
             Box::pin(draft.add_by_key(write, since)).await?;
         }
         *self = draft;
         Ok(())
+    }
+
+    /// Notes the names of a staged write whose files it may write again.
+    pub(super) fn note_staged(&mut self, files: &[DataFile], name: Option<FileName>) -> Result<()> {
+        let are_new =
+            names_of(files.to_vec()).into_iter().chain(name).all(|it| self.staged.insert(it));
+        if are_new { Ok(()) } else { Err(invalid("the same staged rows are given twice")) }
     }
 
     /// The files that its commit uses up without adding them, so that none can be committed later.

@@ -51,10 +51,10 @@ impl Draft {
     /// Its writes, laid over another version than the one that it has read. None if that has other columns.
     pub async fn view_over(&self, other: View) -> Result<Option<TableView>> {
         let own = self.peek().await?;
-        if own.definition().revision != other.definition.revision {
+        if self.ground().await?.definition.revision != other.definition.revision {
             return Ok(None);
         }
-        let mut view = TableView::new(self.table.clone(), other);
+        let mut view = TableView::new(self.table.clone(), self.with_own_columns(other));
         (view.overlay, view.reads) = (own.overlay, own.reads);
         // There the rows of a file that it has removed may lie in others.
         Arc::make_mut(&mut view.overlay).killed |= &self.removed_live;

@@ -15,6 +15,7 @@ mod index;
 mod left_out;
 mod long_rows;
 mod maintain;
+mod merge_schema;
 mod model;
 mod offsets;
 mod redo;

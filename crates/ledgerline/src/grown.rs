@@ -1,0 +1,94 @@
+//! The columns that a write with `merge_schema` needs, before any commit has saved them.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{FieldRef, Fields};
+use futures::{TryStreamExt, stream};
+use ledgerline_data::{Shape, Spool, evolve, merge, slices};
+use serde::{Deserialize, Serialize};
+
+use crate::draft::omissions::NOTES_COLUMN;
+use crate::{Definition, Result, Rows, invalid};
+
+/// A definition to write by, and the saved one that it was made from.
+///
+/// Another writer may give the same revision, and the same ids, to other columns. So whatever is
+/// written by it must keep it at hand, and is committed either with it or after a translation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Grown {
+    pub saved: Arc<Definition>,
+    /// The next revision after `saved`, or that one itself if it has all that is needed.
+    pub definition: Arc<Definition>,
+}
+
+impl Grown {
+    pub fn of(saved: Arc<Definition>) -> Self {
+        Self { definition: saved.clone(), saved }
+    }
+
+    /// Whether a commit must save its definition.
+    pub fn is_new(&self) -> bool {
+        self.covers(self.definition.revision)
+    }
+
+    /// Whether something of this revision, in a write that it belongs to, went by unsaved columns.
+    pub fn covers(&self, revision: u32) -> bool {
+        revision > self.saved.revision
+    }
+
+    pub fn shape(&self) -> Shape {
+        Shape::new(self.definition.clone())
+    }
+
+    /// One that holds rows of these columns too. Its fields so far keep their ids.
+    pub fn with<'a>(&self, given: impl IntoIterator<Item = &'a Fields>) -> Result<Self> {
+        let next = evolve::revise(&self.saved, |next| {
+            *next = Definition { revision: next.revision, ..Definition::clone(&self.definition) };
+            given.into_iter().try_for_each(|fields| merge(next, fields))
+        })?;
+        Ok(match next.fields == self.definition.fields {
+            true => self.clone(),
+            false => Self { saved: self.saved.clone(), definition: Arc::new(next) },
+        })
+    }
+}
+
+/// A write's rows, taken to their end so that all their columns are known before a file is written.
+pub(crate) struct Gathered {
+    spool: Spool,
+    pub columns: Vec<Fields>,
+}
+
+impl Gathered {
+    /// `deleted` names a column that is not meant for the table.
+    pub async fn of(rows: &mut Rows, deleted: Option<&str>) -> Result<Self> {
+        let is_column = |field: &&FieldRef| {
+            let name = field.name().as_str();
+            !field.data_type().is_null() && name != NOTES_COLUMN && Some(name) != deleted
+        };
+        let (mut spool, mut columns) = (Spool::default(), Vec::new());
+        while let Some(batch) = rows.batches.try_next().await? {
+            let fields = batch.schema_ref().fields().iter().filter(is_column).cloned().collect();
+            if columns.last() != Some(&fields) {
+                columns.push(fields);
+            }
+            slices(&batch).filter(|it| it.num_rows() > 0).try_for_each(|it| spool.push(it))?;
+        }
+        Ok(Self { spool, columns })
+    }
+
+    /// The rows again. A new column with no type has only nulls, so it is left out and loses nothing.
+    pub fn rows(self, shape: Shape) -> Rows {
+        let trim = move |batch: RecordBatch| {
+            let is_kept = |at: &usize| {
+                let field = batch.schema_ref().field(*at);
+                !field.data_type().is_null() || shape.column(field.name()).is_ok()
+            };
+            batch
+                .project(&Vec::from_iter((0..batch.num_columns()).filter(is_kept)))
+                .map_err(invalid)
+        };
+        Rows::stream(stream::iter(self.spool.batches().map(move |batch| trim(batch?))))
+    }
+}
