@@ -16,12 +16,12 @@ use bytes::Bytes;
 use ledgerline_bucket::{Env, Memory};
 use ledgerline_commit::Options;
 use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{Answer, Error, Mark, TableId};
+use ledgerline_format::{Answer, Error, Mark};
 use ledgerline_relay::http::{Args, Http, serve};
 use ledgerline_relay::{Health, Network, Via, roster};
 use ledgerline_serve::{Listen, Server};
 use parking_lot::Mutex;
-use running::{Running, objects, process, start, start_with, writer};
+use running::{Running, objects, process, start, start_with, version, writer};
 use tokio::time::{sleep, timeout};
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -69,11 +69,6 @@ async fn kill(relay: Running) -> Server {
     relay.stopped.abort();
     relay.stopped.await.unwrap_err();
     listen_at(&relay.member.address).bind(true).await.unwrap()
-}
-
-async fn version(memory: &Arc<Memory>, table: TableId) -> u64 {
-    let reader = process(memory, Via::Direct, Options::default());
-    reader.logs.log(table).refresh().await.unwrap().state.table.mark.version
 }
 
 /// Says that it is well, and that every commit is saved.

@@ -4,6 +4,7 @@ mod access;
 mod descriptors;
 mod listen;
 mod monitor;
+mod protocol;
 mod threads;
 mod token;
 

@@ -2,6 +2,7 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -9,9 +10,13 @@ use axum_server::Handle;
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use ledgerline_format::{Error, Result};
+use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::Access;
+use crate::protocol::{Protocol, Serving, Sorter};
 
 /// How long requests under way may take once the server has been told to stop.
 const DRAIN: Duration = Duration::from_secs(10);
@@ -90,7 +95,7 @@ impl Listen {
             None => None,
         };
         let listener = open_socket(address).map_err(failed)?;
-        Ok(Server { address: listener.local_addr().map_err(failed)?, listener, tls })
+        Ok(Server { address: listener.local_addr().map_err(failed)?, listener, tls, other: None })
     }
 }
 
@@ -110,6 +115,7 @@ pub struct Server {
     listener: TcpListener,
     address: SocketAddr,
     tls: Option<RustlsConfig>,
+    other: Option<Protocol>,
 }
 
 impl Server {
@@ -123,11 +129,21 @@ impl Server {
         }
     }
 
+    /// Hands `serve` the connections that begin with this byte, with a token that says when to drain.
+    /// A server that has TLS speaks nothing else.
+    pub fn with_protocol(
+        self,
+        first_byte: u8,
+        serve: impl Fn(TcpStream, CancellationToken) -> Serving<()> + Send + Sync + 'static,
+    ) -> Self {
+        Self { other: Some(Protocol { first_byte, serve: Arc::new(serve) }), ..self }
+    }
+
     /// Serves until `stop` is done, and then until the requests under way are.
     pub async fn run(self, routes: Router, stop: impl Future<Output = ()>) -> Result<()> {
         tracing::info!(url = self.url(), "listening");
         let failed = |error| Error::Unavailable(format!("the server stopped: {error}"));
-        let handle = Handle::new();
+        let (handle, draining) = (Handle::new(), CancellationToken::new());
         let mut server =
             axum_server::from_tcp(self.listener).map_err(failed)?.handle(handle.clone());
         // One relay passes all its calls to another on one connection, and may give up on many at once.
@@ -138,17 +154,29 @@ impl Server {
             .max_pending_accept_reset_streams(MOST_STREAMS as usize);
         let service = routes.into_make_service();
         let serving = async {
-            match self.tls {
-                Some(tls) => {
+            match (self.tls, self.other) {
+                (Some(tls), _) => {
                     let acceptor = RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor);
                     server.acceptor(acceptor).serve(service).await
                 }
-                None => server.acceptor(NoDelayAcceptor).serve(service).await,
+                (None, Some(other)) => {
+                    let others = TaskTracker::new();
+                    let sorter =
+                        Sorter { other, others: others.clone(), draining: draining.clone() };
+                    let drained = async {
+                        draining.cancelled().await;
+                        others.close();
+                        Ok(tokio::time::timeout(DRAIN, others.wait()).await)
+                    };
+                    tokio::try_join!(server.acceptor(sorter).serve(service), drained).map(drop)
+                }
+                (None, None) => server.acceptor(NoDelayAcceptor).serve(service).await,
             }
         };
         let stopping = async {
             stop.await;
             tracing::info!("draining");
+            draining.cancel();
             handle.graceful_shutdown(Some(DRAIN));
             std::future::pending().await
         };

@@ -1,10 +1,11 @@
 //! A writer's way to the relays.
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use crate::{Health, Member, Network, News, Unreachable};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -12,72 +13,50 @@ use futures::future::{BoxFuture, Shared};
 use ledgerline_bucket::Objects;
 use ledgerline_format::codec;
 use parking_lot::Mutex;
-use reqwest::{Client, Response, redirect, retry};
 use tokio::time::Instant;
 
-use super::seal::{Identity, PublicKey};
-use super::{CALL, LARGEST_MESSAGE, NEWS, OBEYS, ORDINARY_CALL, PING, READER, pass};
+use super::posts::Poster;
+use super::seal::{Identity, OVERHEAD, PublicKey};
+use super::session::Session;
+use super::{Endpoint, LARGEST_MESSAGE, ORDINARY_CALL, pass, unanswered, unsent};
+use crate::{Health, Member, Network, News, Unreachable};
 
 /// A pass's key pair, once its object is written.
 type Pass = Shared<BoxFuture<'static, Option<Arc<Identity>>>>;
-
-/// A connection with a call under way is checked this often, and dropped if it stays silent.
-const KEEP_ALIVE: Duration = Duration::from_secs(5);
 
 /// A relay that refuses a new pass is not called for this long. It serves another lake, whose list of
 /// relays was copied along with its tables.
 const SHUN: Duration = Duration::from_secs(300);
 
-/// What a call needs of its connection.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Wire {
-    /// Loading the system's certificates is slow, and plain HTTP needs none.
-    is_secure: bool,
-    /// Ordinary calls and pings share one connection to each relay, so that a slow relay is not
-    /// also buried in sockets. Large calls would hold them up, and share a second.
-    is_large: bool,
-}
-
-/// Calls relays over HTTP. Costs nothing until the first call.
+/// Calls relays. Costs nothing until the first call.
 pub struct Http {
     objects: Objects,
-    clients: Mutex<HashMap<Wire, Client>>,
+    /// By relay, and by whether they are for large calls. Ordinary calls and pings share one, so that
+    /// a slow relay is not also buried in sockets. Large calls would hold them up, and share a second.
+    sessions: Mutex<HashMap<(PublicKey, bool), Arc<Session>>>,
+    poster: Poster,
     /// Oldest first. The older serves while the newer is being written.
     passes: Mutex<Vec<(Instant, Pass)>>,
     /// When each relay last refused a new pass.
     strangers: Mutex<HashMap<PublicKey, Instant>>,
-    /// The key pair for pings and readers' calls, which has no pass.
-    anonymous: LazyLock<Identity>,
+    /// The key pair for calls that need no pass. It also gets the first pass, so a process that opens a
+    /// table and then writes to it needs one session, and one key agreement.
+    first: LazyLock<Arc<Identity>>,
+    has_issued: AtomicBool,
 }
 
 impl Http {
     /// A client that proves itself by writing to `objects`.
     pub fn new(objects: Objects) -> Arc<Self> {
-        let anonymous = LazyLock::new(Identity::generate as fn() -> _);
         Arc::new(Self {
             objects,
-            clients: Mutex::default(),
+            sessions: Mutex::default(),
+            poster: Poster::default(),
             passes: Mutex::default(),
             strangers: Mutex::default(),
-            anonymous,
+            first: LazyLock::new(|| Arc::new(Identity::generate())),
+            has_issued: AtomicBool::new(false),
         })
-    }
-
-    fn client(&self, address: &str, bytes: usize) -> Result<Client, Unreachable> {
-        let is_large = bytes as u64 > ORDINARY_CALL;
-        let wire = Wire { is_secure: address.starts_with("https:"), is_large };
-        let mut clients = self.clients.lock();
-        if let Some(client) = clients.get(&wire) {
-            return Ok(client.clone());
-        }
-        let builder = Client::builder().http2_prior_knowledge();
-        let builder = if wire.is_secure { builder } else { builder.tls_certs_only([]) };
-        let builder =
-            builder.http2_keep_alive_interval(KEEP_ALIVE).http2_keep_alive_timeout(KEEP_ALIVE);
-        // A failure to connect proves that a call was not sent only if there was no earlier try.
-        let builder = builder.redirect(redirect::Policy::none()).retry(retry::never());
-        let client = builder.no_proxy().build().map_err(failed)?;
-        Ok(clients.entry(wire).or_insert(client).clone())
     }
 
     fn pass(&self) -> Pass {
@@ -87,8 +66,12 @@ impl Http {
         });
         if passes.last().is_none_or(|(at, _)| at.elapsed() > pass::LIFETIME / 2) {
             let objects = self.objects.clone();
-            let pass =
-                async move { pass::issue(&objects).await.ok().map(Arc::new) }.boxed().shared();
+            let holder = match self.has_issued.swap(true, Relaxed) {
+                true => Arc::new(Identity::generate()),
+                false => self.first.clone(),
+            };
+            let pass = async move { pass::issue(&objects, &holder).await.ok().map(|()| holder) };
+            let pass = pass.boxed().shared();
             tokio::spawn(pass.clone());
             passes.push((Instant::now(), pass));
         }
@@ -99,47 +82,70 @@ impl Http {
     async fn exchange(
         &self,
         relay: &Member,
-        path: &str,
+        endpoint: Endpoint,
         caller: &Identity,
         call: &[u8],
     ) -> Result<Option<Bytes>, Unreachable> {
         if self.strangers.lock().get(&relay.public_key).is_some_and(|at| at.elapsed() < SHUN) {
             return Err(unsent("the relay serves another lake"));
         }
-        let exchange = caller.request(relay.public_key, path);
-        let exchange = exchange.ok_or_else(|| unsent("the relay is listed with no valid key"))?;
-        let call = exchange.seal(call).ok_or_else(|| unsent("the call is too large"))?;
-        let post =
-            self.client(&relay.address, call.len())?.post(format!("{}{path}", relay.address));
-        let post = post.bearer_auth(exchange.ticket()).header(OBEYS, "1");
-        let response = post.body(call).send().await.map_err(failed)?;
-        let status = response.status();
-        let answer = exchange.open(body(response).await?).ok_or_else(|| {
-            unanswered(format!("an answer ({status}) does not bear the seal of the listed relay"))
-        })?;
-        Ok(Some(answer).filter(|answer| !answer.is_empty()))
+        if call.len() + OVERHEAD > LARGEST_MESSAGE {
+            return Err(unsent("the call is too large"));
+        }
+        let post = || Box::pin(self.poster.post(relay, endpoint, caller, call));
+        let answer = match self.session(relay, endpoint, caller, call.len()) {
+            Some(session) => match session.call(endpoint, call).await {
+                Err(first) if session.was_rejected() => post().await.map_err(|second| {
+                    let may_have_arrived = first.may_have_arrived || second.may_have_arrived;
+                    Unreachable { may_have_arrived, ..second }
+                }),
+                answer => answer,
+            },
+            None => post().await,
+        };
+        Ok(Some(answer?).filter(|answer| !answer.is_empty()))
+    }
+
+    /// The session for a call of so many bytes, unless the relay's address rules one out.
+    fn session(
+        &self,
+        relay: &Member,
+        endpoint: Endpoint,
+        caller: &Identity,
+        bytes: usize,
+    ) -> Option<Arc<Session>> {
+        let is_fit = |it: &Session| endpoint != Endpoint::Call || it.caller == caller.public_key();
+        let key = (relay.public_key, bytes + OVERHEAD > ORDINARY_CALL);
+        let mut sessions = self.sessions.lock();
+        match sessions.get(&key) {
+            Some(it) if is_fit(it) && !it.is_closed() || it.was_rejected() => Some(it.clone()),
+            _ => {
+                sessions.retain(|_, it| !it.is_closed() || it.was_rejected());
+                Session::open(relay, caller).inspect(|it| drop(sessions.insert(key, it.clone())))
+            }
+        }
     }
 }
 
 #[async_trait]
 impl Network for Http {
     async fn health(&self, relay: &Member) -> Option<Health> {
-        codec::decode(&self.exchange(relay, PING, &self.anonymous, &[]).await.ok()??).ok()
+        codec::decode(&self.exchange(relay, Endpoint::Ping, &self.first, &[]).await.ok()??).ok()
     }
 
     async fn news(&self, relay: &Member, known: &News) -> Option<News> {
         let known = codec::encode(known);
-        codec::decode(&self.exchange(relay, NEWS, &self.anonymous, &known).await.ok()??).ok()
+        codec::decode(&self.exchange(relay, Endpoint::News, &self.first, &known).await.ok()??).ok()
     }
 
     async fn call_as_reader(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
-        let reply = self.exchange(relay, READER, &self.anonymous, &call).await?;
-        reply.ok_or_else(|| unanswered("the relay refuses this reader".to_owned()))
+        let reply = self.exchange(relay, Endpoint::Reader, &self.first, &call).await?;
+        reply.ok_or_else(|| unanswered("the relay refuses this reader"))
     }
 
     async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         let holder = self.pass().await.ok_or_else(|| unsent("a pass could not be written"))?;
-        self.exchange(relay, CALL, &holder, &call).await?.ok_or_else(|| {
+        self.exchange(relay, Endpoint::Call, &holder, &call).await?.ok_or_else(|| {
             let is_refused =
                 |held: &Option<_>| held.as_ref().is_some_and(|it| Arc::ptr_eq(it, &holder));
             let mut passes = self.passes.lock();
@@ -147,35 +153,9 @@ impl Network for Http {
             if refused.filter(|(issued, _)| issued.elapsed() < SHUN).count() > 0 {
                 self.strangers.lock().insert(relay.public_key, Instant::now());
             }
-            unanswered("the relay does not know this pass; it may serve another lake".to_owned())
+            unanswered("the relay does not know this pass; it may serve another lake")
         })
     }
-}
-
-/// Bounded, since it may come from anyone.
-async fn body(mut response: Response) -> Result<Vec<u8>, Unreachable> {
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await.map_err(failed)? {
-        body.extend_from_slice(&chunk);
-        if body.len() > LARGEST_MESSAGE {
-            return Err(unanswered("an answer is too large".to_owned()));
-        }
-    }
-    Ok(body)
-}
-
-/// Whoever got the call may have passed it on to the relay, or may yet, whatever the answer says.
-fn unanswered(reason: String) -> Unreachable {
-    Unreachable { reason, may_have_arrived: true }
-}
-
-fn unsent(reason: &str) -> Unreachable {
-    Unreachable { reason: reason.to_owned(), may_have_arrived: false }
-}
-
-fn failed(error: reqwest::Error) -> Unreachable {
-    let may_have_arrived = !error.is_connect() && !error.is_builder();
-    Unreachable { may_have_arrived, reason: error.to_string() }
 }
 
 /// Shows no secret.

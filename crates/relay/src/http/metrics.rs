@@ -17,6 +17,7 @@ pub struct Metrics {
     pub call_seconds: Histogram,
     pub unauthorized: Counter,
     pub overloaded: Counter,
+    pub sessions: Counter,
 }
 
 impl Metrics {
@@ -25,11 +26,13 @@ impl Metrics {
             call_seconds: Histogram::new(exponential_buckets(0.005, 2.0, 12)),
             unauthorized: Counter::default(),
             overloaded: Counter::default(),
+            sessions: Counter::default(),
         };
         let mut registry = Registry::with_prefix("ledgerline_relay");
         registry.register("call_seconds", "How long calls took", metrics.call_seconds.clone());
         registry.register("unauthorized", "Calls with no valid pass", metrics.unauthorized.clone());
         registry.register("overloaded", "Calls turned away", metrics.overloaded.clone());
+        registry.register("sessions", "Sessions opened", metrics.sessions.clone());
         registry.register_collector(Box::new(Committers(
             relay.writer().clone(),
             relay.router().clone(),

@@ -1,29 +1,70 @@
-//! The relay over HTTP. Its logic is in [`ledgerline_log::relay`]; here are its server, its client,
-//! and the passes and seals by which each knows the other.
+//! The relay on real sockets: its server, its client, and the passes and seals by which each knows
+//! the other. Calls go in a [session], or else each in an HTTP [post](posts) of its own.
 
 mod client;
+mod handoff;
 mod lag;
 mod metrics;
 mod pass;
+mod posts;
 mod seal;
 mod server;
+mod service;
+mod session;
+
+use std::time::Duration;
 
 pub use client::Http;
 pub use server::{Args, serve};
 
-/// The path that calls are posted to.
-const CALL: &str = "/v1/call";
-/// The path for the calls of readers, who cannot write a pass.
-const READER: &str = "/v1/reader";
-/// The path for pings, which need no pass, so that they wait for no bucket.
-const PING: &str = "/v1/ping";
-/// The path for [news](crate::News), which needs no pass either.
-const NEWS: &str = "/v1/news";
-/// The header by which a caller says that it can be told when to come back. 0.1.0 could not.
-const OBEYS: &str = "ledgerline-obeys";
-/// The header in which `/health` says how many milliseconds calls are waiting for their turn.
-const QUEUE: &str = "ledgerline-queue-ms";
+use crate::Unreachable;
+use crate::server::LARGEST_READERS_CALL;
+
 /// The most bytes that a call may have, or an answer.
 const LARGEST_MESSAGE: usize = 64 << 20;
 /// Larger calls have a connection and room of their own, so they never hold up ordinary commits.
-const ORDINARY_CALL: u64 = 256 << 10;
+const ORDINARY_CALL: usize = 256 << 10;
+/// How long a relay waits for the rest of a call that has begun to arrive.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a caller wants of a relay. Only the first needs a pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Endpoint {
+    Call,
+    /// The call of a reader, who cannot write a pass.
+    Reader,
+    /// With no pass to check, it waits for no bucket.
+    Ping,
+    News,
+}
+
+impl Endpoint {
+    fn path(self) -> &'static str {
+        match self {
+            Self::Call => "/v1/call",
+            Self::Reader => "/v1/reader",
+            Self::Ping => "/v1/ping",
+            Self::News => "/v1/news",
+        }
+    }
+
+    /// The most bytes that it takes, once sealed.
+    fn largest(self) -> usize {
+        match self {
+            Self::Call => LARGEST_MESSAGE,
+            Self::Reader => LARGEST_READERS_CALL,
+            Self::Ping => seal::OVERHEAD,
+            // The ids of some thousands of relays.
+            Self::News => 64 << 10,
+        }
+    }
+}
+
+/// Whoever got the call may have passed it on to the relay, or may yet, whatever the answer says.
+fn unanswered(reason: impl ToString) -> Unreachable {
+    Unreachable { reason: reason.to_string(), may_have_arrived: true }
+}
+
+fn unsent(reason: impl ToString) -> Unreachable {
+    Unreachable { reason: reason.to_string(), may_have_arrived: false }
+}

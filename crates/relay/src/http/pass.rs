@@ -28,11 +28,9 @@ fn is_pass(found: &str) -> bool {
     holder.is_some_and(|holder| layout::pass(&holder) == found)
 }
 
-/// Makes a new pass, and returns its key pair. A process's first commit waits for this, and for the check.
-pub async fn issue(objects: &Objects) -> Result<Identity> {
-    let holder = Identity::generate();
-    objects.put(&layout::pass(&holder.public_key()), Bytes::new(), Hedging::Copies(2)).await?;
-    Ok(holder)
+/// Writes a key pair's pass. A process's first commit waits for this, and for the check.
+pub async fn issue(objects: &Objects, holder: &Identity) -> Result<()> {
+    objects.put(&layout::pass(&holder.public_key()), Bytes::new(), Hedging::Copies(2)).await
 }
 
 /// Checks passes.
@@ -101,7 +99,7 @@ mod tests {
         let objects = Objects::new(Arc::new(Memory::new(env.clone())), env, Policy::default());
         let other = format!("{PASSES}a/rows.parquet");
         objects.put(&other, "rows".into(), Hedging::Idle).await.unwrap();
-        issue(&objects).await.unwrap();
+        issue(&objects, &Identity::generate()).await.unwrap();
         sleep(LIFETIME * 2).await;
         Gate::new(objects.clone()).tidy().await.unwrap();
         let left = objects.list(PASSES, None).await.unwrap();

@@ -23,11 +23,15 @@ use parking_lot::Mutex;
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
 
+use super::unsent;
+use crate::Unreachable;
+
 const SALT: &[u8] = b"ledgerline relay 1";
 /// A peer whose keys have been dropped costs one more key agreement.
 const MOST_PEERS: usize = 32_768;
 /// What sealing adds to a message: its nonce and its tag.
-const OVERHEAD: usize = NONCE_LEN + 16;
+pub const OVERHEAD: usize = NONCE_LEN + 16;
+pub const TICKET_BYTES: usize = size_of::<PublicKey>() + OVERHEAD;
 
 pub type PublicKey = [u8; 32];
 
@@ -52,20 +56,20 @@ impl Identity {
     }
 
     /// Begins a request to `path` of the relay with this key, unless that is no valid key.
-    pub fn request(&self, relay: PublicKey, path: &str) -> Option<Exchange> {
-        let channel = self.channel(relay)?;
-        let ticket = [&self.public[..], &channel.seal(path.as_bytes(), &[])?].concat();
-        Some(Exchange { peer: relay, channel, ticket })
+    pub fn request(&self, relay: PublicKey, path: &str) -> Result<Exchange, Unreachable> {
+        let invalid = || unsent("the relay is listed with no valid key");
+        let channel = self.channel(relay).ok_or_else(invalid)?;
+        let ticket = channel.seal(path.as_bytes(), &self.public, &[]).ok_or_else(invalid)?.into();
+        Ok(Exchange { peer: relay, channel, ticket })
     }
 
     /// A request, if its ticket was made for this relay and this path, by the
     /// holder of the public key in it. Whether that key may do anything is for the caller to check.
-    pub fn accept(&self, ticket: &str, path: &str) -> Option<Exchange> {
-        let ticket = hex::decode(ticket).ok()?;
+    pub fn accept(&self, ticket: &[u8], path: &str) -> Option<Exchange> {
         let (&peer, sealed) = ticket.split_first_chunk()?;
         let channel = self.channel(peer)?;
         channel.open(path.as_bytes(), sealed.to_vec())?;
-        Some(Exchange { peer, channel, ticket })
+        Some(Exchange { peer, channel, ticket: ticket.to_vec() })
     }
 
     fn channel(&self, peer: PublicKey) -> Option<Arc<Channel>> {
@@ -90,7 +94,7 @@ impl Identity {
     }
 }
 
-/// One request and its answer, as either side sees them.
+/// One request and its answer, or one session, as either side sees them.
 pub struct Exchange {
     peer: PublicKey,
     channel: Arc<Channel>,
@@ -103,19 +107,28 @@ impl Exchange {
         self.peer
     }
 
-    /// The ticket, as it goes in a header.
-    pub fn ticket(&self) -> String {
-        hex::encode(&self.ticket)
+    pub fn ticket(&self) -> &[u8] {
+        &self.ticket
     }
 
     /// Seals this side's message. None only if it is more gigabytes than AES-GCM allows.
     pub fn seal(&self, message: &[u8]) -> Option<Bytes> {
-        self.channel.seal(&self.ticket, message)
+        self.seal_after(&[], message)
+    }
+
+    /// A header in the clear, and then a message that is sealed for it.
+    pub fn seal_after(&self, header: &[u8], message: &[u8]) -> Option<Bytes> {
+        self.channel.seal(&[&self.ticket, header].concat(), header, message)
     }
 
     /// The other side's message, if it sealed these very bytes for this very exchange.
     pub fn open(&self, sealed: Vec<u8>) -> Option<Bytes> {
-        self.channel.open(&self.ticket, sealed)
+        self.open_after(&[], sealed)
+    }
+
+    /// The same, if it also sealed them for this header.
+    pub fn open_after(&self, header: &[u8], sealed: Vec<u8>) -> Option<Bytes> {
+        self.channel.open(&[&self.ticket, header].concat(), sealed)
     }
 }
 
@@ -125,13 +138,15 @@ struct Channel {
 }
 
 impl Channel {
-    /// The nonce, the ciphertext and the tag.
-    fn seal(&self, associated: &[u8], message: &[u8]) -> Option<Bytes> {
+    /// `clear` as it is, and then the nonce, the ciphertext and the tag.
+    fn seal(&self, associated: &[u8], clear: &[u8], message: &[u8]) -> Option<Bytes> {
         let nonce = random::<NONCE_LEN>();
-        let mut sealed = Vec::with_capacity(message.len() + OVERHEAD);
+        let mut sealed = Vec::with_capacity(clear.len() + message.len() + OVERHEAD);
+        sealed.extend_from_slice(clear);
         sealed.extend_from_slice(&nonce);
         sealed.extend_from_slice(message);
-        let (nonce, text) = (Nonce::assume_unique_for_key(nonce), &mut sealed[NONCE_LEN..]);
+        let (nonce, text) =
+            (Nonce::assume_unique_for_key(nonce), &mut sealed[clear.len() + NONCE_LEN..]);
         let tag = self.sending.seal_in_place_separate_tag(nonce, Aad::from(associated), text);
         sealed.extend_from_slice(tag.ok()?.as_ref());
         Some(sealed.into())
@@ -161,9 +176,9 @@ mod tests {
         let [caller, relay, stranger] = [(); 3].map(|()| Identity::generate());
         let begin = || caller.request(relay.public_key(), "/call").unwrap();
         let (sent, other) = (begin(), begin());
-        assert!(stranger.accept(&sent.ticket(), "/call").is_none());
-        assert!(relay.accept(&sent.ticket(), "/ping").is_none());
-        let heard = relay.accept(&sent.ticket(), "/call").unwrap();
+        assert!(stranger.accept(sent.ticket(), "/call").is_none());
+        assert!(relay.accept(sent.ticket(), "/ping").is_none());
+        let heard = relay.accept(sent.ticket(), "/call").unwrap();
         assert_eq!(heard.peer(), caller.public_key());
 
         let (call, answer) = (sent.seal(b"commit").unwrap(), heard.seal(b"saved").unwrap());
@@ -184,7 +199,7 @@ mod tests {
         let [caller, relay, reader] = [(); 3].map(|()| Identity::generate());
         let mut forged = reader.request(relay.public_key(), "/call").unwrap();
         forged.ticket[..32].copy_from_slice(&caller.public_key());
-        assert!(relay.accept(&forged.ticket(), "/call").is_none());
-        assert!(caller.request([0; 32], "/call").is_none(), "anyone knows its secrets");
+        assert!(relay.accept(forged.ticket(), "/call").is_none());
+        assert!(caller.request([0; 32], "/call").is_err(), "anyone knows its secrets");
     }
 }

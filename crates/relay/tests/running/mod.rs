@@ -8,6 +8,7 @@ use std::time::Duration;
 use ledgerline_bucket::testing::{Faults, Faulty};
 use ledgerline_bucket::{Bucket, Env, Memory, Objects, Policy};
 use ledgerline_commit::{Options, Writer};
+use ledgerline_format::TableId;
 use ledgerline_relay::http::{Args, Http, serve};
 use ledgerline_relay::{Member, Network, Via, roster};
 use ledgerline_serve::Listen;
@@ -62,4 +63,10 @@ pub fn process(memory: &Arc<Memory>, via: Via, options: Options) -> Process {
         writer: Writer::new(process.logs.clone(), process.router.clone(), options),
         ..process
     }
+}
+
+/// A table's version, by the bucket alone.
+pub async fn version(memory: &Arc<Memory>, table: TableId) -> u64 {
+    let reader = process(memory, Via::Direct, Options::default());
+    reader.logs.log(table).refresh().await.unwrap().state.table.mark.version
 }

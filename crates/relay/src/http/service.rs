@@ -1,0 +1,199 @@
+//! What a relay does with a call, however that came.
+//!
+//! The sockets have threads of their own, which answer pings and turn calls away. Only a call whose
+//! turn has come goes to the threads that commit, so no amount of work makes a relay seem dead.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledgerline_format::codec;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout};
+
+use super::handoff::Handoff;
+use super::lag::Lag;
+use super::metrics::Metrics;
+use super::pass::Gate;
+use super::seal::{Exchange, Identity, PublicKey};
+use super::{Endpoint, ORDINARY_CALL};
+use crate::membership::PROBE_TIMEOUT;
+use crate::{Health, Place, Relay, Reply, Room};
+
+/// The bytes of all calls under way, as they were sent. The relay also bounds what they unpack to.
+const ALL_ORDINARY_CALLS: usize = 256 << 20;
+const ALL_LARGE_CALLS: usize = 256 << 20;
+/// The same for calls that wait for their passes to be checked. Anyone can send those.
+const ALL_UNCHECKED_CALLS: usize = 64 << 20;
+const CALLS_AT_ONCE: usize = 32_768;
+
+pub struct Service {
+    pub relay: Relay,
+    pub gate: Gate,
+    pub sockets_lag: Lag,
+    pub workers_lag: Lag,
+    pub metrics: Metrics,
+    identity: Identity,
+    calls: Semaphore,
+    room: Room,
+    unchecked_room: Room,
+    /// The threads that commit, and make every request to the bucket.
+    workers: Handle,
+}
+
+impl Service {
+    /// Call this on the threads that are to commit.
+    pub fn new(relay: Relay, identity: Identity, metrics: Metrics) -> Arc<Self> {
+        Arc::new(Self {
+            gate: Gate::new(relay.writer().objects().clone()),
+            relay,
+            sockets_lag: Lag::new(),
+            workers_lag: Lag::new(),
+            metrics,
+            identity,
+            calls: Semaphore::new(CALLS_AT_ONCE),
+            room: Room::new(ORDINARY_CALL as u64, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
+            unchecked_room: Room::new(ORDINARY_CALL as u64, ALL_UNCHECKED_CALLS, 0),
+            workers: Handle::current(),
+        })
+    }
+
+    pub fn accept(&self, ticket: &[u8], path: &str) -> Option<Exchange> {
+        let exchange = self.identity.accept(ticket, path);
+        self.metrics.unauthorized.inc_by(exchange.is_none().into());
+        exchange
+    }
+
+    /// Threads that are behind have yet to read the bucket's answers, so those count only once they
+    /// have caught up, or hung.
+    pub async fn is_healthy(self: &Arc<Self>) -> bool {
+        let is_busy = || self.relay.is_listed() && self.workers_lag.is_passing();
+        if self.relay.is_ready() || is_busy() {
+            return true;
+        }
+        let (service, handoff) = (self.clone(), Handoff::to(self.workers.clone()));
+        let probe = handoff.run(move || async move { service.relay.is_healthy().await });
+        timeout(PROBE_TIMEOUT, probe).await == Ok(Some(true)) || is_busy()
+    }
+}
+
+/// What a writer's call holds until it is answered.
+pub type Reserved<'a> = (SemaphorePermit<'a>, Place);
+
+/// Someone whose ticket was good. Their work is dropped when this is.
+pub struct Caller {
+    service: Arc<Service>,
+    key: PublicKey,
+    /// Whether it can be told when to come back.
+    obeys: bool,
+    handoff: Handoff,
+}
+
+impl Caller {
+    pub fn new(service: Arc<Service>, key: PublicKey, obeys: bool) -> Self {
+        Self { handoff: Handoff::to(service.workers.clone()), service, key, obeys }
+    }
+
+    /// Whether [`Self::check_pass`] would succeed at once.
+    pub fn is_known(&self) -> bool {
+        self.service.gate.recalls(self.key) == Some(true)
+    }
+
+    /// The error is the answer to give. A refusal is an empty one, which is sealed like any other, so
+    /// that nobody else can make a writer drop its pass.
+    pub async fn check_pass(&self) -> Result<(), Bytes> {
+        let key = self.key;
+        let check = self.work(move |service| async move { service.gate.admits(key).await.ok() });
+        let has_pass = match self.service.gate.recalls(key) {
+            None => check.await.flatten().ok_or_else(|| self.turn_away())?,
+            Some(known) => known,
+        };
+        self.service.metrics.unauthorized.inc_by((!has_pass).into());
+        if has_pass { Ok(()) } else { Err(Bytes::new()) }
+    }
+
+    /// Room for a call of a caller whose pass has been checked.
+    pub fn reserve(&self, bytes: usize) -> Option<Reserved<'_>> {
+        Some((self.service.calls.try_acquire().ok()?, self.service.room.take(bytes as u64)?))
+    }
+
+    /// Room for a call until then.
+    pub fn reserve_unchecked(&self, bytes: usize) -> Option<Place> {
+        self.service.unchecked_room.take(bytes as u64)
+    }
+
+    pub fn turn_away(&self) -> Bytes {
+        self.service.metrics.overloaded.inc();
+        Relay::busy()
+    }
+
+    /// None if it has no answer. A writer's call has one only with the room that its pass got it.
+    pub(super) async fn answer(
+        &self,
+        endpoint: Endpoint,
+        call: Bytes,
+        room: Option<Reserved<'_>>,
+    ) -> Option<Bytes> {
+        match endpoint {
+            Endpoint::Call => self.call(call, room?).await,
+            Endpoint::Reader => self.readers_call(call).await,
+            Endpoint::Ping => Some(Box::pin(self.ping()).await),
+            Endpoint::News => {
+                let (known, _) = codec::decode_within(&call, endpoint.largest() as u64).ok()?;
+                Some(codec::encode(&Box::pin(self.service.relay.news(&known)).await?))
+            }
+        }
+    }
+
+    async fn ping(&self) -> Bytes {
+        let queue = self.service.relay.queue();
+        codec::encode(&match self.service.is_healthy().await {
+            true => self.service.relay.good_health(queue),
+            false => Health { queue, ..Health::default() },
+        })
+    }
+
+    async fn call(&self, call: Bytes, _room: Reserved<'_>) -> Option<Bytes> {
+        let began = Instant::now();
+        let admitted = match self.service.relay.admit(&call).await {
+            Ok(admitted) => admitted,
+            Err(refusal) => return Some(self.decline(refusal)),
+        };
+        drop(call);
+        let reply = self.work(|service| async move { service.relay.work_on(admitted).await }).await;
+        self.service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());
+        reply
+    }
+
+    async fn readers_call(&self, call: Bytes) -> Option<Bytes> {
+        let turn = match self.service.relay.admit_reader(&call).await {
+            Ok(turn) => turn,
+            Err(refusal) => return Some(self.decline(refusal)),
+        };
+        let reply = self.work(|service| async move {
+            turn.take().await;
+            service.relay.serve_reader(&call).await
+        });
+        reply.await
+    }
+
+    async fn work<F>(
+        &self,
+        work: impl FnOnce(Arc<Service>) -> F + Send + 'static,
+    ) -> Option<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let service = self.service.clone();
+        self.handoff.run(move || work(service)).await
+    }
+
+    fn decline(&self, reply: Reply) -> Bytes {
+        match reply {
+            Reply::Full(_) if self.obeys => self.service.metrics.overloaded.inc(),
+            Reply::Full(_) | Reply::Busy => return self.turn_away(),
+            _ => 0,
+        };
+        codec::encode(&reply)
+    }
+}

@@ -1,0 +1,193 @@
+//! The relay's end of a session.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{AbortHandle, abortable};
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use tokio::io::{AsyncReadExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::net::tcp::ReadHalf;
+use tokio::task::coop::unconstrained;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::frame::{self, Header, Kind};
+use super::outbox::Outbox;
+use super::{PATH, PREFACE, READ_BUFFER};
+use crate::Place;
+use crate::http::seal::{Exchange, OVERHEAD, TICKET_BYTES};
+use crate::http::service::{Caller, Reserved, Service};
+use crate::http::{Endpoint, ORDINARY_CALL, UPLOAD_TIMEOUT};
+
+/// No more is read from a caller with this many calls under way, or this many bytes of answers unread.
+const MOST_CALLS: usize = 16_384;
+const MOST_UNREAD: usize = 4 << 20;
+/// A caller that lives closes an idle connection sooner than this.
+const LONGEST_SILENCE: Duration = Duration::from_secs(600);
+
+type Reader<'a> = BufReader<ReadHalf<'a>>;
+
+/// Answers a caller until it hangs up or breaks a rule, or until the relay has drained.
+pub async fn serve(service: Arc<Service>, mut socket: TcpStream, draining: CancellationToken) {
+    let (from, to) = socket.split();
+    let mut from = BufReader::with_capacity(READ_BUFFER, from);
+    let mut opening = [0; PREFACE.len() + TICKET_BYTES];
+    let Ok(Ok(_)) = timeout(UPLOAD_TIMEOUT, from.read_exact(&mut opening)).await else { return };
+    let ticket = opening.strip_prefix(PREFACE).unwrap_or_default();
+    let Some(exchange) = service.accept(ticket, PATH) else { return };
+    service.metrics.sessions.inc();
+    let caller = Caller::new(service, exchange.peer(), true);
+    let session = Session { exchange, caller, outbox: Outbox::default() };
+    let ended = tokio::select! {
+        biased;
+        Err(error) = session.outbox.write_to(to, Vec::new()) => Err(error),
+        ended = session.run(from, draining) => ended,
+    };
+    tracing::debug!(?ended, "a session has ended");
+}
+
+struct Session {
+    exchange: Exchange,
+    caller: Caller,
+    outbox: Outbox,
+}
+
+/// What became of a frame's message.
+enum Received<'a> {
+    Whole(Bytes, Option<Reserved<'a>>),
+    /// A call whose pass is yet to be checked. Pings come behind it, and must not wait for that.
+    Unchecked(Bytes, Place),
+    /// There was no room for it.
+    Skipped,
+    TooLarge,
+}
+
+impl Session {
+    async fn run(&self, from: Reader<'_>, draining: CancellationToken) -> io::Result<()> {
+        let frames =
+            stream::unfold(
+                from,
+                |mut from| async move { Some((self.receive(&mut from).await, from)) },
+            );
+        let (mut frames, mut closing) = (pin!(frames), pin!(draining.cancelled().fuse()));
+        let (mut calls, mut under_way) =
+            (FuturesUnordered::new(), BTreeMap::<_, AbortHandle>::new());
+        let mut is_closing = false;
+        while !is_closing || !calls.is_empty() {
+            let has_room = calls.len() < MOST_CALLS;
+            tokio::select! {
+                biased;
+                Some(ended) = unconstrained(calls.next()) => {
+                    if let Ok(number) = ended {
+                        under_way.remove(&number);
+                    }
+                }
+                Some(frame) = frames.next(), if has_room => match frame? {
+                    (Header { kind: Kind::Ask(endpoint), number, .. }, received) => {
+                        let (call, handle) = abortable(self.answer(endpoint, number, received));
+                        under_way.insert(number, handle);
+                        calls.push(call);
+                    }
+                    (Header { kind: Kind::Cancel, number, .. }, _) => {
+                        under_way.remove(&number).inspect(AbortHandle::abort);
+                    }
+                    _ => self.send(Kind::KeepAlive, 0, &[], true),
+                },
+                () = &mut closing => {
+                    self.send(Kind::Closing, 0, &[], true);
+                    is_closing = true;
+                }
+            }
+        }
+        self.outbox.drain_to(0).await;
+        Ok(())
+    }
+
+    async fn receive(&self, from: &mut Reader<'_>) -> io::Result<(Header, Received<'_>)> {
+        let header = async {
+            self.outbox.drain_to(MOST_UNREAD).await;
+            Header::read(from).await
+        };
+        let header = timeout(LONGEST_SILENCE, header).await??;
+        let is_call = header.kind == Kind::Ask(Endpoint::Call);
+        if is_call && header.length > ORDINARY_CALL {
+            // No ping shares a connection with large calls.
+            let _ = self.caller.check_pass().await;
+        }
+        Ok((header, timeout(UPLOAD_TIMEOUT, self.take_in(header, from)).await??))
+    }
+
+    /// Keeps no message before it has room for it.
+    async fn take_in(&self, header: Header, from: &mut Reader<'_>) -> io::Result<Received<'_>> {
+        let Self { exchange, caller, .. } = self;
+        let room = match header.kind {
+            Kind::Ask(endpoint) if header.length > endpoint.largest() => Err(Received::TooLarge),
+            Kind::Ask(Endpoint::Call) if caller.is_known() => {
+                caller.reserve(header.length).map(Some).ok_or(Received::Skipped)
+            }
+            Kind::Ask(Endpoint::Call) => match caller.reserve_unchecked(header.length) {
+                Some(room) => {
+                    return Ok(Received::Unchecked(header.open(exchange, from).await?, room));
+                }
+                None => Err(Received::Skipped),
+            },
+            Kind::Ask(_) => Ok(None),
+            Kind::Cancel | Kind::KeepAlive if header.length == OVERHEAD => Ok(None),
+            _ => return Err(io::Error::other("no caller sends such a frame")),
+        };
+        match room {
+            Ok(room) => Ok(Received::Whole(header.open(exchange, from).await?, room)),
+            Err(unread) => header.skip(from).await.map(|()| unread),
+        }
+    }
+
+    /// Returns the call's number.
+    async fn answer(&self, endpoint: Endpoint, number: u64, received: Received<'_>) -> u64 {
+        let answer = match self.admit(received).await {
+            Ok((call, room)) => self.caller.answer(endpoint, call, room).await,
+            Err(answer) => answer,
+        };
+        match answer {
+            Some(answer) => self.send(Kind::Answer, number, &answer, endpoint == Endpoint::Ping),
+            None => self.send(Kind::Failure, number, &[], false),
+        }
+        number
+    }
+
+    /// The call and its room, or else the answer to give instead.
+    async fn admit<'a>(
+        &'a self,
+        received: Received<'a>,
+    ) -> Result<(Bytes, Option<Reserved<'a>>), Option<Bytes>> {
+        let caller = &self.caller;
+        match received {
+            Received::Whole(call, room) => Ok((call, room)),
+            Received::Unchecked(call, _room) => {
+                caller.check_pass().await?;
+                let room = caller.reserve(call.len()).ok_or_else(|| caller.turn_away())?;
+                Ok((call, Some(room)))
+            }
+            // Its header may be forged, so it must not get a refusal, which would end the pass.
+            Received::Skipped => match caller.check_pass().await {
+                Ok(()) => Err(Some(caller.turn_away())),
+                Err(answer) => Err(Some(answer).filter(|it| !it.is_empty())),
+            },
+            Received::TooLarge => Err(None),
+        }
+    }
+
+    fn send(&self, kind: Kind, number: u64, message: &[u8], is_sign_of_life: bool) {
+        let frame = frame::seal(&self.exchange, kind, number, message);
+        if let Some(frame) =
+            frame.or_else(|| frame::seal(&self.exchange, Kind::Failure, number, &[]))
+        {
+            self.outbox.push(frame, is_sign_of_life);
+        }
+    }
+}
