@@ -76,7 +76,8 @@ fn locates(shape: &Shape, field: &Field) -> bool {
 
 /// One column's bounds over all of a file's row groups, short enough to record.
 pub fn summarise(shape: &Shape, field: &Field, groups: Vec<ColumnBounds>) -> Option<ColumnBounds> {
-    let whole = groups.into_iter().map(|group| Bounds(vec![group])).reduce(|a, b| a.union(&b));
+    let whole =
+        groups.into_iter().map(|group| Bounds(vec![group].into())).reduce(|a, b| a.union(&b));
     let mut bounds = whole?.0.pop()?;
     let limit = if locates(shape, field) { LONG_BYTES } else { SHORT_BYTES };
     let is_text = field.kind == Type::String;

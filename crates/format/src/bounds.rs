@@ -6,7 +6,7 @@ use std::ops::Bound;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ColumnId;
+use crate::{BoundsList, ColumnId};
 
 /// A column's value, reduced to what ordering needs. Widening a column keeps its values comparable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,7 +93,7 @@ impl ColumnBounds {
 /// What a set of rows holds. A column that is left out may hold anything.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Bounds(pub Vec<ColumnBounds>);
+pub struct Bounds(pub BoundsList);
 
 impl Bounds {
     /// The bounds of one column, if known.

@@ -18,6 +18,7 @@ mod checkpoint;
 pub mod codec;
 mod collect;
 pub mod conflict;
+mod deferred;
 mod definition;
 mod digest;
 mod error;
@@ -57,6 +58,7 @@ pub use change::{
 };
 pub use checkpoint::{Checkpoint, Checkpoints, Floor, Hint, Root, SCRUB_AGE, Step};
 pub use collect::{Collect, Reading};
+pub use deferred::{BoundsList, DeferredBounds};
 pub use definition::{
     Definition, Field, FormerName, Isolation, PartitionField, TimeUnit, Transform, Type,
     is_valid_name,

@@ -54,7 +54,7 @@ fn bounds_of(rows: &[Row]) -> Bounds {
         let (nulls, values) = (values().count() < rows.len(), min.is_some());
         ColumnBounds { column, min, max, nulls, values }
     };
-    Bounds(vec![of_column(0), of_column(1)])
+    Bounds(vec![of_column(0), of_column(1)].into())
 }
 
 proptest! {

@@ -1,8 +1,11 @@
 //! A block: about a thousand files, stored by column.
 
+use std::sync::Arc;
+
 use ledgerline_format::codec;
 use ledgerline_format::{
-    DataFile, FileId, FileName, LiveFile, Location, Place, Seal, Time, Totals, Within,
+    Bounds, DataFile, DeferredBounds, FileId, FileName, LiveFile, Location, Place, Seal, Time,
+    Totals, Within,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +43,9 @@ pub struct Block {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     places: Option<Box<Places>>,
     pub bounds: BoundsColumns,
+    /// Takes the place of `bounds`, after [`Self::defer_bounds`].
+    #[serde(skip)]
+    deferred: Option<Arc<DeferredBounds>>,
 }
 
 /// Where the files lie that share objects.
@@ -93,6 +99,12 @@ impl Block {
         Some(Totals { files: 1, bytes: self.bytes.get(row)?, rows: self.rows.get(row)? })
     }
 
+    /// For a block of which nothing more is wanted than most of its files. They then share its bounds.
+    pub fn defer_bounds(&mut self) {
+        let columns = std::mem::take(&mut self.bounds);
+        self.deferred = Some(DeferredBounds::new(self.ids().len(), move |row| columns.get(row)));
+    }
+
     pub fn file(&self, row: usize) -> Option<LiveFile> {
         let stored_ids = match self.stores_ids.get(row) {
             0 => None,
@@ -115,7 +127,10 @@ impl Block {
             bytes: self.bytes.get(row)?,
             rows: self.rows.get(row)?,
             revision: self.revisions.get(row)?.try_into().ok()?,
-            bounds: self.bounds.get(row),
+            bounds: Bounds(match &self.deferred {
+                Some(deferred) => deferred.row(row),
+                None => self.bounds.get(row).into(),
+            }),
             stored_ids,
             amends: self.amends.get(row) != 0,
             seal,

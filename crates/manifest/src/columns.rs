@@ -161,10 +161,10 @@ impl BoundsColumn {
 pub struct BoundsColumns(Vec<BoundsColumn>);
 
 impl BoundsColumns {
-    pub fn get(&self, row: usize) -> Bounds {
+    pub fn get(&self, row: usize) -> Vec<ColumnBounds> {
         let mut bounds = Vec::with_capacity(self.0.len());
         bounds.extend(self.0.iter().filter_map(|column| column.get(row)));
-        Bounds(bounds)
+        bounds
     }
 
     /// The bounds of one column only.

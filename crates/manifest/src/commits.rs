@@ -37,6 +37,7 @@ struct Rest {
 impl CommitColumns {
     /// Its commits in order, unless the columns do not fit together.
     pub fn into_commits(mut self) -> Option<Vec<Commit>> {
+        self.files.defer_bounds();
         let mut rest = std::mem::take(&mut self.rest).into_iter().peekable();
         let (mut commits, mut start) = (Vec::with_capacity(self.ends.as_slice().len()), 0);
         for (row, end) in self.ends.as_slice().iter().enumerate() {

@@ -65,8 +65,8 @@ impl Pieces<'_> {
 
     /// Applies commits without writing anything: new files are loose, and removed ones are marked.
     async fn apply(self, base: &Manifest, commits: &[Commit]) -> Result<Files> {
-        let FileEdit { touched, added: mut loose } =
-            FileEdit::new(commits, &Wanted::matching(&Filter::ALL));
+        let FileEdit { touched, added } = FileEdit::new(commits, &Wanted::matching(&Filter::ALL));
+        let mut loose = BTreeMap::from_iter(added.into_iter().map(|live| (live.id, live)));
         let kept = base.loose.iter().filter(|live| !touched.contains(live.id));
         loose.extend(kept.map(|live| (live.id, live.clone())));
 

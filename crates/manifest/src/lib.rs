@@ -29,6 +29,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::try_join;
+use itertools::Itertools;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
     Commit, Filter, IdSet, LiveFile, Manifest, Result, RowId, SCRUB_AGE, SetEdit, TableId, Time,
@@ -161,7 +162,7 @@ impl Manifests {
         }
         let FileEdit { touched, added } = FileEdit::new(tail, &wanted);
         Ok((ids - pieces.removed_from(base, &wanted).await? - touched)
-            | IdSet::from_iter(added.keys()))
+            | IdSet::from_iter(added.iter().map(|live| live.id)))
     }
 
     /// The dead rows within `ranges`.
@@ -236,15 +237,25 @@ impl Manifests {
         wanted: Wanted<'_>,
     ) -> Result<Vec<LiveFile>> {
         let pieces = self.pieces(table);
+        let FileEdit { touched, mut added } = FileEdit::new(tail, &wanted);
         let runs = base.runs.iter().filter(|run| wanted.may_be_among(&run.summary));
-        let listed = try_join_all(runs.map(|run| pieces.search(run, &wanted, Block::file)));
+        let listed =
+            try_join_all(runs.map(|run| pieces.search_by_block(run, &wanted, Block::file)));
         let (listed, removed) = try_join!(listed, pieces.removed_from(base, &wanted))?;
 
-        let FileEdit { touched, added } = FileEdit::new(tail, &wanted);
-        let listed = listed.into_iter().flatten().filter(|live| !removed.contains(live.id));
-        let loose = base.loose.iter().filter(|live| wanted.is(live.id, &live.file)).cloned();
-        let older = listed.chain(loose).filter(|live| !touched.contains(live.id));
-        let mut files = Vec::from_iter(older.chain(added.into_values()));
+        let most = listed.iter().flatten().map(Vec::len).sum::<usize>() + base.loose.len();
+        let (mut files, gone) = (Vec::with_capacity(most + added.len()), removed | &touched);
+        for mut block in listed.into_iter().flatten() {
+            let ids = block.iter().map(|live| live.id).minmax().into_option();
+            if ids.is_some_and(|(lowest, highest)| gone.range_cardinality(lowest..=highest) > 0) {
+                block.retain(|live| !gone.contains(live.id));
+            }
+            files.append(&mut block);
+        }
+        let is_wanted =
+            |live: &&LiveFile| wanted.is(live.id, &live.file) && !touched.contains(live.id);
+        files.extend(base.loose.iter().filter(is_wanted).cloned());
+        files.append(&mut added);
         files.sort_unstable_by_key(|live| live.id);
         Ok(files)
     }

@@ -18,6 +18,8 @@ use crate::wanted::Wanted;
 
 /// A run's summary is in every root, so it covers no more columns than this.
 const ROOT_COLUMNS: usize = 32;
+/// Fewer of a block's files than this take less memory with bounds of their own.
+const DEFER_FROM_ONE_IN: usize = 4;
 
 /// The last frame of a run of several blocks.
 #[derive(Serialize, Deserialize)]
@@ -82,19 +84,35 @@ impl Pieces<'_> {
         wanted: &Wanted<'_>,
         extract: impl Fn(&Block, usize) -> Option<T> + Sync,
     ) -> Result<Vec<T>> {
-        let search = |block: Block| {
-            let mut found = Vec::new();
+        Ok(self.search_by_block(run, wanted, extract).await?.into_iter().flatten().collect())
+    }
+
+    /// The same, with a list for each block.
+    pub async fn search_by_block<T>(
+        self,
+        run: &Run,
+        wanted: &Wanted<'_>,
+        extract: impl Fn(&Block, usize) -> Option<T> + Sync,
+    ) -> Result<Vec<Vec<T>>> {
+        let search = |mut block: Block| {
+            let (mut rows, malformed) = (Vec::new(), || self.malformed(&run.piece));
             for (row, id) in block.ids().iter().enumerate() {
-                let malformed = || self.malformed(&run.piece);
                 let bytes = block.totals(row).ok_or_else(malformed)?.bytes;
                 if wanted.may_be_at(&(*id..=*id), bytes, &block.bounds, row) {
-                    found.push(extract(&block, row).ok_or_else(malformed)?);
+                    rows.push(row);
                 }
+            }
+            if rows.len() * DEFER_FROM_ONE_IN >= block.ids().len() {
+                block.defer_bounds();
+            }
+            let mut found = Vec::with_capacity(rows.len());
+            for row in rows {
+                found.push(extract(&block, row).ok_or_else(malformed)?);
             }
             Ok(found)
         };
         let spans = self.blocks_for(run, Some(wanted)).await?;
-        Ok(self.read(&run.piece, &spans, &search).await?.into_iter().flatten().collect())
+        self.read(&run.piece, &spans, &search).await
     }
 
     /// The ids that a run lists. They need no reading if they have no gaps.

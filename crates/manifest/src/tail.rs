@@ -1,9 +1,7 @@
 //! The net effect of a run of commits.
 
-use std::collections::BTreeMap;
-
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_format::{Attached, Commit, FileId, IdSet, LiveFile, Result, SetEdit};
+use ledgerline_format::{Attached, Commit, IdSet, LiveFile, Result, SetEdit};
 
 use crate::layers::follow;
 use crate::pieces::Pieces;
@@ -17,25 +15,28 @@ pub const FETCHES: usize = 32;
 pub struct FileEdit {
     /// Whatever the manifest says of these ids no longer holds.
     pub touched: IdSet,
-    /// The wanted files that the commits leave live.
-    pub added: BTreeMap<FileId, LiveFile>,
+    /// The wanted files that the commits leave live, by ascending id.
+    pub added: Vec<LiveFile>,
 }
 
 impl FileEdit {
     pub fn new(commits: &[Commit], wanted: &Wanted) -> Self {
-        let mut edit = Self::default();
-        // Newest first, so that a file which is removed later is never copied into the map.
+        let mut edit = Self { added: Vec::with_capacity(commits.len()), ..Self::default() };
+        // Newest first, so that a file which is removed later is never copied.
         for commit in commits.iter().rev() {
             let change = &commit.change;
             let revived = change.revive.iter().filter(|live| wanted.may_be(&live.file)).cloned();
             for live in commit.added_if(|file| wanted.may_be(file)).chain(revived) {
                 if !edit.touched.contains(live.id) && wanted.is(live.id, &live.file) {
-                    edit.added.insert(live.id, live);
+                    edit.added.push(live);
                 }
             }
             edit.touched.extend(change.revive.iter().map(|live| live.id));
             edit.touched |= &change.remove;
         }
+        edit.added.reverse();
+        edit.added.sort_by_key(|live| live.id);
+        edit.added.dedup_by_key(|live| live.id);
         edit
     }
 }

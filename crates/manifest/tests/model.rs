@@ -72,7 +72,7 @@ fn file() -> impl Strategy<Value = DataFile> {
                 bytes,
                 rows,
                 revision,
-                bounds: Bounds(bounds),
+                bounds: Bounds(bounds.into()),
                 stored_ids,
                 amends,
                 seal,

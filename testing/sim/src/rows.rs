@@ -68,13 +68,13 @@ fn column(column: ColumnId, min: Option<i64>, max: Option<i64>) -> ColumnBounds 
 
 pub fn bounds<'a>(rows: impl Iterator<Item = &'a Row> + Clone) -> Bounds {
     let keys = rows.map(|row| row.key);
-    Bounds(vec![column(KEY, keys.clone().min(), keys.max())])
+    Bounds(vec![column(KEY, keys.clone().min(), keys.max())].into())
 }
 
 /// An imported file that is never opened. Thousands of them make a list that is stored in chunks.
 pub fn padding(name: String, revision: u32) -> DataFile {
     let (location, bounds) =
-        (Location::Imported(name), Bounds(vec![column(KEY, Some(PADDING), Some(PADDING))]));
+        (Location::Imported(name), Bounds(vec![column(KEY, Some(PADDING), Some(PADDING))].into()));
     DataFile {
         location,
         bytes: 1,
@@ -102,7 +102,7 @@ pub fn filter(keys: &Range<i64>) -> Filter {
 
 /// Bounds that match no range of keys. In a change they carry the number of its write into the log.
 pub fn label(write: usize) -> Bounds {
-    Bounds(vec![column(KEY, None, None), column(LABEL, Some(write as i64), None)])
+    Bounds(vec![column(KEY, None, None), column(LABEL, Some(write as i64), None)].into())
 }
 
 pub fn label_among(all: &[Bounds]) -> Option<usize> {

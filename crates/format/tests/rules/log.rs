@@ -186,7 +186,10 @@ pub fn file(location: Location, value: i64) -> DataFile {
 
 pub fn holding(value: i64) -> Bounds {
     let end = Some(Value::Int(value));
-    Bounds(vec![ColumnBounds { column: 1, min: end.clone(), max: end, nulls: false, values: true }])
+    Bounds(
+        vec![ColumnBounds { column: 1, min: end.clone(), max: end, nulls: false, values: true }]
+            .into(),
+    )
 }
 
 pub fn equal_to(value: i64) -> Filter {

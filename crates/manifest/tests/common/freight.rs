@@ -61,7 +61,7 @@ impl Freight {
             bytes: bytes + random.random_range(0..bytes / 8),
             rows: ROWS,
             revision: 0,
-            bounds: Bounds(bounds),
+            bounds: Bounds(bounds.into()),
             stored_ids: None,
             amends: false,
             seal: None,
