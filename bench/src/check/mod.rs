@@ -53,7 +53,7 @@ pub async fn check(plan: &Plan, records: &Records, skew: f64) -> Result<Verdict>
 }
 
 async fn latest(lake: &Lake, cut: &Cut, rank: usize) -> Result<TableView> {
-    let table = lake.table_in(cut, &table_name(rank))?;
+    let table = lake.table_in(cut, &table_name(rank)).await?;
     Ok(TableView::new(table.clone(), cut.view(table.id(), Target::Latest).await?))
 }
 

@@ -15,7 +15,7 @@ use ledgerline_format::{
     Action, Error, LogId, NamedPin, Pin, Pinned, Refusal, Result, TableId, Time, Version, codec,
     is_valid_name,
 };
-use ledgerline_log::{Logs, Need, Target, View};
+use ledgerline_log::{Logs, Lookup, Need, Target, View};
 
 use crate::nameless::NAMING_GRACE;
 use crate::table::SKEW;
@@ -140,7 +140,7 @@ pub async fn pins(logs: &Logs) -> Result<BTreeMap<String, NamedPin>> {
 
 /// One pin. Its tables can be read by the versions that it gives.
 pub async fn pin_named(logs: &Logs, name: &str) -> Result<NamedPin> {
-    let lake = logs.lake().refresh().await?;
+    let lake = logs.look_up(Lookup::of(name)).await?;
     logs.objects().prepare_to_judge().await?;
     match lake.state.catalog.pins.get(name) {
         Some(pin) if pin.expires > logs.objects().now_to_expire_by() => Ok(pin.clone()),

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use ledgerline_format::{Definition, Error, Result, TableId};
-use ledgerline_log::check_name;
+use ledgerline_log::{Lookup, check_name};
 
 use crate::Writer;
 
@@ -22,7 +22,10 @@ impl Writer {
             Ok(Some(table)) => Ok((table, true)),
             // The lake log would take a second timeout to say the same.
             Err(error @ Error::Unavailable(_)) => Err(error),
-            _ => Ok((self.logs().lake().refresh().await?.state.catalog.table(name)?, false)),
+            _ => {
+                let lookup = Lookup { is_for_writer: true, ..Lookup::of(name) };
+                Ok((self.logs().look_up(lookup).await?.state.catalog.table(name)?, false))
+            }
         }
     }
 

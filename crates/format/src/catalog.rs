@@ -215,7 +215,12 @@ impl Catalog {
 
     /// Whether a table has been created and not purged.
     pub fn knows(&self, table: TableId) -> bool {
-        self.dropped.contains_key(&table) || self.name_of(table).is_some()
+        let (is_dated, dated) = self.tenures.dates(table);
+        // Only a name from before there were tenures needs a search.
+        let has_undated = dated < self.names.len();
+        is_dated
+            || self.dropped.contains_key(&table)
+            || has_undated && self.name_of(table).is_some()
     }
 
     /// A part's verdict, or `Forgotten` if it will get none from here on, or nothing yet.
@@ -250,6 +255,22 @@ impl Catalog {
             verdicts: verdicts.map(|verdict| (verdict.txn, verdict.clone())).collect(),
             horizon: self.horizon.max(left_out.unwrap_or(0)),
             generation: self.generation,
+            time: self.time,
+            ..Self::default()
+        }
+    }
+
+    /// What it says of these names, as of `position`. Every verdict is forgotten.
+    pub(crate) fn excerpt(&self, names: &[String], position: Position) -> Self {
+        fn select<V: Clone>(all: &OrdMap<String, V>, names: &[String]) -> OrdMap<String, V> {
+            names.iter().filter_map(|name| Some((name.clone(), all.get(name)?.clone()))).collect()
+        }
+        let tables = select(&self.names, names);
+        Self {
+            tenures: self.tenures.excerpt(names, tables.values()),
+            names: tables,
+            pins: select(&self.pins, names),
+            horizon: position,
             time: self.time,
             ..Self::default()
         }

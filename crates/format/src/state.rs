@@ -122,6 +122,21 @@ impl State {
         }
     }
 
+    /// Of the lake log's state, what it says of these names of tables and pins. It cannot be replayed.
+    pub fn excerpt(&self, names: &[String]) -> Self {
+        let Self { position, segment, time, fence, .. } = *self;
+        let (queue, catalog) = (self.queue.clone(), self.catalog.excerpt(names, position));
+        let mut excerpt =
+            Self { position, segment, time, fence, queue, catalog, ..Self::default() };
+        excerpt.table.mark = self.table.mark;
+        excerpt
+    }
+
+    /// In the lake log: the time of the last commit verdict. Every later change of names comes after it.
+    pub fn last_verdict_time(&self) -> Time {
+        self.catalog.time
+    }
+
     /// Replays the next segment, and hands over the commits that it completes.
     pub fn apply(&mut self, segment: &Segment, commits: &mut impl Extend<Commit>) {
         self.begin(segment);

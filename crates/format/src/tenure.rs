@@ -1,5 +1,7 @@
 //! Which table had which name, and when. A read at a past time goes by the names of that time.
 
+use std::collections::BTreeSet;
+
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +56,21 @@ impl Tenures {
             is_kept
         };
         self.ended = self.ended.iter().filter(is_kept).cloned().collect();
+    }
+
+    /// Whether it has the time of this table's name, and of how many tables it has.
+    pub fn dates(&self, table: TableId) -> (bool, usize) {
+        (self.since.contains_key(&table), self.since.len())
+    }
+
+    /// Those of some names, which these tables have now.
+    pub fn excerpt<'a>(&self, names: &[String], tables: impl Iterator<Item = &'a TableId>) -> Self {
+        let names = BTreeSet::from_iter(names);
+        Self {
+            since: tables.map(|table| (*table, self.since(*table))).collect(),
+            ended: self.ended.iter().filter(|it| names.contains(&it.name)).cloned().collect(),
+            forgotten: self.forgotten,
+        }
     }
 
     fn since(&self, table: TableId) -> Time {

@@ -33,11 +33,11 @@ impl Lake {
     }
 
     /// The table that has this name in a cut.
-    pub fn table_in(&self, cut: &Cut, name: &str) -> Result<Table> {
+    pub async fn table_in(&self, cut: &Cut, name: &str) -> Result<Table> {
         if !is_valid_name(name) {
             return Err(invalid(format!("{name:?} is not a valid name")));
         }
-        Ok(self.table_by_id(cut.lake.state.catalog.table(name)?, name))
+        Ok(self.table_by_id(cut.table(name).await?, name))
     }
 }
 

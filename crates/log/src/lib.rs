@@ -23,7 +23,7 @@ pub use ledgerline_manifest::PieceSource;
 pub use log::{Base, Log};
 pub use logs::Logs;
 pub use read::{
-    Cut, Description, Floors, Head, Need, Observed, Reach, Replay, Run, Target, View, check_name,
-    trimmed,
+    Cut, Description, Floors, Head, Limit, Lookup, Need, Observed, Reach, Replay, Run, Target,
+    View, check_name, trimmed,
 };
 pub use remote::{Remote, Report};

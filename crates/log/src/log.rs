@@ -243,7 +243,7 @@ impl Log {
         newest
     }
 
-    fn hear_of(&self, head: &Head) {
+    pub(crate) fn hear_of(&self, head: &Head) {
         self.observed.note(head.state.newest_time());
         self.objects.hear_of_fence(head.state.fence.stamp);
     }

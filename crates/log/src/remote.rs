@@ -1,6 +1,6 @@
 //! Reading through a process that has the logs open, such as a relay. Both ends are here.
 //!
-//! A [`Remote`] stands in for one step only: finding a table's head, with the verdicts on its parts.
+//! A [`Remote`] only finds heads: a table's with the verdicts on its parts, an old one, or the lake's.
 //! Names, pins, snapshots and expiry are then judged by the code that judges a head from the bucket.
 
 use std::sync::Arc;
@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use ledgerline_format::{Floor, LogId, Result, TableId, Verdict, codec};
+use ledgerline_format::{
+    Checkpoint, Content, Floor, LogId, Result, State, TableId, Tail, Verdict, codec,
+};
 use ledgerline_manifest::PieceSource;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::read::noted;
-use crate::{Description, Floors, Head, Log, Logs, Need};
+use crate::{Description, Floors, Head, Limit, Log, Logs, Lookup, Need, Target};
 
 /// A process that has read a whole head from the bucket this lately is following that log.
 const FOLLOWING: Duration = Duration::from_secs(30);
@@ -37,26 +39,68 @@ pub trait Remote: PieceSource {
     /// A table's name and definition.
     fn describe(&self, table: TableId) -> BoxFuture<'_, Option<Description>>;
 
-    /// A table's head. An error means that the lake has no room for the read.
-    fn report(&self, table: TableId) -> BoxFuture<'_, Result<Option<Report>>>;
+    /// A table's head, which may lack the commits that `target` does not need. Here and below, an
+    /// error means that the lake has no room for the read.
+    fn report(
+        &self,
+        table: TableId,
+        target: Option<Target>,
+    ) -> BoxFuture<'_, Result<Option<Report>>>;
+
+    /// The [summary](Log::summary_between) that has the last commit within `limit`. The caller has
+    /// seen a `later` checkpoint.
+    fn past(
+        &self,
+        table: TableId,
+        limit: Limit,
+        later: Checkpoint,
+    ) -> BoxFuture<'_, Result<Option<Bytes>>>;
+
+    /// An [excerpt](State::excerpt) of the lake's head.
+    fn excerpt<'a>(&'a self, lookup: &'a Lookup) -> BoxFuture<'a, Result<Option<State>>>;
 }
 
 /// A confirmed head on its way to another process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
-    /// From [`Log::summary_of`].
-    #[serde(with = "serde_bytes")]
-    summary: Vec<u8>,
+    head: Encoded,
     floors: u64,
     last_floor: Option<Floor>,
     verdicts: Vec<Verdict>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Encoded {
+    Summary(Content),
+    Outline(Content),
+}
+
+/// A head's abridged state, for a reader who needs none of its commits or files.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Outline(State);
+
+codec::kinds!(b'o' => Outline);
+
 impl Report {
-    /// Of `head`, whose summary this is, and whose undecided parts have got these verdicts.
-    pub fn new(head: &Head, summary: &Bytes, verdicts: Vec<Verdict>) -> Self {
-        let (floors, last_floor) = (head.floors.count, head.floors.last);
-        Self { summary: summary.to_vec(), floors, last_floor, verdicts }
+    /// Of `head`, whose [summary](Log::summary_of) this is, and whose parts have got these verdicts.
+    pub fn of_summary(head: &Head, summary: Bytes, verdicts: Vec<Verdict>) -> Self {
+        Self::new(head, Encoded::Summary(Content(summary)), verdicts)
+    }
+
+    /// The same with only its [outline](Self::outline).
+    pub fn of_outline(head: &Head, outline: Bytes, verdicts: Vec<Verdict>) -> Self {
+        Self::new(head, Encoded::Outline(Content(outline)), verdicts)
+    }
+
+    /// A head's state without its commits or files, encoded.
+    pub fn outline(head: &Head) -> Bytes {
+        codec::encode(&Outline(head.state.abridged()))
+    }
+
+    fn new(Head { floors, .. }: &Head, head: Encoded, verdicts: Vec<Verdict>) -> Self {
+        Self { head, floors: floors.count, last_floor: floors.last, verdicts }
     }
 }
 
@@ -83,20 +127,33 @@ impl Logs {
         self.remote().and_then(Remote::is_present) == Some(true)
     }
 
-    /// A table's head, with everything written before this call.
-    pub(crate) async fn skim(&self, log: &Log) -> Result<Skimmed> {
-        if let (Some(remote), LogId::Table(table)) = (self.remote(), log.id) {
-            let report = if log.staleness() < FOLLOWING {
-                let asked = timeout(FOLLOWER_PATIENCE, remote.report(table)).await;
-                asked.ok().and_then(Result::ok).flatten()
-            } else {
-                remote.report(table).await?
-            };
-            if let Some(head) = report.and_then(|it| log.take_in(it)) {
-                return Ok(Skimmed { head, is_settled: true });
-            }
+    /// A table's head, with everything written before this call. It may lack the commits that
+    /// `target` does not need.
+    pub(crate) async fn skim(&self, log: &Log, target: Option<Target>) -> Result<Skimmed> {
+        if let (Some(remote), LogId::Table(table)) = (self.remote(), log.id)
+            && let Some(report) = log.ask_remote(remote.report(table, target)).await?
+            && let Some(head) = log.take_in(report)
+        {
+            return Ok(Skimmed { head, is_settled: true });
         }
         Ok(Skimmed { head: log.head(Need::Summary).await?, is_settled: false })
+    }
+
+    /// An earlier head that is just past `limit`, if `head` is too late and another process has one.
+    pub(crate) async fn head_past(
+        &self,
+        log: &Log,
+        head: &Head,
+        limit: Limit,
+    ) -> Result<Option<Head>> {
+        let remote = self.remote().filter(|_| head.is_abridged && self.has_remote());
+        let later = head.state.checkpoints.first_after(|it| limit.includes(it.mark));
+        let (Some(remote), Some(later), LogId::Table(table)) = (remote, later, log.id) else {
+            return Ok(None);
+        };
+        let summary = log.ask_remote(remote.past(table, limit, later)).await?;
+        let older = summary.and_then(|it| log.head_of(codec::decode(&it).ok()?));
+        Ok(older.filter(|it| it.is_recent(limit) && !limit.includes(it.state.table.mark)))
     }
 
     /// The head with the verdicts that its parts had before it was asked for.
@@ -109,7 +166,7 @@ impl Logs {
 
     /// As [`Self::settled`], but the head is good only for the table's version and definition.
     pub async fn glance(&self, log: &Log) -> Result<Arc<Head>> {
-        self.settle(log, self.skim(log).await?).await
+        self.settle(log, self.skim(log, None).await?).await
     }
 
     /// The verdicts that `lake` gives the parts of `head`, and the head that they are for.
@@ -136,8 +193,26 @@ impl Log {
         Ok(self.publish(Arc::new(Box::pin(self.read_confirmed(from, Need::Prompt)).await?)))
     }
 
+    /// Another process's answer about this log, unless this one does better to read on by itself.
+    pub(crate) async fn ask_remote<T>(
+        &self,
+        asked: BoxFuture<'_, Result<Option<T>>>,
+    ) -> Result<Option<T>> {
+        if self.staleness() >= FOLLOWING {
+            return asked.await;
+        }
+        Ok(timeout(FOLLOWER_PATIENCE, asked).await.ok().and_then(Result::ok).flatten())
+    }
+
     fn take_in(&self, report: Report) -> Option<Arc<Head>> {
-        let head = self.head_of(codec::decode(&report.summary).ok()?)?;
+        let head = match report.head {
+            Encoded::Summary(summary) => self.head_of(codec::decode(&summary.0).ok()?)?,
+            Encoded::Outline(outline) => {
+                let Outline(state) = codec::decode(&outline.0).ok()?;
+                let tail = Tail::new(state.table.mark.version);
+                Head { state, tail, is_abridged: true, ..Head::default() }
+            }
+        };
         let floors = Floors { count: report.floors, last: report.last_floor, ..Floors::default() };
         let head = Head { floors, ..head };
         // Before the verdicts, since a replay of the log up to this head would not show them.

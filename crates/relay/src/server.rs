@@ -18,7 +18,7 @@ use super::{Call, Member, Network, Place, Relays, Reply};
 use crate::{Router, Via};
 
 /// The most bytes in a reader's call, packed or not.
-pub(crate) const LARGEST_READERS_CALL: usize = 1024;
+pub(crate) const LARGEST_READERS_CALL: usize = 9 << 10;
 
 /// A relay, without its sockets.
 #[derive(Debug)]

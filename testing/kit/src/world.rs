@@ -162,13 +162,18 @@ impl World {
 
     /// From now on `see` is shown every request of the processes that have been started.
     pub fn watch(&self, see: impl Fn(Verb, &str) + Clone + Send + Sync + 'static) {
-        for bucket in self.buckets.lock().iter() {
-            let see = see.clone();
-            bucket.script(move |verb, key| {
-                see(verb, key);
-                None
-            });
-        }
+        self.script(move |verb, key| {
+            see(verb, key);
+            None
+        });
+    }
+
+    /// The same, and it may make any of them fail.
+    pub fn script(
+        &self,
+        fault: impl Fn(Verb, &str) -> Option<Fault> + Clone + Send + Sync + 'static,
+    ) {
+        self.buckets.lock().iter().for_each(|bucket| bucket.script(fault.clone()));
     }
 
     /// The requests of every process since the last call.

@@ -32,6 +32,8 @@ pub struct History {
     pub closed: Vec<(TableId, Time, Version)>,
     pub observations: Vec<Observation>,
     pub lookups: Vec<Lookup>,
+    /// What names stood for in cuts at these positions of the lake log.
+    pub cut_names: Vec<(Position, &'static str, Option<TableId>)>,
     pub pins: Vec<Pin>,
     pub reservings: Vec<Reserving>,
     /// The key of each data file and set, and when it truly began.

@@ -115,9 +115,25 @@ pub async fn play(world: &Arc<World>) {
         Ok(Ok(())) => loser.process.stop(),
         failure => world.violate(Checker::Progress, format!("a lost segment gave {failure:?}")),
     }
+    if plan.crowds > 0 {
+        rival_a_relay(world).await;
+    }
     if plan.loses_more {
         lose_more(world).await;
     }
+}
+
+async fn rival_a_relay(world: &Arc<World>) {
+    let relay = spawn_local(keep_relay(world.clone(), 0, false));
+    sleep(seconds(10)).await;
+    let reader = Client::new(&Process::start(world, Role::Writer(Via::Auto)));
+    let limit = PROGRESS * 4 + (world.plan.settings.retention + world.plan.settings.grace) * 2;
+    match timeout(limit, Box::pin(reader.meet_a_relays_rival())).await {
+        Ok(Ok(())) => {}
+        failure => world.violate(Checker::Progress, format!("a relay's rival gave {failure:?}")),
+    }
+    relay.abort();
+    world.living().iter().for_each(|process| process.stop());
 }
 
 async fn lose_more(world: &Arc<World>) {

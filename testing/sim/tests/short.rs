@@ -77,7 +77,8 @@ fn so_too_with_long_queues_of_transactions() {
 
 #[test]
 fn so_too_with_crowds_that_read_through_relays() {
-    let branches = "relay: answered a reader late\nread: a copy of the lake";
+    let branches = "relay: answered a reader late\nread: a copy of the lake\n\
+        read: a cut through a relay\nrelay: its head was trimmed\nloss: a relay's reader was refused";
     check(FIRST_CROWD_SEED..FIRST_CROWD_SEED + CROWD_SEEDS, branches);
 }
 

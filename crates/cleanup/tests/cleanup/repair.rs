@@ -62,7 +62,7 @@ async fn a_repair_that_stops_at_any_write_is_finished_by_the_next() {
         assert!(report.unrepaired.is_empty(), "{stop}: {report:?}");
         let reader = remote(&world);
         let cut = reader.logs.cut().await.unwrap();
-        assert_eq!(cut.lake.state.catalog.table("b"), Ok(b));
+        assert_eq!(cut.table("b").await, Ok(b));
         let views = cut.views(vec![a, b], Target::Version(1)).await.unwrap();
         assert_eq!(views[0].mark, views[1].mark, "{stop}");
         verify_agreement(&reader.logs).await.unwrap();

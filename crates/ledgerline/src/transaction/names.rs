@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
+use ledgerline_format::Catalog;
 use ledgerline_log::{Cut, check_name};
 use parking_lot::Mutex;
 
@@ -42,8 +43,8 @@ impl Names {
         if let Some(found) = found.filter(|_| cut.fixed().is_none()) {
             return Ok((*self.0.lock().used.entry(name.to_owned()).or_insert(found), true));
         }
-        let cut = cut.get(lake).await?;
-        Ok((cut.lake.state.catalog.table_at(name, self.instant(lake, cut).await?)?, false))
+        let (catalog, time) = self.instant(lake, cut.get(lake).await?, Some(name)).await?;
+        Ok((catalog.table_at(name, time)?, false))
     }
 
     /// Fails if tables were renamed between its lookups, so that no instant had all those names.
@@ -51,7 +52,7 @@ impl Names {
         if self.0.lock().used.len() < 2 {
             return Ok(());
         }
-        self.instant(lake, cut.get(lake).await?).await.map(drop)
+        self.instant(lake, cut.get(lake).await?, None).await.map(drop)
     }
 
     /// Tells the handle which names went together, for its next transaction.
@@ -79,15 +80,18 @@ impl Names {
         found
     }
 
-    /// The latest time at which all the names that it has used stood for their tables (R11).
-    async fn instant(&self, lake: &Lake, cut: &Cut) -> Result<Time> {
-        let (catalog, used) = (&cut.lake.state.catalog, self.0.lock().used.clone());
+    /// The latest time at which all the names that it has used stood for their tables (R11), and
+    /// a catalog that has those and the `next`.
+    async fn instant(&self, lake: &Lake, cut: &Cut, next: Option<&str>) -> Result<(Catalog, Time)> {
+        let used = self.0.lock().used.clone();
+        let names = used.keys().cloned().chain(next.map(str::to_owned));
+        let (catalog, latest) = cut.catalog_for(names.collect()).await?;
         let ends = used.iter().filter_map(|(name, table)| catalog.last_held(name, *table));
-        let time = ends.min().unwrap_or(Time::MAX);
+        let time = ends.fold(latest, Time::min);
         let is_wrong = |(name, table): &(String, TableId)| {
             catalog.holder(name, time).is_ok_and(|holder| holder != Some(*table))
         };
-        let Some((table, id)) = used.into_iter().find(is_wrong) else { return Ok(time) };
+        let Some((table, id)) = used.into_iter().find(is_wrong) else { return Ok((catalog, time)) };
         let version = lake.table_by_id(id, &table).version().await?;
         Err(Error::conflict(table, version, Reason::ReadChanged))
     }

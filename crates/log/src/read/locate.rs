@@ -6,6 +6,7 @@ use futures::future::BoxFuture;
 use ledgerline_format::{
     Checkpoint, Commit, Error, LogId, Mark, Position, Result, TableId, Version,
 };
+use serde::{Deserialize, Serialize};
 
 use super::names::may_be_redescribed;
 use super::pinned::only_pin;
@@ -16,14 +17,28 @@ use crate::{Log, Logs};
 const SPARE_POSITIONS: u64 = 6;
 
 /// Selects a prefix of a table's commits. Works because all of a mark's fields rise together.
-#[derive(Clone, Copy)]
-struct Limit {
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Limit {
     target: Target,
     lake: Position,
 }
 
+impl From<Target> for Limit {
+    fn from(target: Target) -> Self {
+        Self { target, lake: Position::MAX }
+    }
+}
+
+impl Head {
+    /// Whether a limit takes in all that its newest checkpoint covers.
+    pub fn is_recent(&self, limit: Limit) -> bool {
+        self.state.checkpoints.newest().is_none_or(|newest| limit.includes(newest.mark))
+    }
+}
+
 impl Limit {
-    fn includes(self, mark: Mark) -> bool {
+    /// Whether it takes in this commit.
+    pub fn includes(self, mark: Mark) -> bool {
         mark.lake <= self.lake
             && match self.target {
                 Target::Latest => true,
@@ -61,16 +76,18 @@ impl Logs {
         target: Target,
     ) -> BoxFuture<'a, Result<(Result<View>, Arc<Head>)>> {
         Box::pin(async move {
-            let limit = Limit { target, lake: Position::MAX };
+            let limit = Limit::from(target);
             let is_past = |head: &Head| !limit.includes(head.state.table.mark);
             // The past cannot change, so there the head is needed only to learn whether it has expired.
-            let (early, skimmed) = match log.last_seen().filter(|head| is_past(head)) {
+            let is_known =
+                |head: &Arc<Head>| is_past(head) && !(self.has_remote() && head.is_recent(limit));
+            let skim = self.skim(log, Some(target));
+            let (early, skimmed) = match log.last_seen().filter(is_known) {
                 Some(known) => {
-                    let (view, head) =
-                        futures::join!(self.assemble(log, &known, limit), self.skim(log));
+                    let (view, head) = futures::join!(self.assemble(log, &known, limit), skim);
                     (view.ok(), head?)
                 }
-                None => (None, self.skim(log).await?),
+                None => (None, skim.await?),
             };
             let mut head = skimmed.head.clone();
             if !is_past(&head) || may_be_redescribed(&head.state) {
@@ -134,6 +151,8 @@ impl Logs {
 
     /// Puts a view together from a checkpoint and the commits after it, expired or not.
     async fn assemble(&self, log: &Arc<Log>, head: &Head, limit: Limit) -> Result<View> {
+        let (reach, older) = (Reach::of(head), self.head_past(log, head, limit).await?);
+        let head = older.as_ref().unwrap_or(head);
         let (checkpoint, next) = log.checkpoints_around(head, |c| limit.includes(c.mark)).await?;
         let covered = checkpoint.map_or(0, |checkpoint| checkpoint.mark.version);
         let (base, tail) = if covered >= head.tail.start() {
@@ -154,8 +173,7 @@ impl Logs {
             return Err(Error::NotFound("the table did not exist at that time".to_owned()));
         };
         definition.check_readable()?;
-        let (tail, reach) = (tail.into(), Reach::of(head));
-        Ok(View { logs: self.clone(), table, mark, definition, base, tail, reach })
+        Ok(View { logs: self.clone(), table, mark, definition, base, tail: tail.into(), reach })
     }
 }
 

@@ -1,6 +1,8 @@
 //! Reading logs. Nothing here writes, lists or waits for a writer.
 
+mod cut;
 mod digests;
+mod excerpt;
 mod floors;
 mod head;
 mod labels;
@@ -18,14 +20,17 @@ use ledgerline_bucket::Cause;
 use ledgerline_format::{Error, Result};
 use tokio_util::task::AbortOnDropHandle;
 
+pub use cut::Cut;
+pub use excerpt::Lookup;
 pub use floors::Floors;
 pub(crate) use head::NEAR;
 pub use head::{Head, Need};
+pub use locate::Limit;
 pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};
 pub(crate) use verdicts::noted;
-pub use view::{Cut, Reach, Target, View};
+pub use view::{Reach, Target, View};
 
 /// How many tables a read of several asks for at once.
 const TABLES_AT_ONCE: usize = 64;

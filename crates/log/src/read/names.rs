@@ -13,7 +13,7 @@ use ledgerline_format::{
 
 use super::short_cut;
 use super::snapshot::purged;
-use crate::{Head, Log, Logs, Need, Target, View};
+use crate::{Head, Log, Logs, Lookup, Need, Target, View};
 
 /// With no more positions than this to read, following the lake log is the cheaper way.
 const FEW: u64 = 4;
@@ -42,7 +42,7 @@ impl Logs {
         {
             return view;
         }
-        let lake = self.lake().head(Need::Whole).await?;
+        let lake = self.look_up(Lookup::of(name)).await?;
         let table = lake.state.catalog.table_at(name, target.time())?;
         self.view_of_holder(&lake, table, name, target).await
     }
@@ -54,7 +54,7 @@ impl Logs {
         if target.time() == Time::MAX || head.state.table.was_named(name, target.time()) {
             return view;
         }
-        let lake = self.lake().head(Need::Whole).await?;
+        let lake = self.look_up(Lookup::of(name)).await?;
         match lake.state.catalog.holder(name, target.time())? {
             Some(other) if other != table => self.view_of_holder(&lake, other, name, target).await,
             _ => view.map(|view| View { reach: view.reach.by_name_in(&lake), ..view }),
@@ -81,7 +81,7 @@ impl Logs {
 
     /// The pin that had this name a while ago, which is good only as a guess.
     pub async fn last_pin_named(&self, name: &str) -> Result<Option<NamedPin>> {
-        match self.lake().cached() {
+        match self.lake().cached().filter(|_| !self.has_remote()) {
             Some(lake) => Ok(lake.state.catalog.pins.get(name).cloned()),
             None => self.label(name).await,
         }
@@ -90,10 +90,10 @@ impl Logs {
     /// The table that had this name a while ago, which is good only as a guess.
     pub(crate) async fn last_table_named(&self, name: &str) -> Result<Option<TableId>> {
         let known = self.lake().cached().map(|lake| lake.state.catalog.names.get(name).copied());
-        if let Some(table) = known.filter(|table| table.is_some() || !self.has_remote()) {
+        if let Some(table) = known.filter(|_| !self.has_remote()) {
             return Ok(table);
         }
-        if let Some(&table) = self.0.labels.lock().get(name) {
+        if let Some(table) = self.0.labels.lock().get(name).copied().or(known.flatten()) {
             return Ok(Some(table));
         }
         let table = self.ask_for_table(name).await?;

@@ -34,8 +34,10 @@ impl Logs {
                 None => self.pinned(&log, &pin).await.ok(),
             }
         };
-        let (early, skimmed) =
-            futures::join!(open(log.last_seen().as_deref().and_then(pin_in)), self.skim(&log));
+        let (early, skimmed) = futures::join!(
+            open(log.last_seen().as_deref().and_then(pin_in)),
+            self.skim(&log, None)
+        );
         let view = match (pin_in(&skimmed?.head), early) {
             (Some(_), Some(early)) => Some(early),
             (pin, _) => open(pin).await,

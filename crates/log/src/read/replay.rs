@@ -3,10 +3,11 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Bookmark, Checkpoint, Commit, Error, Position, Result, Segment, State, Step, Version,
+    Bookmark, Checkpoint, Commit, Error, Position, Result, Segment, State, Step, Tail, Version,
 };
 
 use super::{Floors, Head, trimmed};
@@ -120,7 +121,7 @@ impl Log {
     }
 
     /// The same, and the checkpoint after it, if there is one.
-    pub(super) async fn checkpoints_around(
+    pub async fn checkpoints_around(
         &self,
         head: &Head,
         early: impl Fn(&Checkpoint) -> bool,
@@ -157,6 +158,24 @@ impl Log {
     pub fn replay(self: &Arc<Self>, head: &Head, from: Option<Checkpoint>) -> Replay {
         let (until, floors) = (head.end(), head.floors);
         Replay { log: self.clone(), from, state: State::default(), floors, until, width: FIRST_RUN }
+    }
+
+    /// The summary of the head that the checkpoint `to` was made from, unless it would be too long.
+    /// `from` is the checkpoint before that, and `head` has passed them both.
+    pub async fn summary_between(
+        self: &Arc<Self>,
+        head: &Head,
+        from: Option<Checkpoint>,
+        to: Checkpoint,
+    ) -> Result<Option<Bytes>> {
+        let width = to.position.saturating_sub(from.map_or(0, |from| from.position));
+        if width > LONGEST_RUN {
+            return Ok(None);
+        }
+        let mut replay = Replay { width, ..self.replay(head, from) };
+        let mut tail = Tail::new(from.map_or(0, |from| from.mark.version));
+        tail.extend(replay.next().await?.unwrap_or_default().commits);
+        self.summary_of(&Head { state: replay.state, tail, ..Head::default() }).await
     }
 
     /// The commits with these versions, as far as `head` has them, oldest first and in batches.

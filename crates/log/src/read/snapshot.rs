@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::check_name;
 use super::{Need, TABLES_AT_ONCE, on_own_task, short_cut};
 use crate::remote::Skimmed;
-use crate::{Head, Log, Logs, Reach, Target, View};
+use crate::{Head, Log, Logs, Lookup, Reach, Target, View};
 
 /// For more names than this, one read of the lake log is cheaper than a guess at each.
 const MOST_GUESSED: usize = 100;
@@ -55,7 +55,7 @@ impl Logs {
             }
             // Taken before any read begins: what another caller learns meanwhile is news to this one.
             let known = self.last_seen();
-            let lake = self.lake().head(Need::Whole).await?;
+            let lake = self.lake_naming(names).await?;
             let tables = select(&lake, names, as_of)?;
             let reading = Reading::of_lake(&lake.state, false);
             let mut snapshot = Snapshot::new(self, tables, Naming::ByLake(names), known);
@@ -63,6 +63,14 @@ impl Logs {
             let collect = snapshot.collect(Some(reading), as_of).await?;
             snapshot.views(&collect).await
         })
+    }
+
+    /// The lake's head, with these names or all.
+    async fn lake_naming(&self, names: Option<&[String]>) -> Result<Arc<Head>> {
+        match names {
+            Some(names) => self.look_up(Lookup::of_all(names.to_vec())).await,
+            None => self.lake().head(Need::Whole).await,
+        }
     }
 
     /// Heads of these tables, each with the time up to which it is part of one snapshot.
@@ -173,7 +181,7 @@ impl<'a> Snapshot<'a> {
                 if !is_lake_due {
                     return Ok(None);
                 }
-                let lake = self.logs.lake().head(Need::Whole).await?;
+                let lake = self.logs.lake_naming(names).await?;
                 let tables = select(&lake, names, collect.cut())?;
                 Ok(Some((Reading::of_lake(&lake.state, tables != self.tables), tables, lake)))
             };
@@ -224,7 +232,7 @@ impl<'a> Snapshot<'a> {
                     .await?,
                 )
             }
-            _ => match self.logs.skim(log).await? {
+            _ => match self.logs.skim(log, Some(Target::Latest)).await? {
                 Skimmed { head, is_settled: true } => return Ok(head),
                 Skimmed { head, .. } => head,
             },

@@ -23,7 +23,7 @@ impl Logs {
     pub async fn cut_for(&self, names: &[String]) -> Result<Cut> {
         // Whoever goes on to read a table meets its error there.
         let views = join_all(names.iter().map(|name| self.view_named(name, Target::Latest))).await;
-        let mut cut = self.cut().await?;
+        let mut cut = self.cut_naming(names.to_vec()).await?;
         for view in views.into_iter().flatten() {
             cut.known = cut.known.max(view.mark.time);
             cut.covered.push(view.table);

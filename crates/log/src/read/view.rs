@@ -1,22 +1,22 @@
-//! A table at one version, and the tables that a transaction reads.
+//! A table at one version.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use futures::stream::Stream;
 use ledgerline_format::{
     Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Result, RowId, TableId,
     Time, Unresolved, Version,
 };
 use ledgerline_manifest::{Manifests, Totals};
-use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
-use super::{Head, TABLES_AT_ONCE};
-use crate::{Base, Log, Logs, Need};
+use super::Head;
+use crate::{Base, Logs};
 
 /// Which version to read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Target {
     /// The newest.
     #[default]
@@ -175,65 +175,5 @@ impl View {
         let is_same =
             (view.base.checkpoint, &view.base.pin) == (self.base.checkpoint, &self.base.pin);
         if is_same { Err(error) } else { Ok(view) }
-    }
-}
-
-/// Several tables, with every transaction in all of them or in none (P4).
-///
-/// Each is read only when it is asked for, so unlike [`Logs::snapshot`] they need not be in order.
-#[derive(Clone, Debug)]
-pub struct Cut {
-    pub(super) logs: Logs,
-    /// The time of the newest commit that this process knew of when it began.
-    pub(super) known: Time,
-    /// The tables that were read just before it began. `known` covers all their earlier commits.
-    pub(super) covered: Vec<TableId>,
-    /// The tables that could not be read early enough to fit the others.
-    pub(super) unfitted: Arc<Mutex<BTreeSet<TableId>>>,
-    /// The lake log, which was read first (R7). Its catalog has the tables' names.
-    pub lake: Arc<Head>,
-}
-
-impl Cut {
-    /// One table. Asking later may bring more of its single-table commits, so keep the answer.
-    pub async fn view(&self, table: TableId, target: Target) -> Result<View> {
-        let log = self.logs.log(table);
-        let head = self.logs.with_verdicts(&log, log.head(Need::Whole).await?, &self.lake).await?;
-        self.view_in(&log, head, target).await
-    }
-
-    /// Leaves out the first commit that was decided after this cut, and all that follow it.
-    pub(super) async fn view_in(
-        &self,
-        log: &Arc<Log>,
-        head: Arc<Head>,
-        target: Target,
-    ) -> Result<View> {
-        let view = self.logs.view_in(log, head.clone(), target, self.lake.state.position).await?;
-        let (version, position) = (view.mark.version, self.lake.state.position);
-        if head.state.table.mark.lake > position && target != Target::Version(version) {
-            let next = version.saturating_add(1);
-            let commits = Box::pin(log.commits(&head, next..=next).try_concat()).await?;
-            if let Some(left_out) = commits.first().filter(|it| it.mark.lake > position) {
-                // A verdict that is lost would pass for one that came after this cut.
-                Box::pin(self.logs.check_verdict(left_out)).await?;
-            }
-        }
-        Ok(view)
-    }
-
-    /// Several tables, in the order given.
-    pub async fn views(&self, tables: Vec<TableId>, target: Target) -> Result<Vec<View>> {
-        let views = stream::iter(tables).map(|table| self.view(table, target));
-        views.buffered(TABLES_AT_ONCE).try_collect().await
-    }
-}
-
-impl Logs {
-    /// Begins a consistent read of several tables.
-    pub async fn cut(&self) -> Result<Cut> {
-        let lake = self.lake().head(Need::Whole).await?;
-        let known = self.observed().newest().max(lake.state.newest_time());
-        Ok(Cut { logs: self.clone(), known, covered: Vec::new(), unfitted: Arc::default(), lake })
     }
 }

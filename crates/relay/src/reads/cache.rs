@@ -20,6 +20,10 @@ const LIFETIME: Duration = Duration::from_secs(60);
 pub(super) enum Key {
     /// The summary of a confirmed head, by its position and its segment's id.
     Summary(TableId, Position, u64),
+    /// The same of its outline.
+    Outline(TableId, Position, u64),
+    /// The summary of the head that the checkpoint with this root was made from.
+    Past(TableId, FileName),
     /// A range of a uniquely named file.
     File(TableId, FileName, Option<(u64, u64)>),
 }

@@ -9,8 +9,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::Delivery;
-use ledgerline_format::{Error, FileName, LogId, Result, TableId, codec, layout};
-use ledgerline_log::{Description, PieceSource, Remote, Report};
+use ledgerline_format::{
+    self as format, Checkpoint, Error, FileName, LogId, Result, TableId, codec, layout,
+};
+use ledgerline_log::{Description, Limit, Lookup, PieceSource, Remote, Report, Target};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -83,6 +85,23 @@ impl Reader {
                 me.state.lock().reaches = Some(true);
             }
         });
+    }
+
+    fn home(&self) -> TableId {
+        *self.state.lock().home.get_or_insert_with(|| TableId(self.objects.env().random()))
+    }
+
+    /// Asks for what would be costly to find in the bucket. None once the caller may do that.
+    async fn read(&self, log: TableId, query: Query) -> Result<Option<Found>> {
+        // With no relay, to wait for a roster that is not yet on its way would add a round.
+        if self.is_present().is_none() && self.state.lock().searched.is_none() {
+            self.search();
+            return Ok(None);
+        }
+        match self.ask(log, query).await {
+            None => self.await_fallback(log).await.map(|()| None),
+            found => Ok(found),
+        }
     }
 
     /// Asks the relay of `log`, and then the next, until one answers or the bucket is the better way.
@@ -253,9 +272,8 @@ impl Remote for Reader {
 
     fn guess<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Option<TableId>> {
         Box::pin(async move {
-            let pick = || TableId(self.objects.env().random());
-            let home = *self.state.lock().home.get_or_insert_with(pick);
-            let Found::Table(table) = self.ask(home, Query::Name(name.to_owned())).await? else {
+            let Found::Table(table) = self.ask(self.home(), Query::Name(name.to_owned())).await?
+            else {
                 return None;
             };
             table
@@ -269,17 +287,37 @@ impl Remote for Reader {
         })
     }
 
-    fn report(&self, table: TableId) -> BoxFuture<'_, Result<Option<Report>>> {
+    fn report(
+        &self,
+        table: TableId,
+        target: Option<Target>,
+    ) -> BoxFuture<'_, Result<Option<Report>>> {
         Box::pin(async move {
-            // With no relay, to wait for a roster that is not yet on its way would add a round.
-            if self.is_present().is_none() && self.state.lock().searched.is_none() {
-                self.search();
-                return Ok(None);
-            }
-            match self.ask(table, Query::Head { table }).await {
-                Some(Found::Head(report)) => Ok(Some(report)),
-                _ => self.await_fallback(table).await.map(|()| None),
-            }
+            let found = self.read(table, Query::Head { table, target }).await?;
+            Ok(if let Some(Found::Head(report)) = found { Some(report) } else { None })
+        })
+    }
+
+    fn past(
+        &self,
+        table: TableId,
+        limit: Limit,
+        later: Checkpoint,
+    ) -> BoxFuture<'_, Result<Option<Bytes>>> {
+        Box::pin(async move {
+            let found = self.read(table, Query::Past { table, limit, later }).await?;
+            Ok(if let Some(Found::Past(summary)) = found { Some(summary.0) } else { None })
+        })
+    }
+
+    fn excerpt<'a>(&'a self, lookup: &'a Lookup) -> BoxFuture<'a, Result<Option<format::State>>> {
+        Box::pin(async move {
+            let query = Query::Excerpt(lookup.clone());
+            let found = match lookup.is_for_writer {
+                true => self.ask(self.home(), query).await,
+                false => self.read(self.home(), query).await?,
+            };
+            Ok(if let Some(Found::Excerpt(state)) = found { Some(*state) } else { None })
         })
     }
 }
@@ -302,7 +340,7 @@ impl PieceSource for Reader {
                 return None;
             }
             let found = self.ask(table, Query::File { table, name, range }).await?;
-            if let Found::File(bytes) = found { Some(bytes.into()) } else { None }
+            if let Found::File(bytes) = found { Some(bytes.0) } else { None }
         })
     }
 }

@@ -9,6 +9,7 @@
 mod cache;
 mod client;
 mod forecast;
+mod heads;
 mod looks;
 mod nonces;
 mod server;
@@ -16,8 +17,8 @@ mod server;
 use std::ops::Range;
 
 use ledgerline_bucket::Objects;
-use ledgerline_format::{FileName, TableId};
-use ledgerline_log::{Description, Report};
+use ledgerline_format::{Checkpoint, Content, FileName, State, TableId};
+use ledgerline_log::{Description, Limit, Lookup, Report, Target};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::client::Reader;
@@ -46,8 +47,12 @@ enum Query {
     Forecast,
     /// What are this table's name and definition?
     Description(TableId),
-    /// What is this table's head?
-    Head { table: TableId },
+    /// What is this table's head? I need only the commits that this target does, if any.
+    Head { table: TableId, target: Option<Target> },
+    /// What was it just past this limit? I have seen this later checkpoint.
+    Past { table: TableId, limit: Limit, later: Checkpoint },
+    /// What does the lake log say of these names?
+    Excerpt(Lookup),
     /// What does this file among a table's checkpoints hold?
     File { table: TableId, name: FileName, range: Option<Range<u64>> },
 }
@@ -86,7 +91,9 @@ enum Found {
     WillWrite(bool),
     Description(Description),
     Head(Report),
-    File(#[serde(with = "serde_bytes")] Vec<u8>),
+    Past(Content),
+    Excerpt(Box<State>),
+    File(Content),
 }
 
 impl Read {
@@ -99,6 +106,7 @@ impl Read {
 impl Query {
     fn is_for_writer(&self) -> bool {
         matches!(self, Self::Name(_) | Self::Forecast | Self::Description(_))
+            || matches!(self, Self::Excerpt(lookup) if lookup.is_for_writer)
     }
 
     /// Whether a wrong answer would cost only time.

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::future::try_join;
 use ledgerline_bucket::{Cause, Hedging};
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Error, FileName, LogId, Result, TableId};
-use ledgerline_log::{Description, Head, Log, Logs, Report};
+use ledgerline_format::{Content, Error, FileName, LogId, Result, TableId};
+use ledgerline_log::{Description, Head, Log, Logs};
 use tokio::sync::Semaphore;
 
 use super::cache::{Cache, Key};
@@ -34,9 +34,9 @@ const NAMES_LIFE: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(crate) struct Reads {
     pub forecast: Forecast,
-    logs: Logs,
-    looks: Looks,
-    cache: Cache,
+    pub(super) logs: Logs,
+    pub(super) looks: Looks,
+    pub(super) cache: Cache,
     nonces: Nonces,
     echoes: Sharing<Cause, [u8; 32]>,
     places: Semaphore,
@@ -76,7 +76,10 @@ impl Reads {
     }
 
     pub async fn answer(self: &Arc<Self>, read: Read) -> Result<Reply> {
-        let Some(age) = self.nonces.age(&read.nonces) else { return Ok(Reply::Stranger) };
+        let Some(age) = self.nonces.age(&read.nonces) else {
+            let lapsed = || Reply::Failed("the roster's nonces have run out".to_owned());
+            return Ok(if self.nonces.have_lapsed() { lapsed() } else { Reply::Stranger });
+        };
         let is_limited = !read.is_for_writer();
         let place = is_limited.then(|| self.places.try_acquire().ok()).flatten();
         if is_limited && (place.is_none() || self.has_no_room_to_open(&read.query)) {
@@ -95,7 +98,7 @@ impl Reads {
     }
 
     fn has_no_room_to_open(&self, query: &Query) -> bool {
-        matches!(query, Query::Head { table } if self.looks.is_full() && !self.logs.has_read(*table))
+        matches!(query, Query::Head { table, .. } | Query::Past { table, .. } if self.looks.is_full() && !self.logs.has_read(*table))
     }
 
     async fn find(self: &Arc<Self>, query: Query) -> Result<Found> {
@@ -103,9 +106,13 @@ impl Reads {
             Query::Name(name) => self.guess(&name).await.map(Found::Table),
             Query::Forecast => Ok(Found::WillWrite(self.forecast.note_newcomer())),
             Query::Description(table) => self.describe(table).await.map(Found::Description),
-            Query::Head { table } => self.report(table).await.map(Found::Head),
+            Query::Head { table, target } => self.report(table, target).await.map(Found::Head),
+            Query::Past { table, limit, later } => {
+                self.past(table, limit, later).await.map(Content).map(Found::Past)
+            }
+            Query::Excerpt(lookup) => self.excerpt(&lookup).await.map(Box::new).map(Found::Excerpt),
             Query::File { table, name, range } => {
-                self.file(table, name, range).await.map(|bytes| Found::File(bytes.into()))
+                self.file(table, name, range).await.map(|bytes| Found::File(Content(bytes)))
             }
         }
     }
@@ -138,29 +145,23 @@ impl Reads {
         self.logs.describe_by(&log, head).await
     }
 
-    async fn report(&self, table: TableId) -> Result<Report> {
-        let (log, mut head) = self.look(table, Caller::Reader).await?;
-        let mut verdicts = Vec::new();
-        if head.state.undecided().next().is_some() {
-            let lake = self.looks.fresh(&self.logs.lake(), Caller::Reader).await?;
-            (head, verdicts) = self.logs.verdicts_for(&log, head, &lake).await?;
-        }
-        let (key, summed) =
-            (Key::Summary(table, head.state.position, head.state.segment), head.clone());
-        let too_long = || Error::Unsupported("the head is too long for a reply".to_owned());
-        let summary = async move { log.summary_of(&summed).await?.ok_or_else(too_long) };
-        Ok(Report::new(&head, &self.cache.get(key, summary).await?, verdicts))
-    }
-
     /// A fresh head of a table, unless it has a feature whose fields this release would drop.
-    async fn look(&self, table: TableId, caller: Caller) -> Result<(Arc<Log>, Arc<Head>)> {
-        if !self.logs.has_read(table) && !self.knows(table).await? {
-            return Err(Error::NotFound("there is no such table".to_owned()));
-        }
-        let log = self.logs.log(table);
+    pub(super) async fn look(
+        &self,
+        table: TableId,
+        caller: Caller,
+    ) -> Result<(Arc<Log>, Arc<Head>)> {
+        let log = self.known_log(table).await?;
         let head = self.looks.fresh(&log, caller).await?;
         head.state.check_writable()?;
         Ok((log, head))
+    }
+
+    pub(super) async fn known_log(&self, table: TableId) -> Result<Arc<Log>> {
+        if !self.logs.has_read(table) && !self.knows(table).await? {
+            return Err(Error::NotFound("there is no such table".to_owned()));
+        }
+        Ok(self.logs.log(table))
     }
 
     /// Whether the lake has this table. No log is opened for an id that was made up.

@@ -18,6 +18,7 @@ mod past;
 mod receipts;
 mod refusals;
 mod refused_posts;
+mod relayed_reads;
 mod relays;
 mod summaries;
 mod surges;

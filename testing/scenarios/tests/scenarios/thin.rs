@@ -35,7 +35,7 @@ fn a_lookup_of_a_quiet_table_costs_its_relay_four_gets() {
 
 /// A lake whose table "t" has three commits and has long been quiet, and two relays that have yet
 /// to open it.
-async fn quiet_lake(seed: u64, hedge: bool) -> (World, TableId) {
+pub async fn quiet_lake(seed: u64, hedge: bool) -> (World, TableId) {
     let mut world = World::new(Profile::S3, seed).dating_replies();
     world.policy.hedge = hedge;
     let owner = world.process(Via::Direct);
@@ -51,7 +51,7 @@ async fn quiet_lake(seed: u64, hedge: bool) -> (World, TableId) {
 }
 
 /// Gives the table enough checkpoints that its manifest has pieces, and keeps it busy.
-async fn make_busy(world: &World, table: TableId) {
+pub async fn make_busy(world: &World, table: TableId) {
     for _ in 0..30 {
         let writer = world.process(Via::Auto);
         tokio::spawn(async move { while writer.append(&[table]).await.is_ok() {} });
@@ -59,12 +59,12 @@ async fn make_busy(world: &World, table: TableId) {
     sleep(Duration::from_secs(6)).await;
 }
 
-fn requests(process: &Process) -> u64 {
+pub fn requests(process: &Process) -> u64 {
     let counts = process.bucket.take_counts();
     counts.gets + counts.creates + counts.puts + counts.deletes + counts.lists
 }
 
-fn read_only(world: &World) -> Process {
+pub fn read_only(world: &World) -> Process {
     let reader = world.newcomer();
     reader.bucket.script(|verb, key| {
         assert_eq!(verb, Verb::Get, "{key}");
@@ -73,7 +73,7 @@ fn read_only(world: &World) -> Process {
     reader
 }
 
-async fn version(reader: &Process) -> u64 {
+pub async fn version(reader: &Process) -> u64 {
     reader.writer.view_named("t", Target::Latest).await.unwrap().mark.version
 }
 
@@ -174,7 +174,7 @@ async fn a_reader_whose_credentials_are_revoked_is_soon_told_nothing() {
     assert_eq!((version(&revoked).await, version(&idle).await), (3, 3));
     revoked.bucket.script(|_, _| Some(Fault::Rejected));
     idle.bucket.script(|_, key| key.starts_with("tables/").then_some(Fault::Rejected));
-    sleep(Duration::from_mins(16)).await;
+    sleep(Duration::from_secs(61)).await;
     assert!(matches!(revoked.logs.view(table, Target::Latest).await, Err(Error::Denied(_))));
     assert!(matches!(revoked.logs.describe(table).await, Err(Error::Denied(_))));
     assert_eq!(version(&idle).await, 3);

@@ -14,6 +14,7 @@ mod names;
 mod padder;
 mod reader;
 mod restorer;
+mod rival;
 mod sink;
 mod snapshots;
 mod statement;

@@ -3,8 +3,8 @@
 use std::ops::{Range, RangeInclusive};
 
 use futures::TryStreamExt;
-use ledgerline_format::{LogId, Result, TableId, Version};
-use ledgerline_log::{Target, View};
+use ledgerline_format::{Error, LogId, Result, TableId, Version};
+use ledgerline_log::{Cut, Need, Target, View};
 use tokio::time::sleep;
 
 use super::Client;
@@ -82,17 +82,38 @@ impl Client {
     /// Takes its time between tables, so that transactions land in between.
     pub async fn read_cut(&self, tables: Vec<TableId>, target: Target) -> Result<()> {
         let mut read = self.begin_read(target, EVERY_KEY);
+        let of_names = self.begin_read(target, EVERY_KEY);
         let cut = self.logs.cut().await?;
-        let names = cut.lake.state.catalog.names.clone().into_iter().collect();
-        read.lake = Some((cut.lake.state.position, names));
-        read.namespaces = cut.lake.state.catalog.namespaces.clone().into_iter().collect();
-        self.know_of(cut.lake.state.position);
+        self.know_of(cut.position());
         for table in tables {
             if self.world.strikes(0.3) {
                 sleep(self.world.dice.span(seconds(2))).await;
             }
             read.tables.push((table, self.see(cut.view(table, target).await, &read.keys).await));
         }
+        let ended = self.end_read(read);
+        self.read_names(of_names, &cut).await.and(ended)
+    }
+
+    /// Looks up names in a cut, which may have changed hands since, and then reads them all.
+    async fn read_names(&self, mut read: Read, cut: &Cut) -> Result<()> {
+        for name in ["a", "b"] {
+            let table = match cut.table(name).await {
+                Err(Error::NotFound(_)) => None,
+                found => Some(found?),
+            };
+            self.world.history().cut_names.push((cut.position(), name, table));
+        }
+        let (position, catalog) = match cut.whole_catalog() {
+            Some(catalog) => (cut.position(), catalog.clone()),
+            None => {
+                self.world.count("read: a cut through a relay");
+                let lake = self.logs.lake().head(Need::Whole).await?;
+                (lake.state.position, lake.state.catalog.clone())
+            }
+        };
+        read.lake = Some((position, catalog.names.into_iter().collect()));
+        read.namespaces = catalog.namespaces.into_iter().collect();
         self.end_read(read)
     }
 

@@ -41,6 +41,18 @@ impl Evidence<'_> {
 }
 
 pub fn exact(Evidence { truth, history, .. }: &Evidence) -> Finding {
+    let names_at = |position| {
+        let mut real = BTreeMap::new();
+        for (_, naming) in truth.namings.iter().filter(|(at, _)| *at <= position) {
+            naming.from.iter().for_each(|from| _ = real.remove(from));
+            real.extend(naming.to.clone().map(|to| (to, naming.table)));
+        }
+        real
+    };
+    for &(position, name, table) in &history.cut_names {
+        let real = names_at(position).get(name).copied();
+        require!(table == real, "a cut at {position} took {name} for {table:x?} and not {real:x?}");
+    }
     for read @ Read { began, target, keys, .. } in &history.reads {
         for (table, Seen { mark, rows, padding }) in read.seen() {
             let commit = truth.commit(table, mark.version).filter(|commit| commit.mark == *mark);
@@ -69,11 +81,7 @@ pub fn exact(Evidence { truth, history, .. }: &Evidence) -> Finding {
             require!(is_whole, "read {began} of {mark:?} of {table} got the wrong padding");
         }
         if let Some((position, names)) = &read.lake {
-            let mut real = BTreeMap::new();
-            for (_, naming) in truth.namings.iter().filter(|(at, _)| at <= position) {
-                naming.from.iter().for_each(|from| _ = real.remove(from));
-                real.extend(naming.to.clone().map(|to| (to, naming.table)));
-            }
+            let real = names_at(*position);
             require!(*names == real, "read {began} got the names {names:?} and not {real:?}");
         }
     }
