@@ -134,6 +134,24 @@ pub fn can_read(fields: &[Field], written: &[Field]) -> bool {
     })
 }
 
+/// The columns of `restored`, but wide enough and nullable enough to read the rows of `before` too.
+pub fn holding(restored: &Definition, before: &Definition) -> Definition {
+    fn loosen(field: &mut Field, written: &[Field]) {
+        match written.iter().find(|other| other.id == field.id) {
+            None => field.nullable = true,
+            Some(other) if is_nested(&field.kind) => {
+                let written = children(&other.kind);
+                children_mut(&mut field.kind).into_iter().for_each(|it| loosen(it, &written));
+            }
+            Some(other) if widens(&field.kind, &other.kind) => field.kind = other.kind.clone(),
+            Some(_) => {}
+        }
+    }
+    let mut both = restored.clone();
+    both.fields.iter_mut().for_each(|field| loosen(field, &before.fields));
+    both
+}
+
 /// For reading rows in `later`'s columns as `then` showed them: null in each field that it lacked.
 ///
 /// A file keeps the values of a dropped field, so such a field is given an id that no file has.

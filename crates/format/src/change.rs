@@ -408,7 +408,7 @@ pub struct Mark {
 }
 
 /// A change with its place in the table.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {
     /// Its version and time.
     pub mark: Mark,

@@ -88,6 +88,13 @@ impl Error {
         self
     }
 
+    /// The changes after a version are asked for, and it is older than the oldest retained.
+    pub fn changes_expired(after: Version, oldest: Version) -> Self {
+        Self::Expired(format!(
+            "the changes after version {after} have expired: the oldest retained version is {oldest}"
+        ))
+    }
+
     /// The object at `key` is damaged.
     pub fn corrupt(key: &str, problem: impl fmt::Display) -> Self {
         Self::Corrupt { key: key.to_owned(), problem: problem.to_string() }

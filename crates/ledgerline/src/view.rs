@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::{
-    Assignments, Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape,
+    Assignments, Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, Source,
     Superseded, Task, gather_ids,
 };
 use ledgerline_format::{DataFile, Filter, IdSet, Location, RowId, RowIds};
@@ -178,13 +178,7 @@ impl TableView {
             RowIds::Counted(ids) => dead.range_cardinality(ids) < live.file.rows,
             RowIds::Stored(_) => true,
         });
-        let (table, view) = (self.table.clone(), Arc::new(self.clone()));
-        let floors = table.lake.logs().log(table.id).known_floors();
-        let sources = stream::iter(files).map(move |mut live| {
-            floors.forget_trimmed_place(&mut live.file);
-            let source = table.lake.source_of(table.id, &live.file)?;
-            Ok((live, source))
-        });
+        let (sources, view) = (self.table.sources(files), Arc::new(self.clone()));
         let batches = reader.without(dead).at(self.positions.clone()).read_by_file(sources);
         let explain = move |error| {
             let view = view.clone();
@@ -278,6 +272,22 @@ impl TableView {
         if !reads.contains(filter) {
             reads.push(filter.clone());
         }
+    }
+}
+
+impl Table {
+    /// Where to read each of its files from.
+    pub(crate) fn sources(
+        &self,
+        files: Vec<LiveFile>,
+    ) -> BoxStream<'static, Result<(LiveFile, Source)>> {
+        let (table, floors) = (self.clone(), self.lake.logs().log(self.id).known_floors());
+        let sources = stream::iter(files).map(move |mut live| {
+            floors.forget_trimmed_place(&mut live.file);
+            let source = table.lake.source_of(table.id, &live.file)?;
+            Ok((live, source))
+        });
+        sources.boxed()
     }
 }
 

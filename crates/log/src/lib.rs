@@ -9,6 +9,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod bases;
+mod follow;
 mod guard;
 mod held;
 mod hint;
@@ -18,6 +19,7 @@ mod read;
 mod remote;
 mod segment;
 
+pub use follow::{Follower, Poller};
 pub use guard::{Look, Loss, long_away};
 pub use ledgerline_manifest::PieceSource;
 pub use log::{Base, Log};

@@ -7,6 +7,7 @@
 mod check;
 mod maintenance;
 mod plain;
+mod replica;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::plain::{Column, Plain, Write};
+use self::replica::Replica;
 use crate::{World, only, rewrite, set};
 
 const NAMES: [&str; 2] = ["t0", "t1"];
@@ -269,11 +271,18 @@ async fn run(seeds: impl Iterator<Item = u64>) {
     for seed in seeds {
         println!("seed {seed}");
         let mut run = Run::new(seed).await;
+        let mut replicas = Vec::new();
+        for (index, old_rows, steps) in [(0, false, 0), (0, true, 5), (1, false, 5), (1, true, 0)] {
+            let table = run.world.lake().table(NAMES[index]).await.unwrap();
+            replicas.push((index, Replica::begin(table, old_rows, STEP * steps).await));
+        }
         for _ in 0..STEPS {
             Box::pin(run.step()).await;
         }
         Box::pin(run.check(0)).await;
         Box::pin(run.check(1)).await;
+        tokio::time::sleep(RETENTION * 2).await;
+        replicas.into_iter().for_each(|(index, replica)| replica.check(&run.versions[index]));
         seen.append(&mut run.seen);
     }
     assert_eq!(seen.len(), 6, "some cases never came up: {seen:?}");

@@ -1,0 +1,158 @@
+//! Following a table: each of its commits once and in order, as soon as it is saved.
+//!
+//! A confirmed head has only decided commits, and those never change. So a follower needs no fresh
+//! head to be right, only to be prompt, and it may take each run of commits from anywhere.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use ledgerline_format::{Commit, Error, Mark, Position, Result, TableId, Version, layout};
+use tokio::time::{Instant, timeout_at};
+
+use crate::read::dropped;
+use crate::{Head, Log, Logs};
+
+/// The pause between two looks is this share of the time for which looks have found nothing.
+const BACKOFF: u32 = 4;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+impl Head {
+    /// Fails if it shows that the commits after this one cannot be had. It may be short of that one.
+    pub fn check_followable(&self, after: Mark) -> Result<()> {
+        let (table, oldest) = (&self.state.table, self.state.fence.oldest);
+        table.definition.iter().try_for_each(|definition| definition.check_readable())?;
+        let held = self.tail.commits();
+        let index = held.front().and_then(|first| after.version.checked_sub(first.mark.version));
+        let same =
+            index.and_then(|index| held.get(index as usize)).map_or(table.mark, |it| it.mark);
+        if same.version == after.version && same.time != after.time {
+            return Err(lost(after.version));
+        }
+        if table.dropped && table.mark.version <= after.version {
+            return Err(dropped());
+        }
+        if after.version < oldest {
+            Err(Error::changes_expired(after.version, oldest))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// A log that has gone on without its last segments gives their versions' numbers again.
+fn lost(version: Version) -> Error {
+    Error::Expired(format!(
+        "version {version} was lost with the end of its table's log: read the table whole, and \
+         subscribe again"
+    ))
+}
+
+/// Waits for a log to move. It hears at once what its own process writes or reads, and polls for the rest.
+#[derive(Debug)]
+pub struct Poller {
+    logs: Logs,
+    log: Arc<Log>,
+    position: Position,
+    looked: Option<Instant>,
+    /// When it last had reason to expect that a look would find something.
+    stirred: Option<Instant>,
+}
+
+impl Poller {
+    /// A settled head that is past this version, or else the one that its next look finds.
+    pub async fn head_after(&mut self, version: Version) -> Result<Arc<Head>> {
+        let log = self.log.clone();
+        while let Some(looked) = self.looked {
+            let published = log.claims.published.notified();
+            if let Some(head) = log.cached().filter(|head| head.state.position > self.position) {
+                self.position = head.state.position;
+                if head.state.undecided().next().is_some() {
+                    self.stirred = Some(Instant::now());
+                }
+                if head.state.table.mark.version > version {
+                    return Ok(head);
+                }
+            }
+            let calm = self.stirred.map_or(Duration::MAX, |at| looked.duration_since(at));
+            let pause = (calm / BACKOFF).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+            let from = self.stirred.map_or(looked, |stirred| stirred.max(looked));
+            if timeout_at(from + pause, published).await.is_err() {
+                break;
+            }
+        }
+        let began = Instant::now();
+        let head = self.logs.with_latest_verdicts(&log, log.look().await?).await?;
+        if head.state.position > self.position && !log.wrote(&head) {
+            self.stirred = Some(began);
+        }
+        (self.position, self.looked) = (head.state.position, Some(began));
+        Ok(head)
+    }
+}
+
+/// A place in a table's history, which moves on. It reads nothing ahead but one run of the log.
+pub struct Follower {
+    table: TableId,
+    after: Mark,
+    poller: Poller,
+    /// The rest of the way to the last head that it took from the bucket.
+    backlog: Option<BoxStream<'static, Result<Vec<Commit>>>>,
+}
+
+impl Logs {
+    /// Makes no request.
+    pub fn poller(&self, table: TableId) -> Poller {
+        let (logs, log) = (self.clone(), self.log(table));
+        Poller { logs, log, position: 0, looked: None, stirred: None }
+    }
+
+    /// Follows a table from one of its commits. Makes no request.
+    pub fn follow(&self, table: TableId, after: Mark) -> Follower {
+        Follower { table, after, poller: self.poller(table), backlog: None }
+    }
+}
+
+impl Follower {
+    /// The next commits, or none if a second or so brings none. After an error it is where it was.
+    pub async fn next(&mut self) -> Result<Vec<Commit>> {
+        let commits = Box::pin(self.fetch()).await?;
+        let mut expected = commits.iter().zip(self.after.version + 1..);
+        if !expected.all(|(commit, version)| commit.mark.version == version) {
+            self.backlog = None;
+            let problem = format!("the commits after version {} have a gap", self.after.version);
+            return Err(Error::corrupt(&layout::home(self.table.into()), problem));
+        }
+        self.after = commits.last().map_or(self.after, |last| last.mark);
+        Ok(commits)
+    }
+
+    async fn fetch(&mut self) -> Result<Vec<Commit>> {
+        loop {
+            if let Some(mut backlog) = self.backlog.take()
+                && let Some(commits) = backlog.try_next().await?
+            {
+                self.backlog = Some(backlog);
+                return Ok(commits);
+            }
+            let Mark { version, .. } = self.after;
+            let head = self.poller.head_after(version).await?;
+            head.check_followable(self.after)?;
+            match head.state.table.mark.version {
+                latest if latest < version => return Err(lost(version)),
+                latest if latest == version => return Ok(Vec::new()),
+                latest => {
+                    self.backlog =
+                        Some(self.poller.log.commits(&head, version + 1..=latest).boxed());
+                }
+            }
+        }
+    }
+}
+
+impl std::fmt::Debug for Follower {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Follower").field(&self.table).field(&self.after.version).finish()
+    }
+}
