@@ -21,6 +21,13 @@ pub enum Record {
     Began(Began),
     Ended(Ended),
     Read(Read),
+    Subscribed {
+        subscriber: usize,
+        table: usize,
+        after: u64,
+    },
+    /// By this subscriber.
+    Received(usize, Received),
     Chore(Chore),
     Gauge(Gauge),
     Usage(Usage),
@@ -161,6 +168,23 @@ pub struct Failure {
     pub is_wrong: bool,
 }
 
+/// Some changes that a subscriber was given.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Received {
+    /// When it had the last of their rows.
+    pub at: f64,
+    pub through: u64,
+    /// Each version that had rows, with the digest of their values.
+    pub commits: Vec<(u64, Digest)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Subscriber {
+    pub table: usize,
+    pub after: u64,
+    pub received: Vec<Received>,
+}
+
 /// One call of compaction or cleanup.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Chore {
@@ -245,6 +269,7 @@ impl Attempt {
 pub struct Records {
     pub attempts: BTreeMap<Tag, Attempt>,
     pub reads: Vec<Read>,
+    pub subscribers: BTreeMap<usize, Subscriber>,
     pub chores: Vec<Chore>,
     pub gauges: Vec<Gauge>,
     pub usage: Vec<Usage>,
@@ -292,6 +317,13 @@ impl Records {
                 lots.for_each(|lot| lot.undone = rows);
             }
             Record::Read(read) => self.reads.push(read),
+            Record::Subscribed { subscriber, table, after } => {
+                self.subscribers
+                    .insert(subscriber, Subscriber { table, after, received: Vec::new() });
+            }
+            Record::Received(subscriber, received) => {
+                self.subscribers.entry(subscriber).and_modify(|it| it.received.push(received));
+            }
             Record::Chore(chore) => self.chores.push(chore),
             Record::Gauge(gauge) => self.gauges.push(gauge),
             Record::Usage(usage) => self.usage.push(usage),

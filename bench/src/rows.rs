@@ -20,6 +20,7 @@ pub const APPEND_BLOCKS: u64 = 100;
 pub const LARGE: u64 = 54 * BLOCK;
 const FIRST_APPEND_BLOCK: u64 = 1 << 32;
 const BLOCKS_PER_DAY: u64 = 20;
+const RETYPED: &str = "a column has changed its type";
 const DEPOTS: [&str; 6] = ["Antwerp", "Busan", "Durban", "Gdansk", "Santos", "Tacoma"];
 
 pub static SCHEMA: LazyLock<SchemaRef> = LazyLock::new(|| {
@@ -139,6 +140,20 @@ impl Digest {
         Self::default().with(key ^ scramble(tag))
     }
 
+    /// Of all the values of some rows but their days, which their lot does not tell.
+    pub fn of_values(batch: &RecordBatch) -> Result<Self> {
+        let [ids, tags, weights] = numbers(batch)?;
+        let depots = column(batch, "depot")?.as_string_opt::<i32>().context(RETYPED)?;
+        let hash = |row: usize| {
+            let numbers = ids[row] ^ tags[row].rotate_left(23) ^ weights[row].rotate_left(47);
+            xxhash_rust::xxh3::xxh3_64_with_seed(depots.value(row).as_bytes(), numbers as u64)
+        };
+        Ok(Self {
+            rows: ids.len() as u64,
+            sum: (0..ids.len()).map(hash).fold(0, u64::wrapping_add),
+        })
+    }
+
     /// Of a key's hash, whose rows are superseded below this id.
     pub fn of_change(hash: u128, below: u64) -> Self {
         Self::of_row(hash as u64 ^ (hash >> 64) as u64, below)
@@ -176,13 +191,8 @@ pub struct Tally {
 
 impl Tally {
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
-        let column = |name| batch.column_by_name(name).context("a column is missing");
-        let numbers = |name| {
-            let array = column(name)?.as_primitive_opt::<Int64Type>();
-            anyhow::Ok(array.context("a column has changed its type")?.values())
-        };
-        let (ids, tags, weights) = (numbers("id")?, numbers("tag")?, numbers("grams")?);
-        let depots = arrow::compute::cast(column("depot")?, &DataType::Utf8)?;
+        let [ids, tags, weights] = numbers(batch)?;
+        let depots = arrow::compute::cast(column(batch, "depot")?, &DataType::Utf8)?;
         for (row, place) in depots.as_string::<i32>().iter().enumerate() {
             let (id, tag) = (ids[row] as u64, tags[row] as u64);
             let digest = self.blocks.entry((id / BLOCK, tag)).or_default();
@@ -192,6 +202,18 @@ impl Tally {
         }
         Ok(())
     }
+}
+
+fn column<'a>(batch: &'a RecordBatch, name: &str) -> Result<&'a ArrayRef> {
+    batch.column_by_name(name).context("a column is missing")
+}
+
+fn numbers(batch: &RecordBatch) -> Result<[&[i64]; 3]> {
+    let values = |name| {
+        let array = column(batch, name)?.as_primitive_opt::<Int64Type>();
+        anyhow::Ok(&array.context(RETYPED)?.values()[..])
+    };
+    Ok([values("id")?, values("tag")?, values("grams")?])
 }
 
 #[cfg(test)]

@@ -28,6 +28,7 @@ pub struct Workload {
     pub statements: Statements,
     pub upkeep: Upkeep,
     pub analysts: Analysts,
+    pub subscribers: Subscribers,
     pub newcomers: Newcomers,
     #[serde(default)]
     pub faults: Vec<Fault>,
@@ -166,6 +167,24 @@ pub struct Analysts {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct Subscribers {
+    pub count: usize,
+    pub processes: usize,
+    pub on_hottest: usize,
+}
+
+impl Subscribers {
+    /// The rank of the table that one of them follows.
+    pub fn table(&self, number: usize, tables: usize) -> usize {
+        match number.checked_sub(self.on_hottest) {
+            Some(other) if tables > 1 => 1 + other * (tables - 1) / (self.count - self.on_hottest),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Newcomers {
     pub writers_per_s: f64,
     pub readers_per_s: f64,
@@ -271,6 +290,8 @@ impl Workload {
         );
         let counts = [self.processes, analysts.processes, lake.days, self.history.per_segment];
         ensure!(!counts.contains(&0), "processes, lake.days and per_segment cannot be 0");
+        let only_appends = !self.changes_by_key() && self.merges.jobs == 0;
+        ensure!(self.subscribers.count == 0 || only_appends, "subscribers need appends alone");
         if self.changes_by_key() { self.validate_changes() } else { Ok(()) }
     }
 

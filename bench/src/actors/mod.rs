@@ -9,6 +9,7 @@ mod relay;
 mod scanner;
 mod statements;
 mod stream;
+mod subscriber;
 mod upkeep;
 
 use std::path::Path;
@@ -52,6 +53,7 @@ pub async fn act(folder: &Path, part: Part) -> Result<()> {
             Role::NewWriter | Role::Herd => stream::newcomer(&process).await,
             Role::Analysts => analyst::analysts(&process).await,
             Role::NewReader => analyst::newcomer(&process).await,
+            Role::Subscribers => subscriber::subscribers(&process).await,
             Role::Scanner => scanner::scan_now_and_then(&process).await,
             Role::Merges => merge::merges(&process).await,
             Role::Statements => statements::statements(&process).await,

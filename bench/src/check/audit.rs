@@ -71,6 +71,12 @@ pub fn audit(past: &Past, records: &Records, found: &[Found], skew: f64) -> Verd
         });
     }
     records.reads.iter().for_each(|read| audit.read(read, skew));
+    audit.verdict.wrongs.extend(super::subscribers::wrongs(records, |table| {
+        let Model { versions, lots, .. } = &audit.tables[table];
+        let write =
+            |(tag, version): (&Tag, &u64)| Some((*version, *tag, Lot::clone(lots.get(version)?)));
+        versions.iter().filter_map(write).collect()
+    }));
     audit.processes();
     audit.verdict
 }

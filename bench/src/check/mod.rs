@@ -2,6 +2,7 @@
 
 mod audit;
 mod replay;
+mod subscribers;
 mod unresolved;
 
 use std::pin::pin;

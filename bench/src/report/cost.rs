@@ -8,7 +8,7 @@ use crate::record::{Records, Sought};
 use crate::workload::Workload;
 
 /// The processes whose requests are not the price of committing, by how their names begin.
-const ONLOOKERS: [&str; 4] = ["analysts", "new-reader", "scanner", "observer"];
+const ONLOOKERS: [&str; 5] = ["analysts", "subscribers", "new-reader", "scanner", "observer"];
 const SPENDERS: [(&str, &[&str]); 5] = [
     ("writers", &["writers"]),
     ("relays", &["relays"]),

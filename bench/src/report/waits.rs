@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::record::{Attempt, Kind, Outcome, Read, Records, Sought, Struck, Warmth};
+use crate::record::{Attempt, Kind, Outcome, Read, Records, Sought, Struck, Subscriber, Warmth};
 use crate::workload::Blow;
 
 /// A group with fewer commits has no p99 to speak of. Its slowest still counts in its class.
@@ -111,11 +111,31 @@ pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
         ("read.old", reads(Warmth::Warm, |sought| matches!(sought, Sought::Old(_)))),
         ("read.first", reads(Warmth::First, |_| true)),
         ("read.new_process", reads(Warmth::NewProcess, |_| true)),
+        ("subscriber", deliveries(records, |_| true)),
+        ("subscriber.other_tables", deliveries(records, |table| table > 0)),
         ("scan.at_rest", scans(|scan| scan.at < 0.0)),
         ("scan.under_load", scans(|scan| scan.began >= 0.0)),
     ];
     classes.retain(|(_, waits)| waits.count() > 0);
     classes
+}
+
+/// For each saved commit and each subscriber of these tables: from the writer's call until it had the rows.
+fn deliveries(records: &Records, is_wanted: fn(usize) -> bool) -> Waits {
+    let mut calls = BTreeMap::<_, Vec<_>>::new();
+    for attempt in counted(records) {
+        let versions = attempt.saved().map_or(&[][..], |(_, versions)| versions);
+        for (lot, version) in attempt.began.lots.iter().zip(versions) {
+            calls.entry(lot.table).or_default().push((*version, attempt.began.scheduled));
+        }
+    }
+    let subscribers = records.subscribers.values().filter(|it| is_wanted(it.table));
+    Waits::of_seconds(subscribers.flat_map(|Subscriber { table, received, .. }| {
+        calls.get(table).into_iter().flatten().map(|(version, called)| {
+            let batch = received.get(received.partition_point(|it| it.through < *version));
+            batch.map_or(f64::INFINITY, |batch| batch.at - called)
+        })
+    }))
 }
 
 /// The waits of the group that has the worst p99.

@@ -31,12 +31,13 @@ impl Objects {
             let range = start..last.offset.saturating_add(length);
             let found = self.get(&key, Some(range), Hedging::Normal).await?.map(|it| it.bytes);
             let read = async |file: &DataFile| {
-                if let Some(content) = found.as_ref().and_then(|found| cut(file, found, start)) {
+                if let Some(content) = found.as_ref().and_then(|found| file.cut_from(found, start))
+                {
                     return Ok((key.clone(), content));
                 }
                 let own = file.location.key(table).unwrap_or_default();
                 match self.get(&own, None, Hedging::Normal).await?.map(|it| it.bytes) {
-                    Some(copy) if is_all_of(file, &copy) => Ok((own, copy)),
+                    Some(copy) if file.is_all_of(&copy) => Ok((own, copy)),
                     Some(_) => Err(Error::corrupt(&own, "its checksum does not match")),
                     None if found.is_none() => Err(Error::missing(&key)),
                     None => {
@@ -87,15 +88,4 @@ impl Objects {
             self.copy_out(table, missing).await
         })
     }
-}
-
-/// A file, out of the part of its shared object that begins at `start`.
-fn cut(file: &DataFile, part: &Bytes, start: u64) -> Option<Bytes> {
-    let from = usize::try_from(file.place()?.offset.checked_sub(start)?).ok()?;
-    let range = from..from.checked_add(usize::try_from(file.bytes).ok()?)?;
-    is_all_of(file, part.get(range.clone())?).then(|| part.slice(range))
-}
-
-fn is_all_of(file: &DataFile, content: &[u8]) -> bool {
-    content.len() as u64 == file.bytes && file.place().is_some_and(|place| place.holds(content))
 }

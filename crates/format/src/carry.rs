@@ -112,6 +112,18 @@ impl DataFile {
     pub fn place(&self) -> Option<&Place> {
         if let Within::Shared(place) = self.within.as_deref()? { Some(place) } else { None }
     }
+
+    /// Its bytes, out of the part of its shared object that begins at `start`.
+    pub fn cut_from(&self, part: &Bytes, start: u64) -> Option<Bytes> {
+        let from = usize::try_from(self.place()?.offset.checked_sub(start)?).ok()?;
+        let range = from..from.checked_add(usize::try_from(self.bytes).ok()?)?;
+        self.is_all_of(part.get(range.clone())?).then(|| part.slice(range))
+    }
+
+    /// Whether these are the bytes that its place was given.
+    pub fn is_all_of(&self, content: &[u8]) -> bool {
+        content.len() as u64 == self.bytes && self.place().is_some_and(|place| place.holds(content))
+    }
 }
 
 /// Cuts a list of files into those that one request fetches. A file with no place stands alone.

@@ -3,12 +3,13 @@
 //! A confirmed head has only decided commits, and those never change. So a follower needs no fresh
 //! head to be right, only to be prompt, and it may take each run of commits from anywhere.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use ledgerline_format::{Commit, Error, Mark, Position, Result, TableId, Version, layout};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use crate::read::dropped;
 use crate::{Head, Log, Logs};
@@ -55,40 +56,51 @@ pub struct Poller {
     logs: Logs,
     log: Arc<Log>,
     position: Position,
-    looked: Option<Instant>,
+    /// When it last gave a head.
+    heard: Option<Instant>,
     /// When it last had reason to expect that a look would find something.
     stirred: Option<Instant>,
 }
 
 impl Poller {
-    /// A settled head that is past this version, or else the one that its next look finds.
+    /// A head that is past this version, or else the settled one that its next look finds.
     pub async fn head_after(&mut self, version: Version) -> Result<Arc<Head>> {
-        let log = self.log.clone();
-        while let Some(looked) = self.looked {
+        let (logs, log) = (self.logs.clone(), self.log.clone());
+        let mut look = pin!(async { logs.with_latest_verdicts(&log, log.look().await?).await });
+        let mut is_looking = self.heard.is_none();
+        let head = loop {
             let published = log.claims.published.notified();
-            if let Some(head) = log.cached().filter(|head| head.state.position > self.position) {
-                self.position = head.state.position;
-                if head.state.undecided().next().is_some() {
-                    self.stirred = Some(Instant::now());
-                }
-                if head.state.table.mark.version > version {
-                    return Ok(head);
-                }
+            let known = log.cached().filter(|_| self.heard.is_some()).inspect(|it| self.note(it));
+            if let Some(head) = known.filter(|head| head.state.table.mark.version > version) {
+                break head;
             }
-            let calm = self.stirred.map_or(Duration::MAX, |at| looked.duration_since(at));
-            let pause = (calm / BACKOFF).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-            let from = self.stirred.map_or(looked, |stirred| stirred.max(looked));
-            if timeout_at(from + pause, published).await.is_err() {
-                break;
+            tokio::select! {
+                biased;
+                head = &mut look, if is_looking => break head?,
+                () = published => {}
+                () = sleep_until(self.next_look()), if !is_looking => is_looking = true,
             }
-        }
-        let began = Instant::now();
-        let head = self.logs.with_latest_verdicts(&log, log.look().await?).await?;
-        if head.state.position > self.position && !log.wrote(&head) {
-            self.stirred = Some(began);
-        }
-        (self.position, self.looked) = (head.state.position, Some(began));
+        };
+        self.note(&head);
+        self.heard = Some(Instant::now());
         Ok(head)
+    }
+
+    fn note(&mut self, head: &Head) {
+        if head.state.position > self.position {
+            self.position = head.state.position;
+            if !self.log.wrote(head) || head.state.undecided().next().is_some() {
+                self.stirred = Some(Instant::now());
+            }
+        }
+    }
+
+    fn next_look(&self) -> Instant {
+        let heard = self.heard.unwrap_or_else(Instant::now);
+        self.stirred.map_or(heard + LONGEST_PAUSE, |stirred| {
+            let pause = heard.duration_since(stirred) / BACKOFF;
+            heard.max(stirred) + pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+        })
     }
 }
 
@@ -105,7 +117,7 @@ impl Logs {
     /// Makes no request.
     pub fn poller(&self, table: TableId) -> Poller {
         let (logs, log) = (self.clone(), self.log(table));
-        Poller { logs, log, position: 0, looked: None, stirred: None }
+        Poller { logs, log, position: 0, heard: None, stirred: None }
     }
 
     /// Follows a table from one of its commits. Makes no request.
@@ -134,6 +146,11 @@ impl Follower {
                 && let Some(commits) = backlog.try_next().await?
             {
                 self.backlog = Some(backlog);
+                return Ok(commits);
+            }
+            if let Some(remote) = self.poller.logs.remote()
+                && let Some(commits) = remote.commits(self.table, self.after).await
+            {
                 return Ok(commits);
             }
             let Mark { version, .. } = self.after;

@@ -5,7 +5,7 @@
 //! So while a process's claims form one *chain*, in which each holds and is built on the one before,
 //! the first segment of any rival stays where it is. A 404 there shows that there is none.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::future::{OptionFuture, try_join};
 use ledgerline_bucket::Hedging;
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::{Head, Log};
+use crate::{Carried, Head, Log};
 
 /// What a process has claimed of one log.
 #[derive(Debug, Default)]
@@ -22,6 +22,7 @@ pub(crate) struct Claims {
     last: Mutex<Claim>,
     /// Tells of each head that is published.
     pub published: Notify,
+    pub carried: Mutex<Weak<Carried>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,6 +45,7 @@ impl Claim {
 impl Log {
     /// This process is about to put a segment. It must say so of every one, before it is sent.
     pub fn note_claim(&self, segment: &Segment) {
+        self.claims.carried.lock().upgrade().inspect(|carried| carried.note(segment));
         let mut last = self.claims.last.lock();
         let follows = last.holder == Some(segment.by) && last.segment.segment == segment.parent;
         *last = Claim {

@@ -9,6 +9,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod bases;
+mod carried;
 mod follow;
 mod guard;
 mod held;
@@ -19,6 +20,7 @@ mod read;
 mod remote;
 mod segment;
 
+pub use carried::Carried;
 pub use follow::{Follower, Poller};
 pub use guard::{Look, Loss, long_away};
 pub use ledgerline_manifest::PieceSource;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ledgerline_format::{
-    Checkpoint, Content, Floor, LogId, Result, State, TableId, Tail, Verdict, codec,
+    Checkpoint, Commit, Content, Floor, LogId, Mark, Result, State, TableId, Tail, Verdict, codec,
 };
 use ledgerline_manifest::PieceSource;
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,10 @@ pub trait Remote: PieceSource {
         limit: Limit,
         later: Checkpoint,
     ) -> BoxFuture<'_, Result<Option<Bytes>>>;
+
+    /// Some of the commits just after this one, or none if a short wait brings none. They may enclose
+    /// their files, and one that changes no row may lack its lists.
+    fn commits(&self, table: TableId, after: Mark) -> BoxFuture<'_, Option<Vec<Commit>>>;
 
     /// An [excerpt](State::excerpt) of the lake's head.
     fn excerpt<'a>(&'a self, lookup: &'a Lookup) -> BoxFuture<'a, Result<Option<State>>>;

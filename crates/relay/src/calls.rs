@@ -65,7 +65,7 @@ impl Relays {
                 let reply = tokio::select! {
                     biased;
                     reply = self.send(relay, call, bytes.clone(), delivery) => reply?,
-                    is_up = self.watch(relay, &contact) => return is_up.then_some(Reply::Busy),
+                    is_up = self.watch(relay, &contact, call) => return is_up.then_some(Reply::Busy),
                 };
                 if !matches!(reply, Reply::Busy | Reply::Ready) {
                     contact.note_reply();
@@ -115,7 +115,12 @@ impl Relays {
 
     /// Ends when a call that has just been sent is no longer worth waiting for, with whether the
     /// relay lives. One call that is stuck is no reason to take the others elsewhere.
-    async fn watch(self: &Arc<Self>, relay: &Member, contact: &Contact) -> bool {
+    async fn watch(self: &Arc<Self>, relay: &Member, contact: &Contact, call: &Call) -> bool {
+        if let Call::Read(read) = call
+            && let Some(hold) = read.hold()
+        {
+            sleep(hold).await;
+        }
         let began = Instant::now();
         let silence = || contact.silence_since(began);
         let is_alive = async || {

@@ -25,6 +25,7 @@ mod short_lived;
 mod since;
 mod splits;
 mod staged;
+mod subscribe;
 mod transactions;
 mod upkeep;
 mod wide;

@@ -24,6 +24,8 @@ pub(super) enum Key {
     Outline(TableId, Position, u64),
     /// The summary of the head that the checkpoint with this root was made from.
     Past(TableId, FileName),
+    /// A segment, a pack or a data file, by its key. A segment counts only as its files' checksums allow.
+    Rows(String),
     /// A range of a uniquely named file.
     File(TableId, FileName, Option<(u64, u64)>),
 }

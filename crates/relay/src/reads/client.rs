@@ -10,12 +10,14 @@ use futures::future::BoxFuture;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::Delivery;
 use ledgerline_format::{
-    self as format, Checkpoint, Error, FileName, LogId, Result, TableId, codec, layout,
+    self as format, Checkpoint, Commit, Error, FileName, LogId, Mark, Result, TableId, codec,
+    layout,
 };
 use ledgerline_log::{Description, Limit, Lookup, PieceSource, Remote, Report, Target};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::feeds::LONGEST_HOLD;
 use super::{Challenge, Findings, Found, LARGEST_RANGE, Query, Read};
 use crate::admission::Priority;
 use crate::pings::stay_awake;
@@ -307,6 +309,21 @@ impl Remote for Reader {
         Box::pin(async move {
             let found = self.read(table, Query::Past { table, limit, later }).await?;
             Ok(if let Some(Found::Past(summary)) = found { Some(summary.0) } else { None })
+        })
+    }
+
+    fn commits(&self, table: TableId, after: Mark) -> BoxFuture<'_, Option<Vec<Commit>>> {
+        Box::pin(async move {
+            let hold = LONGEST_HOLD.min(self.objects.policy().patience / 4);
+            match self.read(table, Query::Commits { table, after, hold }).await {
+                Ok(Some(Found::Commits(commits))) => commits,
+                Ok(_) => None,
+                // Its relay is overloaded, and a subscriber can wait.
+                Err(_) => {
+                    self.objects.pause(BUSY_PAUSE).await;
+                    Some(Vec::new())
+                }
+            }
         })
     }
 

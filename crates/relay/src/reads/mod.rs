@@ -8,6 +8,8 @@
 
 mod cache;
 mod client;
+mod enclose;
+mod feeds;
 mod forecast;
 mod heads;
 mod looks;
@@ -15,9 +17,10 @@ mod nonces;
 mod server;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use ledgerline_bucket::Objects;
-use ledgerline_format::{Checkpoint, Content, FileName, State, TableId};
+use ledgerline_format::{Checkpoint, Commit, Content, FileName, Mark, State, TableId};
 use ledgerline_log::{Description, Limit, Lookup, Report, Target};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +56,8 @@ enum Query {
     Past { table: TableId, limit: Limit, later: Checkpoint },
     /// What does the lake log say of these names?
     Excerpt(Lookup),
+    /// Which commits follow this one? Wait so long for any.
+    Commits { table: TableId, after: Mark, hold: Duration },
     /// What does this file among a table's checkpoints hold?
     File { table: TableId, name: FileName, range: Option<Range<u64>> },
 }
@@ -93,10 +98,16 @@ enum Found {
     Head(Report),
     Past(Content),
     Excerpt(Box<State>),
+    Commits(Option<Vec<Commit>>),
     File(Content),
 }
 
 impl Read {
+    /// How long the relay may keep it waiting, if it is a subscriber's.
+    pub fn hold(&self) -> Option<Duration> {
+        if let Query::Commits { hold, .. } = self.query { Some(hold) } else { None }
+    }
+
     /// Whether a commit may be waiting for it. A writer opens its table before it has a pass.
     pub fn is_for_writer(&self) -> bool {
         self.query.is_for_writer()

@@ -13,6 +13,8 @@ use ledgerline_log::{Description, Head, Log, Logs};
 use tokio::sync::Semaphore;
 
 use super::cache::{Cache, Key};
+use super::enclose::Encloser;
+use super::feeds::Feeds;
 use super::forecast::Forecast;
 use super::looks::{Caller, Looks};
 use super::nonces::Nonces;
@@ -37,6 +39,7 @@ pub(crate) struct Reads {
     pub(super) logs: Logs,
     pub(super) looks: Looks,
     pub(super) cache: Cache,
+    pub(super) feeds: Feeds,
     nonces: Nonces,
     echoes: Sharing<Cause, [u8; 32]>,
     places: Semaphore,
@@ -46,6 +49,7 @@ impl Reads {
     pub fn new(logs: Logs) -> Arc<Self> {
         Arc::new(Self {
             forecast: Forecast::new(),
+            feeds: Feeds::new(Encloser::new(logs.objects().clone())),
             logs,
             looks: Looks::new(),
             cache: Cache::new(),
@@ -81,7 +85,8 @@ impl Reads {
             return Ok(if self.nonces.have_lapsed() { lapsed() } else { Reply::Stranger });
         };
         let is_limited = !read.is_for_writer();
-        let place = is_limited.then(|| self.places.try_acquire().ok()).flatten();
+        let places = if read.hold().is_some() { &self.feeds.places } else { &self.places };
+        let place = is_limited.then(|| places.try_acquire().ok()).flatten();
         if is_limited && (place.is_none() || self.has_no_room_to_open(&read.query)) {
             return Ok(Reply::Full(self.logs.objects().env().jitter(ABSENCE)));
         }
@@ -98,7 +103,8 @@ impl Reads {
     }
 
     fn has_no_room_to_open(&self, query: &Query) -> bool {
-        matches!(query, Query::Head { table, .. } | Query::Past { table, .. } if self.looks.is_full() && !self.logs.has_read(*table))
+        matches!(query, Query::Head { table, .. } | Query::Past { table, .. } | Query::Commits { table, .. }
+            if self.looks.is_full() && !self.logs.has_read(*table))
     }
 
     async fn find(self: &Arc<Self>, query: Query) -> Result<Found> {
@@ -111,6 +117,9 @@ impl Reads {
                 self.past(table, limit, later).await.map(Content).map(Found::Past)
             }
             Query::Excerpt(lookup) => self.excerpt(&lookup).await.map(Box::new).map(Found::Excerpt),
+            Query::Commits { table, after, hold } => {
+                self.commits(table, after, hold).await.map(Found::Commits)
+            }
             Query::File { table, name, range } => {
                 self.file(table, name, range).await.map(|bytes| Found::File(Content(bytes)))
             }

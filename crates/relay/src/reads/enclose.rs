@@ -1,0 +1,113 @@
+//! Sending commits with their small files, so that no subscriber has to fetch those.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use ledgerline_bucket::{Hedging, Objects};
+use ledgerline_format::{Change, Commit, Content, DataFile, Error, Location, TableId, Within};
+use ledgerline_log::Carried;
+use ledgerline_manifest::inline_set_bytes;
+use tokio::time::timeout;
+
+use super::cache::{Cache, Key};
+
+/// A longer file is left to each subscriber.
+const SMALL_BYTES: u64 = 1 << 20;
+/// A reply ends with the commit that takes it past this, and no commit encloses more.
+const REPLY_BYTES: u64 = 4 << 20;
+/// About what the description of a file or of a commit takes.
+const ENTRY_BYTES: u64 = 512;
+/// A reply then goes without the files that have yet to come.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(super) struct Encloser {
+    objects: Objects,
+    /// Its own, or the rows of a busy table would drive out all that other readers need.
+    cache: Cache,
+}
+
+impl Encloser {
+    pub fn new(objects: Objects) -> Self {
+        Self { objects, cache: Cache::new() }
+    }
+
+    /// As many of these commits as one reply takes. None if the first alone is too long.
+    pub async fn first_of<'a>(
+        &self,
+        table: TableId,
+        commits: impl Iterator<Item = &'a Commit>,
+        carried: &Arc<Carried>,
+    ) -> Option<Vec<Commit>> {
+        let mut taken = fitting(commits)?;
+        let enclosing = taken.iter_mut().filter(|commit| enclosable_bytes(&commit.change) > 0);
+        let mut by_object = BTreeMap::<String, Vec<&mut DataFile>>::new();
+        for file in enclosing.flat_map(|commit| Arc::make_mut(&mut commit.change).add.iter_mut()) {
+            let key =
+                file.place().map(|place| place.key(table)).or_else(|| file.location.key(table));
+            if let Some(key) = key.filter(|_| is_small(file)) {
+                by_object.entry(key).or_default().push(file);
+            }
+        }
+        let enclosed = by_object.into_iter().map(|(key, files)| self.enclose(key, files, carried));
+        let _ = timeout(PATIENCE, join_all(Vec::from_iter(enclosed))).await;
+        Some(taken)
+    }
+
+    /// Whoever gets a file that this fails to enclose reads it from the bucket, and meets any error.
+    async fn enclose(&self, key: String, files: Vec<&mut DataFile>, carried: &Carried) {
+        let (objects, own) =
+            (self.objects.clone(), files.first().and_then(|it| carried.object_of(it)));
+        let fetch = self.cache.get(Key::Rows(key.clone()), async move {
+            let Some(object) = own else {
+                let found = objects.get(&key, None, Hedging::Prompt).await?;
+                return found.map(|it| it.bytes).ok_or_else(|| Error::missing(&key));
+            };
+            Ok(object)
+        });
+        let Ok(object) = fetch.await else { return };
+        for file in files {
+            if let Some(content) = content_of(file, &object) {
+                file.within = Some(Arc::new(Within::Request(Content(content))));
+            }
+        }
+    }
+}
+
+fn fitting<'a>(commits: impl Iterator<Item = &'a Commit>) -> Option<Vec<Commit>> {
+    let (mut taken, mut bytes) = (Vec::new(), 0);
+    for mut commit in commits.cloned() {
+        let operation = commit.change.operation;
+        if operation.keeps_rows() {
+            let definition = commit.change.definition.clone();
+            commit.change = Arc::new(Change { operation, definition, ..Change::default() });
+        }
+        let sets = inline_set_bytes(&commit.change).sum::<usize>() as u64;
+        let described = sets + (commit.change.listed() as u64 + 1) * ENTRY_BYTES;
+        if described > REPLY_BYTES || bytes > REPLY_BYTES {
+            return Some(taken).filter(|taken| !taken.is_empty());
+        }
+        bytes += described + enclosable_bytes(&commit.change);
+        taken.push(commit);
+    }
+    Some(taken)
+}
+
+fn is_small(file: &DataFile) -> bool {
+    file.bytes <= SMALL_BYTES && matches!(file.location, Location::Own(_))
+}
+
+fn enclosable_bytes(change: &Change) -> u64 {
+    let bytes = change.add.iter().filter(|file| is_small(file)).map(|file| file.bytes).sum();
+    if bytes <= REPLY_BYTES { bytes } else { 0 }
+}
+
+fn content_of(file: &DataFile, object: &Bytes) -> Option<Bytes> {
+    match file.place() {
+        Some(_) => file.cut_from(object, 0),
+        None => (object.len() as u64 == file.bytes).then(|| object.clone()),
+    }
+}

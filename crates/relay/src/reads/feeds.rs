@@ -1,0 +1,114 @@
+//! The relay's end of a subscription: a reader's call, held until its table has news.
+//!
+//! A table has one *feed*, however many follow it, and the relay keeps nothing for any one of them.
+//! So one that is slow only asks later, and reads the bucket once the feed's head no longer reaches it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_bucket::Cause;
+use ledgerline_format::{Commit, Error, Mark, Result, TableId};
+use ledgerline_log::{Carried, Head};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, timeout};
+
+use super::Reads;
+use super::enclose::Encloser;
+use super::looks::Caller;
+
+/// The longest that a call is held. Its caller learns no sooner that a relay has frozen.
+pub(super) const LONGEST_HOLD: Duration = Duration::from_secs(1);
+const HELD_AT_ONCE: usize = 16_384;
+/// A feed ends once nobody has asked for this long.
+const LINGER: Duration = Duration::from_secs(5);
+/// A feed that has had no head for this long cannot say that there is no news.
+const STALE: Duration = Duration::from_secs(3);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub(super) struct Feeds {
+    pub places: Semaphore,
+    feeds: Mutex<BTreeMap<TableId, Feed>>,
+    encloser: Encloser,
+}
+
+#[derive(Clone, Debug)]
+struct Feed {
+    /// The table's latest head, and when that came.
+    heads: watch::Receiver<(Result<Arc<Head>>, Instant)>,
+    carried: Arc<Carried>,
+    asked: Instant,
+}
+
+impl Feeds {
+    pub fn new(encloser: Encloser) -> Self {
+        Self { places: Semaphore::new(HELD_AT_ONCE), feeds: Mutex::default(), encloser }
+    }
+}
+
+impl Reads {
+    /// The first commits after this one, with their small files, or none if `hold` brings none.
+    /// `None` leaves it to the caller to find them, or to find out why they cannot be had.
+    pub(super) async fn commits(
+        self: &Arc<Self>,
+        table: TableId,
+        after: Mark,
+        hold: Duration,
+    ) -> Result<Option<Vec<Commit>>> {
+        let Feed { mut heads, carried, .. } = self.feed(table).await?;
+        let is_news = |head: &Arc<Head>| {
+            head.state.table.mark.version > after.version || head.check_followable(after).is_err()
+        };
+        let news = heads.wait_for(|(head, _)| head.as_ref().map_or(true, is_news));
+        let is_quiet = timeout(hold.min(LONGEST_HOLD), news).await.is_err();
+        let (head, came) = heads.borrow().clone();
+        if is_quiet && came.elapsed() > STALE {
+            return Err(Error::Unavailable("the relay cannot reach the bucket".to_owned()));
+        }
+        let head = head?;
+        head.state.check_writable()?;
+        let is_sound =
+            head.state.table.mark.version >= after.version && head.check_followable(after).is_ok();
+        let Some(commits) = head.tail.after(after.version).filter(|_| is_sound) else {
+            return Ok(None);
+        };
+        Ok(self.feeds.encloser.first_of(table, commits.iter(), &carried).await)
+    }
+
+    async fn feed(self: &Arc<Self>, table: TableId) -> Result<Feed> {
+        if let Some(feed) = self.feeds.feeds.lock().get_mut(&table) {
+            feed.asked = Instant::now();
+            return Ok(feed.clone());
+        }
+        let (log, head) = self.look(table, Caller::Reader).await?;
+        let begin = || {
+            let (sender, heads) = watch::channel((Ok(head), Instant::now()));
+            tokio::spawn(Cause::Readers.scope(self.clone().supply(table, sender)));
+            Feed { heads, carried: log.keep_carried(), asked: Instant::now() }
+        };
+        Ok(self.feeds.feeds.lock().entry(table).or_insert_with(begin).clone())
+    }
+
+    async fn supply(
+        self: Arc<Self>,
+        table: TableId,
+        heads: watch::Sender<(Result<Arc<Head>>, Instant)>,
+    ) {
+        let (mut poller, mut version) = (self.logs.poller(table), 0);
+        loop {
+            let head = poller.head_after(version).await;
+            heads.send_modify(|latest| *latest = (head.clone(), Instant::now()));
+            match head {
+                Ok(head) => version = head.state.table.mark.version,
+                Err(_) => self.logs.objects().pause(PAUSE_AFTER_ERROR).await,
+            }
+            let mut feeds = self.feeds.feeds.lock();
+            if feeds.get(&table).is_none_or(|feed| feed.asked.elapsed() > LINGER) {
+                feeds.remove(&table);
+                return;
+            }
+        }
+    }
+}
