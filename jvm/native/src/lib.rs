@@ -5,6 +5,7 @@
 //! signature, so one copy of this library can serve every class loader.
 
 mod c_data;
+mod changes;
 mod condition;
 mod failure;
 mod feed;
@@ -34,6 +35,7 @@ enum Call {
     Table(table::Call),
     Write(write::Call),
     Read(read::Call),
+    Changes(changes::Call),
     Handles(handles::Call),
     /// Lets the tests see what a bug would do, on the caller's thread or on one of ours.
     #[cfg(debug_assertions)]
@@ -49,6 +51,7 @@ fn run(request: &[u8], caller: &mut Caller<'_>) -> Result<Value> {
         Call::Table(call) => call.run(caller),
         Call::Write(call) => call.run(caller),
         Call::Read(call) => call.run(caller),
+        Call::Changes(call) => call.run(caller),
         Call::Handles(call) => call.run(),
         #[cfg(debug_assertions)]
         Call::Panic { in_task } => {

@@ -30,7 +30,7 @@ impl Held for Cursor {
 }
 
 impl Cursor {
-    fn new(batches: Batches) -> Self {
+    pub fn new(batches: Batches) -> Self {
         Self(Mutex::new(Some(batches.fuse().boxed())))
     }
 }

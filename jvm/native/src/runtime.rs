@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use ledgerline::{Error, Sent};
 use tokio::runtime::{Builder, Runtime};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinError, JoinHandle};
 
 use crate::failure::{Failure, Result};
 
@@ -43,6 +43,14 @@ impl<T: Send + 'static> Job<T> {
     pub fn start(work: BoxFuture<'static, ledgerline::Result<T>>) -> Self {
         let sent = Sent::default();
         Self { task: tokio::spawn(sent.watch(work)), sent }
+    }
+
+    fn outcome(&self, joined: std::result::Result<ledgerline::Result<T>, JoinError>) -> Result<T> {
+        match joined.map_err(JoinError::try_into_panic) {
+            Ok(result) => Ok(result?),
+            Err(Ok(panic)) => Err(self.cut_short(Failure::of_panic(&*panic))),
+            Err(Err(_)) => Err(self.cut_short(Failure::Interrupted)),
+        }
     }
 
     /// What to tell a caller whose work was cut short. A commit that has left may still be saved.
@@ -90,11 +98,18 @@ impl<'a> Caller<'a> {
                 get()?.block_on(&mut job.task)
             }
         };
-        match joined.map_err(tokio::task::JoinError::try_into_panic) {
-            Ok(result) => Ok(result?),
-            Err(Ok(panic)) => Err(job.cut_short(Failure::of_panic(&*panic))),
-            Err(Err(_)) => Err(job.cut_short(Failure::Interrupted)),
-        }
+        job.outcome(joined)
+    }
+
+    /// Gives a job's result if it ends in time. Neither the timeout nor an interrupt stops it.
+    pub fn watch<T: Send + 'static>(
+        &mut self,
+        job: &mut Job<T>,
+        timeout: Duration,
+    ) -> Result<Option<Result<T>>> {
+        self.check()?;
+        let joined = self.block_on(tokio::time::timeout(timeout, &mut job.task))?;
+        Ok(joined.ok().map(|joined| job.outcome(joined)))
     }
 
     /// Waits on this thread for something that takes no work.

@@ -61,6 +61,22 @@ public final class Table {
     return TableView.open(table, null, Values.micros(time));
   }
 
+  /**
+   * The changes after one version, up to and including another.
+   *
+   * @param oldRows whether to search for the rows that a change by key replaced
+   */
+  public Changes changes(long after, long through, boolean oldRows) {
+    Call call = table.call("changes", "between").with("after", after).with("through", through);
+    return new Changes(call.with("old_rows", oldRows).run(), table.lake());
+  }
+
+  /** Follows the changes after a version. {@code oldRows} is as for {@link #changes}. */
+  public Subscription subscribe(long after, boolean oldRows) {
+    Call call = table.call("changes", "subscribe").with("after", after);
+    return new Subscription(call.with("old_rows", oldRows).run(), table.lake());
+  }
+
   /** Adds rows. This reads nothing, and conflicts with no change of rows. */
   public Commit append(Rows rows) {
     return Commit.of(table.write("append", rows, null));

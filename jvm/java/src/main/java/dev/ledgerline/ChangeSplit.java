@@ -1,0 +1,44 @@
+package dev.ledgerline;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.Serializable;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.ipc.ArrowReader;
+
+/** A part of some {@link Changes}, to be sent to a worker. It holds no address or credentials. */
+public final class ChangeSplit implements Serializable {
+  private static final long serialVersionUID = 1L;
+
+  private final byte[] split;
+  private final long bytes;
+  private final long firstVersion;
+  private final long lastVersion;
+
+  ChangeSplit(JsonNode it) {
+    split = Values.bytes(it.get("split"));
+    bytes = it.get("bytes").asLong();
+    firstVersion = it.get("first").asLong();
+    lastVersion = it.get("last").asLong();
+  }
+
+  /** How long its new files are. */
+  public long bytes() {
+    return bytes;
+  }
+
+  /** Its first commit. The split before it may have more of the same append. */
+  public long firstVersion() {
+    return firstVersion;
+  }
+
+  /** Its last commit. The split after it may have more of the same append. */
+  public long lastVersion() {
+    return lastVersion;
+  }
+
+  /** Its rows, which are the same and in the same order each time. */
+  public ArrowReader read(Lake lake, BufferAllocator allocator) {
+    Call open = new Call("changes", "open_split").with("lake", lake.handle).with("split", split);
+    return Cursor.open(open, lake.handle, allocator);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.ledgerline;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+
+/**
+ * Every change of a table, once and in order, as soon as it is saved. It is for one thread, but
+ * another may close it. A call that fails, times out or is interrupted skips nothing.
+ *
+ * <p>Once it has given all before a drop, it throws {@link NotFoundException}, and if it has fallen
+ * behind the table's retention, {@link ExpiredException}.
+ */
+public final class Subscription implements AutoCloseable {
+  /** How soon a wait notices that it has been closed. */
+  private static final Duration SLICE = Duration.ofMillis(100);
+
+  private final Handle lake;
+  private final Handle handle;
+  private volatile long version;
+
+  Subscription(JsonNode opened, Handle lake) {
+    this.lake = lake;
+    handle = new Handle(opened.get("handle"), lake);
+    version = opened.get("version").asLong();
+  }
+
+  /** The version that its next changes will follow. */
+  public long version() {
+    return version;
+  }
+
+  /** Waits for the next changes. Their columns may differ from those of the last. */
+  public Changes next() {
+    return poll(ChronoUnit.FOREVER.getDuration()).orElseThrow();
+  }
+
+  /** The same, or nothing if none have come by then. The next call takes up the same wait. */
+  public Optional<Changes> poll(Duration timeout) {
+    Duration left = timeout;
+    do {
+      Duration slice = left.compareTo(SLICE) < 0 ? left : SLICE;
+      Call poll = new Call("changes", "poll").with("subscription", handle);
+      JsonNode found = poll.with("timeout", Values.span(slice)).run();
+      if (found.isObject()) {
+        var changes = new Changes(found, lake);
+        version = changes.through();
+        return Optional.of(changes);
+      }
+      left = left.minus(slice);
+    } while (!left.isZero());
+    return Optional.empty();
+  }
+
+  @Override
+  public void close() {
+    handle.close();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.ledgerline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.ipc.ArrowReader;
+import org.junit.jupiter.api.Test;
+
+class ChangesTest extends WithLake {
+  private static List<String> untimed(Function<BufferAllocator, ArrowReader> open) {
+    return Fixtures.rows(open).stream().map(it -> it.substring(0, it.lastIndexOf(' '))).toList();
+  }
+
+  @Test
+  void splitsThatAreSentGiveTheSameChanges() throws Exception {
+    Table table = keyed("t");
+    table.append(pairs(1, 10, 2, 20));
+    table.append(pairs(3, 30));
+    table.upsert(pairs(2, 21));
+    try (Changes all = table.changes(0, 3, true);
+        Changes brief = table.changes(2, 3, false)) {
+      var gathered = new ArrayList<String>();
+      for (ChangeSplit split : all.splits(1)) {
+        ChangeSplit copy = sent(split);
+        gathered.addAll(untimed(it -> copy.read(lake, it)));
+      }
+      assertThat(gathered)
+          .containsExactly(
+              "1 10 insert 1",
+              "2 20 insert 1",
+              "3 30 insert 2",
+              "2 20 update_preimage 3",
+              "2 21 update_postimage 3")
+          .containsExactlyInAnyOrderElementsOf(untimed(all::read));
+      assertThat(all.splits(1)).extracting(ChangeSplit::lastVersion).containsExactly(1L, 2L, 3L);
+      assertThat(all.firstNonAppend()).hasValue(3);
+      assertThat(all.limited(1)).isEqualTo(1);
+      assertThat(all.schema().getFields()).hasSize(5);
+      assertThat(untimed(brief::read)).containsExactly("2 21 upsert 3");
+    }
+  }
+
+  @Test
+  void aSubscriptionSkipsNothingWhenItTimesOutOrIsInterrupted() throws Exception {
+    Table table = keyed("t");
+    Subscription subscription = table.subscribe(0, false);
+    assertThat(subscription.poll(Duration.ofMillis(150))).isEmpty();
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(subscription::next).isInstanceOf(InterruptedCallException.class);
+    assertThat(Thread.interrupted()).isTrue();
+
+    table.append(pairs(1, 10));
+    assertThat(untimed(subscription.next()::read)).containsExactly("1 10 insert 1");
+    table.deleteKeys(pairs(1, 0));
+    Fixtures.await("a poll that never waits", () -> subscription.poll(Duration.ZERO).isPresent());
+    assertThat(subscription.version()).isEqualTo(2);
+
+    var waiting = CompletableFuture.supplyAsync(subscription::next);
+    subscription.close();
+    assertThatThrownBy(waiting::join).hasCauseInstanceOf(IllegalStateException.class);
+  }
+}

@@ -1,0 +1,115 @@
+//! The changes between versions, and subscriptions to them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use ledgerline::{ChangeSplit, Changes, Lake, SubscribeOptions, Subscription, Version};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::c_data::SchemaAt;
+use crate::failure::Result;
+use crate::handles::{Handle, Held};
+use crate::read::Cursor;
+use crate::runtime::{Caller, Job};
+use crate::table::Named;
+use crate::values::{Blob, blob};
+
+impl Held for Changes {
+    const NAME: &str = "range of changes";
+}
+
+pub struct Subscribed {
+    subscription: Arc<tokio::sync::Mutex<Subscription>>,
+    /// A wait goes on between calls, or else one who polls with short timeouts would never be answered.
+    waiting: Mutex<Option<Job<Changes>>>,
+}
+
+impl Held for Subscribed {
+    const NAME: &str = "subscription";
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Call {
+    Between { table: Named, after: Version, through: Option<Version>, old_rows: bool },
+    Subscribe { table: Named, after: Option<Version>, old_rows: bool },
+    Poll { subscription: Handle<Subscribed>, timeout: Duration },
+    Schema { changes: Handle<Changes>, schema: SchemaAt },
+    Open { changes: Handle<Changes>, schema: SchemaAt },
+    Splits { changes: Handle<Changes>, target_bytes: u64 },
+    FirstNonAppend { changes: Handle<Changes> },
+    Limited { changes: Handle<Changes>, most_bytes: u64 },
+    OpenSplit { lake: Handle<Lake>, split: Blob, schema: SchemaAt },
+}
+
+impl Call {
+    pub fn run(self, caller: &mut Caller<'_>) -> Result<Value> {
+        match self {
+            Self::Between { table: named, after, through, old_rows } => {
+                let table = named.table()?;
+                let changes = caller.wait(async move { table.changes(after, through).await })?;
+                hold(&named.lake, changes.with_old_rows(old_rows))
+            }
+            Self::Subscribe { table: named, after, old_rows } => {
+                let (table, mut options) = (named.table()?, SubscribeOptions::default());
+                (options.after, options.old_rows) = (after, old_rows);
+                let subscription = caller.wait(async move { table.subscribe(options).await })?;
+                let (version, waiting) = (subscription.version(), Mutex::default());
+                let held = Subscribed { subscription: Arc::new(subscription.into()), waiting };
+                Ok(json!({ "version": version, "handle": named.lake.hold(held)? }))
+            }
+            Self::Poll { subscription, timeout } => {
+                let changes = subscription.get()?.poll(timeout, caller)?;
+                changes.map_or(Ok(Value::Null), |changes| hold(&subscription, changes))
+            }
+            Self::Schema { changes, schema } => Ok(schema.write(changes.get()?.schema())?.into()),
+            Self::Open { changes, schema } => {
+                schema.write(changes.get()?.schema())?;
+                changes.hold(Cursor::new(changes.get()?.stream()))
+            }
+            Self::Splits { changes, target_bytes } => {
+                let changes = changes.get()?;
+                caller.wait(async move {
+                    Ok(changes.splits(target_bytes).await?.iter().map(describe).collect())
+                })
+            }
+            Self::FirstNonAppend { changes } => {
+                let changes = changes.get()?;
+                caller.wait(async move { changes.first_non_append().await.map(Value::from) })
+            }
+            Self::Limited { changes, most_bytes } => {
+                let changes = changes.get()?;
+                caller.wait(async move { changes.limited(most_bytes).await.map(Value::from) })
+            }
+            Self::OpenSplit { lake, split, schema } => {
+                let split = ChangeSplit::from_bytes(&split.0)?;
+                schema.write(&split.schema())?;
+                lake.hold(Cursor::new(split.read(&*lake.get()?)?))
+            }
+        }
+    }
+}
+
+impl Subscribed {
+    fn poll(&self, timeout: Duration, caller: &mut Caller<'_>) -> Result<Option<Changes>> {
+        let (mut waiting, subscription) = (self.waiting.lock(), self.subscription.clone());
+        let next = async move { subscription.lock().await.next().await };
+        let job = waiting.get_or_insert_with(|| Job::start(next.boxed()));
+        let Some(result) = caller.watch(job, timeout)? else { return Ok(None) };
+        *waiting = None;
+        result.map(Some)
+    }
+}
+
+fn hold(owner: &Handle<impl Held>, changes: Changes) -> Result<Value> {
+    let (after, through) = (changes.after(), changes.through());
+    Ok(json!({ "after": after, "through": through, "handle": owner.hold(changes)? }))
+}
+
+fn describe(split: &ChangeSplit) -> Value {
+    let (first, last) = split.versions().into_inner();
+    json!({ "split": blob(split.to_bytes()), "bytes": split.bytes(), "first": first, "last": last })
+}
