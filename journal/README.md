@@ -65,6 +65,9 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [python.md](python.md): a package for many small processes, and for code that forks, threads and presses Ctrl-C.
 - [jvm.md](jvm.md): one native method for every class loader, one transaction for a Flink checkpoint, and offsets that need no coordinator.
 - [sql.md](sql.md): one way to change rows from SQL, numbers that are safe to store, and where TPC-H's time went.
+- [sql-inputs.md](sql-inputs.md): frames that can be read twice, parameters that are never SQL, and one commit for each sequence.
+- [merged-schemas.md](merged-schemas.md): adding columns in a write's own commit, when racing writers choose the same ids.
+- [authors.md](authors.md): who made a commit and with what statement, without its values, and what that costs.
 - [uuids.md](uuids.md): a type that older releases can refuse, that SQL cannot lose, and that Spark orders in its own way.
 - [one-planner.md](one-planner.md): one meaning for SQL in statements, conditions and updates, and the fuzzer that holds it to DuckDB's.
 - [small-core.md](small-core.md): a core that links no SQL, a sort of its own, and what the demo costs to build.

@@ -49,6 +49,9 @@ Rows: TypeAlias = (
 Assignments: TypeAlias = Mapping[str, object]
 """New values by column. A string is a SQL expression, and anything else stands for itself."""
 
+Labels: TypeAlias = Mapping[str, str]
+"""What history shows beside a commit. They are not erased with rows, so keep rows' values out."""
+
 
 @dataclass(frozen=True)
 class Literal:
@@ -331,6 +334,14 @@ def token(writer: str | None, sequence: int | None, epoch: int) -> tuple[str, in
     if not isinstance(writer, str) or sequence is None:
         raise InvalidInputError("an exactly-once write needs both a writer's name and a sequence")
     return writer, whole("epoch", epoch), whole("sequence", sequence)
+
+
+def labels(given: Labels | None) -> dict[str, str]:
+    if given is None:
+        return {}
+    if isinstance(given, Mapping) and all(isinstance(it, str) for it in (*given, *given.values())):
+        return dict(given)
+    raise InvalidInputError('labels must be a dict of texts, as in {"job": "nightly"}')
 
 
 def condition(where: str) -> str:

@@ -92,6 +92,7 @@ class Lake:
         isolation: Isolation = "write-serializable",
         properties: Mapping[str, str] | None = None,
         exist_ok: bool = False,
+        labels: _convert.Labels | None = None,
     ) -> Table:
         """Creates a table, whose version 0 is empty.
 
@@ -117,6 +118,7 @@ class Lake:
             isolation,
             dict(properties or {}),
             exist_ok,
+            _convert.labels(labels),
         )
         return Table(self, id, name)
 
@@ -145,6 +147,7 @@ class Lake:
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
+        labels: _convert.Labels | None = None,
     ) -> Result:
         """Runs SQL statements in turn, up to the first error, and gives the last one's result.
 
@@ -159,13 +162,14 @@ class Lake:
             writer: With `sequence` and `epoch`, applies one write or one transaction exactly once.
         """
         token = _convert.token(writer, sequence, epoch)
-        return Result(self, _sql.run(self._handle.sql, statements, tables, params, token))
+        return Result(self, _sql.run(self._handle.sql, statements, tables, params, token, labels))
 
     def transaction(
         self,
         isolation: Isolation = "write-serializable",
         *,
         on_conflict: Literal["refuse", "yield"] = "refuse",
+        labels: _convert.Labels | None = None,
     ) -> Transaction:
         """Begins writes to several tables that are saved together or not at all.
 
@@ -174,7 +178,9 @@ class Lake:
         With `on_conflict="yield"`, an upsert of whole rows or a delete by key that it missed does
         not refuse it. It drops its own changes to those keys, and `keys_dropped` counts them.
         """
-        return Transaction(self, self._handle.transaction(isolation, on_conflict))
+        return Transaction(
+            self, self._handle.transaction(isolation, on_conflict, _convert.labels(labels))
+        )
 
     def snapshot(
         self,
@@ -209,6 +215,7 @@ class Lake:
         *,
         only_new: bool = False,
         trust_listing: bool = False,
+        labels: _convert.Labels | None = None,
     ) -> ImportReport:
         """Adds the Parquet files under a folder or an `s3://` prefix to a table, as one commit.
 
@@ -224,7 +231,9 @@ class Lake:
             place, files = os.fspath(folder), []
         else:
             place, files = None, [os.fspath(file) for file in folder]
-        report = self._handle.import_files(table, place, files, only_new, trust_listing)
+        report = self._handle.import_files(
+            table, place, files, only_new, trust_listing, _convert.labels(labels)
+        )
         return ImportReport(**json.loads(report))
 
     def vacuum(

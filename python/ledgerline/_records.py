@@ -69,6 +69,12 @@ class HistoryEntry:
     writer: str | None
     sequence: int | None
     restored_version: int | None
+    user: str | None
+    """Who made it, by their own account: `LEDGERLINE_USER`, or else their process's user."""
+    host: str | None
+    statement: str | None
+    """The SQL that made it, with `?` for each literal and no comments. A long one is cut off."""
+    labels: dict[str, str] = field(hash=False)
 
     @classmethod
     def _of(cls, entry: dict[str, Any]) -> HistoryEntry:

@@ -22,13 +22,14 @@ def run(
     tables: Tables | None,
     params: Params | None,
     token: tuple[str, int, int] | None = None,
+    labels: _convert.Labels | None = None,
 ) -> _native.Source:
     if not isinstance(tables, Mapping | None) or not all(type(it) is str for it in tables or ()):
         raise InvalidInputError('tables must give rows their names, as in {"f": frame}')
     values = {name: _value(name, value) for name, value in _named(params).items()}
     try:
         frames = {name: _frame(rows) for name, rows in (tables or {}).items()}
-        return call(text, _native.Inputs(frames, values, token))
+        return call(text, _native.Inputs(frames, values, token, _convert.labels(labels)))
     except BaseException:
         for rows in (tables or {}).values():
             _spent.note_unsaved(rows)

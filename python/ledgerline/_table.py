@@ -31,7 +31,7 @@ class Table(RowWrites[Commit]):
     Each write makes one version. With `writer` and `sequence` it is applied exactly once: a
     sequence no higher than the writer's last adds nothing. `epoch` comes from `claim_writer`.
     With `merge_schema=True` it also adds the columns and nested fields that the table lacks, and
-    widens those whose type is wider in its rows.
+    widens those whose type is wider in its rows. `labels` go into its `HistoryEntry`.
     A write that Ctrl-C interrupts may or may not be saved.
     """
 
@@ -101,14 +101,14 @@ class Table(RowWrites[Commit]):
         """Uploads rows without adding them. `commit` them within the table's grace period."""
         return Staged(*feed(self._handle.stage(merge_schema), rows))
 
-    def restore(self, version: int | TableView) -> Commit:
+    def restore(self, version: int | TableView, *, labels: _convert.Labels | None = None) -> Commit:
         """Makes a new version with the rows and columns of an old one.
 
         It copies only the files that would bring back a deleted row which has since left the table.
         """
         if not isinstance(version, TableView):
             version = self.at(_convert.whole("version", version))
-        return Commit._of(self._handle.restore(version._view))
+        return Commit._of(self._labelled(labels).restore(version._view))
 
     def writer_state(self, writer: str) -> WriterState:
         """Where a named writer has got to."""
@@ -159,21 +159,29 @@ class Table(RowWrites[Commit]):
     # Altering. None of these touches a data file, and older versions keep their columns.
     # A nested field is named by a path with dots.
 
-    def add_column(self, field: ArrowSchema, *, within: str | None = None) -> Commit:
+    def add_column(
+        self,
+        field: ArrowSchema,
+        *,
+        within: str | None = None,
+        labels: _convert.Labels | None = None,
+    ) -> Commit:
         """Adds a nullable Arrow field to the table, or to the struct `within`."""
-        return Commit._of(self._handle.add_column(_convert.schema_capsule(field), within))
+        return Commit._of(self._labelled(labels).add_column(_convert.schema_capsule(field), within))
 
-    def rename_column(self, old: str, new: str) -> Commit:
+    def rename_column(self, old: str, new: str, *, labels: _convert.Labels | None = None) -> Commit:
         """Renames a column."""
-        return Commit._of(self._handle.rename_column(old, new))
+        return Commit._of(self._labelled(labels).rename_column(old, new))
 
-    def drop_column(self, name: str) -> Commit:
+    def drop_column(self, name: str, *, labels: _convert.Labels | None = None) -> Commit:
         """Drops a column, unless it is a key or a partition."""
-        return Commit._of(self._handle.drop_column(name))
+        return Commit._of(self._labelled(labels).drop_column(name))
 
-    def widen_column(self, name: str, to: ArrowSchema) -> Commit:
+    def widen_column(
+        self, name: str, to: ArrowSchema, *, labels: _convert.Labels | None = None
+    ) -> Commit:
         """Gives a column a wider integer or float type, or a decimal more digits."""
-        return Commit._of(self._handle.widen_column(name, _convert.schema_capsule(to)))
+        return Commit._of(self._labelled(labels).widen_column(name, _convert.schema_capsule(to)))
 
     def configure(
         self,
@@ -182,13 +190,16 @@ class Table(RowWrites[Commit]):
         grace: timedelta | float | None = None,
         isolation: Isolation | None = None,
         properties: Mapping[str, str | None] | None = None,
+        labels: _convert.Labels | None = None,
     ) -> Commit:
         """Changes the settings that are given. A property set to None is removed."""
         spans = (
             _convert.optional_span("retention", retention),
             _convert.optional_span("grace", grace),
         )
-        return Commit._of(self._handle.configure(*spans, isolation, dict(properties or {})))
+        return Commit._of(
+            self._labelled(labels).configure(*spans, isolation, dict(properties or {}))
+        )
 
     def upgrade(self) -> Commit | None:
         """Takes up the features that a new table has, or gives None if it has them all.
@@ -205,6 +216,9 @@ class Table(RowWrites[Commit]):
     def _handle(self) -> _native.Table:
         # Made for each call, which costs nothing and lets the table survive a fork or a pickle.
         return self._lake._handle.table(self._id, self.name)
+
+    def _labelled(self, labels: _convert.Labels | None) -> _native.Table:
+        return self._handle.labelled(_convert.labels(labels))
 
     def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer:
         return self._handle.writer(_convert.token(writer, sequence, epoch))

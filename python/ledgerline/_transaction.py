@@ -58,13 +58,14 @@ class Transaction:
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
+        labels: _convert.Labels | None = None,
     ) -> Result:
         """Runs SQL as part of the transaction. A statement that fails has no effect.
 
         It takes what `Lake.sql` does. A `writer` makes the whole transaction apply exactly once.
         """
         token = _convert.token(writer, sequence, epoch)
-        source = _sql.run(self._handle.sql, statements, tables, params, token)
+        source = _sql.run(self._handle.sql, statements, tables, params, token, labels)
         self._sources.extend(filter(_spent.is_read_once, (tables or {}).values()))
         return Result(self._lake, source)
 

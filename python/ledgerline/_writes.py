@@ -28,9 +28,10 @@ class RowWrites(ABC, Generic[Outcome]):
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
+        labels: _convert.Labels | None = None,
     ) -> Outcome:
         """Adds rows. This conflicts with no other change of rows, and does not check keys."""
-        return self._write(self._writer(writer, sequence, epoch).append(merge_schema), rows)
+        return self._write(self._to(writer, sequence, epoch, labels).append(merge_schema), rows)
 
     def commit(
         self,
@@ -39,9 +40,10 @@ class RowWrites(ABC, Generic[Outcome]):
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
+        labels: _convert.Labels | None = None,
     ) -> Outcome:
         """Adds one staged write or many, as one commit."""
-        to = self._writer(writer, sequence, epoch)
+        to = self._to(writer, sequence, epoch, labels)
         return self._outcome(to.commit(encode_staged(_spent.listed(staged))))
 
     def upsert(
@@ -54,6 +56,7 @@ class RowWrites(ABC, Generic[Outcome]):
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
+        labels: _convert.Labels | None = None,
     ) -> Outcome:
         """Writes rows in place of those with the same keys. No key may be given twice.
 
@@ -61,7 +64,7 @@ class RowWrites(ABC, Generic[Outcome]):
         rows only if those columns may hold any. Of two that race, the later version wins. With
         `since`, it is refused if any of its keys has changed after that version.
         """
-        to = _since(self._writer(writer, sequence, epoch), since)
+        to = _since(self._to(writer, sequence, epoch, labels), since)
         return self._write(to.upsert(str(missing), merge_schema), rows, keeps=missing == "keep")
 
     def delete(
@@ -73,12 +76,13 @@ class RowWrites(ABC, Generic[Outcome]):
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
+        labels: _convert.Labels | None = None,
     ) -> Outcome:
         """Deletes the rows that meet a SQL condition, or else those with some keys.
 
         `keys` has the key's columns. Such a delete reads nothing, and takes `since`, like `upsert`.
         """
-        to = _since(self._writer(writer, sequence, epoch), since)
+        to = _since(self._to(writer, sequence, epoch, labels), since)
         if where is None and keys is not None:
             return self._write(to.delete_keys(), keys)
         if where is None or keys is not None:
@@ -98,6 +102,7 @@ class RowWrites(ABC, Generic[Outcome]):
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
+        labels: _convert.Labels | None = None,
     ) -> Outcome:
         """Applies a batch of changes by key as one commit. A key's last row wins.
 
@@ -106,7 +111,7 @@ class RowWrites(ABC, Generic[Outcome]):
         """
         if not isinstance(deleted, str | None):
             raise InvalidInputError(f"deleted must be a column's name, not {deleted!r}")
-        to = _since(self._writer(writer, sequence, epoch), since)
+        to = _since(self._to(writer, sequence, epoch, labels), since)
         return self._write(
             to.apply(deleted, str(missing), merge_schema), rows, keeps=missing == "keep"
         )
@@ -119,13 +124,14 @@ class RowWrites(ABC, Generic[Outcome]):
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
+        labels: _convert.Labels | None = None,
     ) -> Outcome:
         """Sets columns, as in `{"kg": "kg * 2", "day": date(2027, 1, 5), "zip": lit("00456")}`.
 
         A bare string is a SQL expression. Any other value must fit its column as in `append`.
         """
         arguments = _convert.assignments(values), _convert.optional_condition(where)
-        return self._outcome(self._writer(writer, sequence, epoch).update(*arguments))
+        return self._outcome(self._to(writer, sequence, epoch, labels).update(*arguments))
 
     def overwrite(
         self,
@@ -137,16 +143,23 @@ class RowWrites(ABC, Generic[Outcome]):
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
+        labels: _convert.Labels | None = None,
     ) -> Outcome:
         """Replaces the rows that meet a SQL condition, or all. The new rows must meet it too.
 
         A stream or an iterator that gives no rows is refused without `allow_empty`, because one
         that was read already gives none either.
         """
-        to = self._writer(writer, sequence, epoch)
+        to = self._to(writer, sequence, epoch, labels)
         allow_empty = allow_empty or _convert.is_rereadable(rows)
         call = to.overwrite(_convert.optional_condition(where), allow_empty, merge_schema)
         return self._write(call, rows, needs_all=True)
+
+    def _to(
+        self, writer: str | None, sequence: int | None, epoch: int, labels: _convert.Labels | None
+    ) -> _native.Writer:
+        to = self._writer(writer, sequence, epoch)
+        return to if labels is None else to.labelled(_convert.labels(labels))
 
     def _write(self, call: _native.Feed, rows: Rows, **how: bool) -> Outcome:
         return self._outcome(feed(call, rows, **how))

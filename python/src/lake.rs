@@ -14,7 +14,7 @@ use crate::read::{Source, View};
 use crate::runtime::{Local, Threads, run, wait};
 use crate::sql::{Inputs, sql};
 use crate::table::Table;
-use crate::values::{self, Commit, Token, json, variant};
+use crate::values::{self, Commit, Labels, Token, json, variant};
 use crate::write::Writer;
 
 #[pyclass(frozen, module = "ledgerline._native")]
@@ -75,6 +75,7 @@ impl Lake {
         isolation: &str,
         properties: BTreeMap<String, String>,
         exist_ok: bool,
+        labels: Labels,
     ) -> PyResult<u64> {
         let defaults = TableOptions::default();
         let options = TableOptions {
@@ -86,9 +87,10 @@ impl Lake {
             properties,
         };
         let (py, schema) = (schema.py(), import_schema(schema)?);
+        let lake = self.labelled(labels)?;
         let table = match exist_ok {
-            true => run(py, self.lake.get()?.ensure_table(name, &schema, &options))?,
-            false => run(py, self.lake.get()?.create_table(name, &schema, &options))?,
+            true => run(py, lake.ensure_table(name, &schema, &options))?,
+            false => run(py, lake.create_table(name, &schema, &options))?,
         };
         Ok(table.id().0)
     }
@@ -122,9 +124,14 @@ impl Lake {
         Ok(run(py, self.lake.get()?.resolve(commit_id(id).map_err(raise)?))?.map(values::commit))
     }
 
-    fn transaction(&self, isolation: &str, on_conflict: &str) -> PyResult<Transaction> {
+    fn transaction(
+        &self,
+        isolation: &str,
+        on_conflict: &str,
+        labels: Labels,
+    ) -> PyResult<Transaction> {
         let on_conflict = on_conflict.parse().map_err(raise)?;
-        let transaction = self.lake.get()?.transaction_with(variant(isolation)?, on_conflict);
+        let transaction = self.labelled(labels)?.transaction_with(variant(isolation)?, on_conflict);
         Ok(Transaction(Local::new(transaction.map_err(raise)?)))
     }
 
@@ -150,6 +157,7 @@ impl Lake {
         run(py, self.lake.get()?.unpin(name))
     }
 
+    #[allow(clippy::too_many_arguments, reason = "they are Python's keywords")]
     fn import_files(
         &self,
         py: Python<'_>,
@@ -158,10 +166,11 @@ impl Lake {
         files: Vec<String>,
         only_new: bool,
         trust_listing: bool,
+        labels: Labels,
     ) -> PyResult<String> {
         let options = ImportOptions { only_new, trust_listing, ..ImportOptions::default() };
         let progress = Progress::new("importing").callback();
-        let lake = self.lake.get()?;
+        let lake = self.labelled(labels)?;
         json(match folder {
             Some(folder) => run(py, lake.import(table, folder, &options, progress))?,
             None => run(py, lake.import_files(table, &files, &options, progress))?,
@@ -194,6 +203,12 @@ impl Lake {
             let Threads { runtime, closing, .. } = self.threads;
             closing.spawn_on(async move { lake.close().await }, runtime.handle());
         }
+    }
+}
+
+impl Lake {
+    fn labelled(&self, labels: Labels) -> PyResult<ledgerline::Lake> {
+        self.lake.get()?.labelled(labels).map_err(raise)
     }
 }
 

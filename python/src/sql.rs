@@ -12,7 +12,7 @@ use crate::capsule::Capsule;
 use crate::feed::Feed;
 use crate::read::Source;
 use crate::runtime::{Threads, run};
-use crate::values::{self, Token};
+use crate::values::{self, Labels, Token};
 use crate::write::one_value;
 
 pub struct Answer {
@@ -41,12 +41,14 @@ impl Inputs {
         tables: BTreeMap<String, Bound<'_, Frame>>,
         params: BTreeMap<String, Capsule<'_>>,
         token: Token,
+        labels: Labels,
     ) -> PyResult<Self> {
         let params = params.into_iter().map(|(name, value)| Ok((name, one_value(&value)?)));
         Ok(Self(ledgerline_sql::Inputs {
             tables: tables.into_iter().map(|(name, it)| (name, it.get().0.clone())).collect(),
             params: params.collect::<PyResult<_>>()?,
             token: values::token(token),
+            labels,
         }))
     }
 }

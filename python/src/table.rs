@@ -11,7 +11,7 @@ use crate::capsule::{Capsule, import_schema};
 use crate::feed::Feed;
 use crate::read::{Source, View};
 use crate::runtime::{Local, run};
-use crate::values::{self, Commit, Token, commit, json, variant};
+use crate::values::{self, Commit, Labels, Token, commit, json, variant};
 use crate::write::Writer;
 
 #[pyclass(frozen, module = "ledgerline._native")]
@@ -34,6 +34,10 @@ impl Table {
 
     fn changes(&self, py: Python<'_>, after: u64, through: Option<u64>) -> PyResult<Source> {
         run(py, self.0.get()?.changes(after, through)).map(Source::from)
+    }
+
+    fn labelled(&self, labels: Labels) -> PyResult<Self> {
+        Ok(Self(Local::new(self.0.get()?.labelled(labels).map_err(crate::errors::raise)?)))
     }
 
     fn writer(&self, token: Token) -> PyResult<Writer> {

@@ -8,6 +8,8 @@ use crate::errors::invalid;
 
 /// The fields of `ledgerline.Commit`, in order.
 pub type Commit = (u64, i64, String, bool, u64, Option<u64>, u64);
+/// A caller's labels for history.
+pub type Labels = std::collections::BTreeMap<String, String>;
 /// A named writer, its epoch and its sequence.
 pub type Token = Option<(String, u64, u64)>;
 

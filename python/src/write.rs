@@ -10,7 +10,7 @@ use crate::capsule::{Capsule, import_stream};
 use crate::errors::{invalid, raise};
 use crate::feed::Feed;
 use crate::runtime::{Local, run};
-use crate::values::{Commit, commit};
+use crate::values::{Commit, Labels, commit};
 
 #[derive(Clone)]
 enum Destination {
@@ -74,6 +74,13 @@ impl Writer {
         Ok(Feed::merging(merge_schema, |rows| {
             either!(to.apply(rows.missing(missing), deleted.as_deref()))
         }))
+    }
+
+    fn labelled(&self, labels: Labels) -> PyResult<Self> {
+        Ok(match self.0.get()? {
+            Destination::Table(table) => table.labelled(labels).map_err(raise)?.into(),
+            Destination::Transaction(table) => table.labelled(labels).map_err(raise)?.into(),
+        })
     }
 
     fn since(&self, version: Version) -> PyResult<Self> {

@@ -45,6 +45,9 @@ pub struct Context {
     /// Never send a second copy of a request that is merely slow.
     #[arg(long, global = true)]
     no_hedge: bool,
+    /// A label for the history of the commits that it makes. May be repeated.
+    #[arg(long, global = true, value_name = "KEY=VALUE", value_parser = pair)]
+    label: Vec<(String, String)>,
     #[arg(skip)]
     opened: OnceLock<Lake>,
 }
@@ -71,6 +74,7 @@ impl Context {
             ..defaults
         };
         let lake = Lake::open(self.lake.as_ref().ok_or_else(unnamed)?, options)?;
+        let lake = lake.labelled(self.label.iter().cloned().collect())?;
         Ok(self.opened.get_or_init(|| lake))
     }
 

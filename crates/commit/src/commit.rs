@@ -241,6 +241,7 @@ impl Writer {
         inspection: Option<Inspection<'b>>,
     ) -> BoxFuture<'a, Result<Saved>> {
         Box::pin(async move {
+            self.sign(&mut edits);
             check_tables(&edits)?;
             check_size(&edits)?;
             for edit in edits.iter().filter(|_| naming.is_none()) {
@@ -273,6 +274,16 @@ impl Writer {
                 }
             }
         })
+    }
+
+    /// Names this process as the author of the changes that name none.
+    fn sign(&self, edits: &mut [Edit]) {
+        let Some(author) = &self.options().author else { return };
+        for change in
+            edits.iter_mut().filter_map(|it| it.change.as_mut()).filter(|it| it.by.is_none())
+        {
+            Arc::make_mut(change).by = Some(author.clone());
+        }
     }
 
     /// What the caller is told when the table of `edits[index]` refuses.

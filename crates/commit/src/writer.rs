@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use ledgerline_bucket::{Latency, Objects};
-use ledgerline_format::{Answer, FileName, LogId, Request, Result, TableId};
+use ledgerline_format::{Answer, Author, FileName, LogId, Request, Result, TableId};
 use ledgerline_log::Logs;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
@@ -34,12 +34,14 @@ pub struct Options {
     pub is_server: bool,
     /// How long a pack is. It also sets how much a segment carries before any is written.
     pub pack_bytes: u64,
+    /// Who history says made this process's own commits.
+    pub author: Option<Author>,
 }
 
 impl Default for Options {
     fn default() -> Self {
         let (timeout, pack_bytes) = (Duration::from_secs(60), 512 << 10);
-        Self { timeout, checkpoint_every: 32, is_server: false, pack_bytes }
+        Self { timeout, checkpoint_every: 32, is_server: false, author: None, pack_bytes }
     }
 }
 

@@ -25,6 +25,11 @@ pub trait Plannable: Debug + Send + Sync {
 
     /// Plans it as the new value of `column`, for batches that start with the table's columns.
     fn value(&self, shape: &Shape, column: &str, now: Time) -> Result<Arc<dyn Formula>>;
+
+    /// How history shows it. This must hold no value that a row may have.
+    fn outline(&self) -> Option<String> {
+        None
+    }
 }
 
 /// A condition on rows.

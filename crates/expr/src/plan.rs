@@ -19,7 +19,9 @@ use ledgerline_data::{
 };
 use ledgerline_format::{Bounds, Error, Filter, Result, Time};
 
-use crate::language::{assigned, last_touches, one_nan, parse, session, settle, unwound};
+use crate::language::{
+    assigned, last_touches, one_nan, outline_of, parse, session, settle, unwound,
+};
 use crate::prune::filter_against;
 use crate::{NamedKeys, filter_for, invalid};
 
@@ -56,6 +58,10 @@ impl Given {
 }
 
 impl Plannable for Given {
+    fn outline(&self) -> Option<String> {
+        if let Self::Sql(sql) = self { outline_of(sql) } else { None }
+    }
+
     fn condition(&self, shape: &Shape, now: Time) -> Result<Predicate> {
         Ok(Arc::new(Planned::new(shape, self.parse(shape)?, now)?))
     }

@@ -10,8 +10,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{self, Area};
 use crate::{
-    Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut,
-    List, Offsets, Position, RequestId, RowId, SetEdit, Table, TableId, Time, Version, Within,
+    Attached, Author, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet,
+    LeftOut, List, Note, Offsets, Position, RequestId, RowId, SetEdit, Table, TableId, Time,
+    Version, Within,
 };
 
 /// Where a data file lies.
@@ -240,6 +241,12 @@ pub struct Change {
     /// Makes the change exactly-once for a named writer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token: Option<Token>,
+    /// Who made it, by their own account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub by: Option<Author>,
+    /// What they said of it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub note: Option<Arc<Note>>,
     /// Moves a writer's offsets. It is refused unless they stand where it says.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub offsets: Option<Arc<Offsets>>,
@@ -349,7 +356,8 @@ impl Change {
         let is_import = matches!(first.location, Location::Imported(_));
         let operation = if is_import { Operation::Import } else { Operation::Append };
         let definition = self.definition.clone();
-        let create = Self { operation: Operation::Create, definition, ..Self::default() };
+        let (by, note) = (self.by.clone(), self.note.clone());
+        let create = Self { operation: Operation::Create, definition, by, note, ..Self::default() };
         Some((create, Self { operation, definition: None, ..self.clone() }))
     }
 

@@ -155,6 +155,8 @@ pub(crate) fn footprint(change: &Change) -> Option<Change> {
     let mut footprint = Change {
         definition: None,
         token: None,
+        by: None,
+        note: None,
         offsets: None,
         imported: None,
         idempotency_key: None,

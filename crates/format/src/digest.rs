@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Mark, Operation, RequestId, TableId, Token};
+use crate::{Author, Commit, Mark, Note, Operation, RequestId, TableId, Token};
 
 /// What history says of a commit. Its size does not depend on how much the commit did.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,12 @@ pub struct Digest {
     pub token: Option<Token>,
     /// All the tables of its transaction.
     pub tables: Arc<[TableId]>,
+    /// Who made it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<Author>,
+    /// What they said of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<Arc<Note>>,
 }
 
 impl Digest {
@@ -60,6 +66,8 @@ impl From<&Commit> for Digest {
             },
             token: change.token.clone(),
             tables: tables.clone(),
+            by: change.by.clone(),
+            note: change.note.clone(),
         }
     }
 }

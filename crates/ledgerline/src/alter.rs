@@ -83,7 +83,9 @@ impl Table {
     /// Commits a change that was worked out elsewhere. Any but a blind one needs a basis.
     pub async fn commit_change(&self, change: Change, basis: Option<Basis>) -> Result<Commit> {
         let redefines = change.definition.is_some();
-        let change = Some(Arc::new(Change { token: self.token.clone(), ..change }));
+        // A writer may do some upkeep in passing, which is no part of its own work.
+        let note = self.lake.note().filter(|_| change.operation != Operation::Resolve);
+        let change = Some(Arc::new(Change { token: self.token.clone(), note, ..change }));
         let edit = Edit { table: self.id, name: self.name().to_owned(), change, basis };
         let result = self.lake.writer().commit(vec![edit]).await;
         if redefines && result.is_ok() || result.as_ref().is_err_and(is_out_of_date) {

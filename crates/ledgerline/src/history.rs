@@ -1,9 +1,10 @@
 //! A table's commits.
 
+use std::collections::BTreeMap;
 use std::slice;
 
 use futures::{StreamExt, TryStreamExt};
-use ledgerline_format::Digest;
+use ledgerline_format::{Author, Digest, Note};
 use ledgerline_log::Head;
 use serde::{Serialize, Serializer};
 
@@ -35,6 +36,14 @@ pub struct HistoryEntry {
     pub writer: Option<Token>,
     /// All the tables of its transaction. Empty for a commit to one table.
     pub tables: Vec<TableId>,
+    /// Who made it, by their own account. An older release records neither this nor what follows.
+    pub user: Option<String>,
+    /// On which machine.
+    pub host: Option<String>,
+    /// The SQL that made it, with `?` for each literal and without comments. A long one is cut off.
+    pub statement: Option<String>,
+    /// What its caller [labelled](crate::Lake::labelled) it with.
+    pub labels: BTreeMap<String, String>,
 }
 
 fn as_text<S: Serializer>(id: &CommitId, serializer: S) -> Result<S::Ok, S::Error> {
@@ -43,6 +52,8 @@ fn as_text<S: Serializer>(id: &CommitId, serializer: S) -> Result<S::Ok, S::Erro
 
 impl HistoryEntry {
     fn new(table: TableId, commit: Digest) -> Self {
+        let [user, host] = commit.by.as_ref().map(Author::parts).unwrap_or_default();
+        let Note { statement, labels } = commit.note.as_deref().cloned().unwrap_or_default();
         Self {
             version: commit.mark.version,
             timestamp: commit.mark.time,
@@ -55,6 +66,10 @@ impl HistoryEntry {
             rows_deleted: commit.rows_killed,
             writer: commit.token,
             tables: commit.tables.to_vec(),
+            user: user.map(str::to_owned),
+            host: host.map(str::to_owned),
+            statement: Some(statement).filter(|it| !it.is_empty()),
+            labels,
         }
     }
 }

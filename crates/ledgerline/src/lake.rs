@@ -10,12 +10,13 @@ use ledgerline_bucket::{
 };
 use ledgerline_commit::Writer;
 use ledgerline_data::{Folder, Shape, Source, define};
-use ledgerline_format::{DataFile, Location};
+use ledgerline_format::{Author, Change, DataFile, Location, Note};
 use ledgerline_keys::Indexes;
 use ledgerline_log::{Logs, Observed};
 use ledgerline_relay::{Network, Router};
 
 use crate::import::Outside;
+use crate::notes::{this_host, this_user};
 use crate::stage::Stager;
 use crate::transaction::Habits;
 use crate::{Commit, CommitId, Error, Result, Rows, Table, TableId, TableOptions, Via};
@@ -55,6 +56,11 @@ pub struct Options {
     pub limiter: Option<ReadLimiter>,
     /// What this handle's writes are dated after. If none is given, it is shared as the limiter is.
     pub observed: Option<Observed>,
+    /// The user that history names, unless it is empty. If none is given, [`Lake::open`] takes
+    /// `LEDGERLINE_USER`, or else the process's own.
+    pub user: Option<String>,
+    /// The same for the host, and `LEDGERLINE_HOSTNAME`.
+    pub host: Option<String>,
 }
 
 impl Default for Options {
@@ -73,6 +79,8 @@ impl Default for Options {
             network: None,
             limiter: None,
             observed: None,
+            user: None,
+            host: None,
         }
     }
 }
@@ -136,7 +144,7 @@ fn with_slash(uri: String) -> String {
 
 /// A handle on a lake. Clones share caches and committers.
 #[derive(Clone)]
-pub struct Lake(Arc<Shared>);
+pub struct Lake(Arc<Shared>, Option<Arc<Note>>);
 
 struct Shared {
     /// Empty, or ends in a slash.
@@ -159,6 +167,8 @@ impl Lake {
         let bucket = ledgerline_bucket::open(uri, &options.storage_options)?;
         let mut objects = Objects::new(bucket, Env::system(), options.policy());
         options.share_with_handles_on(uri);
+        options.user.get_or_insert_with(this_user);
+        options.host.get_or_insert_with(this_host);
         let mut address = address(uri)?;
         let uri = spelling(uri, &address);
         if address == MEMORY {
@@ -187,15 +197,20 @@ impl Lake {
         let objects = objects.sharing(options.limiter.unwrap_or_default());
         let observed = options.observed.unwrap_or_default();
         let timeout = timeout.min(LONGEST_TIMEOUT);
+        let author =
+            Author::new(&options.user.unwrap_or_default(), &options.host.unwrap_or_default());
         let outside = Outside::new(options.allow_imports, options.storage_options);
         let indexes = Indexes::new(objects.clone(), options.index_sizes);
         let router = Router::new(objects.clone(), via, network);
         let options =
-            ledgerline_commit::Options { timeout, checkpoint_every, ..Default::default() };
+            ledgerline_commit::Options { timeout, checkpoint_every, author, ..Default::default() };
         let logs = Logs::with_observed(objects, manifest_shape, observed);
         let writer = Writer::new(logs, router.clone(), options);
         let (habits, handle) = Default::default();
-        Self(Arc::new(Shared { uri, address, writer, router, outside, indexes, habits, handle }))
+        Self(
+            Arc::new(Shared { uri, address, writer, router, outside, indexes, habits, handle }),
+            None,
+        )
     }
 
     /// Where it lies, with a trailing slash. Empty for a lake made with [`Self::new`].
@@ -223,6 +238,21 @@ impl Lake {
         &self.0.router
     }
 
+    /// A handle whose commits also have this note in their history.
+    pub fn noting(&self, note: &Note) -> Result<Self> {
+        let note = Some(note.after(self.1.as_deref())?).filter(|it| *it != Note::default());
+        Ok(Self(self.0.clone(), note.map(Arc::new)))
+    }
+
+    pub(crate) fn note(&self) -> Option<Arc<Note>> {
+        self.1.clone()
+    }
+
+    /// What a new table is created with.
+    pub(crate) fn first_rows(&self, files: Vec<DataFile>) -> Change {
+        Change { note: self.note(), ..files.into() }
+    }
+
     /// A number that only this handle and its clones have.
     pub(crate) fn handle(&self) -> u64 {
         *self.0.handle.get_or_init(|| self.logs().objects().env().random())
@@ -247,7 +277,12 @@ impl Lake {
         schema: &Schema,
         options: &TableOptions,
     ) -> Result<Table> {
-        let saved = self.writer().create_table(name, define(schema, options)?).await?;
+        let (definition, id) =
+            (define(schema, options)?, TableId(self.logs().objects().env().random()));
+        let saved = self
+            .writer()
+            .create_table_at(id, name, definition, self.first_rows(Vec::new()))
+            .await?;
         Ok(self.table_by_id(saved.id.table, name))
     }
 
@@ -266,7 +301,10 @@ impl Lake {
         // An older relay would save a new table, and drop the files that its request enclosed.
         let staged = stager.uploading().stage(rows.into(), |_, _| Ok(())).await?;
         let rows_added = staged.files.iter().map(|file| file.rows).sum();
-        let saved = self.writer().create_table_at(table.id, name, definition, staged.files).await?;
+        let saved = self
+            .writer()
+            .create_table_at(table.id, name, definition, self.first_rows(staged.files))
+            .await?;
         Ok(Commit { rows_added, ..Commit::at(saved.id, saved.marks[0]) })
     }
 

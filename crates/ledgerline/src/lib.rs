@@ -43,6 +43,7 @@ mod index;
 mod input;
 mod lake;
 mod maintain;
+mod notes;
 mod pins;
 mod restore;
 mod scan;
@@ -81,8 +82,8 @@ pub use ledgerline_data::{
 };
 pub use ledgerline_format::conflict::Reason;
 pub use ledgerline_format::{
-    Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Move, NotRedone, Offsets,
-    Operation, Result, TableId, Time, Token, Version,
+    Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Move, NotRedone, Note,
+    Offsets, Operation, Result, TableId, Time, Token, Version,
 };
 pub use ledgerline_log::Target;
 pub use ledgerline_relay::Via;

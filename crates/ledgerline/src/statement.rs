@@ -119,8 +119,11 @@ impl Table {
         filter: Option<Expression>,
     ) -> BoxFuture<'_, Result<Commit>> {
         Box::pin(async move {
+            let verb = if values.is_some() { "UPDATE" } else { "DELETE FROM" };
+            let note = self.statement(verb, values.as_deref().unwrap_or_default(), filter.as_ref());
+            let table = self.noting(&note)?;
             let attempt = |run| async {
-                let mut draft = Draft::alone(self);
+                let mut draft = Draft::alone(&table);
                 let made = draft.change_alone(values.clone(), filter.clone(), run).await;
                 self.save(made.map(|()| draft)).await
             };

@@ -14,15 +14,15 @@ use ledgerline_log::Cut;
 use parking_lot::Mutex;
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 
-use self::member::{Blind, Copied, Kept, Made, Member, Terms};
+use self::member::{Blind, Copied, Kept, Made, Member};
 pub(crate) use self::names::Habits;
 use self::names::Names;
 use crate::alter::is_out_of_date;
-use crate::draft::{self, Draft, SharedCut, together};
+use crate::draft::{self, Draft, SharedCut, Terms, together};
 use crate::stage::Stager;
 use crate::{
-    Apart, Commit, Edit, Editing, Error, Expression, Isolation, Lake, Offsets, OnConflict, Result,
-    Rows, Scan, Snapshot, Staged, Table, TableId, TableView, Time, Token, Version, invalid,
+    Apart, Commit, Edit, Editing, Error, Expression, Isolation, Lake, Note, Offsets, OnConflict,
+    Result, Rows, Scan, Snapshot, Staged, Table, TableId, TableView, Time, Token, Version, invalid,
 };
 
 /// Commits in quick succession are dated a microsecond apart, and so may run ahead of any clock.
@@ -124,7 +124,8 @@ impl Transaction {
         if table.lake.address() != self.lake.address() {
             return Err(invalid("a transaction cannot span two lakes"));
         }
-        let terms = Terms { token: table.token.clone(), since: table.since };
+        let terms =
+            Terms { token: table.token.clone(), since: table.since, note: table.lake.note() };
         let table = self.lake.table_by_id(table.id, table.name());
         let draft = || {
             Draft::new(&table, Some(self.cut.clone()), self.isolation).on_conflict(self.on_conflict)
@@ -270,13 +271,19 @@ impl TransactionTable {
 
     /// A handle whose writes make the whole transaction apply exactly once.
     pub fn once(&self, token: Token) -> Self {
-        Self { terms: Terms { token: Some(token), ..self.terms }, ..self.clone() }
+        Self { terms: Terms { token: Some(token), ..self.terms.clone() }, ..self.clone() }
     }
 
     /// A handle whose changes by key have the transaction refused if what it writes to this table
     /// has changed after `version`.
     pub fn since(&self, version: Version) -> Self {
         Self { terms: Terms { since: Some(version), ..self.terms.clone() }, ..self.clone() }
+    }
+
+    /// A handle whose writes add this note to the history of this table's commit.
+    pub fn noting(&self, note: &Note) -> Result<Self> {
+        let note = Some(Arc::new(note.after(self.terms.note.as_deref())?));
+        Ok(Self { terms: Terms { note, ..self.terms.clone() }, ..self.clone() })
     }
 
     /// The columns that its writes go by. Unlike [`Self::view`], this is no read of the table.
@@ -322,7 +329,7 @@ impl TransactionTable {
     /// The first such commit shuts out of the table the writers that do not know offsets.
     pub async fn move_offsets(&self, offsets: Offsets) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
-        draft.move_offsets(offsets).map(|()| draft.set_token(self.terms.token.as_ref()))
+        draft.move_offsets(offsets).map(|()| draft.set_terms(&self.terms))
     }
 
     async fn write(&self, write: impl Future<Output = Result<()>>) -> Result<()> {
@@ -345,7 +352,7 @@ impl TransactionTable {
 
     /// Goes by the last definition seen, if it can keep the rows in case that is out of date.
     async fn write_blind(&self, how: Blind, mut rows: Rows) -> Result<()> {
-        self.member().await?.draft.check_token(self.terms.token.as_ref())?;
+        self.member().await?.draft.check_terms(&self.terms)?;
         if !rows.merges_schema && self.member().await?.may_keep() {
             let copied;
             (rows, copied) = Copied::of(rows).await?;
@@ -388,7 +395,9 @@ impl TransactionTable {
     pub async fn delete(&self, filter: Expression) -> Result<()> {
         let write = async {
             let mut draft = self.draft_to_write().await?;
-            draft.delete(filter).await.map(|()| draft.set_token(self.terms.token.as_ref()))
+            let terms =
+                self.noting(&self.table.statement("DELETE FROM", &[], Some(&filter)))?.terms;
+            draft.delete(filter).await.map(|()| draft.set_terms(&terms))
         };
         self.write(write).await
     }
@@ -401,7 +410,9 @@ impl TransactionTable {
     ) -> Result<()> {
         let write = async {
             let mut draft = self.draft_to_write().await?;
-            draft.update(values, filter).await.map(|()| draft.set_token(self.terms.token.as_ref()))
+            let terms =
+                self.noting(&self.table.statement("UPDATE", &values, filter.as_ref()))?.terms;
+            draft.update(values, filter).await.map(|()| draft.set_terms(&terms))
         };
         self.write(write).await
     }
@@ -415,10 +426,7 @@ impl TransactionTable {
             let planned_by = stager.shape.definition().clone();
             let staged = stager.stage_within(filter, rows).await?;
             let mut draft = self.draft_to_write().await?;
-            draft
-                .overwrite_with(staged, planned_by)
-                .await
-                .map(|()| draft.set_token(self.terms.token.as_ref()))
+            draft.overwrite_with(staged, planned_by).await.map(|()| draft.set_terms(&self.terms))
         };
         self.write(write).await
     }
@@ -426,7 +434,7 @@ impl TransactionTable {
     /// Takes away rows by their ids and writes others, all or none. Counts the rows affected.
     pub async fn edit(&self, how: Editing, edits: BoxStream<'_, Result<Edit>>) -> Result<u64> {
         let mut draft = self.draft_to_write().await?;
-        draft.edit_rows(how, edits).await.inspect(|_| draft.set_token(self.terms.token.as_ref()))
+        draft.edit_rows(how, edits).await.inspect(|_| draft.set_terms(&self.terms))
     }
 
     /// The draft is free while rows are staged, since the code that makes them may use this table.
@@ -452,7 +460,7 @@ impl TransactionTable {
 
     async fn draft_to_write(&self) -> Result<MappedMutexGuard<'_, Draft>> {
         let draft = self.draft().await?;
-        draft.check_token(self.terms.token.as_ref())?;
+        draft.check_terms(&self.terms)?;
         Ok(draft)
     }
 }

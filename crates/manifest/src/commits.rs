@@ -1,8 +1,11 @@
 //! A run of commits, stored by column. Thousands of appends decode far faster so.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_format::{Change, ClientId, Commit, Mark, Operation, RequestId, TableId, Time};
+use ledgerline_format::{
+    Author, Change, ClientId, Commit, Mark, Operation, RequestId, TableId, Time,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::block::Block;
@@ -24,6 +27,12 @@ pub struct CommitColumns {
     files: Block,
     /// By ascending row, for the commits that do more than append to one table.
     rest: Vec<Rest>,
+    /// The distinct authors.
+    #[serde(default)]
+    authors: Vec<Option<Author>>,
+    /// Which of those each commit has.
+    #[serde(default)]
+    by: Numbers,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,6 +53,8 @@ impl CommitColumns {
             let end = usize::try_from(*end).ok().filter(|end| *end >= start)?;
             let rest = rest.next_if(|rest| rest.row == row);
             let (tables, mut change) = rest.map(|it| (it.tables, it.change)).unwrap_or_default();
+            let author = self.by.get(row).and_then(|at| self.authors.get(at as usize));
+            change.by = author.cloned().flatten();
             change.add.reserve_exact((end - start).min(self.files.ids().len()));
             for file in std::mem::replace(&mut start, end)..end {
                 change.add.push(self.files.file(file)?.file);
@@ -73,9 +84,15 @@ impl CommitColumns {
         })
     }
 
-    fn push(&mut self, commit: &Commit) {
+    /// `places` has each author's place in `authors`.
+    fn push<'a>(&mut self, commit: &'a Commit, places: &mut BTreeMap<&'a Option<Author>, u64>) {
         let (row, Commit { mark, request, tables, change, .. }) =
             (self.ends.as_slice().len(), commit);
+        let author = places.entry(&change.by).or_insert_with(|| {
+            self.authors.push(change.by.clone());
+            self.authors.len() as u64 - 1
+        });
+        self.by.set(row, *author);
         self.versions.set(row, mark.version);
         self.times.set(row, mark.time.0.cast_unsigned());
         self.lakes.set(row, mark.lake);
@@ -87,7 +104,7 @@ impl CommitColumns {
         commit.added().for_each(|live| self.files.push(&live));
         self.ends.set(row, self.files.ids().len() as u64);
         if !tables.is_empty() || !only_appends(change) {
-            let change = Change { add: Default::default(), ..Change::clone(change) };
+            let change = Change { add: Default::default(), by: None, ..Change::clone(change) };
             self.rest.push(Rest { row, tables: tables.clone(), change });
         }
     }
@@ -99,12 +116,13 @@ fn only_appends(change: &Change) -> bool {
         && change.taken.is_empty()
         && change.definition.is_none()
         && change.token.is_none()
+        && change.note.is_none()
 }
 
 impl<'a> FromIterator<&'a Commit> for CommitColumns {
     fn from_iter<I: IntoIterator<Item = &'a Commit>>(commits: I) -> Self {
-        let mut columns = Self::default();
-        commits.into_iter().for_each(|commit| columns.push(commit));
+        let (mut columns, mut places) = (Self::default(), BTreeMap::new());
+        commits.into_iter().for_each(|commit| columns.push(commit, &mut places));
         columns
     }
 }

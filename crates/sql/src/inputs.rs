@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use datafusion::common::ScalarValue;
-use ledgerline::{Result, Token, Transaction, TransactionTable};
+use ledgerline::{Note, Result, Token, Transaction, TransactionTable};
 
 use crate::Frame;
 
-/// The frames, the values and the named writer of one call.
+/// The frames, values, named writer and labels of one call.
 #[derive(Clone, Debug, Default)]
 pub struct Inputs {
     /// Each can be read by its name, in the place of any table of that name.
@@ -16,17 +16,21 @@ pub struct Inputs {
     pub params: BTreeMap<String, ScalarValue>,
     /// Has the writes applied exactly once. They must be one statement or one transaction.
     pub token: Option<Token>,
+    /// For the history of the commits that the statements make.
+    pub labels: BTreeMap<String, String>,
 }
 
 /// What a statement adds to its write.
 #[derive(Debug)]
 pub struct Terms {
     pub token: Option<Token>,
+    pub note: Note,
 }
 
 impl Terms {
     /// The table to write to.
     pub async fn target(&self, within: &Transaction, name: &str) -> Result<TransactionTable> {
-        Ok(self.token.iter().cloned().fold(within.table(name).await?, |it, token| it.once(token)))
+        let table = within.table(name).await?.noting(&self.note)?;
+        Ok(self.token.iter().cloned().fold(table, |it, token| it.once(token)))
     }
 }

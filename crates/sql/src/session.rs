@@ -162,10 +162,12 @@ impl Session {
                 Answer::report([("table", names(lake.tables().await?.iter().map(|t| t.name())))])
             }
             (_, Scope::Snapshot(_)) => Err(invalid("a snapshot can only be read")),
-            (Kind::Alter(alter), _) => alter.run(lake, &engine).await.map(|()| Answer::nothing()),
+            (Kind::Alter(alter), _) => {
+                alter.run(&lake.noting(&terms.note)?, &engine).await.map(|()| Answer::nothing())
+            }
             (Kind::Create(create), scope) => {
                 wanted.load(lake, scope, &engine).await?;
-                create.run(lake, &engine).await.map(|()| Answer::nothing())
+                create.run(&lake.noting(&terms.note)?, &engine).await.map(|()| Answer::nothing())
             }
             (Kind::Drop { table, if_exists }, _) => match lake.drop_table(&table).await {
                 Err(Error::NotFound(_)) if if_exists => Ok(Answer::nothing()),

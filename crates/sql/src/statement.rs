@@ -5,9 +5,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
-use ledgerline::{Isolation, Result};
+use ledgerline::{Isolation, Note, Result};
 use ledgerline_data::memory;
-use ledgerline_expr::language::{Ledgerline, tidy_with, with_parser};
+use ledgerline_expr::language::{Ledgerline, outline, tidy_with, with_parser};
 
 use crate::alter::Alter;
 use crate::change::Change;
@@ -59,7 +59,11 @@ fn parse_all(mut parser: Parser<'_>, inputs: &Inputs) -> Result<Vec<Statement>> 
         if parser.peek_token() == Token::EOF {
             return binder.finish().map(|()| statements);
         }
+        let first = parser.index();
         let mut statement = parser.parse_statement().map_err(invalid)?;
+        let statement_text = outline((first..parser.index()).map(|at| &parser.token_at(at).token));
+        let note = Note { statement: statement_text, labels: inputs.labels.clone() }.after(None)?;
+        let terms = Terms { token: inputs.token.clone(), note };
         if tidy_with(&mut statement, |it| binder.bind(it))? > MOST_CONNECTIVES {
             let problem = format!("it has more than {MOST_CONNECTIVES} ANDs and ORs");
             return Err(invalid(format!("{problem}: use IN, or join to the values")));
@@ -70,7 +74,7 @@ fn parse_all(mut parser: Parser<'_>, inputs: &Inputs) -> Result<Vec<Statement>> 
         let mut wanted = Wanted::by(&mut statement)?;
         let kind = classify(statement)?;
         wanted.take_frames(&inputs.tables, kind.target())?;
-        statements.push(Statement { kind, wanted, terms: Terms { token: inputs.token.clone() } });
+        statements.push(Statement { kind, wanted, terms });
     }
 }
 

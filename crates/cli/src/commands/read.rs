@@ -138,6 +138,9 @@ pub fn history_grid(entries: &[HistoryEntry]) -> String {
     let rows = entries.iter().map(|entry| {
         let deleted = entry.rows_deleted.map_or("?".to_owned(), |rows| rows.to_string());
         let writer = entry.writer.as_ref().map(|by| format!("{} #{}", by.name, by.sequence));
+        let by = Vec::from_iter(entry.user.iter().chain(&entry.host).cloned()).join("@");
+        let labels = entry.labels.iter().map(|(name, value)| format!("{name}={value}"));
+        let note = Vec::from_iter(labels.chain(entry.statement.clone())).join(" ");
         vec![
             entry.version.to_string(),
             time::show(entry.timestamp),
@@ -145,9 +148,18 @@ pub fn history_grid(entries: &[HistoryEntry]) -> String {
             format!("+{} -{deleted}", entry.rows_added),
             format!("+{} -{}", entry.files_added, entry.files_removed),
             writer.unwrap_or_default(),
+            in_brief(&by),
+            in_brief(&note),
         ]
     });
-    grid(&["version", "time", "operation", "rows", "files", "writer"], rows)
+    grid(&["version", "time", "operation", "rows", "files", "writer", "by", "note"], rows)
+}
+
+/// As much of another's text as suits one line of a terminal. `--json` has all of it.
+fn in_brief(text: &str) -> String {
+    const LETTERS: usize = 60;
+    let shown = text.chars().take(LETTERS).map(|it| if it.is_control() { ' ' } else { it });
+    shown.chain(text.chars().nth(LETTERS).map(|_| '…')).collect()
 }
 
 #[derive(Debug, clap::Args)]

@@ -240,6 +240,8 @@ impl Draft {
             taken: taken.unwrap_or_else(|| self.taken.clone()),
             replaces: (!self.replaces.is_empty()).then(|| Filter::Or(self.replaces.clone())),
             token: self.token.clone(),
+            by: self.table.lake.writer().options().author.clone(),
+            note: self.note.clone(),
             offsets: self.offsets.clone().map(Arc::new),
             definition: self.upgrade.clone().or_else(|| self.new_definition()),
             ..Change::default()

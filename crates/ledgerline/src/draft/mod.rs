@@ -34,8 +34,8 @@ use crate::grown::Grown;
 use crate::stage::{MOST_ENCLOSED_BYTES, MOST_LISTED_KEYS, Stager};
 use crate::view::{Overlay, Reads};
 use crate::{
-    Alone, Definition, Error, Isolation, Lake, LiveFile, Offsets, OnConflict, Operation, Reason,
-    Result, Staged, Table, TableId, TableView, Target, Token, Version, invalid,
+    Alone, Definition, Error, Isolation, Lake, LiveFile, Note, Offsets, OnConflict, Operation,
+    Reason, Result, Staged, Table, TableId, TableView, Target, Token, Version, invalid,
 };
 
 /// A draft with more files than this encloses no others.
@@ -59,6 +59,14 @@ impl SharedCut {
     }
 }
 
+/// What a handle within a transaction adds to each of its writes.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    pub token: Option<Token>,
+    pub since: Option<Version>,
+    pub note: Option<Arc<Note>>,
+}
+
 #[derive(Clone, Debug)]
 pub struct Draft {
     table: Table,
@@ -75,6 +83,7 @@ pub struct Draft {
     /// None until something is written.
     operation: Option<Operation>,
     token: Option<Token>,
+    note: Option<Arc<Note>>,
     offsets: Option<Offsets>,
     /// The definition by which its commit takes up a feature.
     upgrade: Option<Arc<Definition>>,
@@ -131,6 +140,7 @@ impl Draft {
             reads: Reads::default(),
             operation: None,
             token: None,
+            note: table.lake.note(),
             offsets: None,
             upgrade: None,
             grown: None,
@@ -176,8 +186,9 @@ impl Draft {
         self.base.is_some()
     }
 
-    pub fn check_token(&self, token: Option<&Token>) -> Result<()> {
-        match (&self.token, token) {
+    pub fn check_terms(&self, terms: &Terms) -> Result<()> {
+        terms.note.iter().try_for_each(|it| it.after(self.note.as_deref()).map(drop))?;
+        match (&self.token, &terms.token) {
             (Some(first), Some(second)) if first != second => {
                 Err(invalid("a transaction takes one writer and sequence for each table"))
             }
@@ -186,8 +197,11 @@ impl Draft {
     }
 
     /// Call it only once a write has succeeded, or a batch that failed would count as saved.
-    pub fn set_token(&mut self, token: Option<&Token>) {
-        self.token = self.token.take().or_else(|| token.cloned());
+    pub fn set_terms(&mut self, terms: &Terms) {
+        self.token = self.token.take().or_else(|| terms.token.clone());
+        if let Some(Ok(both)) = terms.note.as_ref().map(|it| it.after(self.note.as_deref())) {
+            self.note = Some(Arc::new(both));
+        }
     }
 
     /// The table as this draft has left it so far. From now on the draft depends on that version.

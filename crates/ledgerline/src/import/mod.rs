@@ -133,7 +133,10 @@ impl Lake {
         let shape = Shape::new(Arc::new(definition.clone()));
         let add = inspect(self, &shape, folder, &Vec::from_iter(&folder.files), progress).await?;
         let (report, id) = (ImportReport::of(folder, &add), self.logs().objects().env().random());
-        let saved = self.writer().create_table_at(TableId(id), name, definition, add).await?;
+        let saved = self
+            .writer()
+            .create_table_at(TableId(id), name, definition, self.first_rows(add))
+            .await?;
         Ok(ImportReport { version: saved.marks[0].version, created: true, ..report })
     }
 }

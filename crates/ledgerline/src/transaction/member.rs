@@ -12,11 +12,9 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
 
-use crate::draft::{Draft, Keyed, KeyedWrite};
+use crate::draft::{Draft, Keyed, KeyedWrite, Terms};
 use crate::stage::Stager;
-use crate::{
-    Error, Missing, Result, Rows, Shape, Staged, Table, Target, Time, Token, Version, invalid,
-};
+use crate::{Error, Missing, Result, Rows, Shape, Staged, Table, Target, Time, invalid};
 
 /// The most that is kept of the rows for one table.
 const KEPT_BYTES: usize = 4 << 20;
@@ -48,13 +46,6 @@ impl Blind {
         };
         how.stage(stager, rows).await.map(Made::ByKey)
     }
-}
-
-/// What a handle adds to each of its writes.
-#[derive(Clone, Debug)]
-pub struct Terms {
-    pub token: Option<Token>,
-    pub since: Option<Version>,
 }
 
 /// A write's rows, in memory of their own: their caller may fill its arrays again before the commit.
@@ -187,11 +178,11 @@ impl Member {
 }
 
 async fn add_to(draft: &mut Draft, made: Made, terms: &Terms) -> Result<()> {
-    draft.check_token(terms.token.as_ref())?;
+    draft.check_terms(terms)?;
     match made {
         Made::Files(staged) => draft.add_staged(staged, terms.since).await?,
         Made::ByKey(written) => draft.add_by_key(written, terms.since).await?,
     }
-    draft.set_token(terms.token.as_ref());
+    draft.set_terms(terms);
     Ok(())
 }
