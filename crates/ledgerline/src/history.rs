@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::slice;
 
 use futures::{StreamExt, TryStreamExt};
-use ledgerline_format::{Author, Digest, Note};
+use ledgerline_format::Digest;
+use ledgerline_format::layout::note::{Author, Note};
 use ledgerline_log::Head;
 use serde::{Serialize, Serializer};
 

@@ -10,7 +10,8 @@ use ledgerline_bucket::{
 };
 use ledgerline_commit::Writer;
 use ledgerline_data::{Folder, Shape, Source, define};
-use ledgerline_format::{Author, Change, DataFile, Location, Note};
+use ledgerline_format::layout::note::{Author, Note};
+use ledgerline_format::{Change, DataFile, Location};
 use ledgerline_keys::Indexes;
 use ledgerline_log::{Logs, Observed};
 use ledgerline_relay::{Network, Router};

@@ -81,9 +81,10 @@ pub use ledgerline_data::{
     TableOptions, make_statics, partition_text,
 };
 pub use ledgerline_format::conflict::Reason;
+pub use ledgerline_format::layout::note::Note;
 pub use ledgerline_format::{
-    Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Move, NotRedone, Note,
-    Offsets, Operation, Result, TableId, Time, Token, Version,
+    Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Move, NotRedone, Offsets,
+    Operation, Result, TableId, Time, Token, Version,
 };
 pub use ledgerline_log::Target;
 pub use ledgerline_relay::Via;

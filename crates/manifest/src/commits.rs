@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_format::{
-    Author, Change, ClientId, Commit, Mark, Operation, RequestId, TableId, Time,
-};
+use ledgerline_format::layout::note::Author;
+use ledgerline_format::{Change, ClientId, Commit, Mark, Operation, RequestId, TableId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::block::Block;
