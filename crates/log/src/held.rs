@@ -7,7 +7,7 @@
 
 use std::sync::{Arc, Weak};
 
-use futures::future::{OptionFuture, try_join};
+use futures::future::try_join;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{Bookmark, Position, Result, Segment, layout};
 use parking_lot::Mutex;
@@ -63,17 +63,39 @@ impl Log {
         else {
             return Ok(None);
         };
-        let (last, key) =
-            (claim.segment.position, layout::segment(self.id, claim.segment.position + 1));
-        let next = self.objects.get(&key, Some(0..1), Hedging::Copies(2));
-        let (next, is_whole) = futures::join!(next, self.finds_nothing_lost(&head));
+        // A claim may take many times as long to land as a get does, and need not be waited for.
+        let either = async {
+            tokio::select! {
+                biased;
+                found = self.through_claim(claim) => found,
+                Ok(true) = self.ends_before(claim, &head) => Ok(Some(head.clone())),
+            }
+        };
+        let (found, is_whole) = futures::join!(either, self.finds_nothing_lost(&head));
+        Ok(found?.filter(|_| is_whole).map(|head| self.publish(head)))
+    }
+
+    /// The head once a claim is confirmed, and any later one that was there by now.
+    async fn through_claim(&self, claim: Claim) -> Result<Option<Arc<Head>>> {
+        let last = claim.segment.position;
         // What fills the position may be a later claim of the chain.
-        let goal = last + u64::from(next?.is_some());
+        let goal = last + u64::from(self.is_filled(last + 1, Hedging::Copies(2)).await?);
         let patience = self.objects.usual_write() * 2;
-        let confirmed = OptionFuture::from(
-            is_whole.then(|| timeout(patience, self.confirmed(claim.chain, goal))),
-        );
-        Ok(confirmed.await.and_then(Result::ok).flatten().map(|head| self.publish(head)))
+        Ok(timeout(patience, self.confirmed(claim.chain, goal)).await.ok().flatten())
+    }
+
+    /// Whether the log still ends with `head`, though a claim is under way. No hold keeps a process's
+    /// own segment from being trimmed, so this takes a read of the floor.
+    async fn ends_before(&self, claim: Claim, head: &Head) -> Result<bool> {
+        let position = head.state.position;
+        Ok(claim.segment.position > position
+            && !self.is_filled(position + 1, Hedging::Normal).await?
+            && !self.floors(head.floors, Hedging::Normal).await?.cover(position))
+    }
+
+    async fn is_filled(&self, position: Position, hedging: Hedging) -> Result<bool> {
+        let key = layout::segment(self.id, position);
+        Ok(self.objects.get(&key, Some(0..1), hedging).await?.is_some())
     }
 
     /// Waits until the chain's segment at `goal` is confirmed, unless that is not to be.
