@@ -56,13 +56,19 @@ impl Log {
         };
     }
 
+    /// Whether this process's last claim holds the next position, as far as it knows.
+    pub fn is_held(&self) -> bool {
+        self.held().is_some()
+    }
+
+    fn held(&self) -> Option<(Claim, Arc<Head>)> {
+        let claim = *self.claims.last.lock();
+        Some((claim, self.cached().filter(|head| claim.holder.is_some() && claim.is_at(head))?))
+    }
+
     /// A head with everything written before this call, if this process's hold can show that.
     pub(crate) async fn held_head(&self) -> Result<Option<Arc<Head>>> {
-        let claim = *self.claims.last.lock();
-        let Some(head) = self.cached().filter(|head| claim.holder.is_some() && claim.is_at(head))
-        else {
-            return Ok(None);
-        };
+        let Some((claim, head)) = self.held() else { return Ok(None) };
         // A claim may take many times as long to land as a get does, and need not be waited for.
         let either = async {
             tokio::select! {

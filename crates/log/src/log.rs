@@ -227,6 +227,11 @@ impl Log {
         self.known.lock().as_ref().map_or(Duration::MAX, |(_, checked)| checked.elapsed())
     }
 
+    /// A guess at how many positions the log has gained since the cached head.
+    pub fn positions_behind(&self) -> u64 {
+        self.cached().map_or(u64::MAX, |it| it.positions_in(self.staleness(), self.objects.now()))
+    }
+
     /// Shares a confirmed head, and returns the newest one known.
     pub fn publish(&self, head: Arc<Head>) -> Arc<Head> {
         self.hear_of(&head);

@@ -42,7 +42,7 @@ use serde::{Deserialize, Serialize};
 
 use self::known::Relays;
 pub use self::news::News;
-use self::reads::{Findings, Read};
+use self::reads::{Findings, Inquiry, Read, Rulings};
 pub use self::room::{Place, Room};
 pub use self::roster::{Member, roster};
 pub use self::route::{Router, Via};
@@ -128,6 +128,8 @@ enum Call {
     Close(LogId, Time),
     /// It needs no pass either.
     Read(Read),
+    /// Which verdicts have these parts got? Relays ask so, for their readers.
+    Inquire(Inquiry),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
     Submit { log: LogId, request: Request, forwarded: bool },
 }
@@ -139,6 +141,7 @@ enum Reply {
     Answer(Answer),
     Description(Description),
     Findings(Findings),
+    Rulings(Rulings),
     /// The reader has shown no nonce that is in force.
     Stranger,
     /// Come back soon.

@@ -54,7 +54,7 @@ impl Relay {
         let writer = Writer::new(logs, router.clone(), Options { is_server: true, ..options });
         Self {
             admission: Admission::new(writer.objects().clone()),
-            reads: Reads::new(writer.logs().clone()),
+            reads: Reads::new(writer.logs().clone(), relays.clone()),
             writer,
             router,
             relays,
@@ -160,6 +160,7 @@ impl Relay {
             }
             Call::Close(log, time) => return Ok(self.close(log, time).await),
             Call::Read(read) => return self.reads.answer(read).await,
+            Call::Inquire(inquiry) => return self.reads.rule(inquiry).await.map(Reply::Rulings),
             Call::Submit { log, request, forwarded } => (log, request, forwarded),
         };
         let writer = &self.writer;

@@ -118,9 +118,7 @@ impl Logs {
 
     /// The table that had this name a while ago, unless the lake log is quiet enough to just read.
     pub async fn guess_table(&self, name: &str) -> Result<Option<TableId>> {
-        let (lake, now) = (self.lake(), self.objects().now());
-        let is_quiet = |head: Arc<Head>| head.positions_in(lake.staleness(), now) <= FEW;
-        if !self.has_remote() && lake.cached().is_some_and(is_quiet) {
+        if !self.has_remote() && self.lake().positions_behind() <= FEW {
             return Ok(None);
         }
         self.last_table_named(name).await

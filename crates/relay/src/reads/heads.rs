@@ -1,10 +1,8 @@
 //! What a relay tells its readers of heads: a table's newest, one of its past, and the lake's.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use futures::FutureExt;
-use ledgerline_format::{Answer, Checkpoint, Error, Result, State, TableId, Undecided, Verdict};
+use ledgerline_format::{Checkpoint, Error, Result, State, TableId};
 use ledgerline_log::{Head, Limit, Lookup, Report, Target};
 
 use super::Reads;
@@ -15,20 +13,16 @@ impl Reads {
     /// A table's head, with the commits since its newest checkpoint if `target` may need them.
     pub(super) async fn report(&self, table: TableId, target: Option<Target>) -> Result<Report> {
         // A look at the lake need only begin after the call, so it goes first if it may be wanted.
-        let lake = self.logs.lake();
-        let mut lakes_look = self.looks.fresh(&lake, Caller::Reader).boxed().shared();
+        let mut lakes_end = self.find_lakes_end().shared();
+        let has_parts = |head: &Head| head.state.undecided().next().is_some();
         let last = self.logs.has_read(table).then(|| self.logs.log(table).cached()).flatten();
-        if last.is_some_and(|head| self.decided(&head).is_none()) {
-            let _ = futures::poll!(&mut lakes_look);
+        if last.is_some_and(|head| has_parts(&head)) {
+            let _ = futures::poll!(&mut lakes_end);
         }
-        let (log, mut head) = self.look(table, Caller::Reader).await?;
-        let verdicts = match self.decided(&head) {
-            Some(verdicts) => verdicts,
-            None => {
-                let verdicts;
-                (head, verdicts) = self.logs.verdicts_for(&log, head, &*lakes_look.await?).await?;
-                verdicts
-            }
+        let (log, head) = self.look(table, Caller::Reader).await?;
+        let (head, verdicts) = match has_parts(&head) {
+            true => self.verdicts_by(lakes_end.await?, &log, head).await?,
+            false => (head, Vec::new()),
         };
         let (end, told) = (head.end(), head.clone());
         if !target.is_some_and(|target| head.is_recent(target.into())) {
@@ -39,16 +33,6 @@ impl Reads {
         let summary = async move { Ok(log.summary_of(&told).await?.unwrap_or_default()) };
         let summary = self.cache.get(Key::Summary(table, end.position, end.segment), summary);
         Ok(Report::of_summary(&head, unless_too_long(summary.await?)?, verdicts))
-    }
-
-    /// The verdicts on all of a head's parts, if this relay has seen them. A verdict is final.
-    fn decided(&self, head: &Head) -> Option<Vec<Verdict>> {
-        let verdict =
-            |part: Undecided| match self.logs.lake().cached()?.state.catalog.answer(part)? {
-                Answer::Decided(verdict) => verdict.decides(part).then_some(verdict),
-                _ => None,
-            };
-        head.state.undecided().map(verdict).collect()
     }
 
     /// The summary of the head that the first checkpoint past `limit` was made from.
@@ -75,15 +59,8 @@ impl Reads {
 
     /// What the lake log says of some names.
     pub(super) async fn excerpt(&self, lookup: &Lookup) -> Result<State> {
-        let lake = self.logs.lake();
-        let is_enough = |it: &Arc<Head>| lookup.at_least.is_some_and(|at| it.state.position >= at);
         let caller = if lookup.is_for_writer { Caller::Writer } else { Caller::Reader };
-        let head = match lake.cached().filter(is_enough) {
-            Some(head) => head,
-            None => self.looks.fresh(&lake, caller).await?,
-        };
-        head.state.check_writable()?;
-        Ok(head.state.excerpt(&lookup.names))
+        Ok(self.lake_from(lookup.at_least, caller).await?.state.excerpt(&lookup.names))
     }
 }
 

@@ -11,7 +11,9 @@ use tokio::sync::Semaphore;
 use crate::sharing::{Sharing, Until};
 
 /// Looks at one log overlap, so that a caller seldom waits for an earlier one to end.
-const LOOKS_AT_ONCE: usize = 8;
+pub(super) const LOOKS_AT_ONCE: usize = 8;
+/// A log that may have gained more positions than this is caught up with once, as if it were opened.
+const FAR_BEHIND: u64 = 16;
 const OPENS_AT_ONCE: usize = 128;
 /// Readers may take only so many of those, and so many more may wait.
 const READERS_OPENS_AT_ONCE: usize = 48;
@@ -89,7 +91,8 @@ impl Looks {
             let _place = self.readers_waiting.try_acquire();
             _turn = self.readers_opening.acquire().await.ok();
         }
-        if is_cold() { self.open(log).await.map(Some) } else { Ok(None) }
+        let must_read = is_cold() || !log.is_held() && log.positions_behind() > FAR_BEHIND;
+        if must_read { self.open(log).await.map(Some) } else { Ok(None) }
     }
 
     /// Opens a log once, however many ask. Also says whether that began with this call.

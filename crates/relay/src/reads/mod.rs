@@ -15,6 +15,7 @@ mod heads;
 mod looks;
 mod nonces;
 mod server;
+mod verdicts;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::client::Reader;
 pub(crate) use self::nonces::Nonce;
 pub(crate) use self::server::Reads;
+pub(crate) use self::verdicts::{Inquiry, Rulings};
 
 /// The most bytes of an object that one call may ask for.
 const LARGEST_RANGE: u64 = 1 << 20;

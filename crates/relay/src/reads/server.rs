@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join;
 use ledgerline_bucket::{Cause, Hedging};
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Content, Error, FileName, LogId, Result, TableId};
+use ledgerline_format::{Content, Error, FileName, LogId, Position, Result, TableId};
 use ledgerline_log::{Description, Head, Log, Logs};
 use tokio::sync::Semaphore;
 
@@ -16,11 +16,11 @@ use super::cache::{Cache, Key};
 use super::enclose::Encloser;
 use super::feeds::Feeds;
 use super::forecast::Forecast;
-use super::looks::{Caller, Looks};
+use super::looks::{Caller, LOOKS_AT_ONCE, Looks};
 use super::nonces::Nonces;
 use super::{Challenge, Findings, Found, LARGEST_RANGE, Nonce, Query, Read};
-use crate::Reply;
 use crate::sharing::{Sharing, Until};
+use crate::{Relays, Reply};
 
 /// More reads than this are refused at once. Those that writers wait for do not count.
 const READS_AT_ONCE: usize = 1024;
@@ -40,19 +40,24 @@ pub(crate) struct Reads {
     pub(super) looks: Looks,
     pub(super) cache: Cache,
     pub(super) feeds: Feeds,
+    pub(super) relays: Arc<Relays>,
+    /// Questions to the lake log's relay of how far that has got.
+    pub(super) lakes_ends: Sharing<(), Option<Position>>,
     nonces: Nonces,
     echoes: Sharing<Cause, [u8; 32]>,
     places: Semaphore,
 }
 
 impl Reads {
-    pub fn new(logs: Logs) -> Arc<Self> {
+    pub fn new(logs: Logs, relays: Arc<Relays>) -> Arc<Self> {
         Arc::new(Self {
             forecast: Forecast::new(),
             feeds: Feeds::new(Encloser::new(logs.objects().clone())),
             logs,
             looks: Looks::new(),
             cache: Cache::new(),
+            relays,
+            lakes_ends: Sharing::new(LOOKS_AT_ONCE),
             nonces: Nonces::default(),
             echoes: Sharing::new(ECHOES_AT_ONCE),
             places: Semaphore::new(READS_AT_ONCE),

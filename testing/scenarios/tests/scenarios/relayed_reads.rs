@@ -1,9 +1,12 @@
 //! Old versions, names and transactions' reads, through a relay.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
+use ledgerline_bucket::Cause;
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_format::layout::ROSTER;
 use ledgerline_format::{Error, Filter};
@@ -119,5 +122,31 @@ fn readers_come_back_to_relays_that_could_not_renew_the_nonces() {
         reader.bucket.script(|_, key| key.starts_with("tables/").then_some(Fault::Rejected));
         assert_eq!(version(&reader).await, 3);
         Ok(())
+    });
+}
+
+#[test]
+fn only_the_lake_logs_relay_reads_that_log_for_a_busy_tables_readers() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, true).await;
+        let writer = world.process(Via::Auto);
+        let other = writer.create("other").await;
+        for _ in 0..4 {
+            let writer = writer.clone();
+            tokio::spawn(async move { while writer.append(&[table, other]).await.is_ok() {} });
+        }
+        let (reader, gets) = (world.newcomer(), Arc::new(AtomicU64::new(0)));
+        version(&reader).await;
+        sleep(Duration::from_secs(2)).await;
+        let count = gets.clone();
+        world.watch(move |_, key| {
+            let is_of_lake = Cause::current() == Cause::Readers && key.starts_with("lake/");
+            count.fetch_add(is_of_lake.into(), Relaxed);
+        });
+        for _ in 0..20 {
+            let saved = writer.append(&[table, other]).await.unwrap();
+            assert!(version(&reader).await >= saved.marks[0].version);
+        }
+        at_most(20 * 4, gets.load(Relaxed), "gets of the lake log for 20 reads")
     });
 }
