@@ -4,7 +4,8 @@
 //! that one is on its way. So a reader that finds no segment dated after its time writes one, which
 //! *closes* that time: the stalled commit loses its position, and is dated again.
 //!
-//! A reader that may not write asks a relay to do that. If there is none, its read fails.
+//! A reader that may not write asks a relay to do that. If there is none, its read fails. Any
+//! reader asks first for a time that is long past, which spares it the log and a pass.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +15,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Objects;
 use ledgerline_format::{Action, Error, LogId, Result, TableId, Time};
 use ledgerline_log::{Target, View};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Writer;
 
@@ -26,8 +27,10 @@ const PRESENT: Duration = Duration::from_secs(60);
 const IN_STEP: Duration = Duration::from_millis(500);
 /// The writers of a busy log close a time within this long, unasked.
 const BUSY: Duration = Duration::from_secs(1);
-/// Each read after the second needs a change of names to have landed meanwhile.
-const MOST_READS: usize = 6;
+/// Each read after the third needs a change of names to have landed meanwhile.
+const MOST_READS: usize = 7;
+/// A relay closes only so many logs a second, for all its readers.
+const MOST_LOGS_ASKED: usize = 8;
 const MOST_RECORDS: usize = 16;
 const LOGS_AT_ONCE: usize = 64;
 
@@ -69,7 +72,7 @@ impl Writer {
             return read().await;
         }
         let asked = self.objects().env().now();
-        for _ in 0..MOST_READS {
+        for reads in 0..MOST_READS {
             let lake = self.logs().lake().cached();
             let found = match read().await {
                 Err(error) if !matches!(error, Error::NotFound(_)) => return Err(error),
@@ -98,11 +101,23 @@ impl Writer {
             {
                 return found;
             }
+            if reads == 0 && Box::pin(self.ask_to_close_first(&open, time)).await {
+                continue;
+            }
             if !Box::pin(self.close_all(open, time)).await? {
                 return Err(not_yet_past());
             }
         }
         Err(still_open())
+    }
+
+    /// Whether relays may have closed these logs. One record closes all of the distant past.
+    async fn ask_to_close_first(&self, logs: &BTreeSet<LogId>, time: Time) -> bool {
+        let ask = async |log| Ok(self.route().ask_to_close(log, time).await);
+        self.logs().has_remote()
+            && logs.len() <= MOST_LOGS_ASKED
+            && self.objects().now_or_earlier().since(time) > PRESENT
+            && timeout(BUSY, close_each(logs, ask)).await == Ok(Ok(true))
     }
 
     /// False if the time has yet to come.
@@ -144,6 +159,9 @@ impl Writer {
     pub async fn close_log(&self, id: LogId, time: Time) -> Result<bool> {
         let (objects, log) = (self.objects(), self.logs().log(id));
         for records in 0..MOST_RECORDS {
+            if log.cached().is_some_and(|head| head.state.complete_to() >= time) {
+                return Ok(true);
+            }
             let head = self.logs().settled(&log).await?;
             if head.state.complete_to() >= time || head.state.position == 0 {
                 return Ok(true);

@@ -127,7 +127,7 @@ impl Logs {
     }
 
     /// Whether reads are known to go to another process.
-    pub(crate) fn has_remote(&self) -> bool {
+    pub fn has_remote(&self) -> bool {
         self.remote().and_then(Remote::is_present) == Some(true)
     }
 

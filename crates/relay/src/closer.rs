@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_bucket::Cause;
 use ledgerline_commit::Writer;
 use ledgerline_format::{Error, LogId, Result, Time};
 use parking_lot::Mutex;
@@ -42,7 +43,7 @@ impl Closer {
         // A task of its own, so that a caller frees no place by hanging up.
         tokio::spawn(async move {
             let work = async { drop(tell.send(close_if_known(&writer, &reads, log, time).await)) };
-            tokio::join!(work, sleep(REST));
+            tokio::join!(Cause::Readers.scope(work), sleep(REST));
             places.lock().remove(&log);
         });
         match told.await {

@@ -13,11 +13,11 @@ impl Reads {
     /// A table's head, with the commits since its newest checkpoint if `target` may need them.
     pub(super) async fn report(&self, table: TableId, target: Option<Target>) -> Result<Report> {
         // A look at the lake need only begin after the call, so it goes first if it may be wanted.
-        let mut lakes_end = self.find_lakes_end().shared();
+        let lakes_end = self.find_lakes_end().shared();
         let has_parts = |head: &Head| head.state.undecided().next().is_some();
         let last = self.logs.has_read(table).then(|| self.logs.log(table).cached()).flatten();
         if last.is_some_and(|head| has_parts(&head)) {
-            let _ = futures::poll!(&mut lakes_end);
+            let _ = futures::poll!(lakes_end.clone());
         }
         let (log, head) = self.look(table, Caller::Reader).await?;
         let (head, verdicts) = match has_parts(&head) {

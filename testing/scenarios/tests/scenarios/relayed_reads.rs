@@ -150,3 +150,15 @@ fn only_the_lake_logs_relay_reads_that_log_for_a_busy_tables_readers() {
         at_most(20 * 4, gets.load(Relaxed), "gets of the lake log for 20 reads")
     });
 }
+
+#[test]
+fn a_relay_closes_a_quiet_tables_distant_past_for_a_reader_that_could() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, _) = quiet_lake(seed, true).await;
+        let (reader, time) = (read_only(&world), world.env().now() - Duration::from_mins(2));
+        let view = reader.writer.view_named("t", Target::AsOf(time)).await.unwrap();
+        assert_eq!(view.mark.version, 3);
+        assert!(view.reach.commits >= time);
+        at_most(4, requests(&reader), "requests")
+    });
+}
