@@ -11,7 +11,7 @@ use std::io::Read;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zstd::zstd_safe::{DCtx, get_frame_content_size};
+use zstd::zstd_safe::{CCtx, DCtx, compress_bound, get_frame_content_size};
 
 /// The format version that this release writes, and the highest that it reads.
 pub const VERSION: u8 = 1;
@@ -33,6 +33,7 @@ thread_local! {
     static COMPRESSED: Cell<usize> = const { Cell::new(0) };
     /// Making one costs more than unpacking a segment does.
     static CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+    static PACKER: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
 }
 
 /// Something stored as an object of its own. Implement it with [`kinds`].
@@ -87,14 +88,19 @@ pub fn encode<T: Framed>(value: &T) -> Bytes {
 /// Frames a small value, with zeros at the end of its body so that the frame has this length.
 pub fn encode_padded<T: Framed>(value: &T, length: usize) -> Bytes {
     let outer = COMPRESSED.take();
+    let mut plain = Vec::with_capacity(256);
     #[allow(clippy::expect_used, reason = "our types always serialise, and a Vec takes any write")]
-    let mut plain = rmp_serde::to_vec_named(value).expect("metadata serialises");
+    rmp_serde::encode::write_named(&mut plain, value).expect("metadata serialises");
     plain.resize(plain.len().max(length.saturating_sub(HEADER_BYTES)), 0);
     let is_mostly_plain = COMPRESSED.replace(outer) < plain.len() / 4;
-    let packed =
-        (may_pack(plain.len()) && is_mostly_plain).then(|| zstd::bulk::compress(&plain, 1).ok());
+    let packed = (may_pack(plain.len()) && is_mostly_plain).then(|| pack(&plain));
     let (packing, body) = packed.flatten().map_or((PLAIN, plain), |packed| (ZSTD, packed));
     frame(&[VERSION, T::KIND, packing], &[&body])
+}
+
+fn pack(plain: &[u8]) -> Option<Vec<u8>> {
+    let mut packed = Vec::with_capacity(compress_bound(plain.len()));
+    PACKER.with_borrow_mut(|packer| packer.compress(&mut packed, plain, 1)).ok().map(|_| packed)
 }
 
 /// A frame with this version, kind and packing, around the parts of a body.

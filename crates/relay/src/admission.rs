@@ -19,8 +19,6 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::LONG_QUEUE;
-
 /// For each thread.
 const CALLS_A_ROUND: usize = 16;
 /// While commits are waiting, reads get one turn in this many.
@@ -88,6 +86,13 @@ struct Queue {
     next_purge: Instant,
 }
 
+/// A call that has been taken in.
+#[derive(Debug)]
+pub(crate) enum Entry {
+    Now(Turn),
+    Queued(Instant, oneshot::Receiver<Turn>),
+}
+
 /// The right to begin a call. Dropping it gives it to the next.
 #[derive(Debug)]
 pub(crate) struct Turn(Option<Arc<Shared>>);
@@ -100,29 +105,22 @@ impl Admission {
         Self(Arc::new(Shared { objects, state: Mutex::new(state) }))
     }
 
-    /// Waits for a turn, or says at once after how long the call with this checksum should come back.
-    pub async fn enter(&self, priority: Priority, checksum: u32) -> Result<Turn, Duration> {
-        let (came, turn) = {
-            let state = &mut *self.0.state.lock();
-            let queue = &mut state.queues[priority as usize];
-            let privilege = if queue.take_booking(checksum) { BOOKED_PRIVILEGE } else { 1 };
-            if state.free_turns > 0 {
-                state.free_turns -= 1;
-                return Ok(Turn(Some(self.0.clone())));
-            }
-            let longest = priority.longest_wait();
-            if queue.pace * queue.waiting.len() as u32 / privilege > longest {
-                return Err(queue.book(checksum, longest / 2, &self.0.objects));
-            }
-            let (came, (give, turn)) = (Instant::now(), oneshot::channel());
-            queue.waiting.push_back((came, give));
-            (came, turn)
-        };
-        let turn = turn.await.map_err(|_| LONG_QUEUE)?;
-        if came.elapsed() > THRIFT_AFTER {
-            self.0.objects.be_thrifty(THRIFT);
+    /// Takes a call in, or says after how long the call with this checksum should come back.
+    pub fn enter(&self, priority: Priority, checksum: u32) -> Result<Entry, Duration> {
+        let state = &mut *self.0.state.lock();
+        let queue = &mut state.queues[priority as usize];
+        let privilege = if queue.take_booking(checksum) { BOOKED_PRIVILEGE } else { 1 };
+        if state.free_turns > 0 {
+            state.free_turns -= 1;
+            return Ok(Entry::Now(Turn(Some(self.0.clone()))));
         }
-        Ok(turn)
+        let longest = priority.longest_wait();
+        if queue.pace * queue.waiting.len() as u32 / privilege > longest {
+            return Err(queue.book(checksum, longest / 2, &self.0.objects));
+        }
+        let (came, (give, turn)) = (Instant::now(), oneshot::channel());
+        queue.waiting.push_back((came, give));
+        Ok(Entry::Queued(came, turn))
     }
 
     /// About how long a new commit would wait now, here or after a refusal.
@@ -133,13 +131,26 @@ impl Admission {
     }
 }
 
-impl Turn {
-    /// Ends the turn after a round of the scheduler. Call it on the threads that do the work.
-    pub async fn take(self) {
-        if let Some(shared) = &self.0 {
+impl Entry {
+    /// Waits for the call's turn, and ends that after a round of the scheduler. Call it on the threads
+    /// that do the work, so that a turn passes to the next call without waking any other.
+    pub async fn take_turn(self) {
+        let turn = self.turn().await;
+        if let Some(shared) = &turn.0 {
             shared.objects.await_room().await;
         }
         tokio::task::yield_now().await;
+    }
+
+    async fn turn(self) -> Turn {
+        let (came, turn) = match self {
+            Self::Now(turn) => return turn,
+            Self::Queued(came, turn) => (came, turn.await.unwrap_or(Turn(None))),
+        };
+        if let Some(shared) = turn.0.as_ref().filter(|_| came.elapsed() > THRIFT_AFTER) {
+            shared.objects.be_thrifty(THRIFT);
+        }
+        turn
     }
 }
 

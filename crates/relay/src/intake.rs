@@ -36,7 +36,9 @@ impl Intake {
     /// A call, and the place to hold for as long as it is kept.
     pub async fn admit(&self, packed: &[u8]) -> Result<(Call, Place)> {
         let decoded = match codec::decode_within(packed, LARGEST_ORDINARY) {
-            Err(DecodeError::TooLarge) => self.decode_large(Bytes::copy_from_slice(packed)).await?,
+            Err(DecodeError::TooLarge) => {
+                Box::pin(self.decode_large(Bytes::copy_from_slice(packed))).await?
+            }
             decoded => decoded,
         };
         let (call, bytes) = decoded

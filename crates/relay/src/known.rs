@@ -138,18 +138,22 @@ impl Relays {
     /// The relay to send this log's requests to, unless that is this process or there is none.
     pub(super) async fn owner(self: &Arc<Self>, log: LogId) -> Option<Member> {
         if self.must_read_roster() {
-            let _alone = self.reading.lock().await;
-            if self.must_read_roster() {
-                // Wait for the roster however slow the store is: racing a relay would be slower.
-                let _ = self.read_roster().await;
-                self.known.lock().read_at = Some(Instant::now());
-                self.recall_suspects();
-            }
+            Box::pin(self.await_roster()).await;
         }
         self.refresh_in_background();
         let known = self.known.lock();
         let owner = known.trusted().chain(&self.me).max_by_key(|member| member.score(log))?;
         (Some(owner) != self.me.as_ref()).then(|| owner.clone())
+    }
+
+    /// However slow the store is: racing a relay would be slower.
+    async fn await_roster(self: &Arc<Self>) {
+        let _alone = self.reading.lock().await;
+        if self.must_read_roster() {
+            let _ = self.read_roster().await;
+            self.known.lock().read_at = Some(Instant::now());
+            self.recall_suspects();
+        }
     }
 
     /// Whether this relay would own `log` if `peer` were gone.

@@ -231,7 +231,7 @@ impl Router {
                 self.objects.pause(FIRST_BACKOFF).await;
                 continue;
             };
-            match relays.call(&relay, call, delivery).await {
+            match Box::pin(relays.call(&relay, call, delivery)).await {
                 Some(Reply::Failed(why)) => return Asked::Failed(why),
                 Some(Reply::Busy)
                     if began.elapsed() > CALL_TIMEOUT && !relays.contact(&relay).has_queue() =>
@@ -240,7 +240,7 @@ impl Router {
                 }
                 // Wait for a busy relay. Claiming positions beside it would only slow the log.
                 Some(Reply::Busy) => {
-                    if relays.ping(&relay).await.is_up {
+                    if Box::pin(relays.ping(&relay)).await.is_up {
                         self.objects.pause(backoff).await;
                         backoff = LONGEST_BACKOFF.min(backoff * 2);
                     }

@@ -8,7 +8,7 @@ use ledgerline_commit::{Delivery, Options, Route, Writer};
 use ledgerline_format::{Answer, Error, LogId, Request, Result, Time, Transaction, Write, codec};
 use ledgerline_log::Logs;
 
-use super::admission::{Admission, Priority, Turn};
+use super::admission::{Admission, Entry, Priority};
 use super::closer::Closer;
 use super::intake::Intake;
 use super::lookout::Traffic;
@@ -43,8 +43,8 @@ fn refusal(error: Error) -> Reply {
     }
 }
 
-/// A call whose turn has come.
-pub(crate) struct Admitted(Call, Place, Turn);
+/// A call that has been taken in.
+pub(crate) struct Admitted(Box<Call>, Place, Entry);
 
 impl Relay {
     /// A relay that is listed as `me`. It serves once [`Self::run`] has reached the bucket.
@@ -93,29 +93,33 @@ impl Relay {
     pub(crate) async fn admit(&self, packed: &[u8]) -> Result<Admitted, Reply> {
         self.membership.note_reached();
         let (call, place) = self.intake.admit(packed).await.map_err(refusal)?;
-        let turn = self.await_turn(call.priority(), packed).await?;
-        Ok(Admitted(call, place, turn))
+        let entry = self.enter(call.priority(), packed).map_err(Reply::Full)?;
+        Ok(Admitted(Box::new(call), place, entry))
     }
 
-    /// The same for a reader's call, which is never urgent.
-    pub(crate) async fn admit_reader(&self, packed: &[u8]) -> Result<Turn, Reply> {
+    /// The same for a reader's call, which is never urgent. The error is when to come back.
+    pub(crate) fn admit_reader(&self, packed: &[u8]) -> Result<Entry, Duration> {
         let call = codec::decode_within::<Call>(packed, LARGEST_READERS_CALL as u64);
         let priority = call.map_or(Priority::Read, |(call, _)| call.priority());
-        self.await_turn(priority.max(Priority::Commit), packed).await
+        self.enter(priority.max(Priority::Commit), packed)
     }
 
-    async fn await_turn(&self, priority: Priority, call: &[u8]) -> Result<Turn, Reply> {
+    fn enter(&self, priority: Priority, call: &[u8]) -> Result<Entry, Duration> {
         let checksum = codec::checksum(call).unwrap_or(0);
-        self.admission.enter(priority, checksum).await.map_err(Reply::Full)
+        self.admission.enter(priority, checksum)
     }
 
     /// The second half.
-    pub(crate) async fn work_on(&self, Admitted(call, place, turn): Admitted) -> Bytes {
-        turn.take().await;
-        if let Call::Submit { log, .. } = &call {
-            self.traffic.note(*log);
-        }
-        codec::encode(&self.answer(call, place).await.unwrap_or_else(refusal))
+    pub(crate) async fn work_on(&self, Admitted(call, place, entry): Admitted) -> Bytes {
+        entry.take_turn().await;
+        // Thousands of commits wait at once, so whatever they do not need is boxed.
+        let reply = match *call {
+            Call::Submit { log, request, forwarded } => {
+                self.submit(log, request, forwarded, place).await
+            }
+            _ => Box::pin(self.answer(*call, place)).await,
+        };
+        codec::encode(&reply.unwrap_or_else(refusal))
     }
 
     /// Answers a call from someone who has shown only that they have read the roster.
@@ -163,7 +167,18 @@ impl Relay {
             Call::Inquire(inquiry) => return self.reads.rule(inquiry).await.map(Reply::Rulings),
             Call::Submit { log, request, forwarded } => (log, request, forwarded),
         };
+        self.submit(log, request, forwarded, place).await
+    }
+
+    async fn submit(
+        &self,
+        log: LogId,
+        request: Request,
+        forwarded: bool,
+        place: Place,
+    ) -> Result<Reply> {
         let writer = &self.writer;
+        self.traffic.note(log);
         if let Request::Coordinate(Transaction { id, .. }) | Request::Write(Write { id, .. }) =
             &request
         {
@@ -172,10 +187,10 @@ impl Relay {
         writer.objects().prepare_to_write().await?;
         // Or its committer would open the log a second time, and wait for no turn.
         if !writer.logs().has_read(log) && (forwarded || self.relays.owner(log).await.is_none()) {
-            self.reads.open(log).await;
+            Box::pin(self.reads.open(log)).await;
         }
         let answer = match request {
-            Request::Coordinate(txn) => self.coordinate(txn, place, forwarded).await,
+            Request::Coordinate(txn) => Box::pin(self.coordinate(txn, place, forwarded)).await,
             _ if forwarded => {
                 self.router.inbox().submit(writer, log, request, &Delivery::default()).await
             }

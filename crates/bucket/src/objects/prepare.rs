@@ -50,7 +50,8 @@ impl Objects {
         if !is_due() {
             return Ok(());
         }
-        self.in_time(async {
+        // Boxed, since every commit comes through here and hardly any goes further.
+        Box::pin(self.in_time(async {
             let _alone = self.setting_clock.lock().await;
             if is_due() {
                 let reading = self.read_clock().await?;
@@ -59,7 +60,7 @@ impl Objects {
                 *clock = Some(Clock::new(reading, *clock));
             }
             Ok(())
-        })
+        }))
         .await
     }
 
@@ -128,7 +129,7 @@ impl Objects {
             }
             Err(no_put_if_absent())
         };
-        self.in_time(self.honours_conditions.get_or_try_init(check)).await.copied()
+        Box::pin(self.in_time(self.honours_conditions.get_or_try_init(check))).await.copied()
     }
 
     /// Looks for a bucket that checks and then writes, in two steps. Worth doing once for a lake.

@@ -24,8 +24,9 @@ async fn call(admission: Arc<Admission>, priority: Priority, checksum: u32) -> (
     let (began, mut refusals) = (Instant::now(), 0);
     loop {
         let asked = Instant::now();
-        match admission.enter(priority, checksum).await {
-            Ok(_turn) => {
+        match admission.enter(priority, checksum) {
+            Ok(entry) => {
+                let _turn = entry.turn().await;
                 sleep(TURN).await;
                 return (refusals, began.elapsed());
             }
@@ -83,7 +84,7 @@ async fn calls_wait_outside_while_the_bucket_has_a_backlog() {
     for checksum in 0..10_000 {
         let (admission, objects) = (admission.clone(), objects.clone());
         tokio::spawn(async move {
-            admission.enter(Priority::Commit, checksum).await.ok()?.take().await;
+            admission.enter(Priority::Commit, checksum).ok()?.take_turn().await;
             objects.get("key", None, Hedging::Normal).await.ok()
         });
     }
@@ -98,7 +99,7 @@ async fn other_work_goes_ahead_of_a_crowd_of_calls() {
     let calls = Vec::from_iter((0..1000).map(|checksum| {
         let (admission, served) = (admission.clone(), served.clone());
         tokio::spawn(async move {
-            admission.enter(Priority::Urgent, checksum).await.unwrap().take().await;
+            admission.enter(Priority::Urgent, checksum).unwrap().take_turn().await;
             served.fetch_add(1, Relaxed);
         })
     }));

@@ -48,14 +48,14 @@ impl Gate {
         Self { objects, admitted: Mutex::default(), checks: Sharing::new(1), checking }
     }
 
-    /// What [`Self::admits`] says, if that needs no request.
-    pub fn recalls(&self, holder: PublicKey) -> Option<bool> {
-        self.admitted.lock().get(&holder).map(|expires| self.objects.now() < *expires)
+    /// When a pass runs out, if it has been checked.
+    pub fn expiry(&self, holder: PublicKey) -> Option<Time> {
+        self.admitted.lock().get(&holder).copied()
     }
 
     pub async fn admits(&self, holder: PublicKey) -> Result<bool> {
-        if let Some(is_valid) = self.recalls(holder) {
-            return Ok(is_valid);
+        if let Some(expires) = self.expiry(holder) {
+            return Ok(self.objects.now() < expires);
         }
         let (objects, checking) = (self.objects.clone(), self.checking.clone());
         let check = async move {

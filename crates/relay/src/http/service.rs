@@ -1,12 +1,12 @@
 //! What a relay does with a call, however that came.
 //!
-//! The sockets have threads of their own, which answer pings and turn calls away. Only a call whose
-//! turn has come goes to the threads that commit, so no amount of work makes a relay seem dead.
+//! The sockets have threads of their own, which answer pings and turn calls away. The threads that
+//! commit begin a call only in its turn, so no amount of work makes a relay seem dead.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use ledgerline_format::codec;
+use ledgerline_format::{Time, codec};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
@@ -86,17 +86,23 @@ pub struct Caller {
     key: PublicKey,
     /// Whether it can be told when to come back.
     obeys: bool,
+    /// When its pass runs out, once that is known.
+    expires: OnceLock<Time>,
     handoff: Handoff,
 }
 
 impl Caller {
     pub fn new(service: Arc<Service>, key: PublicKey, obeys: bool) -> Self {
-        Self { handoff: Handoff::to(service.workers.clone()), service, key, obeys }
+        let handoff = Handoff::to(service.workers.clone());
+        Self { service, key, obeys, expires: OnceLock::new(), handoff }
     }
 
     /// Whether [`Self::check_pass`] would succeed at once.
     pub fn is_known(&self) -> bool {
-        self.service.gate.recalls(self.key) == Some(true)
+        let recall =
+            || self.service.gate.expiry(self.key).map(|it| self.expires.get_or_init(|| it));
+        let now = self.service.relay.writer().objects().now();
+        self.expires.get().or_else(recall).is_some_and(|expires| now < *expires)
     }
 
     /// The error is the answer to give. A refusal is an empty one, which is sealed like any other, so
@@ -104,10 +110,7 @@ impl Caller {
     pub async fn check_pass(&self) -> Result<(), Bytes> {
         let key = self.key;
         let check = self.work(move |service| async move { service.gate.admits(key).await.ok() });
-        let has_pass = match self.service.gate.recalls(key) {
-            None => check.await.flatten().ok_or_else(|| self.turn_away())?,
-            Some(known) => known,
-        };
+        let has_pass = self.is_known() || check.await.flatten().ok_or_else(|| self.turn_away())?;
         self.service.metrics.unauthorized.inc_by((!has_pass).into());
         if has_pass { Ok(()) } else { Err(Bytes::new()) }
     }
@@ -166,12 +169,12 @@ impl Caller {
     }
 
     async fn readers_call(&self, call: Bytes) -> Option<Bytes> {
-        let turn = match self.service.relay.admit_reader(&call).await {
-            Ok(turn) => turn,
-            Err(refusal) => return Some(self.decline(refusal)),
+        let entry = match self.service.relay.admit_reader(&call) {
+            Ok(entry) => entry,
+            Err(absence) => return Some(self.decline(Reply::Full(absence))),
         };
         let reply = self.work(|service| async move {
-            turn.take().await;
+            entry.take_turn().await;
             service.relay.serve_reader(&call).await
         });
         reply.await

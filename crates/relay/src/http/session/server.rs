@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{AbortHandle, abortable};
+use futures::future::{AbortHandle, abortable, poll_immediate};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use tokio::io::{AsyncReadExt, BufReader};
@@ -50,6 +50,15 @@ pub async fn serve(service: Arc<Service>, mut socket: TcpStream, draining: Cance
         ended = session.run(from, draining) => ended,
     };
     tracing::debug!(?ended, "a session has ended");
+}
+
+/// A timeout that makes no timer for what is in the buffer already.
+async fn within<T>(span: Duration, read: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    let mut read = pin!(read);
+    match poll_immediate(&mut read).await {
+        Some(done) => done,
+        None => timeout(span, read).await?,
+    }
 }
 
 struct Session {
@@ -114,13 +123,13 @@ impl Session {
             self.outbox.drain_to(MOST_UNREAD).await;
             Header::read(from).await
         };
-        let header = timeout(LONGEST_SILENCE, header).await??;
+        let header = within(LONGEST_SILENCE, header).await?;
         let is_call = header.kind == Kind::Ask(Endpoint::Call);
         if is_call && header.length > ORDINARY_CALL {
             // No ping shares a connection with large calls.
             let _ = self.caller.check_pass().await;
         }
-        Ok((header, timeout(UPLOAD_TIMEOUT, self.take_in(header, from)).await??))
+        Ok((header, within(UPLOAD_TIMEOUT, self.take_in(header, from)).await?))
     }
 
     /// Keeps no message before it has room for it.
