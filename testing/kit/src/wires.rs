@@ -65,6 +65,14 @@ impl Wires {
         self.has_closed.notify_waiters();
     }
 
+    /// The relay leaves the roster first. It does not finish its calls, as a real one would.
+    pub async fn stop(&self, address: &str) {
+        self.hosts.lock()[address].heartbeat.abort();
+        let relay = self.hosts.lock()[address].relay.clone();
+        relay.leave().await.unwrap();
+        self.kill(address);
+    }
+
     /// None if the relay has been killed.
     async fn carry<T>(&self, address: &str, serve: impl AsyncFnOnce(Arc<Relay>) -> T) -> Option<T> {
         let refused = async {

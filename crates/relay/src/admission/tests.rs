@@ -109,3 +109,38 @@ async fn other_work_goes_ahead_of_a_crowd_of_calls() {
     join_all(calls).await;
     assert_eq!(served.load(Relaxed), 1000);
 }
+
+/// A relay that has found its pace, and then given out every turn.
+async fn stalled() -> (Arc<Admission>, Vec<Entry>) {
+    let admission = Arc::new(Admission::new(slow_bucket()));
+    for priority in [Priority::Urgent, Priority::Commit, Priority::Read] {
+        offer(&admission, priority, 2).await;
+    }
+    let turns = (0..CALLS_A_ROUND).map(|_| admission.enter(Priority::Urgent, 0).unwrap());
+    (admission.clone(), turns.collect())
+}
+
+/// Sends new calls until one is refused, or there are ten seconds' worth.
+fn fill(admission: &Admission, priority: Priority) -> Vec<Entry> {
+    (1..=10_000).map_while(|number| admission.enter(priority, u32::MAX - number).ok()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_queue_for_a_second_and_reads_for_a_quarter_and_what_is_urgent_without_end() {
+    let (admission, _turns) = stalled().await;
+    let [urgent, commits, reads] =
+        [Priority::Urgent, Priority::Commit, Priority::Read].map(|it| fill(&admission, it).len());
+    assert_eq!(urgent, 10_000);
+    assert!((850..1150).contains(&commits) && (200..300).contains(&reads), "{commits}, {reads}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_call_gets_in_ahead_of_new_ones_once_and_none_is_sent_away_for_long() {
+    let (admission, _turns) = stalled().await;
+    let (_queue, enter) =
+        (fill(&admission, Priority::Commit), |it| admission.enter(Priority::Commit, it));
+    let absences = Vec::from_iter((100_000..130_000).map(|it| enter(it).unwrap_err()));
+    assert!(absences[..5000].is_sorted_by(|a, b| a < b), "each has a moment of its own");
+    assert!(absences.iter().all(|absence| *absence <= LONGEST_ABSENCE));
+    assert!(enter(100_000).is_ok() && enter(100_000).is_err());
+}

@@ -20,6 +20,7 @@ mod refusals;
 mod refused_posts;
 mod relayed_reads;
 mod relays;
+mod resizing;
 mod summaries;
 mod surges;
 mod thin;
