@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
-use ledgerline_data::Shape;
-use ledgerline_format::codec;
+use ledgerline_data::{Shape, define, evolve};
+use ledgerline_format::{DataFile, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::stage::Stager;
-use crate::{Definition, Lake, Result, Rows, Staged, Table, TableId, invalid};
+use crate::{
+    Commit, Definition, Lake, Result, Rows, Staged, Table, TableId, TableOptions, TableView,
+    invalid,
+};
 
 /// A table with the columns that it had when a job was planned.
 ///
@@ -47,6 +50,43 @@ impl Table {
     ) -> Result<Staged> {
         let rows = rows.into();
         self.stage_by_key(Stager::new(self, None).await?.uploading(), rows, deleted).await
+    }
+}
+
+impl Lake {
+    /// A table that is yet to be [created](Destination::create), for workers to stage its first rows.
+    pub async fn reserve_table(
+        &self,
+        name: &str,
+        schema: &Schema,
+        options: &TableOptions,
+    ) -> Result<Destination> {
+        let definition = define(schema, options)?;
+        self.require_free(name).await?;
+        let table = self.table_by_id(self.writer().reserve_table(definition.grace).await?, name);
+        Ok(Destination { table, shape: Shape::new(Arc::new(definition)) })
+    }
+}
+
+impl TableView {
+    /// Its table with the columns of this version. Makes no request.
+    pub fn destination(&self) -> Destination {
+        Destination { table: self.table().clone(), shape: self.shape().clone() }
+    }
+
+    /// The same rows, for a job that was planned with other columns and reads those named.
+    ///
+    /// If this version is the older, it is shown in the job's columns. If it is the newer, this fails
+    /// unless the named ones are unchanged.
+    pub fn planned_by(&self, planned: &Destination, columns: &[String]) -> Result<Self> {
+        let Some(shape) = planned.shape_for(self.table(), self.shape(), columns)? else {
+            return Ok(self.clone());
+        };
+        let mut view = self.log_view().clone();
+        view.definition = shape.definition().clone();
+        let mut view = Self::new(self.table().clone(), view);
+        (view.overlay, view.reads) = (self.overlay.clone(), self.reads.clone());
+        Ok(view)
     }
 }
 
@@ -90,7 +130,47 @@ impl Destination {
         self.table.stage_by_key(self.stager().await?, rows, deleted).await
     }
 
-    async fn stager(&self) -> Result<Stager> {
+    pub(crate) async fn create_with(&self, files: Vec<DataFile>) -> Result<Commit> {
+        let (Table { lake, id, name, .. }, definition) =
+            (&self.table, (**self.definition()).clone());
+        let rows_added = files.iter().map(|file| file.rows).sum();
+        let saved = lake.writer().create_table_at(*id, name, definition, files).await?;
+        Ok(Commit { rows_added, ..Commit::at(saved.id, saved.marks[0]) })
+    }
+
+    pub(crate) fn require_own(&self, table: &Table) -> Result<()> {
+        if table.id == self.table.id && table.lake.address() == self.table.lake.address() {
+            return Ok(());
+        }
+        let name = self.table.name();
+        Err(invalid(format!(
+            "{name:?} is not the table that the job was planned for: plan it again"
+        )))
+    }
+
+    /// The shape in which its job must read these columns of a version, unless that version's will do.
+    pub(crate) fn shape_for(
+        &self,
+        table: &Table,
+        found: &Shape,
+        columns: &[String],
+    ) -> Result<Option<Shape>> {
+        self.require_own(table)?;
+        let differs = |name: &&String| self.shape.column(name).ok() != found.column(name).ok();
+        let Some(name) = columns.iter().find(differs) else { return Ok(None) };
+        let (planned, found) = (self.definition(), found.definition());
+        if (planned.reverted_at..planned.revision).contains(&found.revision)
+            && evolve::can_read(&planned.fields, &found.fields)
+        {
+            return Ok(Some(self.shape.clone()));
+        }
+        Err(invalid(format!(
+            "the column {name:?} of {:?} is not as the job was planned for: plan it again",
+            table.name()
+        )))
+    }
+
+    pub(crate) async fn stager(&self) -> Result<Stager> {
         Ok(Stager::new(&self.table, Some(self.shape.clone())).await?.uploading())
     }
 

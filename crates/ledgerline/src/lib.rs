@@ -67,6 +67,7 @@ pub use destination::Destination;
 pub use draft::omissions::Missing;
 pub use draft::redo::yielding::OnConflict;
 pub use draft::together::Apart;
+pub use draft::{EditPlan, StagedEdits};
 pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;
 pub use import::{ImportOptions, ImportReport};

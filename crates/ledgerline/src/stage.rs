@@ -235,12 +235,7 @@ impl Stager {
         let (stager, rows) = self.merging(rows, None).await?;
         let now = stager.table.lake.logs().objects().now();
         let range = range.map(|range| range.condition(&stager.shape, now)).transpose()?;
-        let check = |_: &_, batch: &RecordBatch| match &range {
-            Some(range) if !range.holds_for(batch)? => Err(invalid(format!(
-                "some of the new rows lie outside what they overwrite, {range}"
-            ))),
-            _ => Ok(()),
-        };
+        let check = |_: &_, batch: &_| require_within(range.as_ref(), batch);
         Ok((stager.stage(rows, check).await?, range))
     }
 
@@ -260,5 +255,14 @@ impl Stager {
             options.enclosed_bytes = MOST_ENCLOSED_BYTES;
         }
         Writer::new(self.folder.clone(), self.shape.clone(), options)
+    }
+}
+
+pub(crate) fn require_within(range: Option<&Predicate>, rows: &RecordBatch) -> Result<()> {
+    match range {
+        Some(range) if !range.holds_for(rows)? => {
+            Err(invalid(format!("some of the new rows lie outside what they overwrite, {range}")))
+        }
+        _ => Ok(()),
     }
 }

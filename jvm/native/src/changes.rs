@@ -10,6 +10,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::c_data::SchemaAt;
+use crate::edits::Bound;
 use crate::failure::Result;
 use crate::handles::{Handle, Held};
 use crate::read::Cursor;
@@ -42,7 +43,8 @@ pub enum Call {
     Splits { changes: Handle<Changes>, target_bytes: u64 },
     FirstNonAppend { changes: Handle<Changes> },
     Limited { changes: Handle<Changes>, most_bytes: u64 },
-    OpenSplit { lake: Handle<Lake>, split: Blob, schema: SchemaAt },
+    OpenSplit { lake: Handle<Lake>, split: Blob, wanted: Option<SchemaAt>, schema: SchemaAt },
+    PlannedBy { changes: Handle<Changes>, to: Bound, columns: Vec<String> },
 }
 
 impl Call {
@@ -84,10 +86,17 @@ impl Call {
                 let changes = changes.get()?;
                 caller.wait(async move { changes.limited(most_bytes).await.map(Value::from) })
             }
-            Self::OpenSplit { lake, split, schema } => {
+            Self::PlannedBy { changes, to, columns } => {
+                hold(&to.lake, changes.get()?.planned_by(&to.get()?, &columns)?)
+            }
+            Self::OpenSplit { lake, split, wanted, schema } => {
                 let split = ChangeSplit::from_bytes(&split.0)?;
-                schema.write(&split.schema())?;
-                lake.hold(Cursor::new(split.read(&*lake.get()?)?))
+                Cursor::of_split(
+                    &lake,
+                    (split.schema(), split.read(&*lake.get()?)?),
+                    wanted,
+                    &schema,
+                )
             }
         }
     }

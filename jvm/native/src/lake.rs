@@ -30,6 +30,7 @@ pub enum Call {
     Open { uri: String, options: LakeOptions },
     Close { lake: Handle<Lake> },
     CreateTable { lake: Handle<Lake>, name: String, schema: SchemaAt, options: NewTable },
+    ReserveTable { lake: Handle<Lake>, name: String, schema: SchemaAt, options: NewTable },
     Table { lake: Handle<Lake>, name: String },
     Tables { lake: Handle<Lake> },
     RenameTable { lake: Handle<Lake>, from: String, to: String },
@@ -78,6 +79,11 @@ impl Call {
                 caller.wait(
                     async move { Ok(id(&lake.create_table(&name, &schema, &options).await?)) },
                 )
+            }
+            Self::ReserveTable { lake, name, schema, options } => {
+                let (lake, schema, options) = (lake.get()?, schema.read()?, options.into());
+                let reserve = async move { lake.reserve_table(&name, &schema, &options).await };
+                Ok(values::destination(&caller.wait(reserve)?))
             }
             Self::Table { lake, name } => {
                 let lake = lake.get()?;

@@ -5,8 +5,10 @@
 //! signature, so one copy of this library can serve every class loader.
 
 mod c_data;
+mod cast;
 mod changes;
 mod condition;
+mod edits;
 mod failure;
 mod feed;
 mod handles;
@@ -34,6 +36,7 @@ enum Call {
     Lake(lake::Call),
     Table(table::Call),
     Write(write::Call),
+    Edits(edits::Call),
     Read(read::Call),
     Changes(changes::Call),
     Handles(handles::Call),
@@ -50,6 +53,7 @@ fn run(request: &[u8], caller: &mut Caller<'_>) -> Result<Value> {
         Call::Lake(call) => call.run(caller),
         Call::Table(call) => call.run(caller),
         Call::Write(call) => call.run(caller),
+        Call::Edits(call) => call.run(caller),
         Call::Read(call) => call.run(caller),
         Call::Changes(call) => call.run(caller),
         Call::Handles(call) => call.run(),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt};
 use ledgerline::{
     Batches, Expression, Lake, Scan, Settings, Split, TableView, Target, Time, Version,
@@ -11,12 +12,14 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::c_data::{ArrayAt, SchemaAt};
+use crate::cast::cast;
 use crate::condition::Given;
+use crate::edits::Bound;
 use crate::failure::{Failure, Result};
 use crate::handles::{Handle, Held};
 use crate::runtime::Caller;
 use crate::table::Named;
-use crate::values::{Blob, blob};
+use crate::values::{self, Blob, blob};
 
 impl Held for TableView {
     const NAME: &str = "view";
@@ -32,6 +35,21 @@ impl Held for Cursor {
 impl Cursor {
     pub fn new(batches: Batches) -> Self {
         Self(Mutex::new(Some(batches.fuse().boxed())))
+    }
+
+    /// Holds a split's rows, as the `wanted` columns if there are any, and writes their schema.
+    pub fn of_split(
+        lake: &Handle<Lake>,
+        (given, batches): (SchemaRef, Batches),
+        wanted: Option<SchemaAt>,
+        schema: &SchemaAt,
+    ) -> Result<Value> {
+        let (shown, batches) = match wanted {
+            Some(wanted) => cast(&given, &wanted.read()?, batches)?,
+            None => (given, batches),
+        };
+        schema.write(&shown)?;
+        lake.hold(Self::new(batches))
     }
 }
 
@@ -67,6 +85,14 @@ pub enum Call {
     Settings {
         view: Handle<TableView>,
     },
+    Destination {
+        view: Handle<TableView>,
+    },
+    PlannedBy {
+        view: Handle<TableView>,
+        to: Bound,
+        columns: Vec<String>,
+    },
     Schema {
         scan: Asked,
         schema: SchemaAt,
@@ -85,6 +111,7 @@ pub enum Call {
     OpenSplit {
         lake: Handle<Lake>,
         split: Blob,
+        wanted: Option<SchemaAt>,
         schema: SchemaAt,
     },
     /// Says whether there was another batch.
@@ -119,6 +146,10 @@ impl Call {
                 views.map(|(name, view)| Ok((name, hold(&handle, view.clone())?))).collect()
             }
             Self::Settings { view } => Ok(json!(Settings::of(view.get()?.definition()))),
+            Self::Destination { view } => Ok(values::destination(&view.get()?.destination())),
+            Self::PlannedBy { view, to, columns } => {
+                hold(&to.lake, view.get()?.planned_by(&to.get()?, &columns)?)
+            }
             Self::Schema { mut scan, schema } => Ok(schema.write(scan.scan()?.schema())?.into()),
             Self::Count { mut scan } => {
                 let scan = scan.scan()?;
@@ -137,10 +168,14 @@ impl Call {
                 schema.write(scan.schema())?;
                 asked.view.hold(Cursor::new(scan.stream()))
             }
-            Self::OpenSplit { lake, split, schema } => {
+            Self::OpenSplit { lake, split, wanted, schema } => {
                 let split = Split::from_bytes(&split.0)?;
-                schema.write(&*split.schema()?)?;
-                lake.hold(Cursor::new(split.read(&*lake.get()?)?))
+                Cursor::of_split(
+                    &lake,
+                    (split.schema()?, split.read(&*lake.get()?)?),
+                    wanted,
+                    &schema,
+                )
             }
             Self::Next { cursor, array } => next(&*cursor.get()?, &array, caller).map(Value::from),
         }

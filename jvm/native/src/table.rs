@@ -4,18 +4,19 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline::{
-    Definition, Destination, Isolation, Lake, Settings, Table, TableId, Token, Transaction,
-    TransactionTable, Version,
+    Definition, Isolation, Lake, Settings, Table, TableId, Token, Transaction, TransactionTable,
+    Version,
 };
 use ledgerline_data::evolve;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::c_data::SchemaAt;
+use crate::edits::Bound;
 use crate::failure::{Result, invalid};
 use crate::handles::Handle;
 use crate::runtime::Caller;
-use crate::values::{self, Blob, blob};
+use crate::values;
 
 #[derive(Deserialize)]
 pub struct Named {
@@ -73,13 +74,11 @@ pub enum Call {
     },
     /// Gives a destination's table and settings, and writes its schema.
     Describe {
-        lake: Handle<Lake>,
-        destination: Blob,
+        to: Bound,
         schema: SchemaAt,
     },
     Check {
-        lake: Handle<Lake>,
-        destination: Blob,
+        to: Bound,
         schema: SchemaAt,
     },
 }
@@ -130,15 +129,15 @@ impl Call {
             }
             Self::Destination { table } => {
                 let table = table.table()?;
-                caller.wait(async move { Ok(blob(table.destination().await?.to_bytes())) })
+                caller.wait(async move { Ok(values::destination(&table.destination().await?)) })
             }
-            Self::Describe { lake, destination, schema } => {
-                let destination = Destination::from_bytes(&*lake.get()?, &destination.0)?;
+            Self::Describe { to, schema } => {
+                let destination = to.get()?;
                 schema.write(destination.schema())?;
                 Ok(json!(Settings::of(destination.definition())))
             }
-            Self::Check { lake, destination, schema } => {
-                let destination = Destination::from_bytes(&*lake.get()?, &destination.0)?;
+            Self::Check { to, schema } => {
+                let destination = to.get()?;
                 let schema = schema.read()?.into();
                 caller.wait(async move { destination.check(schema).map(Value::from) })
             }

@@ -2,7 +2,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use ledgerline::Commit;
+use ledgerline::{Commit, Destination};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -21,6 +21,11 @@ impl TryFrom<String> for Blob {
 
 pub fn blob(bytes: impl AsRef<[u8]>) -> Value {
     STANDARD.encode(bytes).into()
+}
+
+pub fn destination(it: &Destination) -> Value {
+    let table = it.table();
+    json!({ "id": crate::lake::id(table), "name": table.name(), "bytes": blob(it.to_bytes()) })
 }
 
 pub fn commit(commit: Commit) -> Value {

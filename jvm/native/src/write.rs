@@ -3,11 +3,12 @@
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
-use ledgerline::{Destination, Lake, Missing, Offsets, Rows, Staged, Table, TransactionTable};
+use ledgerline::{Destination, Missing, Offsets, Rows, Staged, Table, TransactionTable};
 use serde::Deserialize;
 use serde_json::Value;
 
 use crate::c_data::{ArrayAt, SchemaAt};
+use crate::edits::Bound;
 use crate::failure::{Result, invalid};
 use crate::feed::Feed;
 use crate::handles::Handle;
@@ -21,7 +22,7 @@ type Work = BoxFuture<'static, ledgerline::Result<Value>>;
 #[serde(rename_all = "snake_case")]
 pub enum Call {
     Begin { table: Named, how: How, deleted: Option<String>, missing_as_null: bool },
-    BeginStaging { lake: Handle<Lake>, destination: Blob, by_key: bool, deleted: Option<String> },
+    BeginStaging { to: Bound, by_key: bool, deleted: Option<String> },
     Give { feed: Handle<Feed>, schema: SchemaAt, array: ArrayAt },
     Finish { feed: Handle<Feed> },
     Commit { table: Named, staged: Vec<Blob> },
@@ -62,9 +63,9 @@ impl Call {
                 let missing = if missing_as_null { Missing::Null } else { Missing::Keep };
                 table.lake.hold(Feed::new(|rows| write(to, how, rows.missing(missing), deleted)))
             }
-            Self::BeginStaging { lake, destination, by_key, deleted } => {
-                let to = Destination::from_bytes(&*lake.get()?, &destination.0)?;
-                lake.hold(Feed::new(|rows| stage(to, by_key, rows, deleted).boxed()))
+            Self::BeginStaging { to: bound, by_key, deleted } => {
+                let to = bound.get()?;
+                bound.lake.hold(Feed::new(|rows| stage(to, by_key, rows, deleted).boxed()))
             }
             Self::Give { feed, schema, array } => {
                 let batch = schema.read().and_then(|schema| array.take(&schema));

@@ -62,6 +62,14 @@ impl Changes {
         Ok(splits)
     }
 
+    /// The same changes for a job, as with [`TableView::planned_by`](crate::TableView::planned_by).
+    pub fn planned_by(&self, planned: &crate::Destination, columns: &[String]) -> Result<Self> {
+        let shape = planned.shape_for(&self.table, &self.shape, columns)?;
+        let shape = shape.unwrap_or_else(|| self.shape.clone());
+        label::check_names(&shape)?;
+        Ok(Self { shape, ..self.clone() }.with_old_rows(self.old_rows))
+    }
+
     /// An append, as one commit of the same version for each of its files.
     fn pieces(&self, commit: Commit) -> Vec<Commit> {
         let Change { add, definition, .. } = &*commit.change;

@@ -29,6 +29,7 @@ pub use keyed::Keyed;
 pub(crate) use keyed::KeyedWrite;
 use partial::{Given, Keeping};
 use redo::Trail;
+pub use rows::distributed::{EditPlan, StagedEdits};
 
 use crate::grown::Grown;
 use crate::stage::{MOST_ENCLOSED_BYTES, MOST_LISTED_KEYS, Stager};

@@ -53,30 +53,35 @@ impl Rekeying {
 
     /// The keys that get a row and lose none, ascending. Fails if any other gets more than it loses.
     pub fn gained(&mut self, shape: &Shape) -> Result<Vec<u128>> {
-        self.taken.sort_unstable();
-        self.written.sort_unstable();
-        let [written, taken] = [&self.written, &self.taken].map(|it| it.iter().dedup_with_count());
-        let mut new = Vec::new();
-        for counts in written.merge_join_by(taken, |a, b| a.1.cmp(b.1)) {
-            match counts {
-                EitherOrBoth::Left((1, key)) => new.push(*key),
-                EitherOrBoth::Both((written, _), (taken, _)) if written <= taken => {}
-                EitherOrBoth::Right(_) => {}
-                _ => {
-                    let key = shape.key_names().join(", ");
-                    return Err(invalid(format!(
-                        "duplicate key: this would give several rows the same {key}, so write \
-                         one row for each key"
-                    )));
-                }
-            }
-        }
-        Ok(new)
+        gained(shape, &mut self.written, &mut self.taken)
     }
 }
 
+/// As [`Rekeying::gained`]. It sorts both lists.
+pub(super) fn gained(shape: &Shape, written: &mut [u128], taken: &mut [u128]) -> Result<Vec<u128>> {
+    taken.sort_unstable();
+    written.sort_unstable();
+    let [written, taken] = [&*written, &*taken].map(|it| it.iter().dedup_with_count());
+    let mut new = Vec::new();
+    for counts in written.merge_join_by(taken, |a, b| a.1.cmp(b.1)) {
+        match counts {
+            EitherOrBoth::Left((1, key)) => new.push(*key),
+            EitherOrBoth::Both((written, _), (taken, _)) if written <= taken => {}
+            EitherOrBoth::Right(_) => {}
+            _ => {
+                let key = shape.key_names().join(", ");
+                return Err(invalid(format!(
+                    "duplicate key: this would give several rows the same {key}, so write \
+                         one row for each key"
+                )));
+            }
+        }
+    }
+    Ok(new)
+}
+
 /// Only a key that is found counts as read. Claims guard the others, and more exactly than bounds.
-async fn require_absent(view: &TableView, keys: &Arc<Keys>) -> Result<()> {
+pub(super) async fn require_absent(view: &TableView, keys: &Arc<Keys>) -> Result<()> {
     if keys.hashes().is_empty() {
         return Ok(());
     }

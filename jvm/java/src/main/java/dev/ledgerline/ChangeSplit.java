@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Serializable;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.ipc.ArrowReader;
+import org.apache.arrow.vector.types.pojo.Schema;
 
 /** A part of some {@link Changes}, to be sent to a worker. It holds no address or credentials. */
 public final class ChangeSplit implements Serializable {
@@ -38,7 +39,15 @@ public final class ChangeSplit implements Serializable {
 
   /** Its rows, which are the same and in the same order each time. */
   public ArrowReader read(Lake lake, BufferAllocator allocator) {
-    Call open = new Call("changes", "open_split").with("lake", lake.handle).with("split", split);
-    return Cursor.open(open, lake.handle, allocator);
+    return Cursor.open(call(lake), lake.handle, allocator);
+  }
+
+  /** These of its columns, cast exactly to these types or not at all. A UUID can become text. */
+  public ArrowReader read(Lake lake, BufferAllocator allocator, Schema wanted) {
+    return Interchange.lend(call(lake), "wanted", wanted, it -> Cursor.open(it, lake.handle, allocator));
+  }
+
+  private Call call(Lake lake) {
+    return new Call("changes", "open_split").with("lake", lake.handle).with("split", split);
   }
 }

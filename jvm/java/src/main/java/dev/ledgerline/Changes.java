@@ -44,6 +44,12 @@ public final class Changes implements AutoCloseable {
     return Interchange.take(call("schema"), (schema, nothing) -> schema);
   }
 
+  /** The same changes for a job, as with {@link TableView#plannedBy}. */
+  public Changes plannedBy(Destination planned, List<String> columns) {
+    Call call = planned.call("changes", "planned_by", lake).with("columns", columns);
+    return new Changes(call.with("changes", handle).run(), lake);
+  }
+
   /** Its rows. Close the reader before its allocator. */
   public ArrowReader read(BufferAllocator allocator) {
     return Cursor.open(call("open"), lake, allocator);

@@ -1,6 +1,9 @@
 package dev.ledgerline;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
 import org.apache.arrow.vector.types.pojo.Schema;
 
 /**
@@ -16,10 +19,10 @@ public final class Destination implements Serializable {
   private final String name;
   private final byte[] bytes;
 
-  Destination(long id, String name, byte[] bytes) {
-    this.id = id;
-    this.name = name;
-    this.bytes = bytes;
+  Destination(JsonNode it) {
+    id = it.get("id").asLong();
+    name = it.get("name").asText();
+    bytes = Values.bytes(it.get("bytes"));
   }
 
   /** The id of its table. */
@@ -39,17 +42,17 @@ public final class Destination implements Serializable {
 
   /** Its columns. Makes no request. */
   public Schema schema(Lake lake) {
-    return Interchange.take(call("table", "describe", lake), (schema, settings) -> schema);
+    return Interchange.take(call("table", "describe", lake.handle), (schema, settings) -> schema);
   }
 
   /** Its key and its other settings. Makes no request. */
   public TableOptions settings(Lake lake) {
-    return Interchange.take(call("table", "describe", lake), (schema, it) -> TableOptions.of(it));
+    return Interchange.take(call("table", "describe", lake.handle), (schema, it) -> TableOptions.of(it));
   }
 
   /** Fails if no row of this schema would fit, so that a job can be refused before it starts. */
   public void check(Lake lake, Schema schema) {
-    Interchange.give(call("table", "check", lake), "schema", schema);
+    Interchange.give(call("table", "check", lake.handle), "schema", schema);
   }
 
   /** Begins to upload rows to append. */
@@ -62,11 +65,35 @@ public final class Destination implements Serializable {
     return new Upload(new Feed(staging(lake, true, deleted), lake.handle));
   }
 
-  private Call staging(Lake lake, boolean byKey, String deleted) {
-    return call("write", "begin_staging", lake).with("by_key", byKey).with("deleted", deleted);
+  /**
+   * Begins to upload a worker's share of a statement, for {@link #commitEdits} or {@link #create}.
+   *
+   * <p>A batch that takes rows away has a column {@code _row_id}: a struct of each old row's {@code
+   * _row_id} and its key's columns. Any columns beside that are the rows that take their place.
+   */
+  public Upload stageEdits(Lake lake, EditPlan plan) {
+    return new Upload(new Feed(call("edits", "stage", lake.handle).with("plan", plan), lake.handle));
   }
 
-  private Call call(String group, String call, Lake lake) {
-    return new Call(group, call).with("lake", lake.handle).with("destination", bytes);
+  /** Commits all the shares of a statement that read this view. */
+  public Commit commitEdits(Lake lake, EditPlan plan, TableView view, List<Staged> shares) {
+    return Commit.of(sharing("commit", lake, shares).with("plan", plan).with("view", view.handle).run());
+  }
+
+  /** Creates the table that {@link Lake#reserveTable} gave, with these rows as its version 1. */
+  public Commit create(Lake lake, List<Staged> shares) {
+    return Commit.of(sharing("create", lake, shares).run());
+  }
+
+  private Call sharing(String call, Lake lake, List<Staged> shares) {
+    return call("edits", call, lake.handle).with("shares", shares.stream().map(Staged::toBytes).toList());
+  }
+
+  private Call staging(Lake lake, boolean byKey, String deleted) {
+    return call("write", "begin_staging", lake.handle).with("by_key", byKey).with("deleted", deleted);
+  }
+
+  Call call(String group, String call, Handle lake) {
+    return new Call(group, call).with("to", Map.of("lake", lake, "destination", bytes));
   }
 }

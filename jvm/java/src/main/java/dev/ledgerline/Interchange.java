@@ -3,6 +3,7 @@ package dev.ledgerline;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.apache.arrow.c.ArrowArray;
 import org.apache.arrow.c.ArrowSchema;
 import org.apache.arrow.c.Data;
@@ -22,11 +23,16 @@ final class Interchange {
 
   /** Makes a call that reads a schema from the argument with this name. */
   static JsonNode give(Call call, String name, Schema schema) {
+    return lend(call, name, schema, it -> it.run());
+  }
+
+  /** The same, where {@code run} makes the call. */
+  static <T> T lend(Call call, String name, Schema schema, Function<Call, T> run) {
     try (ArrowSchema struct = ArrowSchema.allocateNew(STRUCTS)) {
       struct.markReleased();
       try {
         Data.exportSchema(STRUCTS, schema, null, struct);
-        return call.with(name, struct.memoryAddress()).run();
+        return run.apply(call.with(name, struct.memoryAddress()));
       } finally {
         struct.release();
       }

@@ -56,6 +56,12 @@ public final class Lake implements AutoCloseable {
     return new Table(this, Interchange.give(create, "schema", schema).asLong(), name);
   }
 
+  /** A table that is yet to be created, for workers to stage its first rows. */
+  public Destination reserveTable(String name, Schema schema, TableOptions options) {
+    Call reserve = call("reserve_table").with("name", name).with("options", options.given());
+    return new Destination(Interchange.give(reserve, "schema", schema));
+  }
+
   /** The table that has this name now. The handle stays with it if it is renamed. */
   public Table table(String name) {
     return new Table(this, call("table").with("name", name).run().asLong(), name);

@@ -104,7 +104,7 @@ public final class Table {
 
   /** The table with its latest columns, for workers to stage rows for. */
   public Destination destination() {
-    return new Destination(id(), name(), Values.bytes(table.call("table", "destination").run()));
+    return new Destination(table.call("table", "destination").run());
   }
 
   /** Saves staged writes in their order, as one commit. */

@@ -2,12 +2,13 @@ package dev.ledgerline;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
+import java.util.List;
 import org.apache.arrow.vector.types.pojo.Schema;
 
 /** A table at one version. It never moves. Closing it frees its memory at once, and is optional. */
 public final class TableView implements AutoCloseable {
   private final Handle lake;
-  private final Handle handle;
+  final Handle handle;
   private final long version;
   private final Instant timestamp;
 
@@ -41,6 +42,21 @@ public final class TableView implements AutoCloseable {
   /** The key and the other settings of that version. */
   public TableOptions settings() {
     return TableOptions.of(new Call("read", "settings").with("view", handle).run());
+  }
+
+  /** Its table with the columns of this version. Makes no request. */
+  public Destination destination() {
+    return new Destination(new Call("read", "destination").with("view", handle).run());
+  }
+
+  /**
+   * The same rows, for a job that was planned with other columns and reads those named. If this
+   * version is the older, it is shown in the job's columns. If it is the newer, this fails unless
+   * the named ones are unchanged. Makes no request.
+   */
+  public TableView plannedBy(Destination planned, List<String> columns) {
+    Call call = planned.call("read", "planned_by", lake).with("columns", columns);
+    return new TableView(call.with("view", handle).run(), lake);
   }
 
   /** All its rows and columns. Makes no request. */

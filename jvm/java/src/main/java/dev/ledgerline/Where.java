@@ -1,6 +1,7 @@
 package dev.ledgerline;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.io.Serializable;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -22,7 +23,10 @@ import java.util.UUID;
  * LocalDate}, a {@link LocalTime}, a {@link LocalDateTime}, an {@link Instant} or a {@link
  * Duration}. It must fit its column as it would in an append.
  */
-public final class Where {
+public final class Where implements Serializable {
+  private static final long serialVersionUID = 1L;
+
+  @SuppressWarnings("serial") // Maps, lists and plain values.
   private final Object given;
 
   private Where(String kind, Object arguments) {

@@ -1,0 +1,290 @@
+//! Statements that an engine's workers stage, and one process commits against the version that they read.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::DataType;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{TryStreamExt, future};
+use ledgerline_data::{KeyCollector, Keys, ROW_ID_COLUMN, Shape, gather_ids, key_hashes, row_ids};
+use ledgerline_format::{Bounds, DataFile, Filter, IdSet, KeySet, RowId, codec};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::unique::{gained, require_absent};
+use super::{MOST_BOUNDS, Removals};
+use crate::draft::{Draft, commit_one};
+use crate::view::filter_of;
+use crate::{
+    Commit, Destination, Error, Expression, OnConflict, Operation, Reason, Result, Rows, Staged,
+    TableView, Token, invalid,
+};
+
+/// What a statement does, for its workers and for the process that commits.
+#[derive(Clone, Debug)]
+pub struct EditPlan {
+    /// An append, an overwrite, a delete, an update or a merge.
+    pub operation: Operation,
+    /// The rows that it overwrites, or else that it reads. None stands for all.
+    pub range: Option<Expression>,
+    /// Whether it is refused if it would put a key in a second row. The process that commits then
+    /// gets 18 bytes for each new row.
+    pub checks_keys: bool,
+    /// What it does if it has missed a change by key.
+    pub on_conflict: OnConflict,
+    /// Has it applied exactly once.
+    pub token: Option<Token>,
+}
+
+/// One worker's share of a statement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StagedEdits {
+    added: Staged,
+    tally: Tally,
+}
+
+codec::kinds!(b'u' => StagedEdits);
+
+/// What the process that commits must know of the rows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Tally {
+    removed: IdSet,
+    /// How many times a row has been named for removal.
+    named: u64,
+    /// How many new rows take the place of none.
+    inserted: u64,
+    taken: Vec<(u128, RowId)>,
+    written: Vec<u128>,
+    /// For each worker, what covers the keys that it wrote without taking their rows away.
+    fresh: Vec<(Filter, Bounds)>,
+}
+
+impl StagedEdits {
+    /// A form to send to the process that commits.
+    pub fn to_bytes(&self) -> Bytes {
+        codec::encode(self)
+    }
+
+    /// Reads what [`Self::to_bytes`] gave, in a process of the same release.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        codec::decode(bytes).map_err(|error| invalid(format!("these are no staged edits: {error}")))
+    }
+}
+
+/// A worker's tally, as its rows stream past.
+#[derive(Default)]
+struct Counter {
+    tally: Tally,
+    taken: HashSet<u128>,
+    fresh: Option<KeyCollector>,
+}
+
+impl Counter {
+    /// Notes the rows that a batch takes away, and gives those that it writes.
+    fn sort_out(&mut self, shape: &Shape, mut batch: RecordBatch) -> Result<Option<RecordBatch>> {
+        let Ok(at) = batch.schema_ref().index_of(ROW_ID_COLUMN) else {
+            self.tally.inserted += batch.num_rows() as u64;
+            return Ok(Some(batch));
+        };
+        let old = old_rows(&batch.remove_column(at))?;
+        gather_ids(&mut self.tally.removed, &old);
+        self.tally.named += old.num_rows() as u64;
+        if !shape.definition().key.is_empty() {
+            let hashes = key_hashes(shape, &shape.conform_key(&old)?)?;
+            self.taken.extend(hashes.iter().filter(|_| batch.num_columns() > 0));
+            self.tally.taken.extend(hashes.into_iter().zip(row_ids(&old)));
+        }
+        Ok((batch.num_columns() > 0).then_some(batch))
+    }
+
+    fn write(&mut self, shape: &Shape, rows: &RecordBatch) -> Result<()> {
+        let Some(fresh) = &mut self.fresh else { return Ok(()) };
+        let hashes = key_hashes(shape, rows)?;
+        let is_fresh = BooleanArray::from_iter(hashes.iter().map(|it| !self.taken.contains(it)));
+        self.tally.written.extend(hashes);
+        let keys = filter_record_batch(&shape.conform_key(rows)?, &is_fresh).map_err(invalid)?;
+        if keys.num_rows() == 0 { Ok(()) } else { fresh.add(shape, &keys) }
+    }
+
+    fn finish(mut self) -> Tally {
+        let fresh = self.fresh.map(KeyCollector::distinct).filter(|it| !it.hashes().is_empty());
+        self.tally.fresh.extend(fresh.map(|it| (it.filter().clone(), it.bounds().clone())));
+        self.tally.removed.optimize();
+        self.tally
+    }
+}
+
+fn old_rows(column: &dyn Array) -> Result<RecordBatch> {
+    let rows = column.as_struct_opt().filter(|rows| {
+        let ids = rows.column_by_name(ROW_ID_COLUMN).filter(|ids| ids.null_count() == 0);
+        column.null_count() == 0 && ids.is_some_and(|ids| *ids.data_type() == DataType::Int64)
+    });
+    rows.map(RecordBatch::from).ok_or_else(|| {
+        invalid(format!("{ROW_ID_COLUMN} must be a struct of each old row's id and key"))
+    })
+}
+
+impl Tally {
+    /// The keys that gain a row. Fails if the statement itself gives one of them two.
+    fn gained(&mut self, shape: &Shape) -> Result<Arc<Keys>> {
+        let mut taken = Vec::from_iter(self.taken.iter().map(|(key, _)| *key));
+        let filter = Filter::Or(self.fresh.iter().map(|(filter, _)| filter.clone()).collect());
+        Ok(Arc::new(Keys::new(gained(shape, &mut self.written, &mut taken)?, filter)))
+    }
+
+    /// The rows that it takes away, each within the bounds of its file.
+    async fn removals(&mut self, view: &TableView, read: &Filter) -> Result<Removals> {
+        let mut removals = Removals::among(view, &crate::Plan::default());
+        let mut files = if self.removed.is_empty() { Vec::new() } else { view.files(read).await? };
+        files.retain(|live| self.removed.range_cardinality(live.row_range()) > 0);
+        let (plan, mut strays) = (view.marked_in(files).await?, self.removed.clone());
+        for live in plan.files {
+            strays.remove_range(live.row_range());
+            removals.bounds.insert(live.id, live.file.bounds.clone());
+        }
+        if !strays.is_empty() || !self.removed.is_disjoint(&plan.dead) {
+            let (name, version) = (view.table().name(), view.version());
+            return Err(invalid(format!("version {version} of {name:?} lacks some of these rows")));
+        }
+        removals.ids = std::mem::take(&mut self.removed);
+        removals.keys.iter_mut().for_each(|keys| keys.append(&mut self.taken));
+        Ok(removals)
+    }
+}
+
+impl Destination {
+    /// Uploads a worker's share of a statement.
+    ///
+    /// A batch that takes rows away has a column `_row_id`: a struct of each old row's `_row_id` and
+    /// its key's columns. Any columns beside that are the rows that take their place.
+    pub fn stage_edits(&self, plan: EditPlan, rows: Rows) -> BoxFuture<'_, Result<StagedEdits>> {
+        Box::pin(async move {
+            let stager = self.stager().await?;
+            let (shape, now) = (stager.shape.clone(), self.table().lake.logs().objects().now());
+            let has_keys = plan.checks_keys && !shape.definition().key.is_empty();
+            let fresh = has_keys.then(|| KeyCollector::new(&shape)).transpose()?;
+            let counter = Arc::new(Mutex::new(Counter { fresh, ..Counter::default() }));
+            let range = plan.range.filter(|_| plan.operation == Operation::Overwrite);
+            let range = range.map(|range| range.condition(&shape, now)).transpose()?;
+
+            let sorter = counter.clone();
+            let sort_out = move |batch| future::ready(sorter.lock().sort_out(&shape, batch));
+            let inspect = |shape: &_, rows: &_| {
+                crate::stage::require_within(range.as_ref(), rows)?;
+                counter.lock().write(shape, rows)
+            };
+            let rows = Rows::stream(rows.batches.try_filter_map(sort_out));
+            let by = Some(self.table().lake.handle());
+            let added = Staged { by, ..stager.stage(rows, inspect).await? };
+            Ok(StagedEdits { added, tally: std::mem::take(&mut *counter.lock()).finish() })
+        })
+    }
+
+    /// Commits all the shares of a statement that read `view`. It conflicts as it would in a transaction.
+    pub fn commit_edits<'a>(
+        &'a self,
+        plan: EditPlan,
+        view: &'a TableView,
+        shares: Vec<StagedEdits>,
+    ) -> BoxFuture<'a, Result<Commit>> {
+        Box::pin(async move {
+            self.require_own(view.table())?;
+            let table = plan.token.iter().fold(self.table().clone(), |it, by| it.once(by.clone()));
+            let commit = async {
+                // A row that is written again would lose its values in a column that came meanwhile.
+                let rewrites = matches!(plan.operation, Operation::Update | Operation::Merge);
+                if (rewrites || plan.range.is_some())
+                    && self.definition().fields != view.definition().fields
+                {
+                    return Err(Error::conflict(table.name(), view.version(), Reason::Definition));
+                }
+                let (files, tally) = self.gather(shares).await?;
+                let draft = Draft::alone(&table).on_conflict(plan.on_conflict);
+                let mut draft = Draft { start: Some(view.log_view().clone()), ..draft };
+                draft.add_edits(plan, files, tally).await?;
+                commit_one(draft).await
+            };
+            let made = commit.await;
+            match table.is_late_repeat(table.token.as_ref(), &made).await? {
+                true => table.commit([]).await,
+                false => made,
+            }
+        })
+    }
+
+    /// Creates a [reserved](crate::Lake::reserve_table) table, with these appends as its version 1.
+    /// One request saves both, or neither.
+    pub async fn create(&self, shares: Vec<StagedEdits>) -> Result<Commit> {
+        let (files, mut tally) = self.gather(shares).await?;
+        if tally.named > 0 {
+            return Err(invalid("a new table has no rows to take away"));
+        }
+        tally.gained(&Shape::new(self.definition().clone()))?;
+        self.create_with(files).await
+    }
+
+    async fn gather(&self, shares: Vec<StagedEdits>) -> Result<(Vec<DataFile>, Tally)> {
+        let (mut staged, mut all) = (Vec::new(), Tally::default());
+        for StagedEdits { added, tally } in shares {
+            staged.push(added);
+            all.removed |= tally.removed;
+            all.named = all.named.saturating_add(tally.named);
+            all.inserted = all.inserted.saturating_add(tally.inserted);
+            all.taken.extend(tally.taken);
+            all.written.extend(tally.written);
+            all.fresh.extend(tally.fresh);
+        }
+        Draft::alone(self.table()).check_ours(&staged)?;
+        self.table().check_staged(&staged).await?;
+        Ok((staged.into_iter().flat_map(|it| it.files).collect(), all))
+    }
+}
+
+impl Draft {
+    async fn add_edits(
+        &mut self,
+        EditPlan { operation, range, checks_keys, .. }: EditPlan,
+        files: Vec<DataFile>,
+        mut tally: Tally,
+    ) -> Result<()> {
+        let view = self.view().await?;
+        let range = view.predicate(range)?;
+        let (read, has_key) = (filter_of(range.as_ref()), !view.definition().key.is_empty());
+        let gained = tally.gained(view.shape())?;
+        let rows: u64 = files.iter().map(|file| file.rows).sum();
+        let is_claimed = !has_key || tally.written.len() as u64 == rows;
+        match operation {
+            _ if checks_keys && !is_claimed => return Err(invalid("these edits lack their keys")),
+            Operation::Append if tally.named == 0 => drop(self.appended.take_if(|_| !is_claimed)),
+            Operation::Overwrite if tally.named == 0 => {
+                self.replace_range(Staged::of(&self.table, Vec::new()), range).await?;
+                tally.written.clear();
+            }
+            Operation::Update | Operation::Merge if tally.named > tally.removed.len() => {
+                return Err(invalid("a row would be changed twice: it matches several rows"));
+            }
+            Operation::Delete if files.is_empty() => view.note_read(&read),
+            // Two merges that insert the same thing meet at its key, or else only in what they read.
+            Operation::Merge if tally.inserted > 0 && !has_key => {
+                self.reads.lock().push(read.clone());
+            }
+            Operation::Update | Operation::Merge if is_claimed => view.note_read(&read),
+            _ => return Err(invalid(format!("these edits were not staged for {operation:?}"))),
+        }
+        if tally.named > 0 {
+            self.kill(tally.removals(&view, &read).await?);
+        }
+        require_absent(&self.view().await?, &gained).await?;
+        self.keys.extend(tally.written.iter().copied().map(KeySet::claim));
+        if operation == Operation::Append && !tally.written.is_empty() {
+            let bounds = Vec::from_iter(tally.fresh.into_iter().map(|(_, bounds)| bounds));
+            let near = Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds));
+            self.guard_written(Keys::new(tally.written, near), view.version());
+        }
+        self.record(operation, files);
+        Ok(())
+    }
+}

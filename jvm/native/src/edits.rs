@@ -1,0 +1,84 @@
+//! Statements that workers stage.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use itertools::Itertools;
+use ledgerline::{
+    Destination, EditPlan, Expression, Lake, OnConflict, Operation, StagedEdits, TableView, Token,
+};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::condition::Given;
+use crate::failure::Result;
+use crate::feed::Feed;
+use crate::handles::Handle;
+use crate::runtime::Caller;
+use crate::values::{Blob, blob, commit};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Call {
+    Stage { to: Bound, plan: Plan },
+    Commit { to: Bound, plan: Plan, view: Handle<TableView>, shares: Vec<Blob> },
+    Create { to: Bound, shares: Vec<Blob> },
+}
+
+/// A destination, and a handle on its lake.
+#[derive(Deserialize)]
+pub struct Bound {
+    pub lake: Handle<Lake>,
+    destination: Blob,
+}
+
+impl Bound {
+    pub fn get(&self) -> Result<Destination> {
+        Ok(Destination::from_bytes(&*self.lake.get()?, &self.destination.0)?)
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Plan {
+    operation: Operation,
+    range: Option<Given>,
+    checks_keys: bool,
+    yields: bool,
+    token: Option<Token>,
+}
+
+impl Plan {
+    fn convert(self) -> Result<EditPlan> {
+        let Self { operation, range, checks_keys, yields, token } = self;
+        let range = range.map(Given::convert).transpose()?.map(|it| Arc::new(it) as Expression);
+        let on_conflict = if yields { OnConflict::Yield } else { OnConflict::Refuse };
+        Ok(EditPlan { operation, range, checks_keys, on_conflict, token })
+    }
+}
+
+impl Call {
+    pub fn run(self, caller: &mut Caller<'_>) -> Result<Value> {
+        match self {
+            Self::Stage { to: bound, plan } => {
+                let (to, plan) = (bound.get()?, plan.convert()?);
+                bound.lake.hold(Feed::new(|rows| {
+                    async move { Ok(blob(to.stage_edits(plan, rows).await?.to_bytes())) }.boxed()
+                }))
+            }
+            Self::Commit { to, plan, view, shares } => {
+                let (to, plan, view) = (to.get()?, plan.convert()?, view.get()?);
+                let shares = decode(shares)?;
+                caller.wait(async move { to.commit_edits(plan, &view, shares).await.map(commit) })
+            }
+            Self::Create { to, shares } => {
+                let (to, shares) = (to.get()?, decode(shares)?);
+                caller.wait(async move { to.create(shares).await.map(commit) })
+            }
+        }
+    }
+}
+
+fn decode(shares: Vec<Blob>) -> ledgerline::Result<Vec<StagedEdits>> {
+    shares.into_iter().map(|it| StagedEdits::from_bytes(&it.0)).try_collect()
+}
