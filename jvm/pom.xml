@@ -11,6 +11,7 @@
     <module>java</module>
     <module>flink</module>
     <module>connect</module>
+    <module>spark</module>
   </modules>
 
   <properties>

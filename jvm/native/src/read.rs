@@ -100,6 +100,9 @@ pub enum Call {
     Count {
         scan: Asked,
     },
+    Size {
+        scan: Asked,
+    },
     Splits {
         scan: Asked,
         target_bytes: u64,
@@ -154,6 +157,13 @@ impl Call {
             Self::Count { mut scan } => {
                 let scan = scan.scan()?;
                 caller.wait(async move { scan.count().await.map(Value::from) })
+            }
+            Self::Size { mut scan } => {
+                let scan = scan.scan()?;
+                let files = caller.wait(async move { scan.files().await })?;
+                let rows: u64 = files.iter().map(|live| live.file.rows).sum();
+                let bytes: u64 = files.iter().map(|live| live.file.bytes).sum();
+                Ok(json!({ "rows": rows, "bytes": bytes }))
             }
             Self::Splits { mut scan, target_bytes } => {
                 let scan = scan.scan()?;

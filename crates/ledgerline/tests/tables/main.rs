@@ -9,6 +9,7 @@ mod carried;
 mod compaction;
 mod conflicts;
 mod crowds;
+mod distributed;
 mod erasure;
 mod import;
 mod index;

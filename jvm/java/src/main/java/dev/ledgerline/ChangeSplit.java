@@ -44,7 +44,8 @@ public final class ChangeSplit implements Serializable {
 
   /** These of its columns, cast exactly to these types or not at all. A UUID can become text. */
   public ArrowReader read(Lake lake, BufferAllocator allocator, Schema wanted) {
-    return Interchange.lend(call(lake), "wanted", wanted, it -> Cursor.open(it, lake.handle, allocator));
+    return Interchange.lend(
+        call(lake), "wanted", wanted, it -> Cursor.open(it, lake.handle, allocator));
   }
 
   private Call call(Lake lake) {

@@ -47,7 +47,8 @@ public final class Destination implements Serializable {
 
   /** Its key and its other settings. Makes no request. */
   public TableOptions settings(Lake lake) {
-    return Interchange.take(call("table", "describe", lake.handle), (schema, it) -> TableOptions.of(it));
+    return Interchange.take(
+        call("table", "describe", lake.handle), (schema, it) -> TableOptions.of(it));
   }
 
   /** Fails if no row of this schema would fit, so that a job can be refused before it starts. */
@@ -72,12 +73,14 @@ public final class Destination implements Serializable {
    * _row_id} and its key's columns. Any columns beside that are the rows that take their place.
    */
   public Upload stageEdits(Lake lake, EditPlan plan) {
-    return new Upload(new Feed(call("edits", "stage", lake.handle).with("plan", plan), lake.handle));
+    return new Upload(
+        new Feed(call("edits", "stage", lake.handle).with("plan", plan), lake.handle));
   }
 
   /** Commits all the shares of a statement that read this view. */
   public Commit commitEdits(Lake lake, EditPlan plan, TableView view, List<Staged> shares) {
-    return Commit.of(sharing("commit", lake, shares).with("plan", plan).with("view", view.handle).run());
+    return Commit.of(
+        sharing("commit", lake, shares).with("plan", plan).with("view", view.handle).run());
   }
 
   /** Creates the table that {@link Lake#reserveTable} gave, with these rows as its version 1. */
@@ -86,11 +89,14 @@ public final class Destination implements Serializable {
   }
 
   private Call sharing(String call, Lake lake, List<Staged> shares) {
-    return call("edits", call, lake.handle).with("shares", shares.stream().map(Staged::toBytes).toList());
+    return call("edits", call, lake.handle)
+        .with("shares", shares.stream().map(Staged::toBytes).toList());
   }
 
   private Call staging(Lake lake, boolean byKey, String deleted) {
-    return call("write", "begin_staging", lake.handle).with("by_key", byKey).with("deleted", deleted);
+    return call("write", "begin_staging", lake.handle)
+        .with("by_key", byKey)
+        .with("deleted", deleted);
   }
 
   Call call(String group, String call, Handle lake) {

@@ -16,6 +16,11 @@ import java.util.Locale;
 public record EditPlan(
     Operation operation, Where range, boolean checksKeys, boolean yields, Token token)
     implements Serializable {
+  /** The same, with this token. */
+  public EditPlan once(Token token) {
+    return new EditPlan(operation, range, checksKeys, yields, token);
+  }
+
   /** The kinds of statement. */
   public enum Operation {
     APPEND,

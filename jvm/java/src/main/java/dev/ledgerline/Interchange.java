@@ -26,19 +26,6 @@ final class Interchange {
     return lend(call, name, schema, it -> it.run());
   }
 
-  /** The same, where {@code run} makes the call. */
-  static <T> T lend(Call call, String name, Schema schema, Function<Call, T> run) {
-    try (ArrowSchema struct = ArrowSchema.allocateNew(STRUCTS)) {
-      struct.markReleased();
-      try {
-        Data.exportSchema(STRUCTS, schema, null, struct);
-        return run.apply(call.with(name, struct.memoryAddress()));
-      } finally {
-        struct.release();
-      }
-    }
-  }
-
   /** Makes a call that copies a batch. */
   static void give(Call call, VectorSchemaRoot rows, DictionaryProvider dictionaries) {
     // Buffers can be lent only within the tree of allocators that they came from.
@@ -54,6 +41,19 @@ final class Interchange {
       } finally {
         array.release();
         schema.release();
+      }
+    }
+  }
+
+  /** Has {@code run} make a call that reads a schema from the argument with this name. */
+  static <T> T lend(Call call, String name, Schema schema, Function<Call, T> run) {
+    try (ArrowSchema struct = ArrowSchema.allocateNew(STRUCTS)) {
+      struct.markReleased();
+      try {
+        Data.exportSchema(STRUCTS, schema, null, struct);
+        return run.apply(call.with(name, struct.memoryAddress()));
+      } finally {
+        struct.release();
       }
     }
   }

@@ -43,6 +43,15 @@ public final class Scan {
     return call("count").run().asLong();
   }
 
+  /** The rows and bytes of some files, dead rows included. */
+  public record Size(long rows, long bytes) {}
+
+  /** How large the files are that may hold its rows. It reads none of them. */
+  public Size size() {
+    var size = call("size").run();
+    return new Size(size.get("rows").asLong(), size.get("bytes").asLong());
+  }
+
   /** Its rows, in bounded memory. Close the reader before its allocator. */
   public ArrowReader read(BufferAllocator allocator) {
     return Cursor.open(call("open"), lake, allocator);

@@ -1,0 +1,154 @@
+//! Statements that workers stage, and one process commits.
+
+use ledgerline::arrow::array::{ArrayRef, StructArray};
+use ledgerline::{
+    Destination, EditPlan, Error, OnConflict, Operation, Reason, StagedEdits, TableOptions, Target,
+};
+
+use super::*;
+
+fn plan(operation: Operation) -> EditPlan {
+    let on_conflict = OnConflict::Refuse;
+    EditPlan { operation, range: None, checks_keys: true, on_conflict, token: None }
+}
+
+/// Takes away the row of a key, and perhaps writes another in its place.
+async fn edit(view: &TableView, id: i64, new: Option<(i64, i64)>) -> RecordBatch {
+    let columns = Some(vec!["id".to_owned(), "_row_id".to_owned()]);
+    let found = view.scan(columns, only(&format!("id = {id}"))).unwrap().collect().await.unwrap();
+    let old = found.into_iter().find(|it| it.num_rows() > 0).unwrap();
+    let old: ArrayRef = Arc::new(StructArray::from(old));
+    let new = new.into_iter().flat_map(|pair| rows(&[pair]).columns().to_vec());
+    RecordBatch::try_from_iter(["id", "kg"].into_iter().zip(new).chain([("_row_id", old)])).unwrap()
+}
+
+/// Stages each batch in a process of its own.
+async fn stage(
+    world: &World,
+    to: &Destination,
+    plan: &EditPlan,
+    batches: &[RecordBatch],
+) -> Vec<StagedEdits> {
+    let mut shares = Vec::new();
+    for batch in batches {
+        let to = Destination::from_bytes(&world.lake(), &to.to_bytes()).unwrap();
+        let share = to.stage_edits(plan.clone(), batch.clone().into()).await.unwrap();
+        shares.push(StagedEdits::from_bytes(&share.to_bytes()).unwrap());
+    }
+    shares
+}
+
+async fn run(
+    world: &World,
+    view: &TableView,
+    plan: EditPlan,
+    batches: &[RecordBatch],
+) -> Result<Commit> {
+    let to = view.destination();
+    let shares = stage(world, &to, &plan, batches).await;
+    to.commit_edits(plan, view, shares).await
+}
+
+async fn start(world: &World) -> (Table, TableView) {
+    let table = world.table("t", &[&[(1, 10), (2, 20)], &[(3, 30)]]).await;
+    (table.clone(), table.view(Target::Latest).await.unwrap())
+}
+
+async fn merged(view: &TableView) -> [RecordBatch; 3] {
+    [edit(view, 1, Some((1, 11))).await, edit(view, 2, None).await, rows(&[(5, 50)])]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_lands_once_beside_compaction_and_upserts_of_other_keys() {
+    let world = World::new(1);
+    let ((table, view), merge) = (start(&world).await, plan(Operation::Merge));
+    let to = view.destination();
+    let shares = stage(&world, &to, &merge, &merged(&view).await).await;
+    table.upsert(rows(&[(3, 31), (4, 40)])).await.unwrap();
+    table.resolve().await.unwrap();
+    compact(&table).await.unwrap();
+    let commit = to.commit_edits(merge.clone(), &view, shares.clone()).await.unwrap();
+    assert_eq!((commit.rows_added, commit.rows_removed), (2, Some(2)));
+    for share in shares {
+        to.commit_edits(merge.clone(), &view, vec![share]).await.unwrap_err();
+    }
+    assert_eq!(latest(&table).await, [(1, 11), (3, 31), (4, 40), (5, 50)]);
+    let changes = table.changes(commit.version - 1, None).await.unwrap().collect().await.unwrap();
+    assert_eq!(changes.iter().map(RecordBatch::num_rows).sum::<usize>(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upsert_of_any_of_its_keys_refuses_it_unless_it_yields() {
+    let outcomes = [
+        (1, vec![(1, 7), (3, 30), (5, 50)]),
+        (2, vec![(1, 11), (2, 7), (3, 30), (5, 50)]),
+        (5, vec![(1, 11), (3, 30), (5, 7)]),
+    ];
+    for (key, expected) in outcomes {
+        let world = World::new(1);
+        let (table, view) = start(&world).await;
+        table.upsert(rows(&[(key, 7)])).await.unwrap();
+        let refused = run(&world, &view, plan(Operation::Merge), &merged(&view).await).await;
+        assert!(matches!(refused, Err(Error::Conflict { reason: Reason::SameKey, .. })));
+        let yielding = EditPlan { on_conflict: OnConflict::Yield, ..plan(Operation::Merge) };
+        let commit = run(&world, &view, yielding, &merged(&view).await).await.unwrap();
+        assert_eq!((commit.keys_dropped, latest(&table).await), (1, expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_insert_is_refused_only_by_an_append_of_its_own_keys() {
+    let world = World::new(1);
+    let (table, view) = start(&world).await;
+    table.append(rows(&Vec::from_iter((5..50).map(|id| (2 * id, 0))))).await.unwrap();
+    let refused = run(&world, &view, plan(Operation::Append), &[rows(&[(20, 1)])]).await;
+    assert!(matches!(refused, Err(Error::Conflict { reason: Reason::SameKey, .. })));
+    run(&world, &view, plan(Operation::Append), &[rows(&[(21, 1)])]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn shares_that_do_not_add_up_are_refused() {
+    let world = World::new(1);
+    let (table, view) = start(&world).await;
+    let (delete, insert) = (edit(&view, 1, None).await, rows(&[(9, 1)]));
+    table.delete(sql("id = 1")).await.unwrap();
+    let later = table.view(Target::Latest).await.unwrap();
+    for (view, operation, batches, why) in [
+        (&view, Operation::Merge, vec![delete.clone(), delete.clone()], "changed twice"),
+        (&view, Operation::Merge, vec![insert.clone(), insert.clone()], "duplicate key"),
+        (&view, Operation::Update, vec![edit(&view, 2, Some((3, 0))).await], "duplicate key"),
+        (&view, Operation::Append, vec![delete.clone()], "not staged for"),
+        (&view, Operation::Delete, vec![insert], "not staged for"),
+        (&later, Operation::Delete, vec![delete], "lacks some of these rows"),
+    ] {
+        let error = run(&world, view, plan(operation), &batches).await.unwrap_err().to_string();
+        assert!(error.contains(why), "{error}");
+    }
+    let swap = [edit(&view, 2, Some((3, 20))).await, edit(&view, 3, Some((2, 30))).await];
+    run(&world, &view, plan(Operation::Update), &swap).await.unwrap();
+    assert_eq!(latest(&table).await, [(2, 30), (3, 20)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_never_empties_a_column_that_it_was_not_planned_for() {
+    let world = World::new(1);
+    let ((table, view), update) = (start(&world).await, plan(Operation::Update));
+    let note = Field::new("note", DataType::Utf8, true);
+    table.alter(|next| ledgerline_data::evolve::add(next, None, &note)).await.unwrap();
+    let (to, view) = (view.destination(), table.view(Target::Latest).await.unwrap());
+    let shares = stage(&world, &to, &update, &[edit(&view, 1, Some((1, 11))).await]).await;
+    let refused = to.commit_edits(update, &view, shares).await;
+    assert!(matches!(refused, Err(Error::Conflict { reason: Reason::Definition, .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reserved_table_appears_with_its_rows() {
+    let world = World::new(1);
+    let lake = world.lake();
+    let to = lake.reserve_table("t", &schema(), &TableOptions::default()).await.unwrap();
+    let batches = [rows(&[(1, 10)]), rows(&[(2, 20)])];
+    let shares = stage(&world, &to, &plan(Operation::Append), &batches).await;
+    assert!(matches!(lake.table("t").await, Err(Error::NotFound(_))));
+    assert_eq!(to.create(shares).await.unwrap().version, 1);
+    assert_eq!(latest(&lake.table("t").await.unwrap()).await, [(1, 10), (2, 20)]);
+}

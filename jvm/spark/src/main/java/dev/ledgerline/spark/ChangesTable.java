@@ -1,0 +1,74 @@
+package dev.ledgerline.spark;
+
+import java.util.Set;
+import org.apache.spark.sql.connector.catalog.CatalogV2Util;
+import org.apache.spark.sql.connector.catalog.Column;
+import org.apache.spark.sql.connector.catalog.SupportsRead;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.read.Batch;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.PartitionReaderFactory;
+import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.connector.read.ScanBuilder;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** A table's inserts, updates and deletes, which Spark knows as {@code lake.default.t.changes}. */
+record ChangesTable(LakeTable table) implements SupportsRead {
+  static final String NAME = "changes";
+
+  private StructType rowType() {
+    return table
+        .rowType
+        .asNullable()
+        .add("_change_type", DataTypes.StringType, false)
+        .add("_commit_version", DataTypes.LongType, false)
+        .add("_commit_timestamp", DataTypes.TimestampType, false);
+  }
+
+  @Override
+  public String name() {
+    return table.name() + "." + NAME;
+  }
+
+  @Override
+  public Column[] columns() {
+    return CatalogV2Util.structTypeToV2Columns(rowType());
+  }
+
+  @Override
+  public Set<TableCapability> capabilities() {
+    return Set.of(TableCapability.BATCH_READ, TableCapability.MICRO_BATCH_READ);
+  }
+
+  @Override
+  public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
+    var scan = new ChangesScan(table, Query.using(table), new Options(options), rowType());
+    return () -> scan;
+  }
+
+  private record ChangesScan(LakeTable table, Query query, Options options, StructType readSchema)
+      implements Scan, Batch {
+    @Override
+    public Batch toBatch() {
+      return this;
+    }
+
+    @Override
+    public LakeStream toMicroBatchStream(String checkpoint) {
+      return new LakeStream(table, options, readSchema, true);
+    }
+
+    @Override
+    public InputPartition[] planInputPartitions() {
+      long through = options.count("endingVersion").orElseGet(() -> query.view(table).version());
+      return toMicroBatchStream(null).between(LakeStream.after(options).orElse(0L), through);
+    }
+
+    @Override
+    public PartitionReaderFactory createReaderFactory() {
+      return new PartReader.Factory(table.address, readSchema);
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package dev.ledgerline.spark;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.ledgerline.Changes;
+import dev.ledgerline.InvalidInputException;
+import dev.ledgerline.TableView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.apache.spark.network.util.JavaUtils;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.PartitionReaderFactory;
+import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
+import org.apache.spark.sql.connector.read.streaming.Offset;
+import org.apache.spark.sql.connector.read.streaming.ReadLimit;
+import org.apache.spark.sql.connector.read.streaming.ReadMaxBytes;
+import org.apache.spark.sql.connector.read.streaming.SupportsTriggerAvailableNow;
+import org.apache.spark.sql.types.StructType;
+
+/** A table's rows and then its appends, or else its changes. Its offsets are versions. */
+final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow {
+  private static final String STARTING = "startingVersion";
+
+  /** The offset of a stream that has yet to read the rows that its table began with. */
+  private static final long UNREAD = -1;
+
+  private final LakeTable table;
+  private final Options options;
+  private final StructType columns;
+  private final boolean givesChanges;
+  private Long lastAvailable;
+
+  LakeStream(LakeTable table, Options options, StructType columns, boolean givesChanges) {
+    this.table = table;
+    this.options = options;
+    this.columns = columns;
+    this.givesChanges = givesChanges;
+  }
+
+  /** The version that the first change follows. Version 0 has no rows. */
+  static Optional<Long> after(Options options) {
+    return options.count(STARTING).map(first -> Math.max(0, first - 1));
+  }
+
+  @Override
+  public Offset initialOffset() {
+    return new Place(table.id(), after(options).orElse(givesChanges ? 0 : UNREAD));
+  }
+
+  @Override
+  public void prepareForTriggerAvailableNow() {
+    lastAvailable = Interrupts.plainly(table.open()::version);
+  }
+
+  @Override
+  public ReadLimit getDefaultReadLimit() {
+    return options
+        .text("maxBytesPerTrigger")
+        .map(it -> ReadLimit.maxBytes(JavaUtils.byteStringAsBytes(it)))
+        .orElse(ReadLimit.allAvailable());
+  }
+
+  @Override
+  public Offset latestOffset() {
+    throw new UnsupportedOperationException("Spark must say where the batch starts");
+  }
+
+  @Override
+  public Offset latestOffset(Offset start, ReadLimit limit) {
+    return new Place(table.id(), Interrupts.plainly(() -> end(version(start), limit)));
+  }
+
+  private long end(long after, ReadLimit limit) {
+    long through = lastAvailable == null ? table.open().version() : lastAvailable;
+    if (through < after) {
+      throw new InvalidInputException(
+          "the checkpoint has read version %d of \"%s\", which has only %d: start with a new one"
+              .formatted(after, table, through));
+    } else if (after != UNREAD && after < through && limit instanceof ReadMaxBytes most) {
+      try (Changes changes = table.open().changes(after, through, false)) {
+        through = changes.limited(most.maxBytes());
+      }
+    }
+    return through;
+  }
+
+  @Override
+  public InputPartition[] planInputPartitions(Offset start, Offset end) {
+    return Interrupts.plainly(
+        () ->
+            version(start) == UNREAD
+                ? rowsAt(version(end))
+                : between(version(start), version(end)));
+  }
+
+  private InputPartition[] rowsAt(long version) {
+    try (TableView found = table.open().at(version);
+        TableView view = found.plannedBy(table.planned, List.of(columns.fieldNames()))) {
+      return Part.of(view.scan().columns(columns.fieldNames()));
+    }
+  }
+
+  InputPartition[] between(long start, long end) {
+    var parts = new ArrayList<InputPartition>();
+    long after = start;
+    while (true) {
+      try (Changes rest = changes(after, end)) {
+        OptionalLong other = givesChanges ? OptionalLong.empty() : rest.firstNonAppend();
+        if (other.isEmpty()) {
+          parts.addAll(List.of(Part.of(rest)));
+          return parts.toArray(InputPartition[]::new);
+        } else if (!options.given().getBoolean("skipChangeCommits", false)) {
+          throw new InvalidInputException(
+              "version %d of \"%s\" may change rows: read %s.changes, or set skipChangeCommits"
+                  .formatted(other.getAsLong(), table, table));
+        }
+        try (Changes appends = changes(after, other.getAsLong() - 1)) {
+          parts.addAll(List.of(Part.of(appends)));
+        }
+        after = other.getAsLong();
+      }
+    }
+  }
+
+  private Changes changes(long after, long through) {
+    boolean oldRows = givesChanges && options.given().getBoolean("oldRows", true);
+    try (Changes found = table.open().changes(after, through, oldRows)) {
+      return found.plannedBy(table.planned, List.of(columns.fieldNames()));
+    }
+  }
+
+  private long version(Offset offset) {
+    Place place = (Place) offset;
+    if (!place.table.equals(table.id())) {
+      throw new InvalidInputException(
+          "the checkpoint is of another table than \"" + table + "\" is now: start with a new one");
+    }
+    return place.version;
+  }
+
+  @Override
+  public PartitionReaderFactory createReaderFactory() {
+    return new PartReader.Factory(table.address, columns);
+  }
+
+  @Override
+  public Offset deserializeOffset(String json) {
+    try {
+      JsonNode place = new ObjectMapper().readTree(json);
+      return new Place(place.path("table").asText(), place.path("version").asLong());
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  @Override
+  public void commit(Offset end) {}
+
+  @Override
+  public void stop() {}
+
+  private static final class Place extends Offset {
+    private final String table;
+    private final long version;
+
+    Place(String table, long version) {
+      this.table = table;
+      this.version = version;
+    }
+
+    @Override
+    public String json() {
+      return "{\"table\":\"" + table + "\",\"version\":" + version + "}";
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.ledgerline.spark;
+
+import dev.ledgerline.Commit;
+import dev.ledgerline.Destination;
+import dev.ledgerline.EditPlan;
+import dev.ledgerline.EditPlan.Operation;
+import dev.ledgerline.Staged;
+import dev.ledgerline.TableOptions;
+import dev.ledgerline.TableView;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.spark.sql.connector.catalog.CatalogV2Util;
+import org.apache.spark.sql.connector.catalog.Column;
+import org.apache.spark.sql.connector.catalog.MetadataColumn;
+import org.apache.spark.sql.connector.catalog.SupportsMetadataColumns;
+import org.apache.spark.sql.connector.catalog.SupportsRead;
+import org.apache.spark.sql.connector.catalog.SupportsRowLevelOperations;
+import org.apache.spark.sql.connector.catalog.SupportsWrite;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.catalog.TruncatableTable;
+import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.connector.read.ScanBuilder;
+import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import org.apache.spark.sql.connector.write.RowLevelOperationBuilder;
+import org.apache.spark.sql.connector.write.RowLevelOperationInfo;
+import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/**
+ * A table with the columns that Spark found. Unless it is of the past, each query reads it anew.
+ */
+final class LakeTable
+    implements SupportsRead,
+        SupportsWrite,
+        SupportsMetadataColumns,
+        SupportsRowLevelOperations,
+        TruncatableTable {
+  static final String ROW_ID = "_row_id";
+
+  final Address address;
+  final TableView loaded;
+  final boolean isPast;
+  final Destination planned;
+  final TableOptions settings;
+  final StructType rowType;
+
+  LakeTable(Address address, TableView loaded, boolean isPast) {
+    this.address = address;
+    this.loaded = loaded;
+    this.isPast = isPast;
+    planned = loaded.destination();
+    settings = loaded.settings();
+    rowType = SparkTypes.toSpark(loaded.schema().getFields(), settings.key());
+  }
+
+  dev.ledgerline.Table open() {
+    return planned.table(address.lake());
+  }
+
+  @Override
+  public String name() {
+    return planned.name();
+  }
+
+  @Override
+  public String id() {
+    return "%016x".formatted(planned.id());
+  }
+
+  @Override
+  public Column[] columns() {
+    return CatalogV2Util.structTypeToV2Columns(rowType);
+  }
+
+  @Override
+  public MetadataColumn[] metadataColumns() {
+    record RowId(String name, DataType dataType, boolean isNullable) implements MetadataColumn {}
+
+    return new MetadataColumn[] {new RowId(ROW_ID, DataTypes.LongType, false)};
+  }
+
+  @Override
+  public Transform[] partitioning() {
+    return settings.partitionBy().stream().map(Definitions::transform).toArray(Transform[]::new);
+  }
+
+  @Override
+  public Map<String, String> properties() {
+    return Definitions.properties(settings);
+  }
+
+  @Override
+  public Set<TableCapability> capabilities() {
+    return Set.of(
+        TableCapability.BATCH_READ,
+        TableCapability.MICRO_BATCH_READ,
+        TableCapability.BATCH_WRITE,
+        TableCapability.STREAMING_WRITE,
+        TableCapability.TRUNCATE,
+        TableCapability.OVERWRITE_BY_FILTER,
+        TableCapability.OVERWRITE_DYNAMIC);
+  }
+
+  @Override
+  public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
+    return new LakeScanBuilder(this, new Options(options));
+  }
+
+  @Override
+  public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+    return LakeWriteBuilder.of(this, info);
+  }
+
+  @Override
+  public RowLevelOperationBuilder newRowLevelOperationBuilder(RowLevelOperationInfo info) {
+    return () -> new RowChange(this, info.command());
+  }
+
+  @Override
+  public boolean truncateTable() {
+    var plan = new EditPlan(Operation.OVERWRITE, null, false, false, null);
+    LakeWrite.settle(address, () -> commit(plan, open().latest(), List.of()));
+    return true;
+  }
+
+  Commit commit(EditPlan plan, TableView read, List<Staged> shares) {
+    return planned.commitEdits(address.lake(), plan, read, shares);
+  }
+
+  /** Spark finds its cached copies of a table by this, to use them and to refresh them. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof LakeTable it && identity().equals(it.identity());
+  }
+
+  @Override
+  public int hashCode() {
+    return identity().hashCode();
+  }
+
+  private List<Object> identity() {
+    return List.of(address, planned.id(), rowType, isPast ? loaded.version() : -1);
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

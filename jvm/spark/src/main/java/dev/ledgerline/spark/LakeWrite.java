@@ -1,0 +1,55 @@
+package dev.ledgerline.spark;
+
+import dev.ledgerline.Commit;
+import dev.ledgerline.CommitUnknownException;
+import dev.ledgerline.LedgerlineException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.spark.sql.connector.write.DeltaBatchWrite;
+import org.apache.spark.sql.connector.write.DeltaWriterFactory;
+import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
+
+/** A job whose tasks upload rows, and whose driver then saves them all as one commit. */
+record LakeWrite(RowWriter.Factory tasks, Function<WriterCommitMessage[], Commit> save)
+    implements DeltaBatchWrite {
+  @Override
+  public DeltaWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
+    return tasks;
+  }
+
+  /** Two attempts at a task may both upload, since only one's result is saved. */
+  @Override
+  public boolean useCommitCoordinator() {
+    return false;
+  }
+
+  @Override
+  public void commit(WriterCommitMessage[] shares) {
+    Interrupts.plainly(() -> settle(tasks.address(), () -> save.apply(shares)));
+  }
+
+  /** Cleanup takes the files. To delete them here would ruin a commit that was saved after all. */
+  @Override
+  public void abort(WriterCommitMessage[] shares) {}
+
+  /**
+   * Finds out the outcome of a commit whose reply was lost, since a job that fails is run again.
+   */
+  static Commit settle(Address address, Supplier<Commit> commit) {
+    try {
+      return commit.get();
+    } catch (CommitUnknownException unknown) {
+      try {
+        return address
+            .lake()
+            .resolve(unknown.commitId())
+            .orElseThrow(
+                () -> new IllegalStateException("the commit saved nothing in time: run it again"));
+      } catch (LedgerlineException still) {
+        unknown.addSuppressed(still);
+        throw unknown;
+      }
+    }
+  }
+}

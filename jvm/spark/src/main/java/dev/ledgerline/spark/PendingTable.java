@@ -1,0 +1,118 @@
+package dev.ledgerline.spark;
+
+import dev.ledgerline.Destination;
+import dev.ledgerline.EditPlan;
+import dev.ledgerline.EditPlan.Operation;
+import dev.ledgerline.InvalidInputException;
+import dev.ledgerline.TableOptions;
+import dev.ledgerline.spark.RowWriter.Share;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.spark.sql.connector.catalog.Column;
+import org.apache.spark.sql.connector.catalog.StagedTable;
+import org.apache.spark.sql.connector.catalog.SupportsWrite;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.catalog.TableInfo;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import org.apache.spark.sql.connector.write.SupportsTruncate;
+import org.apache.spark.sql.connector.write.Write;
+import org.apache.spark.sql.connector.write.WriteBuilder;
+
+/** The table of a {@code CREATE TABLE AS} or a {@code REPLACE TABLE}, which one commit saves. */
+final class PendingTable implements StagedTable, SupportsWrite {
+  private final String name;
+  private final Column[] columns;
+  private final Function<LogicalWriteInfo, Write> withRows;
+  private final Runnable withNone;
+  private boolean hasRows;
+
+  private PendingTable(
+      String name,
+      Column[] columns,
+      Function<LogicalWriteInfo, Write> withRows,
+      Runnable withNone) {
+    this.name = name;
+    this.columns = columns;
+    this.withRows = withRows;
+    this.withNone = withNone;
+  }
+
+  static PendingTable creating(Address address, String name, TableInfo table) {
+    Destination to =
+        address
+            .lake()
+            .reserveTable(name, SparkTypes.toArrow(table.schema()), Definitions.settings(table));
+    var plan = new EditPlan(Operation.APPEND, null, true, false, null);
+    RowWriter.Staging staging = lake -> to.stageEdits(lake, plan);
+    return new PendingTable(
+        name,
+        table.columns(),
+        info ->
+            new Write() {
+              @Override
+              public BatchWrite toBatch() {
+                return new LakeWrite(
+                    new RowWriter.Factory(address, staging, info.schema()),
+                    shares -> to.create(address.lake(), Share.staged(shares)));
+              }
+            },
+        () -> to.create(address.lake(), List.of()));
+  }
+
+  /** An overwrite, so the table keeps its history. No commit can also give it other columns. */
+  static PendingTable replacing(LakeTable old, TableInfo table) {
+    TableOptions asked = Definitions.settings(table);
+    if (!old.rowType.catalogString().equals(table.schema().catalogString())
+        || !(asked.partitionBy().isEmpty()
+            || asked.partitionBy().equals(old.settings.partitionBy()))
+        || !old.properties().entrySet().containsAll(Definitions.properties(asked).entrySet())) {
+      throw new InvalidInputException(
+          "\"" + old + "\" must be replaced with the same columns and settings: alter or drop it");
+    }
+    return new PendingTable(
+        old.name(),
+        old.columns(),
+        info -> LakeWriteBuilder.of(old, info).truncate().build(),
+        old::truncateTable);
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  @Override
+  public Column[] columns() {
+    return columns;
+  }
+
+  @Override
+  public Set<TableCapability> capabilities() {
+    return Set.of(TableCapability.BATCH_WRITE, TableCapability.TRUNCATE);
+  }
+
+  @Override
+  public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+    record Builder(Write build) implements SupportsTruncate {
+      @Override
+      public WriteBuilder truncate() {
+        return this;
+      }
+    }
+
+    hasRows = true;
+    return new Builder(withRows.apply(info));
+  }
+
+  @Override
+  public void commitStagedChanges() {
+    if (!hasRows) {
+      withNone.run();
+    }
+  }
+
+  @Override
+  public void abortStagedChanges() {}
+}

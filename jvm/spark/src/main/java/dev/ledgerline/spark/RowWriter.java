@@ -1,0 +1,107 @@
+package dev.ledgerline.spark;
+
+import dev.ledgerline.Lake;
+import dev.ledgerline.Staged;
+import dev.ledgerline.Upload;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.catalyst.expressions.JoinedRow;
+import org.apache.spark.sql.connector.write.DeltaWriter;
+import org.apache.spark.sql.connector.write.DeltaWriterFactory;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
+import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
+import org.apache.spark.sql.types.StructType;
+
+/**
+ * Uploads one task's rows. Nothing of a task counts unless Spark hands its result to the driver.
+ */
+final class RowWriter implements DeltaWriter<InternalRow> {
+  private final Upload upload;
+  private final RowBuffer inserts;
+  private final RowBuffer updates;
+  private final RowBuffer deletes;
+  private final GenericInternalRow old = new GenericInternalRow(1);
+  private final JoinedRow joined = new JoinedRow();
+  private final Partitions.Collector partitions;
+  private boolean isEmpty = true;
+
+  /** How a task begins its upload. */
+  interface Staging extends Function<Lake, Upload>, Serializable {}
+
+  /** What a task has uploaded, if anything, and the partitions that it has rows for, if asked. */
+  record Share(Staged staged, Set<List<Object>> partitions) implements WriterCommitMessage {
+    static List<Staged> staged(WriterCommitMessage[] shares) {
+      return Stream.of(shares).map(it -> ((Share) it).staged).filter(Objects::nonNull).toList();
+    }
+  }
+
+  record Factory(
+      Address address, Staging staging, StructType row, StructType id, Partitions partitions)
+      implements DeltaWriterFactory, StreamingDataWriterFactory {
+    Factory(Address address, Staging staging, StructType row) {
+      this(address, staging, row, new StructType(), Partitions.NONE);
+    }
+
+    @Override
+    public RowWriter createWriter(int partition, long task) {
+      return new RowWriter(this);
+    }
+
+    @Override
+    public RowWriter createWriter(int partition, long task, long batch) {
+      return new RowWriter(this);
+    }
+  }
+
+  private RowWriter(Factory task) {
+    upload = task.staging.apply(task.address.lake());
+    inserts = new RowBuffer(task.row, upload);
+    updates = new RowBuffer(task.row.add(LakeTable.ROW_ID, task.id), upload);
+    deletes = new RowBuffer(new StructType().add(LakeTable.ROW_ID, task.id), upload);
+    partitions = task.partitions.collector(task.row);
+  }
+
+  @Override
+  public void insert(InternalRow row) {
+    isEmpty = false;
+    partitions.add(row);
+    inserts.add(row);
+  }
+
+  @Override
+  public void update(InternalRow metadata, InternalRow id, InternalRow row) {
+    isEmpty = false;
+    old.update(0, id);
+    updates.add(joined.apply(row, old));
+  }
+
+  @Override
+  public void delete(InternalRow metadata, InternalRow id) {
+    isEmpty = false;
+    old.update(0, id);
+    deletes.add(old);
+  }
+
+  @Override
+  public Share commit() {
+    Stream.of(deletes, updates, inserts).forEach(RowBuffer::flush);
+    return new Share(isEmpty ? null : upload.finish(), partitions.found());
+  }
+
+  @Override
+  public void abort() {
+    upload.close();
+  }
+
+  @Override
+  public void close() {
+    upload.close();
+    Stream.of(deletes, updates, inserts).forEach(RowBuffer::close);
+  }
+}

@@ -1,0 +1,130 @@
+package dev.ledgerline.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.Fixtures;
+import dev.ledgerline.Table;
+import dev.ledgerline.TableOptions;
+import java.nio.file.Files;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.streaming.DataStreamReader;
+import org.apache.spark.sql.streaming.DataStreamWriter;
+import org.apache.spark.sql.streaming.StreamingQuery;
+import org.apache.spark.sql.streaming.Trigger;
+import org.junit.jupiter.api.Test;
+
+class StreamsTest extends WithSpark {
+  private DataStreamWriter<Row> writer(Dataset<Row> rows, String checkpoint) {
+    return rows.writeStream().option("checkpointLocation", folder.resolve(checkpoint).toString());
+  }
+
+  private DataStreamWriter<Row> copy(String checkpoint) {
+    return writer(spark.readStream().table("a"), checkpoint);
+  }
+
+  private static void drain(DataStreamWriter<Row> writer) throws Exception {
+    writer.trigger(Trigger.AvailableNow()).toTable("b").awaitTermination();
+  }
+
+  @Test
+  void onlyARepeatOfTheLastBatchPassesForAReplay() throws Exception {
+    Table source = table("a", TableOptions.DEFAULT, 1, 10);
+    drain(copy("live"));
+    FileUtils.copyDirectory(folder.resolve("live").toFile(), folder.resolve("old").toFile());
+    write(source::append, 2, 20);
+    drain(copy("live"));
+
+    // The driver died after the commit, and before its checkpoint knew.
+    Files.delete(folder.resolve("live/commits/1"));
+    Files.delete(folder.resolve("live/commits/.1.crc"));
+    write(source::append, 3, 30);
+    assertThatThrownBy(() -> drain(copy("old"))).hasMessageContaining("latest checkpoint");
+    drain(copy("live"));
+    assertThatThrownBy(() -> drain(copy("old"))).hasMessageContaining("replayAs");
+    assertThat(sql("SELECT id FROM b")).containsExactly("1", "2", "3");
+
+    drain(copy("old").option("replayAs", "again"));
+    assertThat(sql("SELECT id FROM b")).containsExactly("1", "2", "2", "3", "3");
+    drain(copy("fresh"));
+    assertThat(sql("SELECT count(*) FROM b")).containsExactly("8");
+  }
+
+  @Test
+  void aRunShutsOutTheOneBeforeIt() throws Exception {
+    Table source = table("a", TableOptions.DEFAULT, 1, 10);
+    meanwhile(null);
+    Dataset<Row> rows = spark.readStream().table("a").selectExpr("id", "meanwhile(kg) AS kg");
+    StreamingQuery zombie = writer(rows, "live").toTable("b");
+    zombie.processAllAvailable();
+    meanwhile(() -> lake.table("b").claimWriter("spark-" + zombie.id()));
+    write(source::append, 2, 20);
+    assertThatThrownBy(zombie::awaitTermination).hasStackTraceContaining("FencedException");
+    assertThat(sql("SELECT id FROM b")).containsExactly("1");
+    drain(writer(rows, "live"));
+    assertThat(sql("SELECT id FROM b")).containsExactly("1", "2");
+  }
+
+  @Test
+  void aQueryThatIsStoppedHasNotFailed() throws Exception {
+    table("a", TableOptions.DEFAULT, 1, 10);
+    sql("SET spark.sql.streaming.pollingDelay = 0");
+    for (int run = 0; run < 5; run++) {
+      StreamingQuery query = copy("live").toTable("b");
+      query.processAllAvailable();
+      query.stop();
+      query.awaitTermination();
+    }
+    assertThat(sql("SELECT id FROM b")).containsExactly("1");
+  }
+
+  @Test
+  void aSourceStartsAtAnyVersionInItsOwnColumns() throws Exception {
+    Table source = table("a", Fixtures.KEYED, 1, 10);
+    write(source::append, 2, 20);
+    write(source::append, 3, 30);
+    sql("ALTER TABLE a RENAME COLUMN kg TO lb");
+    sql("ALTER TABLE a ADD COLUMN note STRING");
+    sql("INSERT INTO a VALUES (4, 40, 'new')");
+    DataStreamReader reader =
+        spark.readStream().option("startingVersion", 2).option("maxBytesPerTrigger", 1);
+    drain(writer(reader.table("a"), "live"));
+    assertThat(sql("SELECT id, lb, note FROM b"))
+        .containsExactly("2 20 null", "3 30 null", "4 40 new");
+    assertThat(lake.table("b").version()).isEqualTo(3);
+
+    sql("DELETE FROM a WHERE id = 2");
+    sql("INSERT INTO a VALUES (5, 50, NULL)");
+    assertThatThrownBy(() -> drain(writer(reader.table("a"), "live")))
+        .hasMessageContaining("version 7 of \"a\"");
+    drain(writer(reader.option("skipChangeCommits", true).table("a"), "live"));
+    assertThat(sql("SELECT id FROM b")).containsExactly("2", "3", "4", "5");
+    sql("DROP TABLE a");
+    sql("CREATE TABLE a AS SELECT * FROM b");
+    assertThatThrownBy(() -> drain(copy("live"))).hasMessageContaining("another table");
+  }
+
+  @Test
+  void changesKeepTotalsUpToDate() throws Exception {
+    Table source = table("a", Fixtures.KEYED, 1, 10, 2, 20, 3, 30);
+    for (String mode : List.of("update", "complete")) {
+      table("b", Fixtures.KEYED);
+      spark.readStream().table("lake.default.a.changes").createOrReplaceTempView("c");
+      Dataset<Row> totals =
+          spark.sql(
+              "SELECT id % 2 AS id, sum(if(_change_type IN ('delete', 'update_preimage'), -kg, kg)) AS kg FROM c GROUP BY 1");
+      drain(writer(totals, mode).outputMode(mode));
+      write(source::upsert, 1, source.version());
+      drain(writer(totals, mode).outputMode(mode));
+      assertThat(sql("SELECT * FROM b")).isEqualTo(sql("SELECT id % 2, sum(kg) FROM a GROUP BY 1"));
+      lake.dropTable("b");
+    }
+    assertThat(
+            sql(
+                "SELECT kg, _change_type, _commit_version FROM lake.default.a.changes WITH (startingVersion = 2, endingVersion = 2, oldRows = false)"))
+        .containsExactly("1 upsert 2");
+  }
+}
