@@ -19,6 +19,8 @@ pub(super) const PING_AFTER: Duration = Duration::from_millis(250);
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Or after this long, if it has a queue: so many writers would only do worse through the bucket.
 const QUEUED_CALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// After a call that cannot wait, its process sends the relay none like it for this long.
+const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 
 impl Call {
     pub(super) fn priority(&self) -> Priority {
@@ -39,13 +41,18 @@ impl Call {
             _ => Priority::Read,
         }
     }
+
+    /// Whether it is better refused than sent again after so long.
+    fn cannot_wait(&self, absence: Duration) -> bool {
+        matches!(self, Self::Read(read) if absence > read.longest_absence())
+    }
 }
 
 impl Relays {
     /// A relay's reply, or None once it is suspect.
     ///
-    /// If it is full, the call is sent again at the time that it names. This process's other calls
-    /// wait for that time too, unsent.
+    /// If it is full, the call is sent again at the time that it names, if it can wait. This process's
+    /// other calls wait for that time too, unsent.
     pub(super) async fn call(
         self: &Arc<Self>,
         relay: &Member,
@@ -71,6 +78,10 @@ impl Relays {
                     contact.note_reply();
                 }
                 match reply {
+                    Reply::Full(absence) if call.cannot_wait(absence) => {
+                        contact.note_full(priority, absence.min(REFUSED_PAUSE));
+                        return Some(reply);
+                    }
                     Reply::Full(absence) => not_before = Some(contact.note_full(priority, absence)),
                     reply => return Some(reply),
                 }

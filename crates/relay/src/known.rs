@@ -90,6 +90,11 @@ impl Relays {
         known.read_at.map(|_| !known.roster.nonces.is_empty() && known.trusted().next().is_some())
     }
 
+    /// When the roster was last read.
+    pub(super) fn read_at(&self) -> Option<Instant> {
+        self.known.lock().read_at
+    }
+
     pub(super) fn nonces(&self) -> Vec<Nonce> {
         self.known.lock().roster.nonces.clone()
     }

@@ -292,7 +292,9 @@ impl Log {
             Some(summary) => {
                 let width = self.width_after_summary(&summary, hint);
                 let width = width.max(width_to(summary.state.position, bookmark));
-                let probed = self.probe(summary.state.position + 1, width).await?;
+                // No commit waits for these, and prompt copies would add a third to their number.
+                let probed =
+                    self.probe_with(summary.state.position + 1, width, Hedging::Normal).await?;
                 match self.extend(Head { floors, ..summary }, probed)? {
                     (head, true) => head,
                     (head, false) => self.walk(head, MISSED).await?,
@@ -457,6 +459,10 @@ impl Log {
     /// Fetches up to `count` positions at once, and keeps those before the first empty one.
     pub(super) async fn probe(&self, first: Position, count: u64) -> Result<Probed> {
         let hedging = if count <= NEAR { Hedging::Prompt } else { Hedging::Normal };
+        self.probe_with(first, count, hedging).await
+    }
+
+    async fn probe_with(&self, first: Position, count: u64, hedging: Hedging) -> Result<Probed> {
         let positions = first..first.saturating_add(count);
         let mut gets: FuturesOrdered<_> = positions.map(|at| self.segment(at, hedging)).collect();
         let mut segments = Vec::new();

@@ -35,6 +35,8 @@ const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(250);
 const SEARCH_EVERY: Duration = Duration::from_secs(15);
 /// A relay that seems to serve another lake is not asked for this long.
 const SHUN: Duration = Duration::from_secs(60);
+/// With an older roster, a challenge may take an echo. To read the roster again is cheaper.
+const RECENT_ROSTER: Duration = Duration::from_secs(15);
 const BEHIND_PAUSE: Duration = Duration::from_secs(2);
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -45,6 +47,8 @@ pub(crate) struct Reader {
     objects: Objects,
     relays: Arc<Relays>,
     state: Mutex<State>,
+    /// Held while reading the roster for its nonces.
+    renewing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Debug, Default)]
@@ -54,7 +58,7 @@ struct State {
     /// Whether any relay answers this process, once that is known.
     reaches: Option<bool>,
     standings: BTreeMap<Member, Standing>,
-    /// Stands for a log, whose relay is the one that this process asks for names.
+    /// Stands for a log, whose relay is the one that this process asks for names and files.
     home: Option<TableId>,
 }
 
@@ -67,7 +71,13 @@ enum Standing {
 
 impl Reader {
     pub fn new(objects: Objects, relays: Arc<Relays>) -> Arc<Self> {
-        Arc::new_cyclic(|me| Self { me: me.clone(), objects, relays, state: Mutex::default() })
+        Arc::new_cyclic(|me| Self {
+            me: me.clone(),
+            objects,
+            relays,
+            state: Mutex::default(),
+            renewing: Default::default(),
+        })
     }
 
     /// Reads the roster in the background, and pings a relay if none has answered.
@@ -137,6 +147,10 @@ impl Reader {
                 self.prepare_to_write(table, &relay);
             }
             let needs_proof = !is_proven && !query.is_guess();
+            if needs_proof && !is_roster_new {
+                self.renew_nonces(|read| read.elapsed() < RECENT_ROSTER).await?;
+            }
+            let sent = Instant::now();
             let challenge = needs_proof.then(|| Challenge::of(&self.objects));
             let call =
                 Call::Read(Read { query: query.clone(), nonces: self.relays.nonces(), challenge });
@@ -157,7 +171,7 @@ impl Reader {
                     self.note(&relay, Standing::Shunned(Instant::now()));
                 }
                 Some(Reply::Stranger) => {
-                    self.relays.read_roster().await.ok()?;
+                    self.renew_nonces(|read| read > sent).await?;
                     is_roster_new = true;
                 }
                 Some(Reply::Busy) if query.is_for_writer() => self.objects.pause(BUSY_PAUSE).await,
@@ -165,6 +179,15 @@ impl Reader {
                 None => tokio::task::yield_now().await,
             }
         }
+    }
+
+    /// Reads the roster, unless the time of its last reading will do.
+    async fn renew_nonces(&self, will_do: impl Fn(Instant) -> bool) -> Option<()> {
+        let _alone = self.renewing.lock().await;
+        if !self.relays.read_at().is_some_and(will_do) {
+            self.relays.read_roster().await.ok()?;
+        }
+        Some(())
     }
 
     /// Overlaps the opening of a table with what a commit to it would need.
@@ -351,12 +374,12 @@ impl PieceSource for Reader {
             if !is_short || self.is_present() != Some(true) {
                 return None;
             }
-            // A read that has been let in should end soon.
-            let relay = self.relays.owner(table.into()).await?;
+            // Any relay can serve what never changes, and a hot table's own has enough to do.
+            let relay = self.relays.owner(self.home().into()).await?;
             if self.relays.contact(&relay).full_until(Priority::Read).is_some() {
                 return None;
             }
-            let found = self.ask(table, Query::File { table, name, range }).await?;
+            let found = self.ask(self.home(), Query::File { table, name, range }).await?;
             if let Found::File(bytes) = found { Some(bytes.0) } else { None }
         })
     }

@@ -105,6 +105,16 @@ enum Found {
 }
 
 impl Read {
+    /// The longest that it waits for a relay which is full.
+    pub fn longest_absence(&self) -> Duration {
+        match self.query {
+            // A read that has been let in should end soon, and this costs the bucket one request.
+            Query::File { .. } => Duration::ZERO,
+            _ if self.is_for_writer() || self.hold().is_some() => Duration::MAX,
+            _ => Duration::from_secs(2),
+        }
+    }
+
     /// How long the relay may keep it waiting, if it is a subscriber's.
     pub fn hold(&self) -> Option<Duration> {
         if let Query::Commits { hold, .. } = self.query { Some(hold) } else { None }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join;
 use ledgerline_bucket::{Cause, Hedging};
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Content, Error, FileName, LogId, Position, Result, TableId};
+use ledgerline_format::{Content, Error, FileName, LogId, Result, TableId};
 use ledgerline_log::{Description, Head, Log, Logs};
 use tokio::sync::Semaphore;
 
@@ -16,8 +16,9 @@ use super::cache::{Cache, Key};
 use super::enclose::Encloser;
 use super::feeds::Feeds;
 use super::forecast::Forecast;
-use super::looks::{Caller, LOOKS_AT_ONCE, Looks};
+use super::looks::{Caller, Looks};
 use super::nonces::Nonces;
+use super::verdicts::Inquiries;
 use super::{Challenge, Findings, Found, LARGEST_RANGE, Nonce, Query, Read};
 use crate::sharing::{Sharing, Until};
 use crate::{Relays, Reply};
@@ -41,8 +42,7 @@ pub(crate) struct Reads {
     pub(super) cache: Cache,
     pub(super) feeds: Feeds,
     pub(super) relays: Arc<Relays>,
-    /// Questions to the lake log's relay of how far that has got.
-    pub(super) lakes_ends: Sharing<(), Option<Position>>,
+    pub(super) inquiries: Inquiries,
     nonces: Nonces,
     echoes: Sharing<Cause, [u8; 32]>,
     places: Semaphore,
@@ -57,7 +57,7 @@ impl Reads {
             looks: Looks::new(),
             cache: Cache::new(),
             relays,
-            lakes_ends: Sharing::new(LOOKS_AT_ONCE),
+            inquiries: Inquiries::new(),
             nonces: Nonces::default(),
             echoes: Sharing::new(ECHOES_AT_ONCE),
             places: Semaphore::new(READS_AT_ONCE),

@@ -10,15 +10,15 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ledgerline_commit::Delivery;
-use ledgerline_format::{Answer, LogId, Position, Result, Undecided, Verdict};
+use ledgerline_format::{Answer, Bookmark, LogId, Position, Result, Undecided, Verdict};
 use ledgerline_log::{Head, Log};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::Reads;
-use super::looks::Caller;
+use super::looks::{Caller, LOOKS_AT_ONCE};
 use crate::admission::Priority;
-use crate::sharing::Until;
+use crate::sharing::{Sharing, Until};
 use crate::{Call, Relays, Reply};
 
 /// The least time between two questions of how far the lake log has got.
@@ -48,6 +48,20 @@ pub(crate) struct Rulings {
 pub(super) enum LakesEnd {
     Seen(Arc<Head>),
     Told(Position),
+}
+
+/// The questions under way, which readers share.
+#[derive(Debug)]
+pub(super) struct Inquiries {
+    ends: Sharing<(), Option<Position>>,
+    /// By the head whose parts they are on, and the position that they must reach.
+    verdicts: Sharing<(LogId, Bookmark, Position), Option<Vec<Verdict>>>,
+}
+
+impl Inquiries {
+    pub fn new() -> Self {
+        Self { ends: Sharing::new(LOOKS_AT_ONCE), verdicts: Sharing::new(1) }
+    }
 }
 
 impl Reads {
@@ -83,7 +97,13 @@ impl Reads {
                 async move { Ok(inquire(&relays, Inquiry::default()).await.map(|it| it.position)) };
             let told = async {
                 self.relays.owner(LogId::Lake).await?;
-                self.lakes_ends.run((), Until::ItBegins(GAP), ask).await.ok()?.0.map(LakesEnd::Told)
+                self.inquiries
+                    .ends
+                    .run((), Until::ItBegins(GAP), ask)
+                    .await
+                    .ok()?
+                    .0
+                    .map(LakesEnd::Told)
             };
             let own = async { self.lake_from(None, Caller::Reader).await.map(LakesEnd::Seen) };
             self.told_or(told, own).await
@@ -97,12 +117,16 @@ impl Reads {
         log: &Log,
         head: Arc<Head>,
     ) -> Result<(Arc<Head>, Vec<Verdict>)> {
-        let at_least = match end {
+        let position = match end {
             LakesEnd::Seen(lake) => return self.logs.verdicts_for(log, head, &lake).await,
-            LakesEnd::Told(position) => Some(position),
+            LakesEnd::Told(position) => position,
         };
+        let (at_least, relays) = (Some(position), self.relays.clone());
         let inquiry = Inquiry { parts: head.state.undecided().collect(), at_least };
-        let told = async { Some((head.clone(), inquire(&self.relays, inquiry).await?.verdicts?)) };
+        let ask = async move { Ok(inquire(&relays, inquiry).await.and_then(|it| it.verdicts)) };
+        let asked =
+            self.inquiries.verdicts.run((log.id(), head.end(), position), Until::ItEnds, ask);
+        let told = async { Some((head.clone(), asked.await.ok()?.0?)) };
         let own = async {
             let lake = self.lake_from(at_least, Caller::Reader).await?;
             self.logs.verdicts_for(log, head.clone(), &lake).await

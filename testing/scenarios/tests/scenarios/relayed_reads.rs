@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::Cause;
-use ledgerline_bucket::testing::{Fault, Verb};
-use ledgerline_format::layout::ROSTER;
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_format::layout::{PASSES, ROSTER};
 use ledgerline_format::{Error, Filter};
 use ledgerline_kit::{Process, World};
 use ledgerline_log::Target;
@@ -160,5 +160,18 @@ fn a_relay_closes_a_quiet_tables_distant_past_for_a_reader_that_could() {
         assert_eq!(view.mark.version, 3);
         assert!(view.reach.commits >= time);
         at_most(4, requests(&reader), "requests")
+    });
+}
+
+#[test]
+fn a_reader_whose_roster_is_old_reads_it_again_and_needs_no_echo() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, true).await;
+        let reader = world.newcomer();
+        assert_eq!(reader.logs.guess_table("t").await, Ok(Some(table)));
+        sleep(Duration::from_secs(40)).await;
+        let echoes = world.count_keys(None, PASSES.to_owned());
+        assert_eq!((version(&reader).await, echoes.load(Relaxed)), (3, 0));
+        Ok(())
     });
 }
