@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::Cause;
-use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_format::layout::{PASSES, ROSTER};
 use ledgerline_format::{Error, Filter};
 use ledgerline_kit::{Process, World};
