@@ -67,6 +67,7 @@
 //! A part, and whatever follows it in its table, has no answer until that verdict is known. Verdicts
 //! never change, so the machine uses one as soon as it is told, and *notes* it in its next segment.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -524,10 +525,10 @@ impl Machine {
     }
 
     /// `state` as it will be once it has noted them.
-    fn with_notes(&self, state: &State) -> State {
-        let mut noted = state.clone();
+    fn with_notes<'a>(&self, state: &'a State) -> Cow<'a, State> {
+        let mut noted = Cow::Borrowed(state);
         for verdict in self.notes_for(state) {
-            noted.note(verdict, &mut Vec::<Commit>::new());
+            noted.to_mut().note(verdict, &mut Vec::<Commit>::new());
         }
         noted
     }

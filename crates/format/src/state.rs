@@ -166,10 +166,15 @@ impl State {
         match record {
             Record::Accepted { id, action, part, time } => {
                 self.apply_bookkeeping(action);
-                self.remember(*id, Outcome::Queued(part.as_ref().map_or(0, |part| part.attempt)));
+                let attempt = part.as_ref().map(|part| part.attempt);
                 let (action, part) = (action.clone(), part.clone());
                 let time = time.unwrap_or(self.time);
                 let entry = Entry { id: *id, action, time, part, verdict: None };
+                if attempt.is_none() && self.queue.is_empty() {
+                    let outcome = self.complete(entry, commits);
+                    return self.remember(*id, outcome);
+                }
+                self.remember(*id, Outcome::Queued(attempt.unwrap_or(0)));
                 self.queue.push_back(entry);
                 self.drain(commits);
             }

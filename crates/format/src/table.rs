@@ -94,7 +94,7 @@ pub struct Table {
     /// The id of the next row added.
     pub next_row: RowId,
     #[serde(with = "pairs")]
-    origins: OrdMap<u64, Origin>,
+    origins: OrdMap<u64, Arc<Origin>>,
 }
 
 impl Table {
@@ -166,7 +166,7 @@ impl Table {
             }
         }
         for name in change.new_names() {
-            let origin = self.origins.entry(name.origin).or_default();
+            let origin = Arc::make_mut(self.origins.entry(name.origin).or_default());
             origin.newest = origin.newest.max(name.stamp);
             origin.numbers.insert(name.number);
             if name.number % 64 == 0 {

@@ -185,13 +185,14 @@ impl Relay {
             writer.objects().hear_of(id.stamp);
         }
         writer.objects().prepare_to_write().await?;
+        let is_mine = forwarded || self.relays.owner(log).await.is_none();
         // Or its committer would open the log a second time, and wait for no turn.
-        if !writer.logs().has_read(log) && (forwarded || self.relays.owner(log).await.is_none()) {
+        if is_mine && !writer.logs().has_read(log) {
             Box::pin(self.reads.open(log)).await;
         }
         let answer = match request {
             Request::Coordinate(txn) => Box::pin(self.coordinate(txn, place, forwarded)).await,
-            _ if forwarded => {
+            _ if is_mine => {
                 self.router.inbox().submit(writer, log, request, &Delivery::default()).await
             }
             _ => writer.ask(log, request).await,

@@ -1,6 +1,8 @@
 //! Spreads requests over a store's endpoints, and steers them away from any that is in trouble.
 
-use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Deref;
 use std::time::Duration;
 
@@ -26,28 +28,32 @@ pub struct Endpoints<T> {
     health: Mutex<Vec<Health>>,
 }
 
+/// The hash of a key. A relay has a thousand requests under way, and one lock for them all.
+type Key = u64;
+
 #[derive(Clone, Default)]
 struct Health {
-    /// The keys of the requests under way.
-    owed: Vec<String>,
+    /// How many requests are under way, for each key and in all.
+    owed: HashMap<Key, usize>,
+    all_owed: usize,
     /// Since when it has owed an answer and given none.
     quiet_since: Option<Instant>,
     failed: Option<Instant>,
     /// The keys whose requests it failed and no endpoint has answered since, and whether it refused.
-    failures: VecDeque<(String, bool)>,
+    failures: VecDeque<(Key, bool)>,
 }
 
 impl Health {
-    fn owes(&self, key: &str) -> bool {
-        self.owed.iter().any(|owed| owed == key)
+    fn owes(&self, key: Key) -> bool {
+        self.owed.contains_key(&key)
     }
 
-    fn has_had(&self, key: &str) -> bool {
-        self.owes(key) || self.failures.iter().any(|(failed, _)| failed == key)
+    fn has_had(&self, key: Key) -> bool {
+        self.owes(key) || self.failures.iter().any(|(failed, _)| *failed == key)
     }
 
-    fn has_refused(&self, key: &str) -> bool {
-        self.failures.iter().any(|(failed, refused)| *refused && failed == key)
+    fn has_refused(&self, key: Key) -> bool {
+        self.failures.iter().any(|(failed, refused)| *refused && *failed == key)
     }
 }
 
@@ -72,8 +78,9 @@ impl<T> Endpoints<T> {
     fn choose_by(&self, key: &str, share: usize) -> Visit<'_, T> {
         let count = self.clients.len();
         if count == 1 {
-            return Visit { endpoints: self, index: 0, key: String::new() };
+            return Visit { endpoints: self, index: 0, key: 0 };
         }
+        let key = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
         let (now, mut all) = (Instant::now(), self.health.lock());
         // Repeated refusals are believed, so every other endpoint is asked first, however slow.
         let is_any_left = !all.iter().all(|health| health.has_had(key));
@@ -84,14 +91,15 @@ impl<T> Endpoints<T> {
                 health.quiet_since.is_some_and(|since| now - since > SILENCE),
                 health.failed.filter(|failed| now - *failed < PENALTY),
                 health.owes(key),
-                health.owed.len() / share,
+                health.all_owed / share,
             )
         };
         let in_turn = (0..count).map(|step| (self.home + step) % count);
         let index = in_turn.min_by_key(trouble).unwrap_or_default();
-        all[index].owed.push(key.to_owned());
+        *all[index].owed.entry(key).or_default() += 1;
+        all[index].all_owed += 1;
         all[index].quiet_since.get_or_insert(now);
-        Visit { endpoints: self, index, key: key.to_owned() }
+        Visit { endpoints: self, index, key }
     }
 }
 
@@ -99,7 +107,7 @@ impl<T> Endpoints<T> {
 pub struct Visit<'a, T> {
     endpoints: &'a Endpoints<T>,
     index: usize,
-    key: String,
+    key: Key,
 }
 
 impl<T> Visit<'_, T> {
@@ -111,7 +119,7 @@ impl<T> Visit<'_, T> {
         if let Err(failure) = &result {
             health.failed = Some(now);
             health.failures.truncate(FAILURES_KEPT - 1);
-            health.failures.push_front((self.key.clone(), matches!(failure, Failure::Rejected(_))));
+            health.failures.push_front((self.key, matches!(failure, Failure::Rejected(_))));
         } else {
             all.iter_mut().for_each(|health| health.failures.retain(|(key, _)| *key != self.key));
         }
@@ -130,8 +138,12 @@ impl<T> Deref for Visit<'_, T> {
 impl<T> Drop for Visit<'_, T> {
     fn drop(&mut self) {
         let health = &mut self.endpoints.health.lock()[self.index];
-        if let Some(place) = health.owed.iter().position(|owed| *owed == self.key) {
-            health.owed.swap_remove(place);
+        if let Entry::Occupied(mut copies) = health.owed.entry(self.key) {
+            health.all_owed -= 1;
+            *copies.get_mut() -= 1;
+            if *copies.get() == 0 {
+                copies.remove();
+            }
         }
         if health.owed.is_empty() {
             health.quiet_since = None;

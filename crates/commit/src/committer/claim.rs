@@ -50,7 +50,7 @@ pub(super) async fn claim(
     let (key, delay) = (layout::segment(log.id(), segment.position), log.receipt_delay());
     let unlooked = log.checked_since(tip.trail.last().at).unwrap_or(Duration::MAX);
     let must_look = unlooked >= delay || !writer.options().is_server && tip.staleness >= JUST_SEEN;
-    let look = || try_join(log.look_at_receipts(&tip.trail), log.bookmark());
+    let look = || Box::pin(try_join(log.look_at_receipts(&tip.trail), log.bookmark()));
     let put = objects.claim(&key, codec::encode(segment), hedging);
     // Side by side, so that the look costs no round. Only a winner waits for it.
     let won = put.map(|it| if matches!(it, Ok(Claim::Won)) { Ok(()) } else { Err(it) });

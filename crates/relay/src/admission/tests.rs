@@ -2,7 +2,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use ledgerline_bucket::testing::{Fault, Faults, Faulty};
+use ledgerline_bucket::testing::{Fault, Faults, Faulty, Profile};
 use ledgerline_bucket::{Env, Hedging, Memory, Policy};
 use tokio::time::sleep;
 
@@ -143,4 +143,39 @@ async fn a_refused_call_gets_in_ahead_of_new_ones_once_and_none_is_sent_away_for
     assert!(absences[..5000].is_sorted_by(|a, b| a < b), "each has a moment of its own");
     assert!(absences.iter().all(|absence| *absence <= LONGEST_ABSENCE));
     assert!(enter(100_000).is_ok() && enter(100_000).is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_eight_turns_urgent_calls_get_five_commits_two_and_reads_one() {
+    use Priority::{Commit, Read, Urgent};
+    for shares in [&[(Urgent, 5), (Commit, 2), (Read, 1)][..], &[(Commit, 7), (Read, 1)]] {
+        let (admission, mut turns) = stalled().await;
+        let _queues = Vec::from_iter(shares.iter().map(|(it, _)| fill(&admission, *it)));
+        let waiting = || admission.0.state.lock().queues.each_ref().map(|it| it.waiting.len());
+        let before = waiting();
+        turns.truncate(CALLS_A_ROUND - 8);
+        for &(priority, share) in shares {
+            assert_eq!(before[priority as usize] - waiting()[priority as usize], share);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_calls_wait_for_their_turns_a_request_has_no_second_copy() {
+    let env = Env::simulated(1, Instant::now());
+    let bucket = Faulty::new(Arc::new(Memory::new(env.clone())), env.clone(), Faults::default());
+    bucket.set(|faults| faults.profile = Profile::S3);
+    let objects = Objects::new(bucket.clone(), env, Policy::default());
+    let admission = Admission::new(objects.clone());
+    for (wait, copies) in [(THRIFT_AFTER / 2, 2), (THRIFT_AFTER * 2, 1)] {
+        let mut turns =
+            Vec::from_iter((0..=CALLS_A_ROUND).map(|_| admission.enter(Priority::Commit, 0)));
+        let last = turns.pop().unwrap().unwrap();
+        sleep(wait).await;
+        drop(turns);
+        last.take_turn().await;
+        objects.get("key", None, Hedging::Copies(2)).await.unwrap();
+        sleep(SLOW).await;
+        assert_eq!(bucket.take_counts().gets, copies);
+    }
 }

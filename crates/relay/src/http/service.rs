@@ -143,6 +143,7 @@ impl Caller {
             Endpoint::Ping => Some(Box::pin(self.ping()).await),
             Endpoint::News => {
                 let (known, _) = codec::decode_within(&call, endpoint.largest() as u64).ok()?;
+                drop(call);
                 Some(codec::encode(&Box::pin(self.service.relay.news(&known)).await?))
             }
         }
