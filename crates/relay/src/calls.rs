@@ -33,7 +33,6 @@ impl Call {
             Self::Submit { request: Request::Coordinate(_), forwarded: false, .. }
             | Self::Announce(_)
             | Self::FirstAnnounce(_)
-            | Self::Inquire(_)
             | Self::Describe(_) => Priority::Commit,
             Self::Read(read) if read.is_for_writer() => Priority::Commit,
             Self::Submit { .. } | Self::Ping | Self::News(_) | Self::Busiest | Self::Joined => {

@@ -76,11 +76,6 @@ impl Relay {
         &self.router
     }
 
-    /// Says how far its slowest threads are behind. If that lasts, it turns some readers away.
-    pub fn note_lag(&self, lag: Duration) {
-        self.reads.shedding.note_lag(lag);
-    }
-
     /// About how long a new commit would wait for its turn.
     pub fn queue(&self) -> Duration {
         self.admission.queue()
@@ -105,19 +100,12 @@ impl Relay {
     /// The same for a reader's call, which is never urgent. The error is when to come back.
     pub(crate) fn admit_reader(&self, packed: &[u8]) -> Result<Entry, Duration> {
         let call = codec::decode_within::<Call>(packed, LARGEST_READERS_CALL as u64);
-        if matches!(&call, Ok((Call::Read(read), _)) if read.is_new())
-            && let Some(absence) = self.reads.shedding.absence(self.writer.objects().env())
-        {
-            self.reads.shedding.note_call(true);
-            return Err(absence);
-        }
         let priority = call.map_or(Priority::Read, |(call, _)| call.priority());
         self.enter(priority.max(Priority::Commit), packed)
     }
 
     fn enter(&self, priority: Priority, call: &[u8]) -> Result<Entry, Duration> {
         let checksum = codec::checksum(call).unwrap_or(0);
-        self.reads.shedding.note_call(priority == Priority::Read);
         self.admission.enter(priority, checksum)
     }
 

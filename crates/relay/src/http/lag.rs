@@ -16,19 +16,18 @@ const HUNG: Duration = Duration::from_secs(5);
 /// The turns of the scheduler that it takes to read a ping and to answer it.
 const TURNS: usize = 3;
 
-/// When those threads last got round to a task, and how long after the time before.
-pub struct Lag(Mutex<Instant>, Mutex<Duration>);
+/// When those threads last got round to a task.
+pub struct Lag(Mutex<Instant>);
 
 impl Lag {
     pub fn new() -> Self {
-        Self(Mutex::new(Instant::now()), Mutex::default())
+        Self(Mutex::new(Instant::now()))
     }
 
     /// Run this as a task on them.
     pub async fn mark(&self) -> Infallible {
         loop {
-            let last = std::mem::replace(&mut *self.0.lock(), Instant::now());
-            *self.1.lock() = last.elapsed();
+            *self.0.lock() = Instant::now();
             sleep(CHECK_EVERY).await;
             for _ in 0..TURNS {
                 yield_now().await;
@@ -41,16 +40,10 @@ impl Lag {
         (BEHIND..HUNG).contains(&self.0.lock().elapsed())
     }
 
-    /// How long they now take for a few turns.
-    pub fn latest(&self) -> Duration {
-        self.0.lock().elapsed().max(*self.1.lock()).saturating_sub(CHECK_EVERY)
-    }
-
     /// For the sockets' threads, run this anywhere else.
-    pub async fn report_to(&self, relay: &Relay, workers: &Self) -> Infallible {
+    pub async fn report_to(&self, relay: &Relay) -> Infallible {
         loop {
             sleep(CHECK_EVERY).await;
-            relay.note_lag(self.latest().max(workers.latest()));
             if self.0.lock().elapsed() > BEHIND {
                 relay.fall_behind();
             }

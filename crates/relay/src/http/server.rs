@@ -81,7 +81,7 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         let _drain = drain;
         Ok(tokio::select! {
             error = service.relay.run() => Err(error),
-            never = service.sockets_lag.report_to(&service.relay, &service.workers_lag) => match never {},
+            never = service.sockets_lag.report_to(&service.relay) => match never {},
             never = tidy_passes(&service.gate, &objects) => match never {},
             () = stop => timeout(LEAVE_TIMEOUT, service.relay.leave()).await.unwrap_or(Ok(())),
         })

@@ -60,8 +60,6 @@ struct State {
     standings: BTreeMap<Member, Standing>,
     /// Stands for a log, whose relay is the one that this process asks for names and files.
     home: Option<TableId>,
-    /// How many heads it has asked for.
-    reads: u64,
 }
 
 /// Whether a relay serves this process's bucket.
@@ -112,7 +110,6 @@ impl Reader {
             self.search();
             return Ok(None);
         }
-        self.state.lock().reads += u64::from(matches!(query, Query::Head { .. }));
         match self.ask(log, query).await {
             None => self.await_fallback(log).await.map(|()| None),
             found => Ok(found),
@@ -378,13 +375,11 @@ impl PieceSource for Reader {
                 return None;
             }
             // Any relay can serve what never changes, and a hot table's own has enough to do.
-            // But that is not worth a connection to a process that may read only once.
-            let log = if self.state.lock().reads > 1 { self.home() } else { table };
-            let relay = self.relays.owner(log.into()).await?;
+            let relay = self.relays.owner(self.home().into()).await?;
             if self.relays.contact(&relay).full_until(Priority::Read).is_some() {
                 return None;
             }
-            let found = self.ask(log, Query::File { table, name, range }).await?;
+            let found = self.ask(self.home(), Query::File { table, name, range }).await?;
             if let Found::File(bytes) = found { Some(bytes.0) } else { None }
         })
     }

@@ -15,7 +15,6 @@ mod heads;
 mod looks;
 mod nonces;
 mod server;
-mod shedding;
 mod verdicts;
 
 use std::ops::Range;
@@ -106,11 +105,6 @@ enum Found {
 }
 
 impl Read {
-    /// Whether it begins a read, which may be turned away with no work lost.
-    pub fn is_new(&self) -> bool {
-        matches!(self.query, Query::Head { .. })
-    }
-
     /// The longest that it waits for a relay which is full.
     pub fn longest_absence(&self) -> Duration {
         match self.query {

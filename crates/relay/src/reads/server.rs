@@ -18,7 +18,6 @@ use super::feeds::Feeds;
 use super::forecast::Forecast;
 use super::looks::{Caller, Looks};
 use super::nonces::Nonces;
-use super::shedding::Shedding;
 use super::verdicts::Inquiries;
 use super::{Challenge, Findings, Found, LARGEST_RANGE, Nonce, Query, Read};
 use crate::sharing::{Sharing, Until};
@@ -38,7 +37,6 @@ const NAMES_LIFE: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(crate) struct Reads {
     pub forecast: Forecast,
-    pub shedding: Shedding,
     pub(super) logs: Logs,
     pub(super) looks: Looks,
     pub(super) cache: Cache,
@@ -59,7 +57,6 @@ impl Reads {
             looks: Looks::new(),
             cache: Cache::new(),
             relays,
-            shedding: Shedding::new(),
             inquiries: Inquiries::new(),
             nonces: Nonces::default(),
             echoes: Sharing::new(ECHOES_AT_ONCE),

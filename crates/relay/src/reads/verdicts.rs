@@ -156,7 +156,7 @@ impl Reads {
 /// Asks the lake log's relay, unless that is this one or has no room.
 async fn inquire(relays: &Arc<Relays>, inquiry: Inquiry) -> Option<Rulings> {
     let owner = relays.owner(LogId::Lake).await?;
-    if relays.contact(&owner).full_until(Priority::Commit).is_some() {
+    if relays.contact(&owner).full_until(Priority::Read).is_some() {
         return None;
     }
     let (call, delivery) = (Call::Inquire(inquiry), Delivery::default());
