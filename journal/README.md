@@ -33,6 +33,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [outcomes.md](outcomes.md): repeats that were called conflicts, tables made in two requests, and how long `resolve` can answer.
 - [name-lookups.md](name-lookups.md): labels against relays' lookups, and why the slower one stayed.
 - [thin-clients.md](thin-clients.md): new writers and readers that ask a relay, how each side knows the other, and a look in one round.
+- [relayed-reads.md](relayed-reads.md): what a read costs the reader, the relay and the store; old versions, names and verdicts through relays.
 - [opening.md](opening.md): five steps that cut the requests it takes to open a table.
 - [gists.md](gists.md): one overwritten object that halves the cost of a cold read of a busy table.
 - [removals-reading.md](removals-reading.md): what each short cut of reading buys, the four that went, and the summary moved into the hint.

@@ -27,7 +27,7 @@ A relay stands in for one step, finding a head, and sends it as a summary. Names
 - **A name is only a guess,** from any relay's copy of the lake log, and the table's own relay confirms it. One call that did both would have to be forwarded or redirected three times in four, and the guess costs no request.
 - **Verdicts travel beside the head.** A client that remembered the head with them applied took a later replay of the log to reach further than it does. A mutant now shows that.
 - **Looks overlap.** If each waited for the last, a caller would wait for one and a half.
-- **Old versions' segments are not fetched through the relay.** Readers ask for scattered times, so a cache would seldom hit, and the store would get the same requests. Such a read still makes a few dozen.
+- **Old versions' segments are not fetched through the relay.** Readers ask for scattered times, so a cache would seldom hit, and the store would get the same requests. Such a read still makes a few dozen. [That changed later.](relayed-reads.md)
 
 ## A look in one round
 
