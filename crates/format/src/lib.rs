@@ -81,7 +81,7 @@ pub use receipt::{Bookmark, Link, Receipt, Trail};
 pub use record::{Action, Fence, Lane, Late, Part, Pin, Pinned, Record, Refusal, Segment, Swept};
 pub use redo::{Cause, Effects, Missed, NotRedone, Reach};
 pub use request::{Answer, Basis, Question, Request, Ticket, Undecided, Write};
-pub use reservation::{LEASE, Reservation, Reservations};
+pub use reservation::{LEASE, Reservation, Reservations, Throttle};
 pub use sets::{Attached, IdSet, KEYS_PER_OBJECT, KeySet, Set};
 pub use state::{Entry, OUTCOME_MEMORY, Outcome, State};
 pub use table::{Stream, Table};

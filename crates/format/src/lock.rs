@@ -27,7 +27,13 @@ pub enum Locking {
 impl Locking {
     /// The request that does this to a lock.
     pub fn action(self, id: u64) -> Action {
-        Action::Reserve(Reservation { id, files: IdSet::new(), seen: 0, lock: Some(self) })
+        Action::Reserve(Reservation {
+            id,
+            files: IdSet::new(),
+            seen: 0,
+            lock: Some(self),
+            throttle: None,
+        })
     }
 }
 

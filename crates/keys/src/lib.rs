@@ -11,7 +11,7 @@
 //! `spec/format-index.md` is the specification.
 //!
 //! `part` and `root` are the formats and their rules, with no I/O. `store` and `disk` move parts.
-//! `lookup`, `build` and `check` are what an [`Index`] does.
+//! `lookup`, `build` and `check` are what an [`Index`] does. `memory` is a resolver's own map of keys.
 
 #![warn(clippy::disallowed_methods)]
 
@@ -19,6 +19,7 @@ mod build;
 mod check;
 mod disk;
 mod lookup;
+mod memory;
 mod part;
 mod root;
 mod store;
@@ -39,6 +40,7 @@ use crate::root::Root;
 use crate::store::Store;
 
 pub use lookup::{Found, Reuse};
+pub use memory::RowMap;
 pub use part::Entry;
 pub use root::Live;
 

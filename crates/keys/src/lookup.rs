@@ -56,6 +56,13 @@ impl Index {
         self.known_root(Duration::MAX).await.map(drop)
     }
 
+    /// Those of some files that no run covers.
+    pub async fn uncovered(&self, mut files: Vec<LiveFile>) -> Result<Vec<LiveFile>> {
+        let root = self.known_root(FRESH).await?;
+        files.retain(|live| !root.covers(live));
+        Ok(files)
+    }
+
     async fn known_root(&self, oldest: Duration) -> Result<Arc<Root>> {
         let known = self.root.lock().clone().filter(|(_, read)| read.elapsed() < oldest);
         match known {

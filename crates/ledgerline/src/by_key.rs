@@ -10,23 +10,18 @@ use futures::future::BoxFuture;
 use ledgerline_data::{
     Keys, ROW_ID_COLUMN, Reader, Superseded, Task, compute, key_hashes, row_ids,
 };
-use ledgerline_format::{
-    Action, Basis, Change, FileId, IdSet, LEASE, Reservation, RowId, Unresolved, backlog_weight,
-};
+use ledgerline_format::{Basis, Change, IdSet, RowId, Unresolved, backlog_weight};
 use ledgerline_keys::Found;
 use ledgerline_manifest::attach_ids;
 use tokio::sync::OnceCell;
 
+use crate::maintain::chore::{Chore, Lease};
 use crate::{Error, Operation, Plan, Result, Table, TableView, Target, Version};
 
 /// A backlog of this many keys takes 24 MB in each reader. Writers resolve one that is larger.
-pub(crate) const MOST_BACKLOG: u64 = 1 << 20;
+const MOST_BACKLOG: u64 = 1 << 20;
 /// Between them, a table's writers look at its backlog once for every so many keys.
 const LOOK_EVERY: u64 = MOST_BACKLOG / 4;
-/// No file has this id. A resolver reserves it, to tell others that they need not resolve too.
-pub(crate) const BACKLOG: FileId = FileId::MAX;
-/// A maintainer reserves this id too. A writer resolves only once, so no maintainer waits for one.
-pub(crate) const MAINTAINED: FileId = BACKLOG - 1;
 /// [`Table::resolve`] loses only to another resolver or to cleanup, and so seldom twice.
 const RESOLVE_TRIES: usize = 4;
 
@@ -110,10 +105,7 @@ impl TableView {
         drop(changes);
         let found = self.scan_keys(superseded.keys(), plan).await?.into_iter();
         let gone = found.filter(|(hash, id)| superseded.holds(*hash, *id)).map(|(_, id)| id);
-        // A set takes ids far sooner in order.
-        let mut gone = Vec::from_iter(gone);
-        gone.sort_unstable();
-        Ok(IdSet::from_iter(gone))
+        Ok(set_of(gone.collect()))
     }
 
     /// The ids of the rows that have these keys, whatever a transaction has done since.
@@ -153,9 +145,16 @@ impl TableView {
     /// Resolves the changes up to this version. None if another resolver, or cleanup, came first.
     pub(crate) async fn resolve(&self) -> Result<Option<Version>> {
         self.definition().check_writable()?;
+        match self.find_superseded().await {
+            Err(Error::Expired(_)) => Ok(None),
+            rows => self.mark_superseded(rows?).await,
+        }
+    }
+
+    /// The same, given the ids of all its superseded rows.
+    pub(crate) async fn mark_superseded(&self, rows: IdSet) -> Result<Option<Version>> {
         let (table, version) = (Table { token: None, ..self.table().clone() }, self.version());
         let commit = async {
-            let rows = self.find_superseded().await?;
             let kill = attach_ids(table.lake.logs().objects(), table.id, rows).await?;
             let (operation, resolves) = (Operation::Resolve, Some(version));
             let change = Change { operation, kill, resolves, ..Change::default() };
@@ -167,6 +166,13 @@ impl TableView {
             Err(error) => Err(error),
         }
     }
+}
+
+/// A set takes ids far sooner in order.
+pub(crate) fn set_of(mut ids: Vec<RowId>) -> IdSet {
+    ids.sort_unstable();
+    ids.dedup();
+    IdSet::from_sorted_iter(ids.iter().copied()).unwrap_or_else(|_| IdSet::from_iter(ids))
 }
 
 impl Table {
@@ -205,46 +211,24 @@ impl Table {
             return;
         }
         let resolve = async {
-            let view = self.view(Target::Latest).await?;
-            let id = self.lake.logs().objects().env().random();
-            if view.view.backlog() <= MOST_BACKLOG || !self.reserve_backlog(id, &[BACKLOG]).await? {
+            let logs = self.lake.logs();
+            let (head, now) = (logs.glance(&logs.log(self.id)).await?, logs.objects().now());
+            for (throttle, _) in head.state.table.reserved.throttles().filter(|it| it.1 > now) {
+                tracing::warn!(table = self.name(), "upkeep has fallen behind, so {throttle}");
+            }
+            if Chore::ResolveOnce.holder(&head.state, now).is_some() {
                 return Ok(None);
             }
-            let resolved = self.holding_backlog(id, &[BACKLOG], view.resolve()).await;
-            // If this fails, the reservation lapses by itself.
-            let _ = self.reserve_backlog(id, &[]).await;
-            resolved
+            let (view, mut lease) =
+                (self.view(Target::Latest).await?, Lease::new(self, Chore::ResolveOnce));
+            if view.view.backlog() <= MOST_BACKLOG || !lease.hold(None).await? {
+                return Ok(None);
+            }
+            lease.during(view.resolve()).await
         };
         if let Err(error) = Box::pin(resolve).await {
             tracing::warn!(table = self.name(), %error, "changes by key could not be resolved");
         }
-    }
-
-    /// Runs a resolve. If that takes long, it tells the table's writers that it is under way.
-    pub(crate) async fn holding_backlog<T>(
-        &self,
-        id: u64,
-        marks: &[FileId],
-        resolve: impl Future<Output = T>,
-    ) -> T {
-        let renew = async {
-            loop {
-                tokio::time::sleep(LEASE / 3).await;
-                let _ = self.reserve_backlog(id, marks).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            resolved = resolve => resolved,
-            never = renew => never,
-        }
-    }
-
-    /// Makes, renews or ends a reservation of [`BACKLOG`]. False if another resolver has it.
-    pub(crate) async fn reserve_backlog(&self, id: u64, marks: &[FileId]) -> Result<bool> {
-        let files = IdSet::from_iter(marks);
-        let reserve = Action::Reserve(Reservation { id, files, seen: Version::MAX, lock: None });
-        Ok(Box::pin(self.lake.writer().record(self.id.into(), reserve)).await?.is_ok())
     }
 }
 

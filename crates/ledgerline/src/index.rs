@@ -26,10 +26,7 @@ impl Table {
     ///
     /// Maintainers and [`Self::compact`] call this. Reads are exact without it, only slower.
     pub async fn index_keys(&self) -> Result<u64> {
-        let view = self.view(Target::Latest).await?;
-        let rows = view.extend_index(Duration::ZERO).await?;
-        view.merge_index().await?;
-        Ok(rows)
+        self.view(Target::Latest).await?.index_keys().await
     }
 }
 
@@ -55,6 +52,21 @@ impl TableView {
 
     async fn live(&self) -> Result<Live> {
         Ok(Live { version: self.version(), files: self.view.files(&Filter::ALL).await? })
+    }
+
+    pub(crate) async fn index_keys(&self) -> Result<u64> {
+        let rows = self.extend_index(Duration::ZERO).await?;
+        self.merge_index().await?;
+        Ok(rows)
+    }
+
+    /// Whether at least so many of its rows are not indexed yet, and could be.
+    pub(crate) async fn has_unindexed(&self, least: u64) -> Result<bool> {
+        let Some(index) = self.key_index() else { return Ok(false) };
+        let mut files = self.live().await?.files;
+        files.retain(|live| self.may_read(live));
+        let reach = |files: &[LiveFile]| files.iter().map(|it| it.file.rows).sum::<u64>() >= least;
+        Ok(reach(&files) && reach(&index.uncovered(files).await?))
     }
 
     /// Indexes the files that are not indexed yet, but for small ones that are under `least_age`.

@@ -89,7 +89,7 @@ pub use ledgerline_format::{
 };
 pub use ledgerline_log::Target;
 pub use ledgerline_relay::Via;
-pub use maintain::{MaintainReport, Maintainer};
+pub use maintain::{BacklogLimits, MaintainReport, Maintainer};
 pub use pins::Pin;
 pub use scan::{Scan, ScanOptions};
 pub use settings::Settings;

@@ -122,7 +122,7 @@ impl Log {
     }
 
     /// The newest head seen so far, whole or abridged. Enough to find an older version by.
-    pub(crate) fn last_seen(&self) -> Option<Arc<Head>> {
+    pub fn last_seen(&self) -> Option<Arc<Head>> {
         let skimmed = self.skimmed.lock().clone();
         skimmed.into_iter().chain(self.cached()).max_by_key(|head| head.state.position)
     }

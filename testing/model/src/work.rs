@@ -49,9 +49,13 @@ impl Work {
 
     pub fn write(self, id: RequestId, part: Option<Part>) -> Write {
         let action = match self {
-            Self::Reserve(file) => {
-                Action::Reserve(Reservation { id: 1, files: [file].into(), seen: 0, lock: None })
-            }
+            Self::Reserve(file) => Action::Reserve(Reservation {
+                id: 1,
+                files: [file].into(),
+                seen: 0,
+                lock: None,
+                throttle: None,
+            }),
             _ => self.change().map_or(Action::Nothing, |change| Action::Change(change.into())),
         };
         let basis = match self {

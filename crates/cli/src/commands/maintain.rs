@@ -92,6 +92,7 @@ impl Collector for Counters {
             ("failures", "Visits that ended in an error", report.failures),
             ("checkpoints", "Checkpoints that no committer had written", report.checkpoints),
             ("resolves", "Commits that resolved changes by key", report.resolves),
+            ("throttles", "Times that it fell behind and slowed writers", report.throttles),
             ("compactions", "Compactions committed", compaction.commits),
             ("compaction_conflicts", "Compactions that lost their files", compaction.conflicts),
             ("compacted_files", "Files that were rewritten", compaction.files_removed),

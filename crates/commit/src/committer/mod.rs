@@ -8,6 +8,7 @@ mod locks;
 mod packer;
 mod receipts;
 mod tactics;
+mod throttle;
 mod upkeep;
 mod watchdog;
 
@@ -31,6 +32,7 @@ use self::packer::Packer;
 use self::receipts::Receipts;
 use self::tactics::Move;
 pub use self::tactics::{Orders, Stance, Tactics, write_time};
+use self::throttle::Throttles;
 use self::upkeep::Upkeep;
 use self::watchdog::{ABORT_TIMEOUT, Watchdog};
 use crate::machine::{Action, Event, Machine, Notice, Number, Plan, Start};
@@ -49,6 +51,7 @@ pub struct Committer {
     tactics: Tactics,
     watchdog: Watchdog,
     locks: Locks,
+    throttles: Throttles,
     upkeep: Upkeep,
     packer: Packer,
     waiters: BTreeMap<Number, Arc<Waiter>>,
@@ -103,6 +106,7 @@ impl Committer {
             tactics: Tactics::new(writer.objects().clone(), writer.options().is_server),
             watchdog: Watchdog::new(writer),
             locks: Locks::default(),
+            throttles: Throttles::default(),
             upkeep: Upkeep::default(),
             packer: Packer::new(writer.options().pack_bytes),
             waiters: BTreeMap::new(),
@@ -178,6 +182,10 @@ impl Committer {
         if self.locks.watch(lock, || self.writer.objects().now()) {
             self.tactics.try_again();
         }
+        let reserved = self.machine.tip().map(|tip| &tip.state.table.reserved);
+        if reserved.is_some_and(|it| self.throttles.watch(it, || self.writer.objects().now())) {
+            self.tactics.try_again();
+        }
         if orders.stance != Stance::Standby {
             self.write_packs();
         }
@@ -222,11 +230,13 @@ impl Committer {
             crate::worker::in_order::ready(self.waiters.iter(), |it| !self.unready.contains(it));
         let order = self.tactics.order(ready.map(|(number, waiter)| (*number, waiter.part())));
         let (time, latest) = objects.now_and_latest();
+        let request = |it| Some(&*self.waiters.get(&it)?.request);
+        let requests = self.throttles.choose(self.locks.choose(order, request), request);
         self.tell(Event::Claim(Plan {
             id: objects.env().random(),
             time,
             latest,
-            requests: self.locks.choose(order, |it| Some(&*self.waiters.get(&it)?.request)),
+            requests,
             run: self.receipts.run_after(tip),
             holds: self.tactics.wants_to_hold(&tip.state),
             even_if_empty: !notice.cursors.is_empty() || self.tactics.must_write(&self.machine),

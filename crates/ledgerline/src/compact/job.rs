@@ -33,7 +33,8 @@ impl<'a> Job<'a> {
         let id = view.table().lake().logs().objects().env().random();
         let mut files: IdSet = groups.iter().flatten().map(|live| live.id).collect();
         files.optimize();
-        let reservation = Reservation { id, files, seen: view.version(), lock: None };
+        let reservation =
+            Reservation { id, files, seen: view.version(), lock: None, throttle: None };
         Self { view, settings, groups, reservation, written: AtomicU64::new(0) }
     }
 

@@ -24,7 +24,7 @@ use self::job::Job;
 pub use self::plan::RIPE_AGE;
 use self::plan::{Group, Rules};
 use self::survey::{Horizon, Surveyor};
-use crate::by_key::BACKLOG;
+use crate::maintain::chore::FIRST_CHORE_ID;
 use crate::{Definition, Error, Result, Table, TableView, Target, Time, Version, invalid};
 
 const TARGET_BYTES: u64 = 128 << 20;
@@ -256,12 +256,24 @@ impl Compactor {
         Ok(report)
     }
 
+    /// How many files a run would rewrite, reserved or not. Zero for a table of under `least` files.
+    pub(crate) async fn files_due(&mut self, least: u64) -> Result<u64> {
+        let view = self.table.view(Target::Latest).await?;
+        if view.log_view().totals().await?.files < least {
+            return Ok(0);
+        }
+        let (settings, horizon) =
+            (Settings::new(&self.options, view.shape())?, Horizon::of(&view).await?);
+        let jobs = self.survey(&view, &settings, horizon, &[], &IdSet::new()).await?;
+        Ok(jobs.iter().flatten().flatten().count() as u64)
+    }
+
     /// Which files are reserved until when, by the head that the last view read.
     async fn reservations(&self) -> Result<Vec<(IdSet, Time)>> {
         let logs = self.table.lake.logs();
-        let head = logs.log(self.table.id).recent(Duration::MAX).await?;
+        let head = self.table.last_head().await?;
         let held = head.state.table.reserved.in_force(logs.objects().now());
-        let held = held.filter(|(reservation, _)| !reservation.files.contains(BACKLOG));
+        let held = held.filter(|(reservation, _)| reservation.files.max() < Some(FIRST_CHORE_ID));
         Ok(held.map(|(reservation, until)| (reservation.files.clone(), *until)).collect())
     }
 

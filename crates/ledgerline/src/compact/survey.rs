@@ -119,7 +119,9 @@ impl Surveyor {
             self.wear.retain(|_, wear| !matches!(wear, Wear::Counted { in_file: 0, .. }));
         }
         let is_wanted = |live: &LiveFile, dead| {
-            let is_worn = rules.is_ripe(live) && rules.is_worn(dead, live.file.rows);
+            // A stream may wear files out as fast as a run writes them, and other chores wait for its end.
+            let is_in_reach = rules.effort != Effort::Background || live.id < horizon.file;
+            let is_worn = is_in_reach && rules.is_ripe(live) && rules.is_worn(dead, live.file.rows);
             !busy.contains(live.id) && (is_worn || dead > 0 && is_due(live))
         };
         alone.extend(self.with_dead_rows(view, files, &dead, is_wanted).await?);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::chore::{Chore, Lease};
 use crate::compact::is_auto_compacted;
 use crate::{Result, TableView};
 
@@ -14,6 +15,8 @@ const MERGES_AT_ONCE: usize = 2;
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// Small files that outlast this are indexed after all, as those of many partitions may.
 const MERGED_WITHIN: Duration = Duration::from_secs(5);
+/// A build of fewer rows costs less than reserving it would.
+const WORTH_RESERVING: u64 = 256 << 10;
 
 /// The build and the merges under way for one table. They stop when it is dropped.
 #[derive(Debug, Default)]
@@ -23,24 +26,40 @@ pub struct Indexer {
 }
 
 impl Indexer {
-    /// Indexes a version's new files, unless an earlier build is still going on. A later call
+    /// Indexes a version's new files, unless an earlier build is still going on, here or in another
+    /// maintainer. Says whether it takes another step to be sure that they are indexed. A later call
     /// returns the errors of what is left to the background.
     ///
     /// A heavy stream's small files are merged within seconds. A build that took them in would end
     /// after they had gone, and would keep the files that replace them waiting.
-    pub async fn step(&mut self, view: TableView, is_heavy: bool) -> Result<()> {
+    pub async fn step(&mut self, view: TableView, is_heavy: bool) -> Result<bool> {
         if !view.may_have_index() {
             self.build = JoinSet::new();
-            return Ok(());
+            return Ok(false);
         }
         if let Some(ended) = self.build.try_join_next() {
             ended.unwrap_or(Ok(0))?;
         }
-        if !self.is_building() {
+        if self.build.is_empty() {
+            let (table, mut lease) = (view.table(), Lease::new(view.table(), Chore::Index));
+            let head = table.last_head().await?;
+            if Chore::Index.holder(&head.state, table.lake.logs().objects().now()).is_some() {
+                return Ok(true);
+            }
+            // Whoever resolves a heavy stream has its index too.
+            let is_long = !is_heavy && view.has_unindexed(WORTH_RESERVING).await?;
+            if is_long && !lease.hold(None).await? {
+                return Ok(true);
+            }
             let leaves_small = is_heavy && is_auto_compacted(view.definition());
             let (view, least_age) =
                 (view.clone(), if leaves_small { MERGED_WITHIN } else { Duration::ZERO });
-            self.build.spawn(async move { view.extend_index(least_age).await });
+            self.build.spawn(async move {
+                if !is_long {
+                    return view.extend_index(least_age).await;
+                }
+                lease.during(Box::pin(view.index_keys())).await
+            });
             if let Ok(Some(ended)) = timeout(LONGEST_WAIT, self.build.join_next()).await {
                 ended.unwrap_or(Ok(0))?;
             }
@@ -51,11 +70,6 @@ impl Indexer {
         if self.merges.len() < MERGES_AT_ONCE {
             self.merges.spawn(async move { view.merge_index().await });
         }
-        Ok(())
-    }
-
-    /// Whether it takes another step to be sure that the last one's files are indexed.
-    pub fn is_building(&self) -> bool {
-        !self.build.is_empty()
+        Ok(!self.build.is_empty())
     }
 }

@@ -3,7 +3,11 @@
 //! A maintainer holds nothing that matters, and does only what any process may do at any time. So
 //! any number may run, and any may be killed.
 
+mod backpressure;
+pub(crate) mod chore;
+mod file_backlog;
 mod index;
+mod live_rows;
 mod resolver;
 mod schedule;
 mod table;
@@ -52,6 +56,8 @@ pub struct MaintainReport {
     pub checkpoints: u64,
     /// Commits by which it resolved changes by key.
     pub resolves: u64,
+    /// Times that it fell behind a table's writers, and slowed them.
+    pub throttles: u64,
     /// All its compactions.
     pub compaction: CompactReport,
     /// All its cleanup.
@@ -65,6 +71,7 @@ impl AddAssign for MaintainReport {
         self.failures += other.failures;
         self.checkpoints += other.checkpoints;
         self.resolves += other.resolves;
+        self.throttles += other.throttles;
         self.compaction += other.compaction;
         self.vacuum += other.vacuum;
     }
@@ -92,17 +99,41 @@ impl Lake {
     /// One that spends fewer than so many requests a second on idle tables, and not 100. With a higher
     /// rate, in a lake of over 12,000 tables, it notices sooner that an idle table is written again.
     pub fn maintainer_at(&self, idle_rate: f64) -> Maintainer {
-        Maintainer(Arc::new(Shared {
-            lake: self.clone(),
-            idle_rate,
-            last_contact: Mutex::default(),
-            visits: Semaphore::new(VISITS_AT_ONCE),
-            places: Arc::default(),
-        }))
+        Maintainer::new(self, idle_rate, BacklogLimits::default())
+    }
+}
+
+/// How far a maintainer may fall behind on one table before it slows that table's writers.
+#[derive(Clone, Copy, Debug)]
+pub struct BacklogLimits {
+    /// Unresolved keys. Each costs every reader 24 bytes.
+    pub keys: u64,
+    /// Small files that are due to be merged.
+    pub files: u64,
+}
+
+impl Default for BacklogLimits {
+    fn default() -> Self {
+        Self { keys: 8 << 20, files: 64 << 10 }
     }
 }
 
 impl Maintainer {
+    /// Another of the same lake, with other limits and a report of its own.
+    pub fn within(&self, limits: BacklogLimits) -> Self {
+        Self::new(&self.0.lake, self.0.idle_rate, limits)
+    }
+
+    fn new(lake: &Lake, idle_rate: f64, limits: BacklogLimits) -> Self {
+        Self(Arc::new(Shared {
+            lake: lake.clone(),
+            idle_rate,
+            last_contact: Mutex::default(),
+            visits: Semaphore::new(VISITS_AT_ONCE),
+            places: Arc::new(Places::new(limits)),
+        }))
+    }
+
     /// What it has done so far.
     pub fn report(&self) -> MaintainReport {
         *self.0.places.report.lock()

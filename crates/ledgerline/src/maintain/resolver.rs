@@ -1,27 +1,40 @@
 //! Resolving a table's changes by key, in a task that waits for no other chore.
 //!
 //! Every reader pays for the backlog, so the task starts as soon as a visit sees one, and goes on
-//! until it finds none. Under a heavy stream it reserves the backlog, and other maintainers then
-//! leave both the resolving and the key index to it.
+//! until it finds none. Other maintainers leave both the resolving and the key index to whichever
+//! made the last resolve, or has reserved the chore, as one does under a heavy stream.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_data::Task;
-use ledgerline_format::{FileId, LEASE};
+use ledgerline_format::{State, Throttle};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::backpressure::Backpressure;
+use super::chore::{Chore, Lease};
 use super::index::Indexer;
+use super::live_rows::LiveRows;
 use super::schedule::{PRESSED_PAUSE, SHORTEST_PAUSE};
 use super::table::Places;
 use super::{AFTER_FAILURE, AFTER_MANY_FAILURES};
-use crate::by_key::{BACKLOG, MAINTAINED, MOST_BACKLOG};
-use crate::{Error, Result, Table, Target};
+use crate::{Error, Result, Table, TableView, Target, Version};
 
 /// Every reader has to fetch and sort a backlog, which for so many keys takes as long as all else.
 const HEAVY_BACKLOG: u64 = 32 << 10;
-const MARKS: &[FileId] = &[BACKLOG, MAINTAINED];
+/// A stream counts as heavy for this long after such a backlog.
+const STAYS_HEAVY: Duration = Duration::from_secs(5);
+/// Resolves come often enough for about so many keys each, but no closer than [`LEAST_PAUSE`].
+const KEYS_PER_RESOLVE: u64 = 64 << 10;
+const LEAST_PAUSE: Duration = Duration::from_millis(250);
+/// A heavy backlog of so many changes is a stream's, and not that of one large write.
+const STREAM_CHANGES: usize = 16;
+/// Reading every key again is dear, so they stay in memory through a lull this long.
+const KEYS_KEPT: Duration = Duration::from_mins(5);
+/// Another maintainer that has reserved the chore and resolves nothing is given this long.
+const LONGEST_STALL: Duration = Duration::from_mins(2);
 
 /// What the last look at the backlog found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,7 +43,7 @@ pub enum Backlog {
     Light,
     /// Changes by key come so fast that the next resolve should follow soon.
     Heavy,
-    /// Another maintainer has reserved it.
+    /// Another maintainer is resolving it.
     Taken,
 }
 
@@ -44,8 +57,7 @@ pub struct Resolver {
 #[derive(Debug, Default)]
 struct Shared {
     backlog: Mutex<Backlog>,
-    /// The id under which it reserves the backlog.
-    reservation: Mutex<Option<u64>>,
+    turned_heavy: Notify,
     indexer: tokio::sync::Mutex<Indexer>,
 }
 
@@ -84,24 +96,36 @@ impl Shared {
         if *self.backlog.lock() == Backlog::Heavy { PRESSED_PAUSE } else { SHORTEST_PAUSE }
     }
 
+    fn found(&self, backlog: Backlog) {
+        if std::mem::replace(&mut *self.backlog.lock(), backlog) != backlog {
+            self.turned_heavy.notify_one();
+        }
+    }
+
     async fn run(self: Arc<Self>, table: Table, places: Arc<Places>) -> Result<()> {
+        let lease = Lease::new(&table, Chore::KeepResolving);
+        let mut rounds = Rounds::new(&self, &table, &places, lease.id());
         let _indexing = Task::spawn(self.clone().keep_indexing(table.clone(), places.clone()));
-        let (mut backoff, mut reserved) = (AFTER_FAILURE, None);
+        let _holding = Task::spawn(self.clone().keep_holding(table.clone(), places.clone(), lease));
+        let mut backoff = AFTER_FAILURE;
         loop {
             let (began, place) = (Instant::now(), places.resolves.acquire().await);
-            let outcome = Box::pin(self.resolve(&table, &places, &mut reserved)).await;
+            let outcome = Box::pin(rounds.next()).await;
             drop(place);
             match outcome {
-                Ok(true) => {
+                Ok(Some(pause)) => {
                     backoff = AFTER_FAILURE;
-                    sleep_until(began + self.pause()).await;
+                    sleep_until(began + pause).await;
                 }
-                Ok(false) | Err(Error::NotFound(_)) => {
-                    *self.backlog.lock() = Backlog::Light;
+                Ok(None) | Err(Error::NotFound(_)) => {
+                    self.found(Backlog::Light);
                     return Ok(());
                 }
                 Err(error) => {
-                    *self.backlog.lock() = Backlog::Light;
+                    // One that keeps failing lets its reservation lapse, so that others try.
+                    if backoff > AFTER_FAILURE {
+                        self.found(Backlog::Light);
+                    }
                     places.report.lock().failures += 1;
                     tracing::warn!(%error, table = table.name(), "could not resolve");
                     sleep(backoff).await;
@@ -111,52 +135,34 @@ impl Shared {
         }
     }
 
-    /// Says whether there was a backlog. `reserved` is when it last reserved that.
-    async fn resolve(
-        &self,
-        table: &Table,
-        places: &Places,
-        reserved: &mut Option<Instant>,
-    ) -> Result<bool> {
-        let (began, view) = (Instant::now(), table.view(Target::Latest).await?);
-        let (keys, logs) = (view.log_view().backlog(), table.lake.logs());
-        if keys == 0 {
-            return Ok(false);
-        }
-        let id = *self.reservation.lock().get_or_insert_with(|| logs.objects().env().random());
-        let head = logs.log(table.id).recent(Duration::MAX).await?;
-        let mut held = head.state.table.reserved.in_force(logs.objects().now());
-        let is_taken = held.any(|(it, _)| it.id != id && it.files.contains(MAINTAINED));
-        // Past that size its holder has stopped, or is not keeping up.
-        if is_taken && keys <= MOST_BACKLOG {
-            *self.backlog.lock() = Backlog::Taken;
-            return Ok(true);
-        }
-        let is_heavy = keys >= HEAVY_BACKLOG;
-        *self.backlog.lock() = if is_heavy { Backlog::Heavy } else { Backlog::Light };
-
-        // It is not given up, so that it lasts from one resolve to the next.
-        let reserve = async {
-            if is_heavy && reserved.is_none_or(|last| last.elapsed() >= LEASE / 3) {
-                let is_granted = table.reserve_backlog(id, MARKS).await == Ok(true);
-                *reserved = is_granted.then_some(began);
+    /// Under a heavy stream, keeps the chore reserved however long a resolve takes, and slows the
+    /// writers while the resolves are behind.
+    async fn keep_holding(
+        self: Arc<Self>,
+        table: Table,
+        places: Arc<Places>,
+        mut lease: Lease,
+    ) -> Result<()> {
+        let (mut pressure, mut throttle) = (Backpressure::new(places.limits.keys), None);
+        loop {
+            let _ = timeout(PRESSED_PAUSE * 2, self.turned_heavy.notified()).await;
+            if *self.backlog.lock() != Backlog::Heavy {
+                if throttle.take().is_some() {
+                    lease.release().await;
+                }
+                continue;
             }
-        };
-        let resolve = async {
-            match view.resolve().await? {
-                None => table.resolve().await,
-                resolved => Ok(resolved),
+            let _ = lease.hold(throttle).await;
+            if let Ok(view) = table.view(Target::Latest).await {
+                let keys = view.log_view().backlog();
+                let next = pressure.rate_at(keys, Instant::now()).map(Throttle::Keys);
+                places.note_throttle(&table, std::mem::replace(&mut throttle, next), next, keys);
+                let _ = lease.hold(throttle).await;
             }
-        };
-        let (resolved, ()) =
-            tokio::join!(table.holding_backlog(id, MARKS, Box::pin(resolve)), reserve);
-        let (resolved, took) = (resolved?, began.elapsed());
-        places.report.lock().resolves += u64::from(resolved.is_some());
-        tracing::debug!(table = table.name(), keys, resolved, ?took, "resolved");
-        Ok(true)
+        }
     }
 
-    /// A resolve scans the files that are not indexed, so they must stay few during a long visit.
+    /// Reads scan the files that are not indexed, so they must stay few during a long visit.
     async fn keep_indexing(self: Arc<Self>, table: Table, places: Arc<Places>) -> Result<()> {
         let mut last = Instant::now();
         loop {
@@ -175,7 +181,109 @@ impl Shared {
     async fn index(&self, table: &Table) -> Result<bool> {
         let mut indexer = self.indexer.lock().await;
         let is_heavy = *self.backlog.lock() == Backlog::Heavy;
-        indexer.step(table.view(Target::Latest).await?, is_heavy).await?;
-        Ok(indexer.is_building())
+        indexer.step(table.view(Target::Latest).await?, is_heavy).await
+    }
+}
+
+/// What the task remembers from one resolve to the next.
+struct Rounds<'a> {
+    shared: &'a Shared,
+    table: &'a Table,
+    places: &'a Places,
+    /// The id under which the task reserves the chore.
+    lease: u64,
+    rows: Option<LiveRows>,
+    /// When the last round began, and the last that found a heavy backlog.
+    last: Option<Instant>,
+    last_heavy: Option<Instant>,
+    /// The table's last resolve, and when the task made it or first saw it.
+    resolved: Option<(Version, Instant)>,
+}
+
+impl<'a> Rounds<'a> {
+    fn new(shared: &'a Shared, table: &'a Table, places: &'a Places, lease: u64) -> Self {
+        let (rows, last, last_heavy, resolved) = Default::default();
+        Self { shared, table, places, lease, rows, last, last_heavy, resolved }
+    }
+
+    fn was_heavy_within(&self, span: Duration) -> bool {
+        self.last_heavy.is_some_and(|last| last.elapsed() < span)
+    }
+
+    /// Resolves the backlog. Gives how long after its start the next round is due, if any is.
+    async fn next(&mut self) -> Result<Option<Duration>> {
+        let (began, view) = (Instant::now(), self.table.view(Target::Latest).await?);
+        let (keys, last) = (view.log_view().backlog(), self.last.replace(began));
+        let head = self.table.last_head().await?;
+        let is_taken = self.is_taken(&head.state);
+        if is_taken || !self.was_heavy_within(KEYS_KEPT) {
+            self.rows = None;
+        }
+        if keys > 0 && is_taken {
+            self.shared.found(Backlog::Taken);
+            return Ok(Some(SHORTEST_PAUSE));
+        }
+        let was_heavy = self.was_heavy_within(STAYS_HEAVY);
+        let is_heavy = was_heavy || keys >= HEAVY_BACKLOG;
+        self.shared.found(if is_heavy { Backlog::Heavy } else { Backlog::Light });
+        if keys == 0 {
+            return Ok((is_heavy || self.rows.is_some()).then(|| self.shared.pause()));
+        }
+
+        let is_stream = keys >= HEAVY_BACKLOG
+            && (was_heavy || view.log_view().unresolved().await?.len() >= STREAM_CHANGES);
+        let resolved = self.resolve(&view, is_stream).await?;
+        let (took, from_memory) = (began.elapsed(), self.rows.is_some());
+        tracing::debug!(table = self.table.name(), keys, resolved, ?took, from_memory, "resolved");
+        self.places.report.lock().resolves += u64::from(resolved.is_some());
+        self.resolved = resolved.map(|it| (it, Instant::now())).or(self.resolved);
+        if keys >= HEAVY_BACKLOG {
+            self.last_heavy = Some(Instant::now());
+        }
+        let gathered_in = last.map_or(SHORTEST_PAUSE, |last| began - last).min(SHORTEST_PAUSE);
+        let pause = gathered_in.mul_f64(KEYS_PER_RESOLVE as f64 / keys as f64);
+        Ok(Some(pause.clamp(LEAST_PAUSE, self.shared.pause())))
+    }
+
+    /// Whether another maintainer is doing the work.
+    fn is_taken(&mut self, state: &State) -> bool {
+        let (last, now) = (state.table.last_resolve, self.table.lake.logs().objects().now());
+        let has_resolved = self.resolved.is_some_and(|(known, _)| known < last);
+        let (_, since) = match self.resolved {
+            Some(known) if !has_resolved => known,
+            _ => *self.resolved.insert((last, Instant::now())),
+        };
+        match Chore::KeepResolving.holder(state, now) {
+            Some(holder) => holder.id != self.lease && since.elapsed() < LONGEST_STALL,
+            // Under a heavy stream that was a writer, or a compaction by hand.
+            None => has_resolved && !self.was_heavy_within(KEYS_KEPT),
+        }
+    }
+
+    async fn resolve(&mut self, view: &TableView, is_stream: bool) -> Result<Option<Version>> {
+        view.definition().check_writable()?;
+        let (known, room) = (self.rows.take(), &self.places.room);
+        let rows = async {
+            let followed = match known {
+                Some(rows) => Box::pin(rows.follow(view, room)).await?,
+                None => None,
+            };
+            match followed {
+                None if is_stream => Box::pin(LiveRows::load(view, room)).await,
+                followed => Ok(followed),
+            }
+        };
+        match futures::try_join!(rows, view.superseded()) {
+            Ok((Some(rows), _)) => {
+                let (rows, resolved) = Box::pin(rows.resolve(view)).await?;
+                self.rows = Some(rows);
+                Ok(resolved)
+            }
+            Ok((None, _)) | Err(Error::Expired(_)) => match Box::pin(view.resolve()).await? {
+                None => Box::pin(self.table.resolve()).await,
+                resolved => Ok(resolved),
+            },
+            Err(error) => Err(error),
+        }
     }
 }

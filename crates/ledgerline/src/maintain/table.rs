@@ -6,15 +6,17 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::Writer;
-use ledgerline_format::{Action, LogId, Position};
+use ledgerline_format::{Action, LogId, Position, Throttle};
 use ledgerline_log::{Floors, Head, Log, Need};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
+use super::file_backlog::FileBacklog;
+use super::live_rows::Room;
 use super::resolver::{Backlog, Resolver};
 use super::schedule::Pace;
-use super::{MaintainReport, schedule};
+use super::{BacklogLimits, MaintainReport, schedule};
 use crate::compact::is_auto_compacted;
 use crate::{
     CompactOptions, CompactReport, Compactor, Definition, Error, Result, Table, Time, VacuumOptions,
@@ -31,13 +33,33 @@ pub struct Places {
     /// For merges of small files, which must not wait for long rewrites.
     light: Semaphore,
     pub resolves: Semaphore,
+    pub room: Room,
+    pub limits: BacklogLimits,
     pub report: Mutex<MaintainReport>,
 }
 
-impl Default for Places {
-    fn default() -> Self {
+impl Places {
+    pub fn new(limits: BacklogLimits) -> Self {
         let [any, light] = [COMPACTIONS_AT_ONCE; 2].map(Semaphore::new);
-        Self { any, light, resolves: Semaphore::new(RESOLVES_AT_ONCE), report: Mutex::default() }
+        let (room, report) = Default::default();
+        Self { any, light, resolves: Semaphore::new(RESOLVES_AT_ONCE), room, limits, report }
+    }
+
+    /// Logs and counts a change in how a table's writers are slowed.
+    pub fn note_throttle(
+        &self,
+        table: &Table,
+        before: Option<Throttle>,
+        now: Option<Throttle>,
+        backlog: u64,
+    ) {
+        let table = table.name();
+        match now {
+            _ if now == before => {}
+            Some(it) => tracing::warn!(table, backlog, "upkeep has fallen behind, so {it}"),
+            None => tracing::info!(table, "upkeep has caught up"),
+        }
+        self.report.lock().throttles += u64::from(before.is_none() && now.is_some());
     }
 }
 
@@ -101,6 +123,7 @@ pub struct TableState {
     seen: Option<Seen>,
     /// While a folder's clock is in doubt a vacuum stays due, and must not run at every visit.
     rests_until: Time,
+    file_backlog: Option<Box<FileBacklog>>,
 }
 
 impl TableState {
@@ -109,7 +132,16 @@ impl TableState {
             if is_thorough { CompactOptions::default() } else { CompactOptions::background() };
         let (compactor, resolver) = (table.automatic_compactor(options), Resolver::default());
         let (is_new, rests_until) = (!is_thorough, Time::default());
-        Self { table, compactor, resolver, is_thorough, is_new, rests_until, seen: None }
+        Self {
+            table,
+            compactor,
+            resolver,
+            is_thorough,
+            is_new,
+            rests_until,
+            seen: None,
+            file_backlog: None,
+        }
     }
 
     /// How long until the next visit. None after one that failed.
@@ -157,7 +189,8 @@ impl TableState {
             }
 
             let (busy, done) = oneshot::channel();
-            let Self { table, compactor, resolver, is_thorough, rests_until, .. } = self;
+            let Self { table, compactor, resolver, is_thorough, rests_until, file_backlog, .. } =
+                self;
             let has_key = !definition.key.is_empty();
             // One chore that fails must not keep the others from being done.
             let resolved = match (has_key, *is_thorough) {
@@ -180,7 +213,11 @@ impl TableState {
             };
             let merging = async {
                 if !*is_thorough && is_auto_compacted(&definition) {
-                    Box::pin(keep_merging(table, resolver, &places.light, done)).await
+                    tokio::select! {
+                        biased;
+                        merged = Box::pin(keep_merging(table, resolver, &places.light, done)) => merged,
+                        never = Box::pin(FileBacklog::watch(file_backlog, table, places)) => match never {},
+                    }
                 } else {
                     Default::default()
                 }

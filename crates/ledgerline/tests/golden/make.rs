@@ -199,7 +199,8 @@ async fn add_chunks(table: &Table) -> Result<()> {
 async fn reserve_all(lake: &Lake, table: &Table) -> Result<()> {
     let view = table.view(Target::Latest).await?;
     let files = view.files(&Filter::ALL).await?.iter().map(|live| live.id).collect();
-    let reservation = Reservation { id: 7, files, seen: view.version(), lock: None };
+    let reservation =
+        Reservation { id: 7, files, seen: view.version(), lock: None, throttle: None };
     lake.writer().record(table.id().into(), Action::Reserve(reservation)).await?.unwrap();
     Ok(())
 }

@@ -5,9 +5,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline::Maintainer;
+use ledgerline::{BacklogLimits, CompactOptions, Maintainer};
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_format::{Action, FileId, IdSet, LEASE, Reservation};
+use ledgerline_kit::{on_each_seed, simulate};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -18,7 +21,10 @@ const SECOND: Duration = Duration::from_secs(1);
 const KEYS: i64 = 33_000;
 
 fn start(world: &World) -> (Maintainer, JoinHandle<()>) {
-    let maintainer = world.lake().maintainer();
+    run(world.lake().maintainer())
+}
+
+fn run(maintainer: Maintainer) -> (Maintainer, JoinHandle<()>) {
     let running = maintainer.clone();
     (maintainer, tokio::spawn(async move { drop(running.run(pending()).await) }))
 }
@@ -122,10 +128,144 @@ async fn a_maintainer_does_not_wait_for_a_writer_that_has_reserved_the_backlog()
     let table = table(&world).await;
     stream(&table, SECOND).await;
     let files = IdSet::from_iter([FileId::MAX]);
-    let reserve = Action::Reserve(Reservation { id: 1, files, seen: u64::MAX, lock: None });
+    let reserve =
+        Action::Reserve(Reservation { id: 1, files, seen: u64::MAX, lock: None, throttle: None });
     table.lake().writer().record(table.id().into(), reserve).await.unwrap().unwrap();
     let (_, running) = start(&world);
     let most = stream(&table, 8 * SECOND).await;
     assert!(most <= 4, "{most} changes were unresolved");
     running.abort();
+}
+
+/// Makes one write of any kind, and does the same to `all`.
+async fn any_write(table: &Table, dice: &mut SmallRng, all: &mut Vec<(i64, i64)>) {
+    let (low, kg) = (dice.random_range(-60..-5), dice.random_range(0..1000));
+    let new = Vec::from_iter((low..low + 4).map(|id| (id, kg)));
+    let (range, is_in) =
+        (format!("id >= {low} AND id < {low} + 4"), |id| (low..low + 4).contains(&id));
+    let (takes, adds) = match dice.random_range(0..12) {
+        0 => table.append(rows(&new)).await.map(|_| (false, true)),
+        1 => table.delete(sql(range)).await.map(|_| (true, false)),
+        2 => table.delete_keys(rows(&new)).await.map(|_| (true, false)),
+        3 => table.overwrite(rows(&new), only(&range)).await.map(|_| (true, true)),
+        4 => merge(table, rows(&new)).await.map(|_| (true, true)),
+        5 => table.compact(CompactOptions::default()).await.map(|_| (false, false)),
+        6 => {
+            let version = table.upsert(rows(&new)).await.unwrap().version;
+            sleep(2 * SECOND).await;
+            // Upkeep may refuse it.
+            let stands = table.restore(version - 1).await.is_err();
+            Ok((stands, stands))
+        }
+        _ => table.upsert(rows(&new)).await.map(|_| (true, true)),
+    }
+    .unwrap();
+    all.retain(|(id, _)| !(takes && is_in(*id)));
+    all.extend(new.iter().filter(|_| adds));
+    all.sort_unstable();
+}
+
+#[test]
+fn resolves_from_memory_follow_every_kind_of_write() {
+    on_each_seed(0..6, |seed| {
+        simulate(async {
+            let (world, mut dice) = (World::new(seed), SmallRng::seed_from_u64(seed));
+            let (table, mut all) = (world.table("t", &[]).await, Vec::new());
+            let (maintainer, running) = start(&world);
+            stream(&table, 8 * SECOND).await;
+            for _ in 0..20 {
+                for _ in 0..3 {
+                    any_write(&table, &mut dice, &mut all).await;
+                }
+                stream(&table, SECOND / 2).await;
+                assert_eq!(latest(&table).await, all);
+            }
+            sleep(6 * SECOND).await;
+            assert_eq!(table.view(Target::Latest).await.unwrap().log_view().backlog(), 0);
+            assert_eq!((latest(&table).await, maintainer.report().failures), (all, 0));
+            running.abort();
+            table.verify().await.unwrap();
+        });
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn resolves_of_a_heavy_stream_read_neither_old_files_nor_the_index() {
+    let world = World::new(1);
+    let table = world.uploading_table("t", &[&[(-1, 0), (KEYS, 0)]]).await;
+    let (maintainer, running) = start(&world);
+    stream(&table, 10 * SECOND).await;
+    world.bucket.script(|verb, key| {
+        let is_old = verb == Verb::Get && (key.contains("/index/") || key.contains("/data/"));
+        is_old.then_some(Fault::Stall(25 * SECOND))
+    });
+    assert!(stream(&table, 8 * SECOND).await <= 2);
+    assert_eq!(maintainer.report().throttles, 0);
+    running.abort();
+}
+
+#[test]
+fn one_of_several_maintainers_resolves_a_light_stream() {
+    on_each_seed(0..4, |seed| {
+        simulate(async {
+            let world = World::new(seed);
+            let table = world.table("t", &[]).await;
+            let (all, mut counts) = ([(); 3].map(|()| start(&world)), Vec::new());
+            for _ in 0..2 {
+                for id in 0..40 {
+                    table.upsert(rows(&[(id, 0)])).await.unwrap();
+                    sleep(SECOND).await;
+                }
+                counts.push(all.each_ref().map(|it| it.0.report().resolves));
+            }
+            assert_eq!(
+                (0..3).filter(|at| counts[1][*at] > counts[0][*at]).count(),
+                1,
+                "{counts:?}"
+            );
+            all.iter().for_each(|it| it.1.abort());
+        });
+    });
+}
+
+/// Offers ten upserts a second, each of which weighs 33. Gives how many were saved.
+async fn upserts(table: &Table, span: Duration) -> u32 {
+    let (began, mut saved) = (Instant::now(), 0);
+    while began.elapsed() < span {
+        tokio::join!(table.upsert(rows(&[(0, 0)])), sleep(SECOND / 10)).0.unwrap();
+        saved += 1;
+    }
+    saved
+}
+
+/// A maintainer cannot read the table's files for a while, and then either recovers or dies.
+async fn falling_behind(seed: u64, limits: BacklogLimits) {
+    let world = World::new(seed);
+    let table = world.uploading_table("t", &[&[(-1, 0), (KEYS, 0)]]).await;
+    upserts(&table, 15 * SECOND).await;
+    stream(&table, SECOND / 2).await;
+    world.bucket.script(|verb, key| {
+        (verb == Verb::Get && key.contains("/data/")).then_some(Fault::Stall(25 * SECOND))
+    });
+    let (maintainer, running) = run(world.lake().maintainer().within(limits));
+    upserts(&table, 14 * SECOND).await;
+    let saved = upserts(&table, 8 * SECOND).await;
+    assert!((1..35).contains(&saved), "{saved} of 80 were saved");
+    assert_eq!(maintainer.report().throttles, 1);
+
+    match seed % 2 {
+        0 => running.abort(),
+        _ => world.bucket.script(|_, _| None),
+    }
+    upserts(&table, if seed.is_multiple_of(2) { LEASE } else { 45 * SECOND }).await;
+    assert!(upserts(&table, 5 * SECOND).await >= 48);
+    running.abort();
+}
+
+#[test]
+fn a_maintainer_that_is_behind_slows_the_writers_until_it_catches_up_or_dies() {
+    let usual = BacklogLimits::default();
+    for limits in [BacklogLimits { keys: 1000, ..usual }, BacklogLimits { files: 32, ..usual }] {
+        on_each_seed(0..4, |seed| simulate(falling_behind(seed, limits)));
+    }
 }

@@ -22,8 +22,13 @@ impl Client {
         let (dice, view) = (&self.world.dice, self.logs.view(table, Target::Latest).await?);
         let scan = self.some_files(Scan::read(&self.world, &view, EVERY_KEY).await?);
         let files = scan.files.iter().map(|(live, _)| live.id).collect();
-        let reservation =
-            Reservation { id: dice.bits(), files, seen: view.mark.version, lock: None };
+        let reservation = Reservation {
+            id: dice.bits(),
+            files,
+            seen: view.mark.version,
+            lock: None,
+            throttle: None,
+        };
         if scan.files.len() < 2 || !self.reserve(table, &reservation).await? {
             return Ok(());
         }
