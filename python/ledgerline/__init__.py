@@ -6,6 +6,7 @@ from ._lake import Lake, open
 from ._read import Changes, Result, Scan, Snapshot, TableView
 from ._records import Commit, HistoryEntry, Pin, Settings, Staged, WriterState
 from ._reports import CompactReport, ImportReport, RepairReport, VacuumReport, VerifyReport
+from ._subscription import Subscription
 from ._table import Table
 from ._transaction import Transaction, TransactionTable
 from .errors import (
@@ -49,6 +50,7 @@ __all__ = [
     "Settings",
     "Snapshot",
     "Staged",
+    "Subscription",
     "Table",
     "TableView",
     "Transaction",

@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     import pyarrow
 
     from ._lake import Lake
+    from ._transaction import Transaction
 
 
 class Result:
@@ -161,9 +162,22 @@ class Changes(Result):
     """
 
     @property
+    def after(self) -> int:
+        """The version that it follows."""
+        return self._source.after()
+
+    @property
     def through(self) -> int:
         """The last version that it covers: the `after` of the next call."""
         return self._source.version()
+
+    def done(self, transaction: Transaction | None = None) -> None:
+        """Saves its named subscriber's place as just past these changes, and all before them.
+
+        With a transaction, the place is saved with that one's writes or not at all, and its commit
+        raises `FencedError` if any process is done with these changes already.
+        """
+        self._source.done(getattr(transaction, "_handle", cast("Any", transaction)))
 
     def __repr__(self) -> str:
         return f"<Changes through version {self.through}>"

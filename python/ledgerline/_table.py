@@ -15,6 +15,7 @@ from ._interrupts import names_commits
 from ._read import Changes, Scan, TableView
 from ._records import Commit, HistoryEntry, Isolation, Settings, Staged, WriterState
 from ._reports import CompactReport, VacuumReport, VerifyReport
+from ._subscription import Subscription
 from ._writes import RowWrites
 from .errors import InvalidInputError
 
@@ -94,6 +95,28 @@ class Table(RowWrites[Commit]):
         """The rows added and removed after one version, through another or the latest."""
         through = None if through is None else _convert.whole("through", through)
         return Changes(self._lake, self._handle.changes(_convert.whole("after", after), through))
+
+    def subscribe(
+        self, after: int | None = None, *, name: str | None = None, old_rows: bool = False
+    ) -> Subscription:
+        """The changes after a version, or after the latest, each as soon as it is saved.
+
+        A change by key gives an `upsert` row, or a `delete` that is null but for its key. With
+        `old_rows` it comes as in `changes`, which takes a search for the rows that it replaced.
+
+        With a `name` it begins where that name was last `done`, and `after` counts only the first
+        time. That place holds back expiry for a week, or the property `subscriber-hold-seconds`.
+        """
+        after = None if after is None else _convert.whole("after", after)
+        return Subscription(self._lake, self._handle.subscribe(after, name, old_rows))
+
+    def subscribers(self) -> dict[str, int]:
+        """The named subscribers, each with the last version that it is done with."""
+        return self._handle.subscribers()
+
+    def unsubscribe(self, name: str) -> None:
+        """Forgets a named subscriber. It holds nothing back, and may begin anywhere again."""
+        self._handle.unsubscribe(name)
 
     # Writing. `append` and the other writes of rows are inherited.
 

@@ -225,7 +225,7 @@ pub fn wait_for_closing(py: Python<'_>, patience: Duration) -> PyResult<()> {
 }
 
 #[pyclass(frozen, module = "ledgerline._native")]
-pub struct Transaction(Local<ledgerline::Transaction>);
+pub struct Transaction(pub Local<ledgerline::Transaction>);
 
 #[pymethods]
 impl Transaction {

@@ -17,6 +17,7 @@ mod lake;
 mod read;
 mod runtime;
 mod sql;
+mod subscribe;
 mod table;
 mod values;
 mod write;
@@ -37,6 +38,8 @@ mod _native {
     use crate::runtime::prepare_to_fork;
     #[pymodule_export]
     use crate::sql::{Frame, Inputs};
+    #[pymodule_export]
+    use crate::subscribe::Subscription;
     #[pymodule_export]
     use crate::table::Table;
     #[pymodule_export]

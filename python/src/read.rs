@@ -15,6 +15,7 @@ use crate::capsule::{Capsule, export_schema, export_stream};
 use crate::errors::{invalid, raise};
 use crate::feed::Feed;
 use crate::interrupt::{Interrupts, is_unknown_to_python};
+use crate::lake::Transaction;
 use crate::runtime::{Local, Threads, run};
 use crate::sql::Answer;
 use crate::values::json;
@@ -89,6 +90,13 @@ impl From<Answer> for Source {
 }
 
 impl Source {
+    fn changes(&self) -> PyResult<&Changes> {
+        match self.origin.get()? {
+            Origin::Changes(changes) => Ok(changes),
+            _ => Err(invalid("these are no changes")),
+        }
+    }
+
     pub fn batches(&self) -> PyResult<Batches> {
         Ok(match self.origin.get()? {
             Origin::Scan(scan) => scan.stream(),
@@ -106,6 +114,17 @@ impl Source {
             Origin::Changes(changes) => changes.through(),
             Origin::Sql(_) => return Err(invalid("a query has no one version")),
         })
+    }
+
+    fn after(&self) -> PyResult<u64> {
+        Ok(self.changes()?.after())
+    }
+
+    fn done(&self, py: Python<'_>, transaction: Option<&Transaction>) -> PyResult<()> {
+        match transaction {
+            Some(transaction) => self.changes()?.done_with(transaction.0.get()?).map_err(raise),
+            None => run(py, self.changes()?.done()),
+        }
     }
 
     fn count(&self, py: Python<'_>) -> PyResult<u64> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline::{CompactOptions, Target, Time, VacuumOptions};
+use ledgerline::{CompactOptions, SubscribeOptions, Target, Time, VacuumOptions};
 use ledgerline_cli::Progress;
 use pyo3::prelude::*;
 
@@ -11,6 +11,7 @@ use crate::capsule::{Capsule, import_schema};
 use crate::feed::Feed;
 use crate::read::{Source, View};
 use crate::runtime::{Local, run};
+use crate::subscribe::Subscription;
 use crate::values::{self, Commit, Labels, Token, commit, json, variant};
 use crate::write::Writer;
 
@@ -38,6 +39,25 @@ impl Table {
 
     fn labelled(&self, labels: Labels) -> PyResult<Self> {
         Ok(Self(Local::new(self.0.get()?.labelled(labels).map_err(crate::errors::raise)?)))
+    }
+
+    fn subscribe(
+        &self,
+        py: Python<'_>,
+        after: Option<u64>,
+        name: Option<String>,
+        old_rows: bool,
+    ) -> PyResult<Subscription> {
+        let options = SubscribeOptions { after, name, old_rows };
+        run(py, self.0.get()?.subscribe(options)).map(Subscription::from)
+    }
+
+    fn subscribers(&self, py: Python<'_>) -> PyResult<BTreeMap<String, u64>> {
+        run(py, self.0.get()?.subscribers())
+    }
+
+    fn unsubscribe(&self, py: Python<'_>, name: &str) -> PyResult<()> {
+        run(py, self.0.get()?.unsubscribe(name))
     }
 
     fn writer(&self, token: Token) -> PyResult<Writer> {

@@ -26,6 +26,7 @@ mod pins;
 mod receipts;
 mod repair;
 mod shared;
+mod subscribers;
 mod sweep;
 mod table;
 mod trim;

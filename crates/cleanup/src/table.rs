@@ -58,7 +58,7 @@ async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Rep
     }
     let copies = sweep.delete_old_cache(table, &definition, began).await?;
     // The versions of a dropped table go on expiring, since a pin may keep it for years.
-    let due = sweep.oldest_due(table, &head, definition.retention).await?;
+    let due = sweep.oldest_wanted(table, &head, &definition).await?;
     if sweep.can_leave_dropped(&head.state, due) && lapsed.is_empty() {
         return Ok(sweep.report);
     }

@@ -26,6 +26,9 @@ const PAGE_ROWS: usize = 1000;
 pub enum Format {
     Table,
     Csv,
+    /// Further rows under the last header.
+    #[value(skip)]
+    MoreCsv,
     Json,
     Jsonl,
 }
@@ -75,6 +78,7 @@ impl Context {
                 csv::write_row(&mut out, schema.fields().iter().map(|it| Some(it.name())))?;
                 each(batches, |batch| csv::write_rows(&mut out, batch)).await
             }
+            Format::MoreCsv => each(batches, |batch| csv::write_rows(&mut out, batch)).await,
             Format::Json => {
                 let mut array = json.build::<_, JsonArray>(&mut out);
                 let printed = each(batches, |batch| array.write(batch)).await;

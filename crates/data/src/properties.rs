@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 
 use ledgerline_format::feature::COMPATIBLE_WITH;
+use ledgerline_format::subscriber::HOLD;
 use ledgerline_format::{Definition, Result};
 
 use crate::define::column;
 use crate::invalid;
 
 /// The properties that Ledgerline acts on.
-const KNOWN: [&str; 8] = [
+const KNOWN: [&str; 9] = [
     "auto-compact",
     "bounds-columns",
     "carry-files",
@@ -18,6 +19,7 @@ const KNOWN: [&str; 8] = [
     "compression",
     "key-index",
     "sort-by",
+    HOLD,
     "target-bytes",
 ];
 const PARTITIONS: &str =
@@ -49,6 +51,7 @@ pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()>
                 "true or false"
             }
             COMPATIBLE_WITH if value != "0.1" => "0.1",
+            HOLD if value.parse::<u32>().is_err() => "a number of seconds",
             "target-bytes" if value.parse::<NonZeroU64>().is_err() => "a positive number",
             "ledgerline.incremental-commits" if value.parse::<u64>().is_err() => "a count",
             "sort-by" if !value.is_empty() && !are_columns(value) => {

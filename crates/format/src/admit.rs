@@ -301,11 +301,14 @@ fn check_commits(tail: &Tail, mine: Option<&Arc<Change>>, basis: &Basis) -> Resu
     Err(Obstacle::Fetch(unfetched))
 }
 
+fn await_definition(state: &State) -> Result<(), Obstacle> {
+    let queued = queued_changes(state).find(|(_, change)| change.definition.is_some());
+    queued.map_or(Ok(()), |(entry, _)| Err(Obstacle::Blocked(entry.undecided())))
+}
+
 /// A cleaner may have paused since it read the retention and grace that it chose its fence by (R2).
 fn check_fence(state: &State, fence: &Fence) -> Result<(), Obstacle> {
-    if let Some((entry, _)) = queued_changes(state).find(|(_, it)| it.definition.is_some()) {
-        return Err(Obstacle::Blocked(entry.undecided()));
-    }
+    await_definition(state)?;
     if fence.oldest > state.table.mark.version {
         // The sender has seen a verdict that this log has yet to note.
         require(!state.queue.is_empty(), Refusal::Malformed)?;
@@ -357,6 +360,10 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
                 return Err(Obstacle::Blocked(entry.undecided()));
             }
             Ok(())
+        }
+        Action::Subscriber(edit) => {
+            await_definition(state)?;
+            state.table.check_subscriber(edit)
         }
         Action::Reserve(wanted) => {
             require(state.table.exists(), Refusal::NoTable)?;

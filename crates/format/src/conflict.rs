@@ -26,7 +26,9 @@ pub enum Reason {
     Definition,
     #[error("a newer instance of this writer has taken over")]
     Epoch,
-    #[error("this writer has saved a later batch or other offsets, and never saved this one")]
+    #[error(
+        "this writer or subscriber has saved a later batch or other offsets, and never saved this one"
+    )]
     Sequence,
     /// Only the rows themselves can tell, so a writer reads them and asks again. No user is told this.
     #[error("rows were added that may have one of its keys")]

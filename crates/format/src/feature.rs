@@ -17,10 +17,13 @@ pub const CARRIED_FILES: &str = "carried-files";
 /// A reader feature: a change may kill rows of the files that it adds (R18).
 pub const OWN_KILLS: &str = "own-kills";
 
+/// A reader feature: the log may record named subscribers (R20).
+pub const SUBSCRIBERS: &str = "subscribers";
+
 /// The features that this release knows.
-const KNOWN: &[&str] = &[UUID, OFFSETS, CARRIED_FILES, OWN_KILLS];
+const KNOWN: &[&str] = &[UUID, OFFSETS, CARRIED_FILES, OWN_KILLS, SUBSCRIBERS];
 /// The reader features that a new table has, and that an upgrade gives an older one.
-const USUAL: &[&str] = &[CARRIED_FILES, OWN_KILLS];
+const USUAL: &[&str] = &[CARRIED_FILES, OWN_KILLS, SUBSCRIBERS];
 
 /// A table that has this property, whose one value is `0.1`, takes up no feature.
 pub const COMPATIBLE_WITH: &str = "compatible-with";

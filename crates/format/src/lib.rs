@@ -40,6 +40,7 @@ mod request;
 mod reservation;
 mod sets;
 mod state;
+pub mod subscriber;
 mod table;
 mod tail;
 mod tenure;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::subscriber::SubscriberEdit;
 use crate::{
     Change, Checkpoint, Definition, FileName, Manifest, Mark, NamedPin, NamespaceEdit, Position,
     Proposal, RequestId, Reservation, TableId, Time, Verdict, Version,
@@ -154,6 +155,8 @@ pub enum Action {
         /// Higher than any that it has had.
         epoch: u64,
     },
+    /// Adds, moves or removes a named subscriber (R20).
+    Subscriber(Box<SubscriberEdit>),
     /// Refuses from now on any change with exactly this idempotency key.
     Bar(FileName),
     /// Asks other compactors to leave some files alone for a while.

@@ -416,6 +416,7 @@ impl State {
             Action::Claim { name, epoch } => {
                 self.table.streams.entry(name.clone()).or_default().epoch = *epoch;
             }
+            Action::Subscriber(edit) => self.table.edit_subscriber(edit),
             Action::Bar(key) => drop(self.table.barred.insert(*key)),
             Action::Reserve(reservation) => self.table.reserved.make(reservation, self.time),
             Action::NamePin(name, pin) => {

@@ -7,6 +7,7 @@ use imbl::{OrdMap, OrdSet};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::subscriber::Subscriber;
 use crate::{
     Change, ColumnId, Commit, Definition, FileId, FileName, Lock, Mark, Operation, Pin, Position,
     RequestId, Reservations, RowId, SavedOffsets, Swept, TableId, Time, Version, pairs,
@@ -68,6 +69,9 @@ pub struct Table {
     /// The writers' places in their sources.
     #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
     pub offsets: SavedOffsets,
+    /// The named subscribers.
+    #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
+    pub subscribers: OrdMap<String, Subscriber>,
     /// The pins in force, by id.
     #[serde(with = "pairs")]
     pub pins: OrdMap<u64, Pin>,
@@ -133,8 +137,8 @@ impl Table {
 
     /// Leaves out what grows with the number of writers. Replay only adds to those maps.
     pub(crate) fn abridged(&self) -> Self {
-        let (streams, offsets, origins, barred) = Default::default();
-        Self { streams, offsets, origins, barred, ..self.clone() }
+        let (streams, offsets, subscribers, origins, barred) = Default::default();
+        Self { streams, offsets, subscribers, origins, barred, ..self.clone() }
     }
 
     /// Gives a change its version, time and ids.

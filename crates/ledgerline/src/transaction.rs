@@ -20,6 +20,7 @@ use self::names::Names;
 use crate::alter::is_out_of_date;
 use crate::draft::{self, Draft, SharedCut, Terms, together};
 use crate::stage::Stager;
+use crate::subscribe::Done;
 use crate::{
     Apart, Commit, Edit, Editing, Error, Expression, Isolation, Lake, Note, Offsets, OnConflict,
     Result, Rows, Scan, Snapshot, Staged, Table, TableId, TableView, Time, Token, Version, invalid,
@@ -44,6 +45,8 @@ pub struct Transaction {
     /// Whether a snapshot has fixed its versions.
     is_of_snapshot: bool,
     on_conflict: OnConflict,
+    /// The subscribers whose places it saves.
+    done: Arc<Mutex<Vec<Done>>>,
     /// None once it has ended.
     tables: Arc<Mutex<Option<BTreeMap<TableId, Slot>>>>,
 }
@@ -52,9 +55,18 @@ impl Lake {
     /// Begins a transaction. Makes no request. A table's own isolation applies if it is stricter.
     pub fn transaction(&self, isolation: Isolation) -> Transaction {
         let tables = Arc::new(Mutex::new(Some(BTreeMap::new())));
-        let (cut, names) = Default::default();
+        let (cut, names, done) = Default::default();
         let (lake, on_conflict) = (self.clone(), OnConflict::Refuse);
-        Transaction { lake, isolation, cut, names, is_of_snapshot: false, on_conflict, tables }
+        Transaction {
+            lake,
+            isolation,
+            cut,
+            names,
+            is_of_snapshot: false,
+            on_conflict,
+            done,
+            tables,
+        }
     }
 
     /// The same, for one that may [yield](OnConflict::Yield). A serializable one may not.
@@ -209,7 +221,14 @@ impl Transaction {
     /// Two that were opened by one name, before and after a rename, are each given as `name@id`.
     /// A serializable transaction that only read several tables conflicts if what it read has changed.
     pub async fn commit(&self) -> Result<BTreeMap<String, Commit>> {
-        let commits = commit_members(self.end().await?).await?;
+        // A second call must not save the writes without the places, however this one ends.
+        let tables = self.tables.lock().take().ok_or_else(ended)?;
+        let last = Self { tables: Arc::new(Some(tables).into()), ..self.clone() };
+        let done = std::mem::take(&mut *self.done.lock());
+        let commits = match done.is_empty() {
+            true => last.commit_tables().await?,
+            false => Box::pin(last.commit_with(done)).await?,
+        };
         let label = |table: &Table| {
             let is_twin = |other: &Table| other.name == table.name && other.id != table.id;
             match commits.iter().any(|(other, _)| is_twin(other)) {
@@ -223,6 +242,24 @@ impl Transaction {
     /// Ends the transaction, if it has not ended, and saves nothing. Cleanup takes its files.
     pub async fn abort(&self) {
         drop(self.end().await);
+    }
+
+    pub(crate) fn note_done(&self, done: Done) -> Result<()> {
+        self.tables.lock().as_ref().map(|_| self.done.lock().push(done)).ok_or_else(ended)
+    }
+
+    /// The tables that it has written to.
+    pub(crate) async fn written(&self) -> Vec<TableId> {
+        let (slots, mut written) = (self.tables.lock().clone().unwrap_or_default(), Vec::new());
+        for (id, slot) in slots {
+            let member = slot.lock().await;
+            written.extend(member.as_ref().is_some_and(|it| it.draft.has_written()).then_some(id));
+        }
+        written
+    }
+
+    pub(crate) async fn commit_tables(&self) -> Result<Vec<(Table, Commit)>> {
+        commit_members(self.end().await?).await
     }
 
     async fn end(&self) -> Result<Vec<Member>> {

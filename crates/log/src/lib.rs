@@ -16,6 +16,7 @@ mod held;
 mod hint;
 mod log;
 mod logs;
+mod places;
 mod read;
 mod remote;
 mod segment;
@@ -26,6 +27,7 @@ pub use guard::{Look, Loss, long_away};
 pub use ledgerline_manifest::PieceSource;
 pub use log::{Base, Log};
 pub use logs::Logs;
+pub use places::{Output, Place};
 pub use read::{
     Cut, Description, Floors, Head, Limit, Lookup, Need, Observed, Reach, Replay, Run, Target,
     View, check_name, trimmed,

@@ -31,6 +31,9 @@ pub struct History {
     /// The version that a table had at a time, by a read that said no other could come.
     pub closed: Vec<(TableId, Time, Version)>,
     pub observations: Vec<Observation>,
+    pub deliveries: Vec<Delivery>,
+    /// When a subscriber was told that the changes after a version had expired.
+    pub fallen_behind: Vec<(TableId, Version, Time)>,
     pub lookups: Vec<Lookup>,
     /// What names stood for in cuts at these positions of the lake log.
     pub cut_names: Vec<(Position, &'static str, Option<TableId>)>,
@@ -143,6 +146,18 @@ pub struct Reserving {
     pub wanted: Reservation,
     pub during: RangeInclusive<Time>,
     pub is_granted: bool,
+}
+
+/// A commit that a subscriber was given.
+#[derive(Debug)]
+pub struct Delivery {
+    pub table: TableId,
+    /// The version that it had before.
+    pub after: Version,
+    pub mark: Mark,
+    pub request: RequestId,
+    /// The rows of the files that came with it.
+    pub enclosed: Vec<Row>,
 }
 
 /// A pin that was acknowledged.

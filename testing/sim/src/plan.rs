@@ -31,6 +31,8 @@ pub const CARRYING: u64 = 1 << 56;
 
 /// The 2^32 seeds from here on always have relays, and crowds that read through them.
 pub const FIRST_CROWD_SEED: u64 = 1 << 45;
+/// The 2^32 seeds from here on have subscribers in place of those crowds.
+pub const FIRST_SUBSCRIBER_SEED: u64 = 1 << 47;
 
 /// A meeting of events that chance alone seldom brings about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +117,7 @@ pub struct Plan {
     pub readers: u64,
     /// How many processes read in crowds. If any do, a copy of the lake is read at the end.
     pub crowds: u64,
+    pub subscribers: u64,
     pub relays: u64,
     pub cleaners: u64,
     /// Whether each burst ends with every process killed, and only the lake log is cleaned.
@@ -238,6 +241,9 @@ impl Plan {
                 plan.work.extend(vec![Work::Sink; dice.one_of([8, 30])]);
                 plan
             }
+            false if seed >> 32 == FIRST_SUBSCRIBER_SEED >> 32 => {
+                Self { crowds: 0, subscribers: 3, ..Self::draw(dice, 0).with_crowds(dice) }
+            }
             false => Self::draw(dice, seed),
         };
         (plan.hazards.dates_replies, plan.hazards.has_one_address) = (seed & 1 > 0, seed & 2 > 0);
@@ -300,6 +306,7 @@ impl Plan {
             renamer: None,
             readers: dice.within(1..3),
             crowds: 0,
+            subscribers: 0,
             relays,
             neglects_tables: age.is_some() && dice.chance(0.35),
             cleaners: dice.one_of([0, 1, 1, 2, 2]),

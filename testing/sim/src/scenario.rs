@@ -43,12 +43,18 @@ enum Job {
     Rename,
     Read,
     Crowd,
+    Subscribe,
     Clean,
 }
 
 pub async fn play(world: &Arc<World>) {
     let founder = Process::start(world, Role::Writer(Via::Direct));
-    if let Err(error) = Client::new(&founder).found_banks().await {
+    let found = async {
+        let client = Client::new(&founder);
+        client.found_banks().await?;
+        if world.plan.subscribers > 0 { client.name_subscriber().await } else { Ok(()) }
+    };
+    if let Err(error) = found.await {
         return world.violate(Checker::Progress, format!("with no fault at all: {error}"));
     }
     founder.stop();
@@ -75,6 +81,7 @@ pub async fn play(world: &Arc<World>) {
         .chain(plan.renamer.map(|via| (Role::Writer(via), Job::Rename)))
         .chain((0..plan.readers).map(|_| (Role::Reader, Job::Read)))
         .chain((0..plan.crowds).map(|_| (Role::Reader, Job::Crowd)))
+        .chain((0..plan.subscribers).map(|_| (Role::Writer(Via::Auto), Job::Subscribe)))
         .chain((0..plan.cleaners).map(|_| (Role::Cleaner, Job::Clean)));
     let clients = clients.map(|(role, job)| spawn_local(keep(world.clone(), role, job)));
     let mut clients: Vec<_> = clients.collect();
@@ -222,6 +229,10 @@ async fn live(client: &Client, job: Job) {
             insist(client, || client.read_cut(client.banks(), Target::Latest)).await;
         }
         Job::Crowd => Box::pin(client.read_in_crowds()).await,
+        Job::Subscribe => {
+            Box::pin(client.keep_subscribing()).await;
+            insist(client, || Box::pin(client.follow_by_name())).await;
+        }
         Job::Clean => {
             client.clean().await;
             insist(client, || client.clean_lake(ledgerline_cleanup::Options::default())).await;
@@ -274,6 +285,9 @@ async fn audit(world: &Arc<World>) -> Result<()> {
     };
     join_all(known.iter().map(|write| insist(&resolver, || resolver.resolve_write(*write)))).await;
     join_all(records.iter().map(|id| insist(&resolver, || resolver.resolve_record(*id)))).await;
+    if world.plan.subscribers > 0 {
+        insist(&resolver, || resolver.unsubscribe()).await;
+    }
     resolver.process.stop();
 
     let auditor = Client::new(&Process::start(world, Role::Reader));

@@ -7,8 +7,8 @@ use std::thread;
 use ledgerline_kit::on_each_seed;
 use ledgerline_sim::{
     CARRYING, FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_CROWD_SEED,
-    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_SINK_SEED, FIRST_STATEMENT_SEED, FIRST_WIDE_SEED,
-    Report, run,
+    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_SINK_SEED, FIRST_STATEMENT_SEED,
+    FIRST_SUBSCRIBER_SEED, FIRST_WIDE_SEED, Report, run,
 };
 
 const SEEDS: u64 = 240;
@@ -90,6 +90,14 @@ fn so_too_with_files_in_segments_and_packs() {
     {
         check(first..first + 12, "shared: carried");
     }
+}
+
+#[test]
+fn so_too_with_subscribers() {
+    let branches = "subscriber: got a file from a relay\nsubscriber: got a transaction\n\
+        subscriber: found its place moved\nsubscriber: fell behind";
+    let first = CARRYING + FIRST_SUBSCRIBER_SEED;
+    check(first..first + 40, branches);
 }
 
 fn check(seeds: Range<u64>, branches: &str) {

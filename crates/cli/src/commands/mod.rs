@@ -6,6 +6,7 @@ mod pins;
 mod read;
 mod servers;
 mod sql;
+mod tail;
 mod upkeep;
 mod write;
 
@@ -22,6 +23,10 @@ pub enum Command {
     History(read::History),
     /// Print a table's rows, as they are or as they were.
     Scan(read::Scan),
+    /// Print a table's changes as they are saved.
+    Tail(tail::Tail),
+    /// Forget a named subscriber, which then holds back no expiry.
+    Unsubscribe { table: String, name: String },
     /// Run SQL, or prompt for it.
     Sql(sql::Sql),
     /// Create a table from a file.
@@ -108,6 +113,8 @@ impl Command {
             Self::Describe(command) => command.run(context).await,
             Self::History(command) => command.run(context).await,
             Self::Scan(command) => command.run(context).await,
+            Self::Tail(command) => command.run(context).await,
+            Self::Unsubscribe { table, name } => tail::unsubscribe(context, &table, &name).await,
             Self::Sql(command) => command.run(context).await,
             Self::Create(command) => command.run(context).await,
             Self::Append(command) => command.run(context).await,

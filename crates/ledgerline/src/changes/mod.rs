@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::label::Updated;
 pub use self::split::ChangeSplit;
 pub(crate) use self::split::new_bytes;
+use crate::subscribe::Done;
 use crate::{Error, LiveFile, Operation, Result, Table, TableView, Target, Version, invalid};
 
 const COMMITS_AT_ONCE: usize = 8;
@@ -48,6 +49,8 @@ pub struct Changes {
     commits: Option<Arc<[Commit]>>,
     /// Whether a restore among them may have brought back a column.
     reverts: bool,
+    /// Present if a named subscriber was given it.
+    pub(crate) done: Option<Done>,
 }
 
 impl Table {
@@ -95,8 +98,8 @@ impl Changes {
     fn new(table: &Table, after: Version, through: Version, shape: Shape) -> Result<Self> {
         label::check_names(&shape)?;
         let (table, schema) = (table.clone(), label::schema(&shape, true));
-        let (old_rows, commits, reverts) = (true, None, false);
-        Ok(Self { table, after, through, shape, schema, old_rows, commits, reverts })
+        let (old_rows, commits, reverts, done) = (true, None, false, None);
+        Ok(Self { table, after, through, shape, schema, old_rows, commits, reverts, done })
     }
 
     /// The changes of some commits that follow the definition `before`, unless they can have none.

@@ -183,6 +183,10 @@ impl Draft {
         self.operation.is_none() && self.start.is_none() && !self.has_read()
     }
 
+    pub fn has_written(&self) -> bool {
+        self.operation.is_some()
+    }
+
     pub fn has_read(&self) -> bool {
         self.base.is_some()
     }

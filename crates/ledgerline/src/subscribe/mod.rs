@@ -1,14 +1,21 @@
 //! A table's changes as they are saved.
 
+mod done;
+mod named;
+
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt};
 use ledgerline_data::Task;
 use ledgerline_format::{Commit, Mark};
 use ledgerline_log::Follower;
+use tokio::sync::Mutex;
 
+pub(crate) use self::named::Done;
+use self::named::Named;
 use crate::changes::new_bytes;
-use crate::{Changes, Error, Operation, Result, Shape, Table, Target, Version};
+use crate::{Changes, Error, Operation, Result, Shape, Table, TableView, Target, Version};
 
 /// The commits of one [`Changes`] add no more than this, unless the first does alone.
 const MOST_BYTES: u64 = 32 << 20;
@@ -20,6 +27,9 @@ const MOST_REWRITES: usize = 16;
 pub struct SubscribeOptions {
     /// It gives the changes after this version, or else after the latest.
     pub after: Option<Version>,
+    /// With a name it begins where that name was last [done](Changes::done), and `after` counts only
+    /// the first time. That place holds back expiry, for a week or for `subscriber-hold-seconds`.
+    pub name: Option<String>,
     /// Whether a change by key comes with the rows that it replaced: see [`Changes::with_old_rows`].
     ///
     /// It is off because each subscriber must then search the table for those rows. Turn it on to keep
@@ -32,6 +42,9 @@ pub struct SubscribeOptions {
 pub struct Subscription {
     table: Table,
     old_rows: bool,
+    named: Option<Arc<Mutex<Named>>>,
+    /// The last save of its place that it began by itself, and of which version.
+    skipping: Option<(Version, Task<()>)>,
     /// The last version of the last changes that it gave.
     given: Version,
     /// The last commit that it has dealt with, and the table's columns then.
@@ -47,16 +60,29 @@ pub struct Subscription {
 impl Table {
     /// Follows the table, whatever it is renamed to.
     pub async fn subscribe(&self, options: SubscribeOptions) -> Result<Subscription> {
-        let start = self.view(options.after.map_or(Target::Latest, Target::Version)).await?;
+        let table = self.lake.table_by_id(self.id, self.name());
+        let (start, named) = match options.name {
+            None => (table.start_after(options.after).await?, None),
+            Some(name) => {
+                let named = Box::pin(Named::open(&table, name, options.after)).await?;
+                (named.start().await?, Some(Arc::new(named.into())))
+            }
+        };
         Ok(Subscription {
-            table: self.lake.table_by_id(self.id, self.name()),
+            table,
             old_rows: options.old_rows,
+            named,
+            skipping: None,
             given: start.version(),
             passed: (start.log_view().mark, start.shape().clone()),
             waiting: VecDeque::new(),
             follower: None,
             fetching: None,
         })
+    }
+
+    async fn start_after(&self, after: Option<Version>) -> Result<TableView> {
+        self.view(after.map_or(Target::Latest, Target::Version)).await
     }
 }
 
@@ -78,6 +104,7 @@ impl Subscription {
                     return Ok(changes);
                 }
             }
+            self.save_skipped();
             self.fetch().await?;
         }
     }
@@ -86,6 +113,20 @@ impl Subscription {
     pub fn into_stream(self) -> BoxStream<'static, Result<Changes>> {
         let next = async |mut it: Self| it.next().await.map(|changes| Some((changes, it)));
         stream::try_unfold(self, next).boxed()
+    }
+
+    /// Moves its place past the commits that it did not give, if it is done with all before them.
+    /// Otherwise a quiet table's last compaction would make that place expire.
+    fn save_skipped(&mut self) {
+        let (given, passed) = (self.given, self.passed.0.version);
+        let is_new = |(saved, task): &(_, Task<()>)| *saved < passed && task.is_finished();
+        if given < passed
+            && self.skipping.as_ref().is_none_or(is_new)
+            && let Some(Ok(mut named)) = self.named.clone().map(Mutex::try_lock_owned)
+            && named.version() >= given
+        {
+            self.skipping = Some((passed, Task::spawn(async move { named.save(passed).await })));
+        }
     }
 
     async fn fetch(&mut self) -> Result<()> {
@@ -113,11 +154,15 @@ impl Subscription {
             return Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name())));
         }
         last.change.definition.iter().try_for_each(|next| next.check_readable())?;
-        let changes = Changes::of(&self.table, self.given, &self.passed.1, commits)?;
+        let mut changes = Changes::of(&self.table, self.given, &self.passed.1, commits)?;
+        if let Some(changes) = &mut changes {
+            let (skipped, through) = ((self.given, self.passed.0.version), changes.through());
+            changes.done = self.named.clone().map(|named| Done { named, skipped, through });
+            self.given = through;
+        }
         let redefined = last.change.definition.clone().map(Shape::new);
         self.waiting.drain(..count);
         self.passed = (last.mark, redefined.unwrap_or_else(|| self.passed.1.clone()));
-        self.given = changes.as_ref().map_or(self.given, Changes::through);
         Ok(changes.map(|changes| changes.with_old_rows(self.old_rows)))
     }
 

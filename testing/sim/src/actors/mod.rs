@@ -19,6 +19,7 @@ mod sink;
 mod snapshots;
 mod statement;
 mod stream;
+mod subscriber;
 mod upkeep;
 mod writer;
 

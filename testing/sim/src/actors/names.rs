@@ -110,7 +110,7 @@ impl Client {
         let settings = &self.world.plan.settings;
         let (retention, grace) = (settings.retention, settings.grace);
         let mut new = Definition { next_column: 2, retention, grace, ..Definition::default() };
-        if self.world.plan.enclosed_files.is_some() {
+        if self.world.plan.enclosed_files.is_some() || self.world.plan.subscribers > 0 {
             new.take_up_usual_features();
         }
         new

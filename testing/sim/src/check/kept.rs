@@ -60,7 +60,7 @@ impl Evidence<'_> {
     }
 
     /// Whether a version could expire by `time`, under a retention that had been set by then.
-    fn is_due(&self, table: TableId, version: Version, time: Time) -> bool {
+    pub(super) fn is_due(&self, table: TableId, version: Version, time: Time) -> bool {
         let drop = self.truth.dropped(table).and(self.truth.commits_of(table).last());
         let Some(next) = self.truth.commit(table, version + 1).or(drop) else { return false };
         let since = self.landed(table, next);

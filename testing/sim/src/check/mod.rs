@@ -10,6 +10,7 @@ mod past;
 mod reads;
 mod reservations;
 mod statements;
+mod subscribers;
 mod truth;
 mod verdicts;
 mod writes;
@@ -125,6 +126,7 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::Saved, writes::saved(&evidence)),
         (Checker::Saved, namespaces::answered(&evidence)),
         (Checker::Exact, reads::exact(&evidence)),
+        (Checker::Exact, subscribers::exact(&evidence)),
         (Checker::Exact, namespaces::read(&evidence)),
         (Checker::Conflicts, namespaces::swapped(&evidence)),
         (Checker::Conflicts, conflicts::commits(&evidence)),
@@ -137,6 +139,7 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::Kept, kept::files(&evidence, &past)),
         (Checker::Kept, kept::versions(&evidence)),
         (Checker::Kept, kept::fences(&evidence, &past)),
+        (Checker::Kept, subscribers::kept(&evidence)),
         (Checker::Kept, kept::dates(&evidence)),
         (Checker::Kept, kept::log_times(&evidence, &past)),
         (Checker::Ordered, order::snapshots(&evidence)),

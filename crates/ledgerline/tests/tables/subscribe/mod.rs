@@ -1,5 +1,6 @@
 //! Following a table. `model/replica.rs` checks what each kind of write gives a subscriber.
 
+mod named;
 mod relayed;
 
 use std::time::Duration;

@@ -1,0 +1,50 @@
+//! Printing a table's changes as they are saved.
+
+use ledgerline::{SubscribeOptions, Version};
+
+use crate::context::Context;
+use crate::failure::Result;
+use crate::output::Format;
+
+#[derive(Debug, clap::Args)]
+pub struct Tail {
+    table: String,
+    /// Begin after this version, and not after the latest. A name goes by it only the first time.
+    #[arg(long, value_name = "N")]
+    after: Option<Version>,
+    /// Begin where this subscriber left off, and save its place once changes are printed.
+    #[arg(long)]
+    name: Option<String>,
+    /// Show the rows that each change by key replaced.
+    #[arg(long)]
+    old_rows: bool,
+    /// How to print them. With --json the default is jsonl.
+    #[arg(long)]
+    format: Option<Format>,
+}
+
+impl Tail {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let Self { table, after, name, old_rows, format } = self;
+        let options = SubscribeOptions { after, name: name.clone(), old_rows };
+        let mut subscription = context.table(&table).await?.subscribe(options).await?;
+        let (format, mut last_schema) = (format.or(context.json.then_some(Format::Jsonl)), None);
+        loop {
+            let changes = subscription.next().await?;
+            let has_header = last_schema.replace(changes.schema().clone()) == last_schema;
+            let format = match format {
+                Some(Format::Csv) if has_header => Some(Format::MoreCsv),
+                format => format,
+            };
+            context.print_rows(changes.schema(), changes.stream(), format).await?;
+            if name.is_some() {
+                changes.done().await?;
+            }
+        }
+    }
+}
+
+pub async fn unsubscribe(context: &Context, table: &str, name: &str) -> Result<()> {
+    context.table(table).await?.unsubscribe(name).await?;
+    context.print_saved(serde_json::json!({ "unsubscribed": name }), format!("unsubscribed {name}"))
+}

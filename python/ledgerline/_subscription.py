@@ -1,0 +1,52 @@
+"""A table's changes as they are saved."""
+
+from __future__ import annotations
+
+import socket
+from datetime import timedelta
+from typing import TYPE_CHECKING
+
+from . import _convert, _native
+from ._read import Changes
+
+if TYPE_CHECKING:
+    from ._lake import Lake
+
+
+class Subscription:
+    """Gives every change once and in order, by `for` or `async for`.
+
+    Each `Changes` has whole commits, in the columns of their own version. After a drop it gives
+    what came before, and then raises `NotFoundError`. If it falls behind the table's retention, it
+    raises `ExpiredError`. A wait that fails, is cancelled or is interrupted skips nothing.
+    """
+
+    def __init__(self, lake: Lake, subscription: _native.Subscription) -> None:
+        self._lake = lake
+        self._handle = subscription
+
+    def poll(self, timeout: timedelta | float | None = None) -> Changes | None:
+        """The next changes, or None if there are none within `timeout`, or so many seconds."""
+        source = self._handle.poll(_convert.optional_span("timeout", timeout))
+        return None if source is None else Changes(self._lake, source)
+
+    def __iter__(self) -> Subscription:
+        return self
+
+    def __next__(self) -> Changes:
+        while (changes := self.poll()) is None:
+            pass
+        return changes
+
+    def __aiter__(self) -> Subscription:
+        return self
+
+    async def __anext__(self) -> Changes:
+        import asyncio
+
+        while True:
+            with socket.socket(fileno=self._handle.watch()) as ready:
+                ready.setblocking(False)
+                await asyncio.get_running_loop().sock_recv(ready, 1)
+            if (changes := self.poll(0)) is not None:
+                return changes
