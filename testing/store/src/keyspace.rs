@@ -8,8 +8,8 @@ use std::fs;
 use std::io::{ErrorKind, Read};
 use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use lsm_tree::compaction::Leveled;
@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use crate::disk::uncache;
+use crate::entry_files::{EntryFiles, Name, Release};
 use crate::reclaim::{self, Moves, NextMoves};
 use crate::{Error, Result};
 
@@ -32,6 +33,8 @@ const TABLE_BYTES: u64 = 64 << 20;
 const VALUE_FILE_BYTES: u64 = 16 << 20;
 /// The engine's list of files counts a level's runs in one byte, and is unreadable beyond that.
 const MOST_RUNS: usize = 200;
+/// A value of this size goes to a value file.
+const SEPARATE_BYTES: u32 = 512;
 const SPARE_BYTES: u64 = 1 << 20;
 
 /// Keys and their new values. No value means a removal.
@@ -39,6 +42,7 @@ pub type Batch = Vec<(Slice, Option<Slice>)>;
 
 pub struct Keyspace {
     tree: AnyTree,
+    pub entry_files: EntryFiles,
     seqno: SequenceNumberCounter,
     /// Held for a whole batch, so that no memtable ends in the middle of one.
     unflushed: Mutex<Unflushed>,
@@ -46,6 +50,8 @@ pub struct Keyspace {
     flushed_index: AtomicU64,
     /// How many are open at each sequence number.
     snapshots: Mutex<BTreeMap<SeqNo, usize>>,
+    /// The snapshots whose entry files are still being read.
+    pins: Mutex<Vec<Weak<SeqNo>>>,
     chores: AtomicUsize,
     /// Held for a whole merge, so that the moves go to the one that they are meant for.
     merging: Mutex<()>,
@@ -68,7 +74,7 @@ impl Keyspace {
         check_list_of_files(folder)?;
         let seqno = SequenceNumberCounter::default();
         let values = KvSeparationOptions::default()
-            .separation_threshold(512)
+            .separation_threshold(SEPARATE_BYTES)
             .file_target_size(VALUE_FILE_BYTES)
             .age_cutoff(0.0);
         let moves = Arc::<NextMoves>::default();
@@ -87,11 +93,13 @@ impl Keyspace {
         seqno.set(tree.get_highest_seqno().unwrap_or(0) + 1);
         Ok(Self {
             tree,
+            entry_files: EntryFiles::open(folder)?,
             seqno,
             unflushed: Mutex::default(),
             unflushed_bytes: 0.into(),
             flushed_index: 0.into(),
             snapshots: Mutex::default(),
+            pins: Mutex::default(),
             chores: 0.into(),
             merging: Mutex::default(),
             moves,
@@ -242,6 +250,20 @@ impl Keyspace {
         Ok(())
     }
 
+    /// Frees the entry files that nothing needs, given how far the log on the disk is trimmed.
+    pub fn sweep_entry_files(&self, trimmed: u64) -> Result<()> {
+        // In this order, as a snapshot is pinned before it is dropped.
+        let (flushed, oldest) = (self.flushed_index(), self.oldest_needed());
+        let pins = self.pins.lock().clone();
+        let oldest =
+            pins.iter().filter_map(Weak::upgrade).fold(oldest, |least, pin| least.min(*pin));
+        self.entry_files.sweep(
+            trimmed,
+            |release| release.index <= flushed && release.seqno < oldest,
+            |file| Ok(self.tree.contains_key(file.key(), SeqNo::MAX)?),
+        )
+    }
+
     /// Holds each file against its checksum, with a call of `pause` after each MiB.
     ///
     /// To read its keys would not do: the cache answers for any that were read before.
@@ -360,6 +382,14 @@ impl Snapshot {
         Ok(self.keyspace.tree.get(key, self.seqno)?)
     }
 
+    /// Gives none for a value that would have to be fetched from a value file.
+    pub fn get_inline(&self, key: &[u8]) -> Result<Option<Slice>> {
+        match self.keyspace.tree.size_of(key, self.seqno)? {
+            Some(..SEPARATE_BYTES) => self.get(key),
+            _ => Ok(None),
+        }
+    }
+
     pub fn contains(&self, key: &[u8]) -> Result<bool> {
         Ok(self.keyspace.tree.contains_key(key, self.seqno)?)
     }
@@ -374,6 +404,19 @@ impl Snapshot {
             let _files_stay = &keyspace;
             Ok(item.into_inner()?)
         })
+    }
+
+    /// Keeps the entry files that it points into until the result is dropped.
+    pub fn pin_entry_files(&self) -> Arc<SeqNo> {
+        let (mut pins, pin) = (self.keyspace.pins.lock(), Arc::new(self.seqno));
+        pins.retain(|pin| pin.strong_count() > 0);
+        pins.push(Arc::downgrade(&pin));
+        pin
+    }
+
+    /// Notes that the entry at `index`, which comes next, stops pointing into a file.
+    pub fn release_entry_file(&self, file: Name, index: u64) {
+        self.keyspace.entry_files.release(file, Release { index, seqno: self.seqno });
     }
 
     /// Does not read their values.

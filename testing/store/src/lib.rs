@@ -15,6 +15,7 @@ mod cloud;
 mod cluster;
 mod codec;
 mod disk;
+mod entry_files;
 mod error;
 mod founding;
 mod gossip;

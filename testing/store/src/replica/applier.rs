@@ -9,7 +9,6 @@ use raft::eraftpb::Entry;
 
 use super::{Current, Reply, janitor};
 use crate::Result;
-use crate::codec::decode_shared;
 use crate::disk::Generation;
 use crate::map::{Members, ShardId};
 use crate::node::Node;
@@ -137,7 +136,7 @@ fn apply_one(machine: &mut Machine, Committed { entry, members, reply }: Committ
         machine.skip(entry.index, entry.term, members);
         return Ok(());
     }
-    let outcome = machine.apply(entry.index, entry.term, decode_shared(&entry.data)?)?;
+    let outcome = machine.apply(entry.index, entry.term, &entry.data)?;
     reply.map(|reply| reply.send(Ok(outcome)));
     Ok(())
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use super::log::Record;
 use super::{Input, Stance};
 use crate::disk::{self, Disk, Generation};
 use crate::keyspace::Keyspace;
@@ -133,6 +134,11 @@ fn reclaim_space(node: &Arc<Node>) -> Result<()> {
             ((shard, current.generation), current.applied.clone(), current.keyspace().clone())
         });
         for (name, applied, keyspace) in shards.collect::<Vec<_>>() {
+            if let Some(record) = Record::load(&node.disk, name.0)?
+                && record.generation == Some(name.1)
+            {
+                tend(node, name, || keyspace.sweep_entry_files(record.base.index))?;
+            }
             let Applied { stored_bytes, deleted_bytes, index, .. } = applied;
             let (live, is_full) = (stored_bytes.saturating_sub(deleted_bytes), node.is_disk_full());
             // On a full disk any entry counts: an empty object's key takes room too.

@@ -9,8 +9,10 @@ use raft_engine::env::FileSystem;
 use raft_engine::{Command, Engine, LogBatch, MessageExt};
 use serde::{Deserialize, Serialize};
 
+use super::syncer::Write;
 use crate::codec::{decode, encode};
 use crate::disk::{Disk, Generation};
+use crate::entry_files::{self, Extent, Name};
 use crate::map::{Members, ShardId};
 use crate::node::Node;
 use crate::shard::Applied;
@@ -113,15 +115,50 @@ impl Log {
     }
 
     /// Appends entries, replacing any with the same or later indexes.
-    pub fn append(&mut self, entries: Vec<Entry>, batch: &mut LogBatch) -> Result<()> {
+    pub fn append(&mut self, entries: Vec<Entry>, write: &mut Write) -> Result<()> {
         let Some(previous) = entries.first().map(|first| first.index - 1) else { return Ok(()) };
         if previous < self.before_tail.index {
             self.before_tail = Mark { term: raft::Storage::term(self, previous)?, index: previous };
         }
         self.tail.truncate((previous - self.before_tail.index) as usize);
-        batch.add_entries::<Entries>(self.shard, &entries)?;
+        let stored: Vec<_> = entries.iter().map(|entry| self.to_stored(entry, write)).collect();
+        write.batch.add_entries::<Entries>(self.shard, &stored)?;
         self.tail.extend(entries);
         Ok(())
+    }
+
+    /// A large entry goes to a file, and leaves a stub for the engine.
+    fn to_stored(&self, entry: &Entry, write: &mut Write) -> Entry {
+        let mut stored = entry.clone();
+        if let Some(generation) = self.record.generation
+            && entry.data.len() >= entry_files::LEAST_BYTES
+        {
+            let name = Name { index: entry.index, term: entry.term };
+            stored.data = Extent::new(name, 0, &entry.data).encode().into();
+            write.files.push(((self.shard, generation), (name, entry.data.clone())));
+        }
+        stored
+    }
+
+    /// Reads entries from the disk: at least one, and more up to so many bytes.
+    fn fetch(&self, low: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>> {
+        let (disk, mut stored) = (&self.node.disk, Vec::new());
+        disk.log.fetch_entries_to::<Entries>(self.shard, low, end, Some(max_bytes), &mut stored)?;
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for mut entry in stored {
+            let extent = Extent::decode(&entry.data)?;
+            bytes += extent.as_ref().map_or(entry.data.len(), |extent| extent.length);
+            if bytes > max_bytes && !entries.is_empty() {
+                break;
+            }
+            if let Some(extent) = extent {
+                let generation = self.record.generation.ok_or(Error::Corrupt)?;
+                entry.data =
+                    disk.keyspace(self.shard, generation)?.entry_files.read_all(&extent)?;
+            }
+            entries.push(entry);
+        }
+        Ok(entries)
     }
 
     /// The commit index is otherwise saved only with later entries, which may never come. Raft does
@@ -202,9 +239,8 @@ impl raft::Storage for Log {
         let tail_start = self.before_tail.index + 1;
         let mut entries = Vec::new();
         if low < tail_start {
-            let (log, end) = (&self.node.disk.log, high.min(tail_start));
-            log.fetch_entries_to::<Entries>(self.shard, low, end, Some(max_bytes), &mut entries)
-                .map_err(|error| self.lost(error.into()))?;
+            let fetched = self.fetch(low, high.min(tail_start), max_bytes);
+            entries = fetched.map_err(|error| self.lost(error))?;
         }
         let Some(skip) = (low + entries.len() as u64).checked_sub(tail_start) else {
             return Ok(entries);

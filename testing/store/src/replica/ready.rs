@@ -104,13 +104,13 @@ impl Member {
             // Otherwise a campaign would look for unapplied entries that the copy has replaced.
             self.raft.raft.raft_log.applied = ready.snapshot().get_metadata().index;
         }
-        let (log, batch) = (self.raft.mut_store(), &mut outbox.write.batch);
+        let (log, write) = (self.raft.mut_store(), &mut outbox.write);
         let mut replaced = None;
         if !ready.snapshot().is_empty() {
             let (machine, generation) = self.incoming.take().ok_or(Error::Corrupt)?;
             replaced = log.record.generation;
             log.members = machine.applied().members.clone();
-            log.restart(Mark::of(machine.applied()), Some(generation), batch)?;
+            log.restart(Mark::of(machine.applied()), Some(generation), &mut write.batch)?;
             self.node.learn(shard, &log.members);
             self.damaged = false;
             outbox.applier.open(shard, generation, machine);
@@ -120,9 +120,9 @@ impl Member {
             (log.record.term, log.record.vote, log.record.commit) =
                 (hard.term, hard.vote, hard.commit);
         }
-        log.append(ready.take_entries(), batch)?;
+        log.append(ready.take_entries(), write)?;
         if ready.must_sync() {
-            log.record.save(shard, batch)?;
+            log.record.save(shard, &mut write.batch)?;
         }
         let (life, number) = (self.life, ready.number());
         Ok(Receipt { shard, life, number, fitness, messages: Vec::new(), replaced })

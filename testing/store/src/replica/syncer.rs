@@ -1,13 +1,16 @@
 //! The thread that makes log entries durable, and only then sends what vouches for them.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use raft::eraftpb::Message;
 use raft_engine::LogBatch;
 
-use super::{Event, Fitness, pace};
+use super::{Event, Fitness, Stance, pace};
 use crate::disk::Generation;
+use crate::entry_files::Name;
 use crate::map::ShardId;
 use crate::node::Node;
 use crate::{Result, sabotage};
@@ -18,6 +21,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Write {
     pub batch: LogBatch,
+    /// The large entries that the batch has stubs of, each with its keyspace.
+    pub files: Vec<((ShardId, Generation), (Name, Bytes))>,
     pub receipts: Vec<Receipt>,
 }
 
@@ -37,6 +42,24 @@ impl Write {
     pub fn is_empty(&self) -> bool {
         self.batch.is_empty() && self.receipts.is_empty()
     }
+
+    fn bytes(&self) -> usize {
+        let filed: usize = self.files.iter().map(|(_, (_, entry))| entry.len()).sum();
+        filed + self.batch.approximate_size()
+    }
+
+    fn store(&mut self, node: &Node, sync: bool) -> Result<()> {
+        let mut by_keyspace = BTreeMap::<_, Vec<_>>::new();
+        for (keyspace, entry) in self.files.drain(..) {
+            by_keyspace.entry(keyspace).or_default().push(entry);
+        }
+        for ((shard, generation), entries) in by_keyspace {
+            // Only a leader is read.
+            let leads = matches!(node.replicas.stance(shard), Some(Stance::Leader { .. }));
+            node.disk.keyspace(shard, generation)?.entry_files.write(&entries, sync, leads)?;
+        }
+        node.disk.log.write(&mut self.batch, sync)
+    }
 }
 
 pub fn start(node: &Arc<Node>) -> Result<mpsc::Sender<Write>> {
@@ -44,16 +67,17 @@ pub fn start(node: &Arc<Node>) -> Result<mpsc::Sender<Write>> {
     let sync = !sabotage::is_on(sabotage::NO_SYNC);
     node.spawn_thread("syncer", move |node| {
         while let Some(mut write) = next_write(node, &queue)? {
-            while write.batch.approximate_size() < BATCH_BYTES
+            while write.bytes() < BATCH_BYTES
                 && let Ok(mut next) = queue.try_recv()
             {
                 write.batch.merge(&mut next.batch)?;
+                write.files.append(&mut next.files);
                 write.receipts.append(&mut next.receipts);
             }
             if !write.batch.is_empty() {
                 node.pace.lock().begin(Instant::now());
                 std::thread::sleep(node.disk.sync_delay);
-                node.disk.log.write(&mut write.batch, sync)?;
+                write.store(node, sync)?;
                 node.pace.lock().end(Instant::now());
             }
             for receipt in &mut write.receipts {

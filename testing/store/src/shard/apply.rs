@@ -4,12 +4,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     Attributes, Blob, Body, Chunk, Command, Id, Millis, Object, Outcome, Proposal, View, keys,
 };
-use crate::codec::{decode, encode, encode_about};
+use crate::codec::{decode, decode_shared, encode, encode_about};
+use crate::entry_files::{Extent, LEAST_BYTES, Name};
 use crate::keyspace::{Batch, Keyspace, Snapshot};
 use crate::map::Members;
 use crate::{Error, Result};
@@ -111,10 +113,11 @@ impl Machine {
         self.commit(Batch::new(), index, term);
     }
 
-    pub fn apply(&mut self, index: u64, term: u64, proposal: Proposal) -> Result<Outcome> {
-        let Proposal { ticket, time, command } = proposal;
+    pub fn apply(&mut self, index: u64, term: u64, proposal: &Bytes) -> Result<Outcome> {
+        let Proposal { ticket, time, command } = decode_shared(proposal)?;
         let (batch, before) = (Batch::new(), self.keyspace.snapshot());
-        let mut change = Change { batch, before, applied: &mut self.applied, time };
+        let (applied, entry) = (&mut self.applied, Name { index, term });
+        let mut change = Change { batch, before, applied, time, entry, proposal };
         let session_key = keys::session(ticket.session);
         let mut session: Session = change.get(&session_key)?.unwrap_or_default();
         let outcome = match session.outcomes.get(&ticket.number) {
@@ -144,6 +147,8 @@ struct Change<'a> {
     before: Snapshot,
     applied: &'a mut Applied,
     time: Millis,
+    entry: Name,
+    proposal: &'a [u8],
 }
 
 impl Change<'_> {
@@ -194,7 +199,7 @@ impl Change<'_> {
         if !self.adopt(&body)? {
             return Ok(Outcome::Expired);
         }
-        self.publish(key, old, vec![body.blob], body.etag, attributes, None);
+        self.publish(key, old, vec![body.blob], body.etag, attributes, None)?;
         Ok(Outcome::Done)
     }
 
@@ -206,19 +211,20 @@ impl Change<'_> {
         etag: String,
         attributes: Attributes,
         upload: Option<Id>,
-    ) {
+    ) -> Result<()> {
         let created = old.as_ref().map_or(self.time, |old| old.created);
         for blob in old.into_iter().flat_map(|old| old.blobs) {
-            self.free(blob);
+            self.free(blob)?;
         }
         let object =
             Object { blobs, etag, attributes, created, modified: self.time, deleted: None, upload };
         self.set(keys::object(key), &object);
+        Ok(())
     }
 
     fn delete(&mut self, key: &str, linger_ms: Millis) -> Result<()> {
         let Some(mut object) = self.live(key)? else { return Ok(()) };
-        object.blobs.iter().for_each(|blob| self.free(*blob));
+        object.blobs.iter().try_for_each(|blob| self.free(*blob))?;
         if linger_ms == 0 {
             self.remove(keys::object(key));
             return Ok(());
@@ -239,7 +245,7 @@ impl Change<'_> {
             return Ok(Outcome::Expired);
         }
         if let Some(old) = self.get::<Part>(&keys::part(upload, number))? {
-            self.free(old.blob);
+            self.free(old.blob)?;
         }
         self.set(keys::part(upload, number), &Part { blob: body.blob, etag: body.etag });
         Ok(Outcome::Done)
@@ -273,7 +279,7 @@ impl Change<'_> {
             return Ok(refusal);
         }
         self.end_upload(id, &blobs)?;
-        self.publish(key, old, blobs, etag, upload.attributes, Some(id));
+        self.publish(key, old, blobs, etag, upload.attributes, Some(id))?;
         Ok(Outcome::Done)
     }
 
@@ -281,7 +287,7 @@ impl Change<'_> {
         for key in self.before.keys_under(&keys::parts(upload))? {
             let Part { blob, .. } = self.get(&key)?.ok_or(Error::Corrupt)?;
             if !keep.contains(&blob) {
-                self.free(blob);
+                self.free(blob)?;
             }
             self.remove(key.to_vec());
         }
@@ -326,8 +332,35 @@ impl Change<'_> {
 
     fn store(&mut self, blob: Id, number: u32, chunk: &Chunk) {
         self.applied.stored_bytes += chunk.bytes.len() as u64;
-        let value = encode_about(chunk.bytes.len(), chunk);
+        let value = match self.extent_of(chunk) {
+            Some(extent) => {
+                self.set(extent.file.key(), &());
+                extent.encode()
+            }
+            None => encode_about(chunk.bytes.len(), chunk),
+        };
         self.batch.push((keys::chunk(blob, number).into(), Some(value.into())));
+    }
+
+    /// Where the entry's own file holds a chunk. A garbled one must not get new checksums.
+    fn extent_of(&self, chunk: &Chunk) -> Option<Extent> {
+        let offset = self.proposal.element_offset(chunk.bytes.first()?)?;
+        let is_filed = chunk.bytes.len() >= LEAST_BYTES
+            && self.before.keyspace.entry_files.holds(self.entry)
+            && chunk.is_intact();
+        is_filed.then(|| Extent::new(self.entry, offset, &chunk.bytes))
+    }
+
+    /// Removes a chunk that may be in an entry's file.
+    fn remove_large(&mut self, chunk: Vec<u8>) -> Result<()> {
+        if let Some(stored) = self.before.get_inline(&chunk)?
+            && let Some(Extent { file, .. }) = Extent::decode(&stored)?
+        {
+            self.before.release_entry_file(file, self.entry.index);
+            self.remove(file.key());
+        }
+        self.remove(chunk);
+        Ok(())
     }
 
     fn refuse(&mut self, body: &Body) -> Result<()> {
@@ -337,15 +370,19 @@ impl Change<'_> {
     fn discard(&mut self, blob: Id) -> Result<()> {
         for key in self.before.keys_under(&keys::chunks(blob))? {
             self.applied.deleted_bytes += super::CHUNK_BYTES;
-            self.remove(key.to_vec());
+            self.remove_large(key.to_vec())?;
         }
         self.remove(deadline_of(blob));
         Ok(())
     }
 
-    fn free(&mut self, blob: Blob) {
+    fn free(&mut self, blob: Blob) -> Result<()> {
         self.applied.deleted_bytes += blob.size;
-        (0..blob.chunks()).for_each(|number| self.remove(keys::chunk(blob.id, number)));
+        if blob.size < LEAST_BYTES as u64 {
+            self.remove(keys::chunk(blob.id, 0));
+            return Ok(());
+        }
+        (0..blob.chunks()).try_for_each(|number| self.remove_large(keys::chunk(blob.id, number)))
     }
 
     fn live(&self, key: &str) -> Result<Option<Object>> {

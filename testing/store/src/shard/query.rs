@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, CHUNK_BYTES, Chunk, Id, Millis, Object, keys};
-use crate::codec::{decode, decode_shared};
+use crate::codec::{decode, decode_shared, encode_about};
+use crate::entry_files::{self, Extent};
 use crate::keyspace::{Keyspace, Snapshot};
 use crate::{Error, Result};
 
@@ -137,6 +138,9 @@ impl View {
     fn piece(&self, piece: &Piece) -> Result<Option<Bytes>> {
         let key = keys::chunk(piece.blob, piece.number);
         let Some(stored) = self.snapshot.get(&key)? else { return Ok(None) };
+        if let Some(extent) = Extent::decode(&stored)? {
+            return self.keyspace().entry_files.read(&extent, piece.range.clone()).map(Some);
+        }
         let chunk: Chunk = decode_shared(&Bytes::from_owner(stored))?;
         if !chunk.is_intact() || chunk.bytes.len() < piece.range.end {
             return Err(Error::Corrupt);
@@ -182,21 +186,37 @@ impl View {
     /// meanwhile.
     pub fn pages(&self) -> impl Iterator<Item = Result<Page>> + Send + use<> {
         let mut items = self.snapshot.range(..);
+        let (keyspace, pin) = (self.keyspace().clone(), self.snapshot.pin_entry_files());
         let mut next_page = move || {
+            let _files_stay = &pin;
             let (mut page, mut bytes) = (Vec::new(), 0);
             while bytes < CHUNK_BYTES
                 && let Some(item) = items.next()
             {
                 let (key, value) = item?;
-                if key.first() == Some(&keys::CHUNKS) && !decode::<Chunk>(&value)?.is_intact() {
-                    return Err(Error::Corrupt);
-                }
+                let value = match key.first() {
+                    Some(&keys::CHUNKS) => whole_chunk(&keyspace, Bytes::from_owner(value))?,
+                    Some(&entry_files::KEY_TAG) => continue,
+                    _ => Bytes::from_owner(value),
+                };
                 bytes += (key.len() + value.len()) as u64;
-                page.push((Bytes::from_owner(key), Bytes::from_owner(value)));
+                page.push((Bytes::from_owner(key), value));
             }
             Ok(Some(page).filter(|page| !page.is_empty()))
         };
         std::iter::from_fn(move || next_page().transpose())
+    }
+}
+
+/// A stored chunk, checked, in the form that needs no file beside it.
+fn whole_chunk(keyspace: &Keyspace, stored: Bytes) -> Result<Bytes> {
+    match Extent::decode(&stored)? {
+        Some(extent) => {
+            let chunk = Chunk::new(keyspace.entry_files.read_all(&extent)?);
+            Ok(encode_about(extent.length, &chunk).into())
+        }
+        None if decode_shared::<Chunk>(&stored)?.is_intact() => Ok(stored),
+        None => Err(Error::Corrupt),
     }
 }
 

@@ -1,5 +1,7 @@
 use super::*;
+use crate::codec::encode;
 use crate::disk::Disk;
+use crate::entry_files::{LEAST_BYTES, Name};
 use crate::map::Members;
 
 const DAY: Millis = 24 * 3600 * 1000;
@@ -7,7 +9,7 @@ const DAY: Millis = 24 * 3600 * 1000;
 struct Shard {
     machine: Machine,
     time: Millis,
-    _disk: (Disk, tempfile::TempDir),
+    disk: (Disk, tempfile::TempDir),
 }
 
 impl Shard {
@@ -16,13 +18,26 @@ impl Shard {
         let disk = Disk::open(folder.path()).unwrap();
         let keyspace = disk.create_keyspace(0, 0).unwrap();
         let machine = Machine::found(keyspace, Members::default()).unwrap();
-        Self { machine, time: 1000, _disk: (disk, folder) }
+        Self { machine, time: 1000, disk: (disk, folder) }
     }
 
     fn send(&mut self, number: u64, settled_below: u64, command: Command) -> Outcome {
         let ticket = Ticket { session: 1, number, settled_below };
         let index = self.machine.applied().index + 1;
-        self.machine.apply(index, 1, Proposal { ticket, time: self.time, command }).unwrap()
+        let entry = Bytes::from(encode(&Proposal { ticket, time: self.time, command }));
+        if entry.len() >= LEAST_BYTES {
+            let filed = [(Name { index, term: 1 }, entry.clone())];
+            self.machine.view().keyspace().entry_files.write(&filed, true, true).unwrap();
+        }
+        self.machine.apply(index, 1, &entry).unwrap()
+    }
+
+    /// The entry files that are left after a sweep.
+    fn sweep(&self, trimmed: u64) -> Vec<std::path::PathBuf> {
+        self.machine.view().keyspace().sweep_entry_files(trimmed).unwrap();
+        let files =
+            std::fs::read_dir(self.disk.1.path().join("data/objects/keyspaces/0-0/entries"));
+        files.unwrap().map(|file| file.unwrap().path()).collect()
     }
 
     fn run(&mut self, command: Command) -> Outcome {
@@ -91,6 +106,55 @@ fn a_refused_put_leaves_no_chunks_and_a_late_discard_harms_nothing() {
     assert!(shard.has("k"));
     shard.run(delete("k", 0));
     assert_eq!(shard.pairs(), 0);
+}
+
+#[test]
+fn an_entry_file_stays_while_the_log_the_disk_or_a_reader_needs_it() {
+    let mut shard = Shard::new();
+    let flush = |shard: &Shard| shard.machine.view().keyspace().flush().unwrap();
+    for (id, holder) in (1..).zip(["log", "disk", "view", "copy"]) {
+        shard.run(stage(id));
+        shard.run(put("k", body(id, 1)));
+        flush(&shard);
+        assert_eq!(shard.sweep(u64::MAX).len(), 1);
+        let view = (holder == "view").then(|| shard.machine.view());
+        let pages = (holder == "copy").then(|| shard.machine.view().pages());
+        shard.run(delete("k", 0));
+        if holder != "disk" {
+            flush(&shard);
+        }
+        assert_eq!(shard.sweep(if holder == "log" { 1 } else { u64::MAX }).len(), 1, "{holder}");
+        drop((view, pages));
+        flush(&shard);
+        assert!(shard.sweep(u64::MAX).is_empty(), "{holder}");
+    }
+}
+
+#[test]
+fn a_range_of_an_entry_file_is_right_or_refused() {
+    let mut shard = Shard::new();
+    let bytes: Bytes = (0..200_000).map(|at| (at % 251) as u8).collect();
+    let (blob, last) = (Blob { id: Id(0, 1), size: 200_000 }, Chunk::new(bytes.clone()));
+    shard.run(put("k", Body { blob, last, etag: String::new() }));
+    let read = |start: usize, end: usize| {
+        let span = Some(Span::From { start: start as u64, end: end as u64 });
+        let answer = shard.machine.view().answer(&Query::Object { key: "k".into(), span });
+        answer.map(|it| assert!(matches!(it, Answer::Object(_, got) if got == bytes[start..end])))
+    };
+    for (start, end) in
+        [(0, 200_000), (0, 1), (32_767, 32_769), (65_536, 98_304), (199_999, 200_000)]
+    {
+        read(start, end).unwrap();
+    }
+    let file = shard.sweep(0).remove(0);
+    let mut stored = std::fs::read(&file).unwrap();
+    stored[100_000] ^= 1;
+    std::fs::write(&file, &stored[..190_000]).unwrap();
+    read(0, 1000).unwrap();
+    assert!(read(99_000, 101_000).unwrap_err().is_corruption());
+    assert!(read(199_999, 200_000).unwrap_err().is_corruption());
+    std::fs::remove_file(file).unwrap();
+    assert!(read(0, 1000).unwrap_err().is_corruption());
 }
 
 #[test]

@@ -89,7 +89,7 @@ async fn a_replica_made_from_a_copy_can_lead_at_once() {
 
 fn value_files(folder: &Path) -> Vec<PathBuf> {
     let mut files = files_under(&folder.join("data"));
-    files.retain(|file| file.parent().unwrap().ends_with("blobs"));
+    files.retain(|file| ["blobs", "entries"].iter().any(|it| file.parent().unwrap().ends_with(it)));
     files
 }
 
@@ -107,8 +107,16 @@ fn flip_a_bit(file: &Path, share: f64) {
 
 #[tokio::test]
 async fn rot_is_never_served_and_is_repaired() {
+    rot(Objects(0..40, 500_000)).await;
+}
+
+#[tokio::test]
+async fn rot_among_small_objects_is_never_served_and_is_repaired() {
+    rot(Objects(0..200, 100_000)).await;
+}
+
+async fn rot(objects: Objects) {
     let cluster = Cluster::up("--shards 1 --scrub-every 2s").await;
-    let objects = Objects(0..40, 500_000);
     objects.write(&cluster.client(1)).await;
     let flushed = |node| size(&value_files(&cluster.folder(node))) > 16_000_000;
     // The leader first, so that a read finds it. Then a follower, where only the scrubber can.
@@ -344,9 +352,33 @@ async fn objects_whose_log_is_gone_are_not_erased() {
 
 #[tokio::test]
 async fn deleted_objects_give_back_their_space() {
+    give_back_space(Objects(10..25, 3_000_000)).await;
+}
+
+#[tokio::test]
+async fn deleted_small_objects_give_back_their_space() {
+    give_back_space(Objects(10..460, 100_000)).await;
+}
+
+#[tokio::test]
+async fn large_entries_are_replayed_and_sent_to_a_follower_from_their_files() {
+    let cluster = Cluster::up("--shards 1").await;
+    let objects = Objects(0..8, 2_500_000);
+    cluster.kill(&[3]).await;
+    objects.write(&cluster.client(1)).await;
+    cluster.kill(&[1, 2]).await;
+    cluster.run("up").await;
+    objects.verify(&cluster.client(3)).await;
+    cluster.kill(&[1]).await;
+    objects.verify(&cluster.client(3)).await;
+    for log in [1, 2, 3].map(|node| cluster.log(node)) {
+        assert!(!log.contains("is damaged") && !log.contains("cannot be read"), "{log}");
+    }
+}
+
+async fn give_back_space(doomed: Objects) {
     let cluster = Cluster::up("--nodes 1 --shards 1").await;
-    let (client, kept, doomed) =
-        (cluster.client(1), Objects(0..10, 1000), Objects(10..25, 3_000_000));
+    let (client, kept) = (cluster.client(1), Objects(0..10, 1000));
     kept.write(&client).await;
     doomed.write(&client).await;
     let used = || size(&value_files(&cluster.folder(1)));
