@@ -103,23 +103,19 @@ impl EntryFiles {
         Ok(Self { folder, unsettled: unsettled.into() })
     }
 
-    /// Writes entries, and syncs them and their names unless told not to.
-    pub fn write(&self, entries: &[(Name, Bytes)], sync: bool, keep_cached: bool) -> Result<()> {
-        let mut written = Vec::new();
-        for (name, bytes) in entries {
-            self.unsettled.lock().entry(*name).or_default();
-            // An entry that comes again has the same bytes, and a synced stub may stand for them.
-            let file =
-                File::options().write(true).create(true).truncate(false).open(self.path(*name));
-            let file = file.map_err(failed)?;
-            file.write_all_at(bytes, 0).map_err(failed)?;
-            written.push(file);
-        }
+    /// Writes an entry, and syncs it and its name unless told not to.
+    pub fn write(&self, name: Name, bytes: &[u8], sync: bool, keep_cached: bool) -> Result<()> {
+        self.unsettled.lock().entry(name).or_default();
+        // An entry that comes again has the same bytes, and a synced stub may stand for them.
+        let file = File::options().write(true).create(true).truncate(false).open(self.path(name));
+        let file = file.map_err(failed)?;
+        file.write_all_at(bytes, 0).map_err(failed)?;
         if sync {
-            written.iter().try_for_each(File::sync_data).map_err(failed)?;
-            File::open(&self.folder).and_then(|folder| folder.sync_all()).map_err(failed)?;
+            file.sync_data().and_then(|()| File::open(&self.folder)?.sync_all()).map_err(failed)?;
         }
-        written.iter().filter(|_| sync && !keep_cached).for_each(uncache);
+        if sync && !keep_cached {
+            uncache(&file);
+        }
         Ok(())
     }
 

@@ -33,7 +33,7 @@ struct Driver {
     dismissed: BTreeMap<ShardId, Record>,
     touched: BTreeSet<ShardId>,
     outbox: Outbox,
-    syncer: mpsc::Sender<Write>,
+    syncer: syncer::Syncer,
     ticks: u64,
 }
 
@@ -156,7 +156,7 @@ impl Driver {
                     .transpose()?;
             }
             if !self.outbox.write.is_empty() {
-                self.syncer.send(std::mem::take(&mut self.outbox.write)).ok();
+                self.syncer.send(std::mem::take(&mut self.outbox.write));
             }
         }
     }

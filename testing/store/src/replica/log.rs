@@ -9,7 +9,7 @@ use raft_engine::env::FileSystem;
 use raft_engine::{Command, Engine, LogBatch, MessageExt};
 use serde::{Deserialize, Serialize};
 
-use super::syncer::Write;
+use super::syncer::{LargeEntry, Write};
 use crate::codec::{decode, encode};
 use crate::disk::{Disk, Generation};
 use crate::entry_files::{self, Extent, Name};
@@ -135,7 +135,12 @@ impl Log {
         {
             let name = Name { index: entry.index, term: entry.term };
             stored.data = Extent::new(name, 0, &entry.data).encode().into();
-            write.files.push(((self.shard, generation), (name, entry.data.clone())));
+            write.files.push(LargeEntry {
+                shard: self.shard,
+                generation,
+                name,
+                bytes: entry.data.clone(),
+            });
         }
         stored
     }

@@ -1,10 +1,10 @@
-//! The thread that makes log entries durable, and only then sends what vouches for them.
+//! The threads that make log entries durable, and only then send what vouches for them.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use raft::eraftpb::Message;
 use raft_engine::LogBatch;
 
@@ -13,17 +13,37 @@ use crate::disk::Generation;
 use crate::entry_files::Name;
 use crate::map::ShardId;
 use crate::node::Node;
-use crate::{Result, sabotage};
+use crate::{Error, Result, sabotage};
 
 const BATCH_BYTES: usize = 8 << 20;
+/// A new file waits for the disk five times or so, and one thread would spend all its time on that.
+const FILERS: usize = 12;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Write {
     pub batch: LogBatch,
-    /// The large entries that the batch has stubs of, each with its keyspace.
-    pub files: Vec<((ShardId, Generation), (Name, Bytes))>,
+    /// The large entries that the batch has stubs of.
+    pub files: Vec<LargeEntry>,
+    /// The sizes of those that are being written, and word of their syncs.
+    filing: Vec<(usize, mpsc::Receiver<Result<()>>)>,
     pub receipts: Vec<Receipt>,
+}
+
+pub struct LargeEntry {
+    pub shard: ShardId,
+    pub generation: Generation,
+    pub name: Name,
+    pub bytes: Bytes,
+}
+
+impl LargeEntry {
+    fn store(&self, node: &Node, sync: bool) -> Result<()> {
+        // Only a leader is read.
+        let leads = matches!(node.replicas.stance(self.shard), Some(Stance::Leader { .. }));
+        let keyspace = node.disk.keyspace(self.shard, self.generation)?;
+        keyspace.entry_files.write(self.name, &self.bytes, sync, leads)
+    }
 }
 
 /// What may happen once a write, and every write before it, is synced.
@@ -44,27 +64,50 @@ impl Write {
     }
 
     fn bytes(&self) -> usize {
-        let filed: usize = self.files.iter().map(|(_, (_, entry))| entry.len()).sum();
+        let filed: usize = self.filing.iter().map(|(bytes, _)| bytes).sum();
         filed + self.batch.approximate_size()
     }
 
     fn store(&mut self, node: &Node, sync: bool) -> Result<()> {
-        let mut by_keyspace = BTreeMap::<_, Vec<_>>::new();
-        for (keyspace, entry) in self.files.drain(..) {
-            by_keyspace.entry(keyspace).or_default().push(entry);
-        }
-        for ((shard, generation), entries) in by_keyspace {
-            // Only a leader is read.
-            let leads = matches!(node.replicas.stance(shard), Some(Stance::Leader { .. }));
-            node.disk.keyspace(shard, generation)?.entry_files.write(&entries, sync, leads)?;
+        for (_, synced) in self.filing.drain(..) {
+            synced.recv().map_err(|_| Error::ThreadDied)??;
         }
         node.disk.log.write(&mut self.batch, sync)
     }
 }
 
-pub fn start(node: &Arc<Node>) -> Result<mpsc::Sender<Write>> {
+/// The way in to the threads.
+pub struct Syncer {
+    writes: mpsc::Sender<Write>,
+    files: mpsc::Sender<(LargeEntry, mpsc::Sender<Result<()>>)>,
+}
+
+impl Syncer {
+    /// Its files are begun at once, beside earlier writes.
+    pub fn send(&self, mut write: Write) {
+        for entry in write.files.drain(..) {
+            let (done, synced) = mpsc::channel();
+            write.filing.push((entry.bytes.len(), synced));
+            self.files.send((entry, done)).ok();
+        }
+        self.writes.send(write).ok();
+    }
+}
+
+pub fn start(node: &Arc<Node>) -> Result<Syncer> {
     let (writes, queue) = mpsc::channel::<Write>();
     let sync = !sabotage::is_on(sabotage::NO_SYNC);
+    let (files, unfiled) = mpsc::channel::<(LargeEntry, mpsc::Sender<_>)>();
+    for unfiled in std::iter::repeat_n(Arc::new(Mutex::new(unfiled)), FILERS) {
+        node.spawn_thread("filer", move |node| {
+            for (entry, done) in std::iter::from_fn(|| unfiled.lock().recv().ok()) {
+                done.send(entry.store(node, sync)).ok();
+            }
+            Ok(())
+        })?;
+    }
+    // Were they to end with the driver, the node might hear of that before it hears why.
+    std::mem::forget(files.clone());
     node.spawn_thread("syncer", move |node| {
         while let Some(mut write) = next_write(node, &queue)? {
             while write.bytes() < BATCH_BYTES
@@ -89,7 +132,7 @@ pub fn start(node: &Arc<Node>) -> Result<mpsc::Sender<Write>> {
         }
         Ok(())
     })?;
-    Ok(writes)
+    Ok(Syncer { writes, files })
 }
 
 /// A slow disk has its work taken away, so it gets a write of its own now and then. Otherwise nobody

@@ -26,8 +26,8 @@ impl Shard {
         let index = self.machine.applied().index + 1;
         let entry = Bytes::from(encode(&Proposal { ticket, time: self.time, command }));
         if entry.len() >= LEAST_BYTES {
-            let filed = [(Name { index, term: 1 }, entry.clone())];
-            self.machine.view().keyspace().entry_files.write(&filed, true, true).unwrap();
+            let name = Name { index, term: 1 };
+            self.machine.view().keyspace().entry_files.write(name, &entry, true, true).unwrap();
         }
         self.machine.apply(index, 1, &entry).unwrap()
     }
