@@ -1,52 +1,103 @@
 //! What a commit costs in requests of each kind, in simulated time on the `s3` profile.
 //!
 //! ```text
-//! cargo run --release -p ledgerline-scenarios --example bill -- 300 100 30
+//! cargo run --release -p ledgerline-scenarios --example bill -- rate=3000 writers=5000 tables=20000
 //! ```
-//! The arguments are the commits and the reads a second, and the seconds. As in `corvid`, 400 writers
-//! and two relays start cold, half of all calls go to the hottest of 2,000 tables, and one commit in
-//! twenty is a transaction. No file is uploaded, and the readers' own requests are left out.
+//! The defaults are `corvid`'s. Writers and relays start cold, and a writer opens each table by name.
+//! Settings: rate, reads, seconds, writers, relays, tables, exponent (of Zipf's law), multi (the share
+//! of transactions), parts (the most tables of one), kb (of each file), freeze (the hottest table's relay
+//! is frozen every so many seconds, and another starts in between), crash (1 kills it instead), seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
-use std::collections::BTreeMap;
+mod common;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use ledgerline_bucket::Env;
 use ledgerline_bucket::testing::{Profile, Verb};
-use ledgerline_kit::World;
+use ledgerline_format::TableId;
+use ledgerline_kit::{Process, World, definition, edit};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-const TABLES: usize = 2000;
-const WRITERS: usize = 400;
-const EXPONENT: f64 = 1.73;
+use self::common::{print_waits, setting, strike_relays, uniform, with_rows};
+
+/// The tables by rank, with the running sum of their weights.
+struct Tables(Vec<(TableId, f64)>);
+
+impl Tables {
+    async fn create(owner: &Process) -> Self {
+        let mut definition = definition();
+        definition.take_up_usual_features();
+        let create = async |rank: &usize| {
+            let created = owner.writer.create_table(&format!("t{rank}"), definition.clone()).await;
+            created.unwrap().id.table
+        };
+        let (mut tables, mut sum, exponent) = (Vec::new(), 0.0, setting("exponent", 1.73));
+        for ranks in Vec::from_iter(0..setting("tables", 2000.0) as usize).chunks(200) {
+            for table in join_all(ranks.iter().map(create)).await {
+                sum += (tables.len() as f64 + 1.0).powf(-exponent);
+                tables.push((table, sum));
+            }
+        }
+        Self(tables)
+    }
+
+    fn pick(&self, env: &Env) -> usize {
+        let point = uniform(env) * self.0.last().unwrap().1;
+        self.0.partition_point(|(_, sum)| *sum < point)
+    }
+}
+
+/// One writer's waits in milliseconds, each with its class.
+async fn write(me: Process, tables: Arc<Tables>) -> Vec<(&'static str, f64)> {
+    let (env, start) = (me.logs.objects().env(), Instant::now());
+    let gap = setting("writers", 400.0) / setting("rate", 300.0);
+    let (mut due, mut opened, mut waits) = (gap * uniform(env), BTreeSet::new(), Vec::new());
+    while due < setting("seconds", 30.0) {
+        let more = 1 + env.random() as usize % (setting("parts", 2.0) as usize - 1);
+        let count = if uniform(env) < setting("multi", 0.05) { 1 + more } else { 1 };
+        let mut ranks = BTreeSet::new();
+        while ranks.len() < count {
+            ranks.insert(tables.pick(env));
+        }
+        let began = start + Duration::from_secs_f64(due);
+        sleep_until(began).await;
+        let open = async |rank| me.writer.table_id(&format!("t{rank}")).await.unwrap();
+        let new = join_all(ranks.iter().filter(|rank| opened.insert(**rank)).map(open)).await;
+        let edits = ranks.iter().map(|rank| tables.0[*rank].0);
+        let edits = edits.map(async |it| with_rows(&me, edit(it, me.staged(it).await)).await);
+        me.writer.commit(join_all(edits).await).await.unwrap();
+        let classes: &[_] = match count {
+            1 if new.is_empty() => &["append", "warm"],
+            1 => &["append", "first"],
+            _ => &["multi"],
+        };
+        waits.extend(classes.iter().map(|class| (*class, began.elapsed().as_secs_f64() * 1e3)));
+        due += gap * (0.5 + uniform(env));
+    }
+    waits
+}
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
-    let argument =
-        |place, usual| std::env::args().nth(place).map_or(usual, |it| it.parse().unwrap());
-    let (commits, reads, seconds): (f64, f64, f64) =
-        (argument(1, 300.0), argument(2, 0.0), argument(3, 30.0));
-    let world = World::new(Profile::S3, 1).dating_replies();
+    let world = World::new(Profile::S3, setting("seed", 1.0) as u64).dating_replies();
     let (owner, env) = (world.process(Via::Direct), world.env());
-    let names = Vec::from_iter((0..TABLES).map(|number| format!("t{number}")));
-    let mut tables = Vec::new();
-    for names in names.chunks(50) {
-        tables.extend(join_all(names.iter().map(|name| owner.create(name))).await);
-    }
-    join_all(tables.iter().map(async |table| owner.append(&[*table]).await.unwrap())).await;
+    let tables = Arc::new(Tables::create(&owner).await);
     owner.writer.close().await;
     sleep(Duration::from_mins(5)).await;
-    for address in ["a", "b"] {
-        world.start_relay(address).await;
+    for number in 0..setting("relays", 2.0) as usize {
+        world.start_relay(&format!("r{number}")).await;
     }
-    sleep(Duration::from_secs(2)).await;
+    sleep(Duration::from_secs(5)).await;
 
-    let writers = Vec::from_iter((0..WRITERS).map(|_| (world.newcomer(), Mutex::new(Vec::new()))));
+    let writers = Vec::from_iter((0..setting("writers", 400.0) as usize).map(|_| world.newcomer()));
     let counts = Arc::new(Mutex::new(BTreeMap::<_, u64>::new()));
     let counted = counts.clone();
     world.watch(move |verb, key| {
@@ -55,54 +106,27 @@ async fn main() {
         let kind = parts.nth(usize::from(home == "tables")).unwrap_or_default();
         *counted.lock().entry((verb != Verb::Get, format!("{home} {kind}"))).or_default() += 1;
     });
-    let share = || env.random() as f64 / u64::MAX as f64;
-    let weights = Vec::from_iter((1..=TABLES).scan(0.0, |sum, rank| {
-        *sum += (rank as f64).powf(-EXPONENT);
-        Some(*sum)
-    }));
-    let choose = || {
-        let point = share() * weights[TABLES - 1];
-        weights.partition_point(|sum| *sum < point)
-    };
-    let write = async |number: usize| {
-        sleep(Duration::from_secs_f64(share() * seconds)).await;
-        let (me, opened) = &writers[number % WRITERS];
-        let mut chosen = Vec::from_iter((0..=usize::from(share() < 0.05)).map(|_| choose()));
-        chosen.dedup();
-        let (began, is_warm) =
-            (Instant::now(), chosen.len() == 1 && opened.lock().contains(&chosen[0]));
-        for &rank in &chosen {
-            if !opened.lock().contains(&rank) {
-                me.writer.table_id(&names[rank]).await.unwrap();
-                opened.lock().push(rank);
-            }
-        }
-        me.append(&Vec::from_iter(chosen.iter().map(|rank| tables[*rank]))).await.unwrap();
-        (is_warm, began.elapsed())
-    };
+    let seconds = setting("seconds", 30.0);
     let read = async |_| {
-        sleep(Duration::from_secs_f64(share() * seconds)).await;
-        world.newcomer().writer.view_named(&names[choose()], Target::Latest).await.unwrap();
+        sleep(Duration::from_secs_f64(uniform(&env) * seconds)).await;
+        let name = format!("t{}", tables.pick(&env));
+        world.newcomer().writer.view_named(&name, Target::Latest).await.unwrap();
     };
-    let [writes, reads] = [commits, reads].map(|rate| 0..(rate * seconds) as usize);
-    let (saved, _) = tokio::join!(join_all(writes.map(write)), join_all(reads.map(read)));
+    let (waits, ..) = tokio::join!(
+        join_all(writers.into_iter().map(|me| tokio::spawn(write(me, tables.clone())))),
+        join_all((0..(setting("reads", 0.0) * seconds) as usize).map(read)),
+        strike_relays(&world, &owner, tables.0[0].0, Instant::now()),
+    );
+    let waits = Vec::from_iter(waits.into_iter().flat_map(Result::unwrap));
+    let commits = waits.iter().filter(|(class, _)| ["append", "multi"].contains(class)).count();
 
     let mut total = 0.0;
     for ((is_write, kind), count) in counts.lock().iter() {
-        let each = *count as f64 / saved.len() as f64;
+        let each = *count as f64 / commits as f64;
         let (verb, dollars) = if *is_write { ("put", each * 5.0) } else { ("get", each * 0.4) };
         total += dollars;
         println!("{verb} {kind:<20} {each:6.3} a commit  ${dollars:.2} a million");
     }
     println!("${total:.2} a million commits");
-    for (calls, only_warm) in [("all calls", false), ("warm appends", true)] {
-        let waits = saved.iter().filter(|(is_warm, _)| *is_warm || !only_warm);
-        let mut waits = Vec::from_iter(waits.map(|(_, wait)| wait.as_millis()));
-        waits.sort_unstable();
-        println!(
-            "{calls}: p50 {} ms, p99 {} ms",
-            waits[waits.len() / 2],
-            waits[waits.len() * 99 / 100]
-        );
-    }
+    print_waits(waits);
 }

@@ -16,7 +16,8 @@
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
-use std::collections::BTreeMap;
+mod common;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -24,21 +25,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_bucket::{Env, Hedging};
-use ledgerline_commit::Edit;
 use ledgerline_format::TableId;
 use ledgerline_kit::{Process, World, definition, edit};
-use ledgerline_relay::{Via, roster};
+use ledgerline_relay::Via;
 use tokio::time::{Instant, sleep, sleep_until};
 
-fn setting(name: &str, default: f64) -> f64 {
-    let given =
-        std::env::args().find_map(|arg| arg.strip_prefix(&format!("{name}="))?.parse().ok());
-    given.unwrap_or(default)
-}
-
-fn uniform(env: &Env) -> f64 {
-    (env.random() >> 11) as f64 / (1u64 << 53) as f64
-}
+use self::common::{blows, print_waits, setting, strike_relays, uniform, with_rows};
 
 /// The hottest table half of the time, and otherwise by Zipf's law.
 fn pick(env: &Env, tables: &[TableId]) -> TableId {
@@ -84,19 +76,6 @@ async fn upload(me: Process, gap: Duration) {
             async move { objects.put("data", bytes::Bytes::new(), Hedging::Normal).await },
         );
     }
-}
-
-/// Gives a commit's file its content, within the time of the call.
-async fn with_rows(me: &Process, mut edit: Edit) -> Edit {
-    static ZEROS: [u8; 1 << 20] = [0; _];
-    let content = bytes::Bytes::from_static(&ZEROS[..setting("kb", 0.0) as usize * 1000]);
-    if !content.is_empty() && setting("carry", 1.0) > 0.0 {
-        let change = Arc::make_mut(edit.change.as_mut().unwrap());
-        change.add = change.add.iter().map(|it| it.clone().enclosing(content.clone())).collect();
-    } else if !content.is_empty() {
-        me.logs.objects().put("data", content, Hedging::Normal).await.unwrap();
-    }
-    edit
 }
 
 async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) -> Vec<Wait> {
@@ -203,33 +182,11 @@ async fn main() {
     let waits = join_all(writers.into_iter().map(|(_, writer)| writer)).await;
     let waits = Vec::from_iter(waits.into_iter().flat_map(Result::unwrap));
     report_progress(&waits);
-    report_waits(&waits);
+    print_waits(waits.iter().flat_map(|wait| [(wait.class, wait.ms), ("all", wait.ms)]));
     let (counts, commits) = (world.take_counts(), waits.len() as f64);
     let (puts, gets) =
         ((counts.creates + counts.puts) as f64 / commits, counts.gets as f64 / commits);
     println!("a commit: {puts:.2} puts, {gets:.1} gets; ${:.2} a million", puts * 5.0 + gets * 0.4);
-}
-
-/// The seconds at which a relay is struck.
-fn blows() -> impl Iterator<Item = f64> {
-    let every = setting("freeze", 0.0);
-    let all = (1..).map(move |number| f64::from(number) * every);
-    all.take_while(|at| *at > 0.0 && *at < setting("seconds", 60.0))
-}
-
-async fn strike_relays(world: &World, me: &Process, hottest: TableId, start: Instant) {
-    for at in blows() {
-        sleep_until(start + Duration::from_secs_f64(at)).await;
-        let relays = roster(me.logs.objects()).await.unwrap();
-        let owner = &relays.iter().max_by_key(|it| it.score(hottest.into())).unwrap().address;
-        if setting("crash", 0.0) > 0.0 {
-            world.wires.kill(owner)
-        } else {
-            world.wires.freeze(owner)
-        }
-        sleep(Duration::from_secs_f64(setting("freeze", 0.0) / 2.0)).await;
-        world.start_relay(&format!("after{at}")).await;
-    }
 }
 
 /// The longest time with no commit to the hottest table, within these seconds.
@@ -259,20 +216,5 @@ fn report_progress(waits: &[Wait]) {
         let spans = 0..(setting("seconds", 60.0) / span) as usize;
         let rates = spans.map(|n| (saved(n) as f64 / span).round() as usize);
         println!("saved a second: {:?}", Vec::from_iter(rates));
-    }
-}
-
-fn report_waits(waits: &[Wait]) {
-    let mut classes = BTreeMap::<_, Vec<f64>>::new();
-    waits.iter().for_each(|wait| classes.entry(wait.class).or_default().push(wait.ms));
-    classes.insert("all", waits.iter().map(|wait| wait.ms).collect());
-    for (class, mut waits) in classes {
-        waits.sort_by(f64::total_cmp);
-        let [p50, p99, p999, max] =
-            [0.5, 0.99, 0.999, 1.0].map(|q| waits[((waits.len() - 1) as f64 * q) as usize]);
-        println!(
-            "{class:>6} {:>6}: p50 {p50:.0}  p99 {p99:.0}  p99.9 {p999:.0}  max {max:.0} ms",
-            waits.len()
-        );
     }
 }
