@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::layout::{self, Area};
@@ -12,13 +13,22 @@ use ledgerline_format::{
     TableId, codec,
 };
 use ledgerline_log::{Base, Head, Log};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Writer;
 
 /// A process that is closing waits for a hint, but not through an outage.
 const HINT_WAITED_FOR: Duration = Duration::from_secs(2);
+
+/// A large root takes a tenth of a second, for which no commit should lose its thread.
+async fn encode(root: &Root, is_large: bool) -> Result<Bytes> {
+    if !is_large {
+        return Ok(codec::encode(root));
+    }
+    let (root, stopped) = (root.clone(), |_| Error::Unavailable("the process is stopping".into()));
+    spawn_blocking(move || codec::encode(&root)).await.map_err(stopped)
+}
 
 impl Writer {
     /// Checkpoints a log at `head`, which must be confirmed, with no verdict that the log has not noted.
@@ -72,7 +82,8 @@ impl Writer {
             }
         };
         let root = Root { log: log.id(), state: state.clone(), manifest, stretch };
-        objects.put(&log.root_key(checkpoint), codec::encode(&root), Hedging::Idle).await?;
+        let encoded = encode(&root, head.root_weight() > 1).await?;
+        objects.put(&log.root_key(checkpoint), encoded, Hedging::Idle).await?;
         if self.record(log.id(), Action::Checkpoint(checkpoint)).await?.is_err() {
             return Ok(None);
         }

@@ -18,7 +18,7 @@ use ledgerline_format::{
 use tokio::time::{Instant, sleep_until, timeout};
 
 pub(crate) use self::turns::Turns;
-use crate::{Delivery, Inspection, Writer};
+use crate::{Delivery, Inspection, Writer, write_time};
 
 /// How old a lake position a part may name. The lake log remembers verdicts for much longer.
 const FRESH_ENOUGH: Duration = Duration::from_secs(5);
@@ -183,6 +183,14 @@ impl Writer {
     async fn since(&self, txn: TxnId) -> Result<Position> {
         let lake = self.logs().lake();
         let held = lake.cached().filter(|head| head.state.holder == Some(self.process()));
+        let is_taken_over = held.is_none()
+            && self.options().is_server
+            && lake.cached().is_some_and(|head| head.state.holder.is_some());
+        if is_taken_over {
+            // While the parts are placed, it finds out where the relay before it stopped.
+            let (lake, age) = (lake.clone(), write_time(self.objects()));
+            tokio::spawn(async move { lake.recent(age).await.map(drop) });
+        }
         let Some(head) = held.filter(|_| txn.attempt == 0) else {
             return Ok(lake.recent(FRESH_ENOUGH).await?.state.since_for(txn));
         };

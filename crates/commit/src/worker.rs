@@ -105,7 +105,18 @@ impl Writer {
                 self.logs().log(log).cached().is_some_and(|head| in_order::is_in(&head.state, txn))
             };
             in_order.release(is_logged, &mut |it| worker.enter(it));
+            if in_order.is_look_due() {
+                self.read_unless_held(log);
+            }
             worker.step();
+        }
+    }
+
+    /// Reads on in the background, unless this process wrote the last segment that it knows of.
+    fn read_unless_held(&self, log: LogId) {
+        let log = self.logs().log(log);
+        if log.cached().is_none_or(|head| head.state.holder != Some(self.process())) {
+            tokio::spawn(async move { log.refresh().await.map(drop) });
         }
     }
 }

@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::committer::Output;
 use crate::overdue::Overdue;
 use crate::send::Clients;
 use crate::transaction::Turns;
@@ -72,6 +73,7 @@ pub(crate) struct Shared {
     pub clients: Clients,
     pub turns: Turns,
     pub workers: Workers,
+    pub output: Output,
     /// Whether the bucket refused the last write that it made only in order to read.
     pub was_denied: AtomicBool,
     process: u64,
@@ -94,6 +96,7 @@ impl Writer {
             clients: Clients::default(),
             turns: Turns::default(),
             workers: Workers::default(),
+            output: Output::default(),
             was_denied: AtomicBool::default(),
             process: logs.objects().env().random(),
             logs,

@@ -236,6 +236,11 @@ impl Catalog {
         self.verdicts.values()
     }
 
+    /// How many names and verdicts it holds.
+    pub fn entries(&self) -> usize {
+        self.names.len() + self.verdicts.len()
+    }
+
     /// The position of the newest forgotten verdict.
     pub fn horizon(&self) -> Position {
         self.horizon

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_commit::Delivery;
 use ledgerline_format::LogId;
@@ -22,6 +22,8 @@ const PING_SPACING: Duration = Duration::from_millis(5);
 const SPAN: Duration = Duration::from_secs(1);
 /// How many of a silent peer's logs are opened before they are asked for.
 const MOST_WARMED: usize = 16;
+/// A relay that is about to join waits this long to hear from its peers, which may all be gone.
+const PEERS_WAITED_FOR: Duration = Duration::from_millis(300);
 
 /// How many requests a relay has lately had for each log.
 #[derive(Debug)]
@@ -93,20 +95,33 @@ impl Relay {
     /// Whenever it joins, has its peers read the roster at once, and opens the logs that it takes from
     /// them. Until they have read it, they race it for those.
     pub(super) async fn greet_peers(&self) -> Infallible {
-        let greet = async |peer: Member| {
-            let logs = self.ask_for_logs(&peer, &Call::Joined).await;
-            let warm_if_mine = async |log| {
-                if self.relays.owner(log).await.is_none() {
-                    self.warm(log).await;
-                }
-            };
-            join_all(logs.into_iter().map(warm_if_mine)).await;
-        };
         loop {
             self.membership.has_joined.notified().await;
-            let peers = self.relays.listed().into_iter().filter(|peer| *peer != self.me);
-            let _ = timeout(SPAN, join_all(peers.map(greet))).await;
+            self.open_logs_of_peers(&Call::Joined, SPAN).await;
         }
+    }
+
+    /// Opens those logs before it joins, while their commits still go to others. Says whether any is busy.
+    pub(super) async fn prepare_to_join(&self) -> bool {
+        self.reads.open_soon(LogId::Lake);
+        self.open_logs_of_peers(&Call::Busiest, PEERS_WAITED_FOR).await
+    }
+
+    /// Reads the logs that its peers name in time, and that it would own. Says whether there were any.
+    async fn open_logs_of_peers(&self, call: &Call, patience: Duration) -> bool {
+        let warm_if_mine = async |log| {
+            let is_mine = self.relays.owner(log).await.is_none();
+            if is_mine {
+                let _ = timeout(SPAN, join(self.warm(log), self.reads.open(LogId::Lake))).await;
+            }
+            is_mine
+        };
+        let of_peer = async |peer: Member| {
+            let logs = timeout(patience, self.ask_for_logs(&peer, call)).await.unwrap_or_default();
+            join_all(logs.into_iter().map(warm_if_mine)).await.contains(&true)
+        };
+        let peers = self.relays.listed().into_iter().filter(|it| it.address != self.me.address);
+        join_all(peers.map(of_peer)).await.contains(&true)
     }
 
     async fn ask_for_logs(&self, peer: &Member, call: &Call) -> Vec<LogId> {

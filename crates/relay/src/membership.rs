@@ -188,10 +188,13 @@ impl Relay {
     async fn heartbeat(&self) -> Result<()> {
         let objects = self.writer().objects();
         objects.prepare_to_write().await?;
-        let listed = self.relays.read_roster().await?;
+        let mut listed = self.relays.read_roster().await?;
         self.check_alone_at_address(&listed).await?;
         if !self.membership.record.lock().note(listed.relays.contains(&self.me)) {
             return Ok(());
+        }
+        if !listed.relays.contains(&self.me) && self.prepare_to_join().await {
+            listed = self.relays.read_roster().await?;
         }
         // If nothing has reached this relay, the fault may be in its own network.
         let may_strike = self.membership.was_reached.load(Relaxed);

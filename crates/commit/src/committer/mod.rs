@@ -4,6 +4,7 @@
 //! each action is carried out as given, and reported as it ended.
 
 mod claim;
+mod copies;
 mod locks;
 mod packer;
 mod receipts;
@@ -27,6 +28,7 @@ use ledgerline_log::{Floors, Head, Log};
 use tokio::time::timeout;
 
 use self::claim::{Tip, claim};
+pub(crate) use self::copies::Output;
 use self::locks::Locks;
 use self::packer::Packer;
 use self::receipts::Receipts;
@@ -189,7 +191,7 @@ impl Committer {
         if orders.stance != Stance::Standby {
             self.write_packs();
         }
-        match self.tactics.next_move(&self.machine) {
+        match self.tactics.next_move(&self.machine, &self.log) {
             Move::Wait => {}
             Move::StopReading => self.reading.iter().for_each(AbortHandle::abort),
             Move::Read => self.tell(Event::Read),
@@ -324,11 +326,12 @@ impl Committer {
             return self.machine.handle(Event::PutFailed);
         }
         let (writer, receipts) = (self.writer.clone(), self.receipts.clone());
-        let (hedging, staleness) = (self.tactics.claiming(&segment), self.tactics.staleness());
+        writer.0.output.note(&segment);
+        let hedging = self.tactics.claiming(&segment, writer.0.output.excess());
         self.log.note_claim(&segment);
         self.packer.claiming(requests);
         let hedging = self.packer.hedging(&segment, hedging);
-        let tip = Tip::new(self.machine.tip(), staleness);
+        let tip = Tip::new(self.machine.tip(), self.tactics.staleness());
         self.start(async move {
             let result = claim(&writer, &receipts, &segment, tip, hedging).await;
             Done::Put(Box::new(segment), result)
@@ -448,6 +451,11 @@ impl Committer {
         }
         let is_held = self.machine.tip().is_some_and(|tip| tip.state.holder.is_some());
         self.watchdog.watch(self.machine.undecided(), is_held && !self.wrote_tip());
+        let known = if is_hub { self.watchdog.known_verdicts() } else { Vec::new() };
+        if !known.is_empty() {
+            self.tactics.try_again();
+            return self.tell(Event::Decided(known));
+        }
         if let Some(parts) = self.watchdog.begin_lookup(is_hub) {
             let (logs, log) = (self.writer.logs().clone(), self.log.clone());
             self.start(async move { Done::Lookup(logs.verdicts_on(&log, &parts, is_hub).await) });

@@ -5,16 +5,20 @@
 use std::time::Duration;
 
 use ledgerline_bucket::{Hedging, Objects};
-use ledgerline_format::{Position, Record, Segment, State, Write};
-use ledgerline_log::long_away;
+use ledgerline_format::{Position, Segment, State, Write};
+use ledgerline_log::{Head, Log, long_away};
 use tokio::time::Instant;
 
+use super::copies::Stakes;
 use crate::machine::{Machine, Number, is_trimmed};
 
 /// A table left idle with verdicts to note gets a segment for them after this long.
 const NOTE_AFTER: Duration = Duration::from_millis(500);
 /// No committer asks for a hold once a log keeps this many positions for holders that have died.
 const MOST_KEPT: usize = 1024;
+/// A log is seldom still by chance for the time of so many of its positions.
+const MISSED: u64 = 8;
+const LATELY: Duration = Duration::from_secs(10);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
 /// The unit of a committer's timers: about as long as one put takes. A process reads far more often
@@ -85,6 +89,8 @@ pub struct Tactics {
     back_to_back: u32,
     /// A running mean of the number of records in its segments.
     load: f64,
+    /// What its last claim was worth.
+    hedging: Hedging,
     not_before: Instant,
     /// Whether its last try at a segment came out empty, and nothing has happened since.
     is_blocked: bool,
@@ -110,6 +116,7 @@ impl Tactics {
             wins: 0,
             back_to_back: 0,
             load: 1.0,
+            hedging: Hedging::Prompt,
             not_before: now,
             is_blocked: false,
         }
@@ -147,7 +154,7 @@ impl Tactics {
 
     // What to do.
 
-    pub(super) fn next_move(&self, machine: &Machine) -> Move {
+    pub(super) fn next_move(&self, machine: &Machine, log: &Log) -> Move {
         let is_wanted = self.has_requests || self.orders.must_write;
         let is_active = is_wanted && self.orders.stance != Stance::Standby;
         if machine.is_moving() {
@@ -178,8 +185,12 @@ impl Tactics {
         {
             return Move::Read;
         }
-        let may_be_behind = self.is_shared || self.has_heard_of_more();
-        let reads_first = is_wanted && may_be_behind && self.staleness() >= self.write_time();
+        let may_be_behind = || {
+            self.is_shared
+                || self.has_heard_of_more()
+                || self.is_server && self.may_inherit(tip, log)
+        };
+        let reads_first = is_wanted && self.staleness() >= self.write_time() && may_be_behind();
         if reads_first { Move::Read } else { Move::Claim }
     }
 
@@ -239,8 +250,8 @@ impl Tactics {
         self.won.filter(|(won, _)| *won == segment).map_or(Hedging::Prompt, |(_, hedging)| hedging)
     }
 
-    /// How to send this segment, which is about to be put.
-    pub(super) fn claiming(&mut self, segment: &Segment) -> Hedging {
+    /// How to send this segment, which is about to be put by a process with this `excess` of output.
+    pub(super) fn claiming(&mut self, segment: &Segment, excess: f64) -> Hedging {
         self.has_looked = false;
         // Before its first claim, a process has usually read the log and then uploaded its files.
         let fresh_for = self.write_time() * if self.has_won() { 1 } else { 4 };
@@ -250,32 +261,13 @@ impl Tactics {
         let follows_at_once = is_soon && self.has_written(segment.parent);
         self.back_to_back = if follows_at_once { self.back_to_back + 1 } else { 0 };
         self.load = 0.8 * self.load + 0.2 * segment.records.len() as f64;
-        match self.hedging(segment) {
+        let is_pressed = !self.has_won() || self.moved.elapsed() < self.write_time() * 2;
+        let stakes = Stakes { load: self.load, is_hub: self.orders.is_hub, is_pressed };
+        self.hedging = stakes.hedging(segment, excess);
+        match self.hedging {
             Hedging::Idle => Hedging::Idle,
             _ if self.losses > 0 => Hedging::Normal,
             hedging => hedging,
-        }
-    }
-
-    /// Copies of a request are worth their price when many commits wait on it, or when its one commit
-    /// has already lost time. journal/hedging.md has the figures.
-    fn hedging(&self, segment: &Segment) -> Hedging {
-        let has = |is_it: fn(&Record) -> bool| segment.records.iter().any(is_it);
-        // Whole tables wait behind a transaction, in each of the logs that it passes through.
-        let has_part = has(|it| matches!(it, Record::Accepted { part: Some(_), .. }));
-        let has_verdict = has(|it| matches!(it, Record::Verdict(..)));
-        // It has waited for the segment before, or for the log to be opened.
-        let is_late = self.back_to_back > 0 || !self.has_won();
-        if !has(|it| !matches!(it, Record::Note(_))) {
-            Hedging::Idle
-        } else if self.load >= 9.0 {
-            Hedging::Copies(5)
-        } else if self.load >= 3.0 || self.orders.is_hub && has_verdict {
-            Hedging::Copies(3)
-        } else if self.load >= 1.5 || self.orders.is_hub && (has_part || is_late) {
-            Hedging::Copies(2)
-        } else {
-            Hedging::Prompt
         }
     }
 
@@ -309,7 +301,7 @@ impl Tactics {
     pub(super) fn won(&mut self, segment: &Segment) {
         let now = Instant::now();
         self.wins = if self.has_written(segment.parent) { self.wins + 1 } else { 1 };
-        (self.won, self.position) = (Some((segment.id, self.hedging(segment))), segment.position);
+        (self.won, self.position) = (Some((segment.id, self.hedging)), segment.position);
         (self.moved, self.checked, self.losses) = (now, now, 0);
         self.is_shared &= self.back_to_back == 0;
         self.try_again();
@@ -353,6 +345,20 @@ impl Tactics {
 
     fn has_written(&self, segment: u64) -> bool {
         self.won.is_some_and(|(won, _)| won == segment)
+    }
+
+    /// Whether another server has probably written since `tip`: one held the log lately, or the log was
+    /// busy and its commits stopped coming here. To lose a claim takes longer than to read first.
+    fn may_inherit(&self, tip: &Head, log: &Log) -> bool {
+        let (state, now) = (&tip.state, self.objects.now());
+        let was_held =
+            state.holder.is_some() && !self.wrote(state) && now.since(state.time) < LATELY;
+        // A read has just found that the other has stopped.
+        let (unread, patience) = (log.staleness(), self.write_time() * 2);
+        let is_still = unread < patience * 2 && now.since(state.time) > unread + patience;
+        !self.has_looked
+            && !is_still
+            && (was_held || tip.positions_in(self.staleness(), now) > MISSED)
     }
 
     fn has_heard_of_more(&self) -> bool {

@@ -16,8 +16,10 @@ use crate::load::is_giant;
 /// A checkpoint is overdue after three turns, but a log shorter than this costs little to read.
 const OVERDUE_POSITIONS: u64 = 96;
 const SUMMARIES_PER_CHECKPOINT: u64 = 8;
-/// A log whose positions are further apart than this is not worth a summary's put.
+/// A log whose positions are further apart than this is not worth a summary's put. A process that
+/// writes to many logs asks for more, as it does for copies.
 const BUSY: Duration = Duration::from_millis(250);
+const BUSIEST: Duration = Duration::from_millis(80);
 /// However quick the store, summaries are no closer than this.
 const SOONEST: Duration = Duration::from_millis(80);
 
@@ -34,9 +36,10 @@ pub(super) struct Upkeep {
 impl Upkeep {
     /// The committer has won with `segment`, which makes `tip`.
     pub fn won(&mut self, writer: &Writer, segment: &Segment, tip: &Head) {
-        let (every, lag) = (writer.options().checkpoint_every, checkpoint_lag(tip));
+        let every = writer.options().checkpoint_every.saturating_mul(tip.root_weight());
+        let lag = checkpoint_lag(tip);
         // Only at every few positions, so that racing committers seldom write the same checkpoint.
-        self.is_checkpoint_due |= lag >= every && lag % every.div_ceil(4) == 0;
+        self.is_checkpoint_due |= lag >= every && lag.is_multiple_of(every.div_ceil(4));
         // A giant commit counts from its own record, or from the note that lets it out of the queue.
         let may_add_many = |record| is_giant(record) || matches!(record, Record::Note(_));
         self.is_checkpoint_due |= segment.records.iter().any(may_add_many) && tip.is_heavy();
@@ -63,12 +66,18 @@ impl Upkeep {
                 drop(overdue);
             }));
         }
-        if is_own && self.is_summary_due(head.state.position, every) {
+        let busy = BUSY.div_f64(writer.0.output.excess()).max(BUSIEST);
+        if is_own && self.is_summary_due(head.state.position, every, busy) {
             writer.renew_hint(log.id(), head, true);
         }
     }
 
-    fn is_summary_due(&mut self, position: Position, checkpoint_every: u64) -> bool {
+    fn is_summary_due(
+        &mut self,
+        position: Position,
+        checkpoint_every: u64,
+        busy: Duration,
+    ) -> bool {
         let (now, every) =
             (Instant::now(), checkpoint_every.div_ceil(SUMMARIES_PER_CHECKPOINT).max(1));
         if !position.is_multiple_of(every)
@@ -77,7 +86,7 @@ impl Upkeep {
             return false;
         }
         self.last_summary.replace((position, now)).is_some_and(|(earlier, at)| {
-            (now - at).div_duration_f64(BUSY) <= position.saturating_sub(earlier) as f64
+            (now - at).div_duration_f64(busy) <= position.saturating_sub(earlier) as f64
         })
     }
 }

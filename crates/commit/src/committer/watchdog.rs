@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_format::{RequestId, Time, Undecided};
+use ledgerline_format::{Answer, RequestId, Time, Undecided, Verdict};
 use tokio::time::Instant;
 
 use crate::{Writer, write_time};
@@ -104,6 +104,20 @@ impl Watchdog {
         }
     }
 
+    /// The verdicts on inherited parts that this process has read or written. Makes no request.
+    pub fn known_verdicts(&self) -> Vec<Verdict> {
+        let mut parts = self.watched.iter().filter(|(_, watch)| watch.is_inherited).peekable();
+        let is_wanted = !self.is_resting && parts.peek().is_some();
+        let Some(lake) = is_wanted.then(|| self.writer.logs().lake().cached()).flatten() else {
+            return Vec::new();
+        };
+        let verdict_on = |part: &Undecided| match lake.state.catalog.answer(*part) {
+            Some(Answer::Decided(verdict)) => verdict.decides(*part).then_some(verdict),
+            _ => None,
+        };
+        parts.filter_map(|(part, _)| verdict_on(part)).collect()
+    }
+
     /// The parts to look up now, if any. Call [`Self::looked_up`] afterwards.
     pub fn begin_lookup(&mut self, is_hub: bool) -> Option<Vec<Undecided>> {
         let now = (!self.is_resting).then(Instant::now)?;
@@ -112,8 +126,13 @@ impl Watchdog {
         let is_wanted = !is_hub
             || longest >= HUB_LOOKS_AFTER
             || self.watched.values().any(|watch| watch.is_inherited || now >= watch.due);
-        let is_soon =
-            |(at, took): (Instant, Duration)| now - at < every.max(took * 2).min(SLOWEST_LOOKUP);
+        // Nobody will tell it of such a part, and the whole table waits.
+        let is_new = |it: &Watch| is_hub && it.is_inherited && now - it.since < HUB_LOOKS_AFTER;
+        let rest = |took: Duration| match self.watched.values().any(is_new) {
+            true => REST,
+            false => every.max(took * 2).min(SLOWEST_LOOKUP),
+        };
+        let is_soon = |(at, took): (Instant, Duration)| now - at < rest(took);
         if !is_wanted || self.looking.is_some() || self.looked.is_some_and(is_soon) {
             return None;
         }

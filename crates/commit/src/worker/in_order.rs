@@ -15,6 +15,8 @@ use super::Waiter;
 
 /// A part that has not come by then has gone to another committer.
 const PATIENCE: Duration = Duration::from_millis(400);
+/// One that has not come in this time may have, which the log would show.
+const DOUBT: Duration = Duration::from_millis(50);
 /// A part is remembered for at least this long.
 const MEMORY: Duration = Duration::from_secs(5);
 
@@ -29,11 +31,21 @@ pub(super) struct InOrder {
     awaits: BTreeMap<TxnId, TxnId>,
     /// When to give up waiting for each, earliest first.
     deadlines: VecDeque<(Instant, TxnId)>,
+    doubted: Option<Instant>,
 }
 
 impl InOrder {
     pub fn is_empty(&self) -> bool {
         self.held.is_empty()
+    }
+
+    /// Whether to read the log now, for a part that may have gone to the committer before this one.
+    pub fn is_look_due(&mut self) -> bool {
+        let now = Instant::now();
+        let is_due = self.deadlines.front().is_some_and(|(at, _)| *at + DOUBT <= now + PATIENCE)
+            && self.doubted.is_none_or(|at| now - at >= DOUBT * 2);
+        self.doubted = is_due.then_some(now).or(self.doubted);
+        is_due
     }
 
     /// Passes on a request and those that waited for it, or else holds it.

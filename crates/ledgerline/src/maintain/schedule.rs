@@ -104,7 +104,8 @@ pub fn needs_checkpoint(head: &Head, now: Time) -> bool {
     let newest = state.checkpoints.newest();
     let lag = state.position.saturating_sub(newest.map_or(0, |newest| newest.position));
     let is_quiet = now.since(state.table.mark.time) >= QUIET;
-    lag >= OVERDUE_POSITIONS || is_quiet && (lag >= QUIET_POSITIONS || head.is_heavy())
+    lag >= OVERDUE_POSITIONS * head.root_weight()
+        || is_quiet && (lag >= QUIET_POSITIONS || head.is_heavy())
 }
 
 /// Whether a transaction's coordinator seems to have died.

@@ -42,6 +42,11 @@ const SPARE_TIME: Duration = Duration::from_secs(30);
 /// Every reader decodes the files that follow the newest checkpoint. This many take it 50 ms.
 const HEAVY_FILES: usize = 16_384;
 
+/// So many of the lake's names and verdicts take about as long to write out as 32 segments do.
+const LIGHT_CATALOG: usize = 4096;
+/// A new process reads the segments after the newest checkpoint, so they must not be too many.
+const HEAVIEST_ROOT: u64 = 8;
+
 /// A log's state, and the commits that led to it since at least its newest checkpoint.
 #[derive(Clone, Debug, Default)]
 pub struct Head {
@@ -104,6 +109,17 @@ impl Head {
         uncovered.map(|commit| commit.change.listed()).sum::<usize>() >= HEAVY_FILES
     }
 
+    /// How many times dearer than usual its root is to write and to read, within a limit. The lake log's
+    /// has every name and every recent verdict, so its checkpoints are that much further apart.
+    pub fn root_weight(&self) -> u64 {
+        (1 + (self.state.catalog.entries() / LIGHT_CATALOG) as u64).min(HEAVIEST_ROOT)
+    }
+
+    /// A checkpoint is worth going on from only if it lies past this position.
+    fn short_cuts_from(&self) -> Position {
+        self.state.position + WORTH_A_ROOT * self.root_weight()
+    }
+
     /// Whether a checkpoint made now would keep nothing of earlier versions: no stretch, and no
     /// removed file. Those save work only for a table that is written and checkpointed often.
     pub fn is_due_to_scrub(&self, now: Time) -> bool {
@@ -116,7 +132,7 @@ impl Head {
     }
 
     /// A guess at how many positions were written in the last `span`.
-    pub(crate) fn positions_in(&self, span: Duration, now: Time) -> u64 {
+    pub fn positions_in(&self, span: Duration, now: Time) -> u64 {
         let Some(earlier) = self.state.checkpoints.iter().rev().take(2).last() else { return 0 };
         let positions = self.state.position.saturating_sub(earlier.position) as f64;
         let seconds = (now - span).since(earlier.root.stamp).as_secs_f64();
@@ -225,7 +241,14 @@ impl Log {
                 }
             }
             if staleness < STALE && expected <= NEAR {
-                return self.walk(head, expected + 2).await;
+                let probed = self.probe(head.state.position + 1, expected + 2).await?;
+                let (head, ended) = self.extend(head, probed)?;
+                // A process that was paused is further behind than it knew, which the dates show.
+                return match head.positions_in(now.since(head.state.time), now) {
+                    _ if ended => Ok(head),
+                    behind @ ..=NEAR => self.walk(head, (behind.max(expected) + 2).max(8)).await,
+                    _ => self.walk_by(head, self.hint().await?).await,
+                };
             }
             let width = if expected > NEAR { 0 } else { expected + 2 };
             let probe = self.probe(head.state.position + 1, width);
@@ -392,7 +415,7 @@ impl Log {
         let Some(hint) = hint else { return self.walk(head, 8).await };
         head.floors.note_reported(hint.floors);
         let (at, width) = (hint.checkpoint, self.width_after(hint).max(8));
-        if at.position > head.state.position + WORTH_A_ROOT
+        if at.position > head.short_cuts_from()
             && let Some((start, probed)) = self.start_at(at, width, head.floors).await?
         {
             let (head, ended) = self.extend(start, probed)?;
@@ -428,28 +451,28 @@ impl Log {
             }
             width = walked.clamp(8, WIDEST);
             if walked > FAR {
-                (short_cut, goal) = self.look_ahead(head.state.position, goal).await?;
+                (short_cut, goal) = self.look_ahead(&head, goal).await?;
                 walked = 0;
             }
         }
     }
 
-    /// Probes ever further past `position`, short of `goal`. Returns a checkpoint that is worth
+    /// Probes ever further past `head`, short of `goal`. Returns a checkpoint that is worth
     /// going on from, and the nearest position that is known to have been empty.
     async fn look_ahead(
         &self,
-        position: Position,
+        head: &Head,
         goal: Position,
     ) -> Result<(Option<Checkpoint>, Position)> {
         let mut later = None;
         for leaps in [3..9, 9..28] {
-            let places = leaps.map(|leap| position.saturating_add(1 << leap));
+            let places = leaps.map(|leap| head.state.position.saturating_add(1 << leap));
             let places = places.filter(|at| *at < goal);
             let found = try_join_all(places.clone().map(|at| self.segment(at, Hedging::Normal)));
             for (at, segment) in places.zip(found.await?) {
                 let Some(segment) = segment else { return Ok((later, at)) };
                 let is_worth =
-                    |it: &Checkpoint| (position + WORTH_A_ROOT..at).contains(&it.position);
+                    |it: &Checkpoint| (head.short_cuts_from()..at).contains(&it.position);
                 later = segment.checkpoint.filter(is_worth);
             }
         }

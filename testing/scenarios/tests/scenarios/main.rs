@@ -10,6 +10,7 @@ mod first_versions;
 mod giants;
 mod inboxes;
 mod late_writes;
+mod many_tables;
 mod old_parts;
 mod order;
 mod outcomes;
