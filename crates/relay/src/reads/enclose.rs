@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::{Hedging, Objects};
-use ledgerline_format::{Change, Commit, Content, DataFile, Error, Location, TableId, Within};
+use ledgerline_format::{
+    Change, Commit, Content, DataFile, Error, Location, TableId, Within, codec,
+};
 use ledgerline_log::Carried;
-use ledgerline_manifest::inline_set_bytes;
 use tokio::time::timeout;
 
 use super::cache::{Cache, Key};
@@ -85,8 +86,10 @@ fn fitting<'a>(commits: impl Iterator<Item = &'a Commit>) -> Option<Vec<Commit>>
             let definition = commit.change.definition.clone();
             commit.change = Arc::new(Change { operation, definition, ..Change::default() });
         }
-        let sets = inline_set_bytes(&commit.change).sum::<usize>() as u64;
-        let described = sets + (commit.change.listed() as u64 + 1) * ENTRY_BYTES;
+        let described = match commit.change.is_blind() {
+            true => (commit.change.listed() as u64 + 1) * ENTRY_BYTES,
+            false => codec::body_bytes(&commit) as u64,
+        };
         if described > REPLY_BYTES || bytes > REPLY_BYTES {
             return Some(taken).filter(|taken| !taken.is_empty());
         }
