@@ -113,6 +113,7 @@ impl Changes {
 
         let reader = reader.with_keys(keys.clone());
         let new = self.read(reader.clone(), run.iter().flat_map(|(it, _)| it.added()).collect());
+        let before = before.narrowed(keys.hashes(), keys.filter()).await?;
         let plan = before.plan(keys.filter()).await?;
         let (old, new): (Vec<_>, Vec<_>) =
             futures::try_join!(before.read(reader, plan).try_collect(), new.try_collect())?;

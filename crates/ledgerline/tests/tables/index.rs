@@ -246,3 +246,18 @@ async fn a_table_may_turn_its_index_off() {
     assert!(index_objects(&world, &table).await.is_empty());
     check(&table.view(Target::Latest).await.unwrap(), &[3, 25]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_run_of_changes_by_key_finds_its_old_rows_by_the_index() {
+    let world = World::new(1);
+    let table = scattered(&world).await;
+    for id in [23, 33] {
+        table.delete_keys(keys(&[id])).await.unwrap();
+    }
+    for old_rows in [false, true] {
+        let changes = reopen(&world, &table).changes(10, None).await.unwrap();
+        let (batches, files) =
+            data_files_read(&world, changes.with_old_rows(old_rows).collect()).await;
+        assert_eq!((batches.unwrap().iter().map(RecordBatch::num_rows).sum(), files), (2_usize, 1));
+    }
+}
