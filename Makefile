@@ -18,7 +18,7 @@ SUITES := $(sort $(basename $(notdir $(SUITES:/main.rs=))))
 
 .PHONY: build wheel check-wheel demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
-.PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses
+.PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses check-subscribers
 .PHONY: jvm test-jvm small-core compile packages test-units test-docs test-buckets
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -173,6 +173,11 @@ check-edges: build
 	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
 	.venv/bin/python -m testing.checks lake --nodes 3 --changers 4 --rivals 1 --directors 1 --engines 2 --careless --maintainers 1 --retention 90 \
 		--seconds 120 --faults lost_answers,kill_server,kill_client,late_puts,lost_replies,corrupt_disk_and_kill_all $(ARGS)
+
+check-subscribers: build
+	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
+	.venv/bin/python -m testing.checks lake --nodes 3 --publishers 2 --followers 1 --engines 1 --maintainers 1 --retention 90 --freeze 10 --seconds 150 \
+		--faults kill_relay,freeze_relay,cut_off_relay,stop_server,freeze_client,lost_replies,late_puts,refusals,kill_node $(ARGS)
 
 check-races: build
 	.venv/bin/python -m testing.checks lake --nodes 3 --redoers 2 --flooders 1 --followers 2 --maintainers 1 --retention 90 --freeze 10 --seconds 150 \

@@ -15,7 +15,7 @@ from .. import record
 from ..rig import faults
 from ..rig.cluster import Cluster
 from ..rig.process import FAKETIME, Process, wait_until
-from . import crowds, load, losses, sequences, tables, upkeep, zombies
+from . import crowds, load, losses, sequences, subscribers, tables, upkeep, zombies
 from .marks import Marks
 from .verify import faces_that_saved, verify
 
@@ -42,6 +42,7 @@ def add_commands(command):
     part.add_argument("--clocks", action="store_true", help="let `deal` set each client's clock")
     part.add_argument("--catalogs", help="URLs of `ledgerline iceberg`, for --engines")
     command("lake-client", run_client).add_argument("orders", type=json.loads)
+    command("lake-subscribers", subscribers.run).add_argument("orders", type=json.loads)
     judge = command("lake-verify", run_verify)
     shared.add_records(judge)
     judge.add_argument(

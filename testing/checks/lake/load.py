@@ -12,6 +12,7 @@ from . import (
     lifecycle,
     newcomers,
     ordering,
+    publishers,
     readers,
     relayed,
     rivals,
@@ -60,6 +61,7 @@ SIZES = {
     "redoers": (0, 0, "clients that race statements and yielding transactions with streams"),
     "flooders": (0, 0, "clients that send floods of transactions; as many send floods of files"),
     "followers": (0, 0, "clients that read through relays what they have committed directly"),
+    "publishers": (0, 0, "clients whose subscribers are killed and frozen; as many add columns"),
     "crowd": (0, 0, "readers in one process of one thread, each with its own handle"),
     "crowd_reads": (20, 20, "their reads a second"),
     "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
@@ -135,6 +137,7 @@ def notes(options):
 def _players(options):
     counts = dict.fromkeys([floods.Queuer, floods.Packer], options.flooders)
     counts |= {statements.Redoer: options.redoers, relayed.Follower: options.followers}
+    counts |= dict.fromkeys([publishers.Publisher, publishers.Widener], options.publishers)
     return counts | {rivals.Omitter: options.rivals}
 
 

@@ -30,11 +30,12 @@ class Follower(Director):
 
     def play(self):
         names, stale, answers = [self.create()[0] for _ in range(2)], [], Counter()
-        due = {name: [] for name in names}
+        due, past = ({name: [] for name in names} for _ in range(2))
         for tag in range(ROUNDS):
             if random.random() < 0.1:
                 self._swap(*names)
-                due = dict(zip(names, [due[name] for name in reversed(names)], strict=True))
+                for it in due, past:
+                    it[names[0]], it[names[1]] = it[names[1]], it[names[0]]
             written = random.sample(names, random.randint(1, 2))
             with self._writer.transaction() as tx:
                 for name in written:
@@ -42,6 +43,8 @@ class Follower(Director):
                     due[name].append(tag)
             reader = self._new_reader() if random.random() < 0.3 else self._reader
             source = reader.snapshot(names) if random.random() < 0.3 else reader
+            if source is reader and random.random() < 0.3:
+                source = reader.transaction()
             for name in written:
                 before = self._log_reads
                 view = source.table(name)
@@ -50,6 +53,10 @@ class Follower(Director):
                     answers["the bucket" if self._log_reads > before else "a relay"] += 1
                 if (found := tags(scan)) != due[name]:
                     stale.append(f"{name} should hold {due[name]}, and gave {found}")
+                past[name].append((scan.version, list(due[name])))
+                version, held = random.choice(past[name])
+                if (found := tags(reader.table(name).scan(version=version))) != held:
+                    stale.append(f"{name} held {held} at {version}, and gave {found}")
         self.client.note("tally", counts={f"heads from {who}": n for who, n in answers.items()})
         return (stale, [[]]) if stale or answers["a relay"] else None
 

@@ -28,7 +28,7 @@ MERGE = """MERGE INTO {name} t USING (VALUES {values}) s(id, tag, n, lane) ON t.
     WHEN NOT MATCHED THEN INSERT *"""
 
 
-def _row(key):
+def random_row(key):
     return {
         "id": key,
         "tag": new_tag(),
@@ -37,11 +37,11 @@ def _row(key):
     }
 
 
-def _some_rows(low=0):
-    return [_row(key) for key in random.sample(range(low, KEYS), random.randint(1, 4))]
+def some_rows(low=0):
+    return [random_row(key) for key in random.sample(range(low, KEYS), random.randint(1, 4))]
 
 
-def _effect(table, step, later):
+def effect_of(table, step, later):
     """The row that each changed key gets, or None. `later` has the steps that changed each key."""
     match step:
         case ["put" | "append", rows]:
@@ -75,7 +75,7 @@ def differences(steps, changes, scans):
     table, shown, later = {}, Counter(), defaultdict(list)
     for version in sorted({*steps, *changes, *scans}):
         try:
-            effect = _effect(table, steps[version], later) if version in steps else {}
+            effect = effect_of(table, steps[version], later) if version in steps else {}
         except ValueError as error:
             return [f"{version}: {steps[version]}: {error}"]
         for key in effect:
@@ -96,10 +96,11 @@ class Redoer(Director):
     """None may be refused. One maker is held up, at times for longer than its lock lasts."""
 
     scene = "redone statements"
+    refusals = (ll.UnavailableError,)
 
     def play(self):
         self._name, table = self.create(key=["id"])
-        first = ["put", [_row(key) for key in range(KEYS)]]
+        first = ["put", [random_row(key) for key in range(KEYS)]]
         self._saved, self._end = [(table.upsert(first[1]).version, first)], monotonic() + SECONDS
         roles = [self._stream] * 3 + [self._statement] * 2 + [self._yield, self._compact]
         with ExitStack() as stack, ThreadPoolExecutor(len(roles) + 1) as pool:
@@ -119,7 +120,7 @@ class Redoer(Director):
     def _repeat(self, role, lake):
         table = patiently(lambda: lake.table(self._name))
         while monotonic() < self._end:
-            with suppress(ll.UnavailableError):
+            with suppress(*self.refusals):
                 role(lake, table)
             sleep(random.random() / 20)
 
@@ -128,8 +129,8 @@ class Redoer(Director):
             self._saved.append((version, step))
 
     def _stream(self, lake, table):
-        rows, new, tag = _some_rows(), [_row(KEYS + new_tag())], new_tag()
-        keys, key = [it["id"] for it in _some_rows(LASTING)], random.randrange(LASTING)
+        rows, new, tag = some_rows(), [random_row(KEYS + new_tag())], new_tag()
+        keys, key = [it["id"] for it in some_rows(LASTING)], random.randrange(LASTING)
         put = ["put", rows], lambda: table.upsert(rows).version
         ways = [
             (["append", new], lambda: table.append(new).version),
@@ -143,7 +144,7 @@ class Redoer(Director):
             return lambda: lake.sql(text).to_arrow()["version"][0].as_py()
 
         if random.random() < 0.3:
-            rows = _some_rows(LASTING)
+            rows = some_rows(LASTING)
             values = ", ".join(str(tuple(it.values())) for it in rows)
             return self._send(["merge", rows], sql(MERGE.format(name=self._name, values=values)))
         verb, (where, values) = random.choice(list(STATEMENTS.items()))
@@ -157,7 +158,7 @@ class Redoer(Director):
         return self._send([verb], random.choice(ways))
 
     def _yield(self, lake, table):
-        tx, rows = lake.transaction(on_conflict="yield"), _some_rows()
+        tx, rows = lake.transaction(on_conflict="yield"), some_rows()
         joined = tx.table(table)
         joined.scan().count()
         joined.upsert(rows)

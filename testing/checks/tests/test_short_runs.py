@@ -29,6 +29,7 @@ RUNS = {
     "newcomers": f"{QUICK} {SMALL} --newcomers 1 --rivals 1 --faults {NEWCOMER_FAULTS}",
     "meddling": f"{QUICK} {SMALL} {MEDDLED} --faults meddling",
     "races": f"{QUICK} {SMALL} {RACES} --faults {RACE_FAULTS}",
+    "subscribers": f"{QUICK} {SMALL} --publishers 1 --freeze 5 --faults {RACE_FAULTS}",
     "uploads": f"{QUICK} {SMALL} --uploads --faults kill_node,lost_replies {ZOMBIES}",
     "losses": "--cases 8 --slack 3",
     "sequences": "--sequences 2 --steps 40",
