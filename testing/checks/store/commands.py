@@ -20,6 +20,7 @@ def add_commands(command):
     for parser in (whole, clients):
         parser.add_argument("--seconds", type=float, default=60)
         parser.add_argument("--clients", type=int, default=8, help="in each process")
+        parser.add_argument("--large", type=float, default=0, help="share of puts of 100 to 600 KB")
     clients.add_argument("--read-back", action="store_true", help="end by reading every key")
     shared.add_records(command("store-verify", run_verify))
 
@@ -34,6 +35,7 @@ def run_whole(options):
             endpoints = ",".join(f"http://{node.address}" for node in cluster.nodes)
             hostile.probe(endpoints.split(",")[0], cluster.keys, recorder)
             flags = ["--endpoints", endpoints, "--out", folder, "--clients", options.clients]
+            flags += ["--large", options.large]
             command, env = shared.child(cluster.keys, "store-load", *flags, "--seconds", FOR_EVER)
             clients = [
                 Process(f"client{n}", command, folder, env).start()
@@ -52,7 +54,7 @@ def run_whole(options):
 def run_load(options):
     """Loads any S3 with a bucket named corvid, and records the calls."""
     keys, until = shared.keys(options), record.now() + options.seconds
-    load.run(options.endpoints, keys, options.out, options.clients, until)
+    load.run(options.endpoints, keys, options.out, options.clients, until, options.large)
     if options.read_back:
         load.read_back(options.endpoints, keys, options.out, record.load([options.out]))
 

@@ -7,6 +7,7 @@ import re
 import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from ..record import Recorder, now
 from .s3 import S3, UNSENT
@@ -36,7 +37,8 @@ def outcome_of(status):
 
 
 class Client:
-    def __init__(self, endpoints, keys, recorder):
+    def __init__(self, endpoints, keys, recorder, large=0.0):
+        self._large = large
         credentials = keys["access_key_id"], keys["secret_access_key"]
         self._nodes = [S3(endpoint, *credentials) for endpoint in endpoints.split(",")]
         self._node = random.choice(self._nodes)
@@ -76,6 +78,8 @@ class Client:
     def write(self, verb, key):
         call = secrets.token_hex(6)
         [size] = random.choices([10, 1000, 40_000, 1_500_000], [300, 300, 20, 0.3])
+        if random.random() < self._large:
+            size = random.randrange(100_000, 600_000)
         value = "" if verb == "delete" else f"{call}-{size}"
         self._recorder.note("request", call=call, verb=verb, key=key, value=value)
         path, headers = f"{BUCKET}/{key}", IF_ABSENT if verb == "create" else {}
@@ -109,10 +113,10 @@ class Client:
         return 500 if status == 200 and b"<Error>" in reply else status
 
 
-def run(endpoints, keys, folder, clients, until):
-    recorder = Recorder(folder, "client")
+def run(endpoints, keys, folder, clients, until, large):
+    connect = partial(Client, endpoints, keys, Recorder(folder, "client"), large)
     with ThreadPoolExecutor(clients) as pool:
-        list(pool.map(lambda _: Client(endpoints, keys, recorder).run(until, 0.01), range(clients)))
+        list(pool.map(lambda _: connect().run(until, 0.01), range(clients)))
 
 
 def read_back(endpoints, keys, folder, events):
