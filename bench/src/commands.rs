@@ -236,7 +236,8 @@ pub async fn with_store(settings: &[String], command: &[String]) -> Result<ExitC
 
 /// How long before the start of a run its processes are started.
 fn curtain(workload: &Workload) -> f64 {
-    CURTAIN_S + workload.changes.rest_s
+    let for_java = if workload.streams.jar.is_some() { 20.0 } else { 0.0 };
+    CURTAIN_S + for_java + workload.changes.rest_s
 }
 
 fn make_empty(folder: &Path) -> Result<()> {

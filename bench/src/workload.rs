@@ -87,6 +87,7 @@ pub struct Streams {
     pub new_handle_share: f64,
     pub burst_every_s: f64,
     pub burst_share: f64,
+    pub jar: Option<String>,
     pub surge: Option<Surge>,
 }
 
@@ -291,6 +292,11 @@ impl Workload {
         let counts = [self.processes, analysts.processes, lake.days, self.history.per_segment];
         ensure!(!counts.contains(&0), "processes, lake.days and per_segment cannot be 0");
         let only_appends = !self.changes_by_key() && self.merges.jobs == 0;
+        let is_plain = streams.multi_table_share + streams.new_handle_share == 0.0;
+        ensure!(
+            streams.jar.is_none() || is_plain && !self.changes_by_key(),
+            "writers in Java only append, to one table at a time, and keep their handles"
+        );
         ensure!(self.subscribers.count == 0 || only_appends, "subscribers need appends alone");
         if self.changes_by_key() { self.validate_changes() } else { Ok(()) }
     }

@@ -3,6 +3,7 @@
 mod analyst;
 mod blows;
 mod cast;
+mod java;
 mod merge;
 mod observer;
 mod relay;

@@ -51,6 +51,16 @@ pub async fn streams(process: &Arc<Process>) -> Result<()> {
         Ok((writer, schedule))
     });
     let writers = writers.collect::<Result<Vec<_>>>()?;
+    if let Some(jar) = &process.plan.workload.streams.jar {
+        let mut appends = Vec::new();
+        for (number, (mut writer, schedule)) in writers.into_iter().enumerate() {
+            for began in schedule {
+                let rows = writer.rows(&began).await?;
+                appends.push((number, began, rows));
+            }
+        }
+        return super::java::append(process, jar, appends).await;
+    }
     let lakes: Vec<_> = writers.iter().map(|(writer, _)| writer.lake.clone()).collect();
     let streams = writers.into_iter().map(|(writer, schedule)| writer.stream(schedule));
     let played = async { tokio::try_join!(together(streams), blows.strike_leader(&lakes)) };

@@ -34,7 +34,9 @@ impl Figures {
         self.long_jobs(records, verdict);
         self.statements(workload, records);
         self.stalls(workload, records);
-        self.add_costs(workload, records);
+        if workload.streams.jar.is_none() {
+            self.add_costs(workload, records);
+        }
         self.gauges(workload, records);
         self.usage(workload, records);
     }
