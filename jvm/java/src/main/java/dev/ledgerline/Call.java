@@ -13,7 +13,7 @@ import java.util.Map;
 
 /** One call of the native half, whose {@code Call} types say what each takes. */
 final class Call {
-  private static final ObjectMapper JSON =
+  static final ObjectMapper JSON =
       new ObjectMapper(
           JsonFactory.builder()
               // The usual pool would keep this class loader alive from its callers' threads.

@@ -131,6 +131,12 @@ public final class Where implements Serializable {
     throw new InvalidInputException("a column cannot be compared with " + kind);
   }
 
+  /** The same for conditions that were built alike. */
+  @Override
+  public String toString() {
+    return Call.JSON.valueToTree(given).toString();
+  }
+
   @JsonValue
   Object given() {
     return given;

@@ -104,9 +104,11 @@ public final class Fixtures {
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ActiveProcessorCount=2",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
-                "-Dledgerline.library=" + System.getProperty("ledgerline.library"),
                 "-cp",
                 System.getProperty("java.class.path")));
+    if (System.getProperty("ledgerline.library") != null) {
+      command.add("-Dledgerline.library=" + System.getProperty("ledgerline.library"));
+    }
     command.addAll(List.of(arguments));
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     // No test may reach a real account.

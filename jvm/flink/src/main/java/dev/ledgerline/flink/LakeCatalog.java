@@ -8,6 +8,7 @@ import dev.ledgerline.Lake;
 import dev.ledgerline.LakeOptions;
 import dev.ledgerline.NotFoundException;
 import dev.ledgerline.Table;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.apache.flink.table.catalog.CatalogBaseTable;
@@ -87,6 +88,16 @@ public final class LakeCatalog extends TablesOnlyCatalog {
   public CatalogBaseTable getTable(ObjectPath path) throws TableNotExistException {
     Destination destination = require(path, false).orElseThrow().destination();
     return Definitions.describe(destination.schema(lake), destination.settings(lake));
+  }
+
+  /** Flink's planner takes two scans of a table for one, unless their hints differ. */
+  @Override
+  public CatalogBaseTable getTable(ObjectPath path, long millis) {
+    throw lacks(
+        "FOR SYSTEM_TIME AS OF, with which Flink may read the wrong version: use"
+            + " /*+ OPTIONS('scan.timestamp' = '"
+            + Instant.ofEpochMilli(millis)
+            + "') */");
   }
 
   @Override

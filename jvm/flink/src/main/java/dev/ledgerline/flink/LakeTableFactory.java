@@ -1,9 +1,10 @@
 package dev.ledgerline.flink;
 
+import dev.ledgerline.Destination;
+import dev.ledgerline.Lake;
 import dev.ledgerline.LakeOptions;
 import java.util.Set;
 import org.apache.flink.configuration.ConfigOption;
-import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.factories.DynamicTableSinkFactory;
@@ -11,26 +12,29 @@ import org.apache.flink.table.factories.DynamicTableSourceFactory;
 import org.apache.flink.table.types.logical.RowType;
 
 /**
- * Makes the sinks of a catalog's tables. The lake's credentials stay here, out of their options.
+ * Makes the sources and sinks of a catalog's tables. The lake's credentials stay here, out of their
+ * options.
  */
 record LakeTableFactory(String uri, LakeOptions options)
     implements DynamicTableSinkFactory, DynamicTableSourceFactory {
   @Override
   public DynamicTableSink createDynamicTableSink(Context context) {
     var type = (RowType) context.getPhysicalRowDataType().getLogicalType();
-    boolean isKeyed = context.getPrimaryKeyIndexes().length > 0;
     return new LakeTableSink(
         this,
         context.getObjectIdentifier().getObjectName(),
         context.getCatalogTable().getOptions(),
         type,
-        isKeyed);
+        context.getPrimaryKeyIndexes().length);
   }
 
   @Override
   public DynamicTableSource createDynamicTableSource(Context context) {
-    throw new ValidationException(
-        "this catalog can only be written to: read its tables through `ledgerline iceberg`");
+    try (Lake lake = Lake.open(uri, options)) {
+      Destination table = lake.table(context.getObjectIdentifier().getObjectName()).destination();
+      var target = new Target(uri, options, lake.address(), table);
+      return new LakeTableSource(target, new Filters(table.schema(lake)), context);
+    }
   }
 
   @Override

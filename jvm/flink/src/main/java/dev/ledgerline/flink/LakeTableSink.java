@@ -20,7 +20,7 @@ final class LakeTableSink
   private final String table;
   private final Map<String, String> options;
   private final RowType type;
-  private final boolean isKeyed;
+  private final int keyColumns;
   private Set<String> columns;
 
   LakeTableSink(
@@ -28,18 +28,20 @@ final class LakeTableSink
       String table,
       Map<String, String> options,
       RowType type,
-      boolean isKeyed) {
+      int keyColumns) {
     this.lake = lake;
     this.table = table;
     this.options = options;
     this.type = type;
-    this.isKeyed = isKeyed;
+    this.keyColumns = keyColumns;
   }
 
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requested) {
-    return isKeyed && !requested.containsOnly(RowKind.INSERT)
-        ? ChangelogMode.upsert()
+    // Flink holds even a delete that has only its key to every NOT NULL.
+    long required = type.getChildren().stream().filter(it -> !it.isNullable()).count();
+    return keyColumns > 0 && !requested.containsOnly(RowKind.INSERT)
+        ? ChangelogMode.upsert(required == keyColumns)
         : ChangelogMode.insertOnly();
   }
 
@@ -86,7 +88,7 @@ final class LakeTableSink
 
   @Override
   public DynamicTableSink copy() {
-    var copy = new LakeTableSink(lake, table, options, type, isKeyed);
+    var copy = new LakeTableSink(lake, table, options, type, keyColumns);
     copy.columns = columns;
     return copy;
   }

@@ -6,7 +6,7 @@ import dev.ledgerline.LakeOptions;
 import java.io.Serializable;
 
 /**
- * Where a sink writes.
+ * Where a sink writes, or a source reads.
  *
  * @param address what the sinks of one lake have in common
  */

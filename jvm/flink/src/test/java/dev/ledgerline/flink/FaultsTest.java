@@ -3,13 +3,10 @@ package dev.ledgerline.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.Fixtures;
-import dev.ledgerline.Lake;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,73 +15,23 @@ import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.JobStatus;
 import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.configuration.CheckpointingOptions;
-import org.apache.flink.configuration.Configuration;
-import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.jobgraph.JobGraph;
-import org.apache.flink.runtime.jobgraph.SavepointRestoreSettings;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures within a running cluster, savepoints, and rival jobs. */
-class FaultsTest {
+class FaultsTest extends WithCluster {
   private static final long ENDLESS = Long.MAX_VALUE;
-  @TempDir Path folder;
-  private Path place;
-  private Lake lake;
-  private Configuration configuration;
-  private MiniCluster cluster;
-
-  @BeforeEach
-  void start() throws Exception {
-    place = folder.resolve("lake");
-    lake = Lake.open(place.toString(), Fixtures.CREATE);
-    Pipeline.create(lake);
-    Pipeline.FAILURES.set(0);
-    configuration = Pipeline.configuration(folder.resolve("checkpoints"));
-    cluster = Pipeline.cluster(configuration);
-  }
-
-  @AfterEach
-  void stop() throws Exception {
-    cluster.close();
-    lake.close();
-  }
 
   private JobID submit(long count, String savepoint, UnaryOperator<LakeSink> edit)
       throws Exception {
-    JobGraph graph = Pipeline.graph(configuration, place, count, edit);
-    if (savepoint != null) {
-      graph.setSavepointRestoreSettings(SavepointRestoreSettings.forPath(savepoint));
-    }
-    return cluster.submitJob(graph).get().getJobID();
-  }
-
-  private String savepoint(JobID job, boolean stops) throws Exception {
-    String to = folder.resolve("savepoints").toString();
-    var format = SavepointFormatType.CANONICAL;
-    return (stops
-            ? cluster.stopWithSavepoint(job, to, false, format)
-            : cluster.triggerSavepoint(job, to, false, format))
-        .get();
-  }
-
-  /** Waits for a job's end, and gives why it failed, or nothing. */
-  private String failure(JobID job) throws Exception {
-    return cluster
-        .requestJobResult(job)
-        .get()
-        .getSerializedThrowable()
-        .map(it -> it.getFullStringifiedStackTrace())
-        .orElse("");
+    return submit(Pipeline.graph(configuration, place, count, edit), savepoint);
   }
 
   @ParameterizedTest
@@ -99,7 +46,6 @@ class FaultsTest {
             Pipeline.check(lake);
           }
         };
-    var leadership = cluster.getHaLeadershipControl().orElseThrow();
     for (int round = 0; round < 6; round++) {
       long wanted = lake.table("events").version() + 2;
       Fixtures.await(
@@ -108,18 +54,7 @@ class FaultsTest {
             check.run();
             return lake.table("events").version() >= wanted;
           });
-      Thread.sleep(ThreadLocalRandom.current().nextInt(200));
-      switch (round % 3) {
-        case 0 -> Pipeline.FAILURES.set(2);
-        case 1 -> {
-          cluster.startTaskManager();
-          cluster.terminateTaskManager(round / 3).get();
-        }
-        default -> {
-          leadership.revokeJobMasterLeadership(job).get();
-          leadership.grantJobMasterLeadership(job).get();
-        }
-      }
+      strike(job, round);
     }
     long wanted = lake.table("events").version() + 2;
     Fixtures.await("commits", () -> lake.table("events").version() >= wanted);

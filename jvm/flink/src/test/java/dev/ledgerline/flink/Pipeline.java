@@ -2,16 +2,21 @@ package dev.ledgerline.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.Commit;
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Lake;
+import dev.ledgerline.Rows;
 import dev.ledgerline.Snapshot;
+import dev.ledgerline.Table;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.arrow.memory.RootAllocator;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
@@ -54,6 +59,13 @@ final class Pipeline {
     lake.createTable("latest", Fixtures.PAIRS, Fixtures.KEYED);
   }
 
+  static void write(Table table, BiFunction<Table, Rows, Commit> how, long... pairs) {
+    try (var allocator = new RootAllocator();
+        var batch = Fixtures.pairs(allocator, pairs)) {
+      how.apply(table, Rows.of(batch));
+    }
+  }
+
   static Configuration configuration(Path checkpoints) {
     return Configuration.fromMap(
         Map.of(
@@ -88,12 +100,17 @@ final class Pipeline {
 
   static JobGraph graph(
       Configuration configuration, Path lake, long count, UnaryOperator<LakeSink> edit) {
+    return graph(configuration, lake.toString(), count, edit);
+  }
+
+  static JobGraph graph(
+      Configuration configuration, String lake, long count, UnaryOperator<LakeSink> edit) {
     var env = new StreamExecutionEnvironment(configuration);
     DataStream<Long> events = events(env, "source", count);
     var type = InternalTypeInfo.of(TYPE);
-    edit.apply(LakeSink.into(lake.toString(), "events").uid("events"))
+    edit.apply(LakeSink.into(lake, "events").uid("events"))
         .write(events.map(Pipeline::appended, type).setParallelism(1), TYPE);
-    edit.apply(LakeSink.into(lake.toString(), "latest").uid("latest"))
+    edit.apply(LakeSink.into(lake, "latest").uid("latest"))
         .write(events.map(Pipeline::changed, type).setParallelism(1), TYPE);
     return env.getStreamGraph().getJobGraph();
   }

@@ -1,14 +1,11 @@
 package dev.ledgerline.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Examples;
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Isolation;
-import dev.ledgerline.Lake;
 import dev.ledgerline.TableOptions;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,61 +21,15 @@ import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.flink.table.api.EnvironmentSettings;
-import org.apache.flink.table.api.TableEnvironment;
-import org.apache.flink.table.catalog.Catalog;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.apache.flink.util.CollectionUtil;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class SqlTest {
-  @TempDir Path folder;
-  private Lake lake;
-  private TableEnvironment sql;
-
-  @BeforeEach
-  void open() throws Exception {
-    lake = Lake.open(folder.resolve("lake").toString(), Fixtures.CREATE);
-    connect(EnvironmentSettings.inStreamingMode());
-  }
-
-  private void connect(EnvironmentSettings settings) throws Exception {
-    sql = environment(settings);
+class SqlTest extends WithSql {
+  private void assertCopies() throws Exception {
+    lake.createTable("again", lake.table("t").schema());
     run(
-        "CREATE CATALOG lake WITH ('type' = 'ledgerline', 'uri' = '"
-            + folder.resolve("lake")
-            + "')",
-        "USE CATALOG lake");
-  }
-
-  private static TableEnvironment environment(EnvironmentSettings settings) {
-    TableEnvironment environment = TableEnvironment.create(settings);
-    environment
-        .getConfig()
-        .set("parallelism.default", "2")
-        .set("table.local-time-zone", "UTC")
-        .set("rest.bind-address", "127.0.0.1");
-    return environment;
-  }
-
-  @AfterEach
-  void close() {
-    sql.getCatalog("lake").ifPresent(Catalog::close);
-    lake.close();
-  }
-
-  private void run(String... statements) throws Exception {
-    for (String statement : statements) {
-      sql.executeSql(statement).await();
-    }
-  }
-
-  private void refuses(String statement, String message) {
-    assertThatThrownBy(() -> run(statement)).hasStackTraceContaining(message);
-  }
-
-  private List<String> rows(String table) {
-    return Fixtures.rows(lake.table(table));
+        "INSERT INTO again SELECT * FROM t /*+ OPTIONS('scan.follow' = 'false', 'scan.parallelism' = '1') */");
+    assertThat(rows("again")).isEqualTo(rows("t"));
   }
 
   @Test
@@ -102,8 +53,12 @@ class SqlTest {
     assertThat(rows("depots").stream().mapToLong(it -> Long.parseLong(it.split(" ")[1])).sum())
         .isEqualTo(1000);
     assertThat(lake.table("depots").history(1).get(0).tables()).hasSize(2);
+    String query = Examples.blocks("flink.md", "sql").get(1);
+    try (var read = sql.executeSql(query).collect()) {
+      assertThat(CollectionUtil.iteratorToList(read)).hasSize(3);
+    }
     Examples.run(Examples.blocks("flink.md", "java").get(0), folder);
-    assertThat(rows("scans")).hasSize(1500);
+    assertThat(rows("scans")).hasSize(2000);
   }
 
   @Test
@@ -139,7 +94,6 @@ class SqlTest {
     refuses("CREATE TABLE w (bag MULTISET<INT>)", "\"bag\" has the type MULTISET<INT>");
     refuses("ALTER TABLE v MODIFY weight FLOAT", "cannot widen");
     refuses("ALTER TABLE v RESET ('grace')", "`grace`");
-    refuses("SELECT * FROM v", "can only be written to");
     refuses(
         "INSERT INTO v /*+ OPTIONS('sink.paralelism' = '2') */ VALUES (1, 'a', 1)",
         "no option sink.paralelism");
@@ -164,7 +118,7 @@ class SqlTest {
   }
 
   @Test
-  void everyTypeOfFlinksIsWritten() throws Exception {
+  void everyTypeOfFlinksIsWrittenAndRead() throws Exception {
     String[][] cases = {
       {"BOOLEAN", "TRUE", "true"},
       {"TINYINT", "-128", "-128"},
@@ -209,6 +163,7 @@ class SqlTest {
     String full = " " + String.join(" ", each.apply(it -> it[2]));
     String empty = " null".repeat(cases.length);
     assertThat(rows("t")).containsExactly(1 + empty, 2 + full, 3 + empty, 4 + full);
+    assertCopies();
   }
 
   @Test
@@ -239,6 +194,7 @@ class SqlTest {
     run(insert.formatted(255));
     assertThat(rows("t"))
         .containsExactly("-1 -1 [" + "0, ".repeat(15) + "1] [1, 2] 7 PT1.5S [1,2]");
+    assertCopies();
     refuses(insert.formatted(256), "\"small\" must be UInt8");
   }
 }

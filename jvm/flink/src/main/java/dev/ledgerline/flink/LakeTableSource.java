@@ -1,0 +1,180 @@
+package dev.ledgerline.flink;
+
+import dev.ledgerline.Where;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.flink.api.common.RuntimeExecutionMode;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.configuration.ConfigOptions;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.ExecutionOptions;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.DataStreamSource;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.ValidationException;
+import org.apache.flink.table.connector.ChangelogMode;
+import org.apache.flink.table.connector.Projection;
+import org.apache.flink.table.connector.ProviderContext;
+import org.apache.flink.table.connector.source.DataStreamScanProvider;
+import org.apache.flink.table.connector.source.DynamicTableSource;
+import org.apache.flink.table.connector.source.ScanTableSource;
+import org.apache.flink.table.connector.source.abilities.SupportsFilterPushDown;
+import org.apache.flink.table.connector.source.abilities.SupportsProjectionPushDown;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.expressions.ResolvedExpression;
+import org.apache.flink.table.factories.DynamicTableFactory;
+import org.apache.flink.table.factories.FactoryUtil;
+import org.apache.flink.table.types.DataType;
+import org.apache.flink.table.types.logical.RowType;
+
+/** {@link LakeSource} for SQL. */
+final class LakeTableSource
+    implements ScanTableSource, SupportsProjectionPushDown, SupportsFilterPushDown {
+  private static final ConfigOption<Boolean> FOLLOW =
+      ConfigOptions.key("scan.follow").booleanType().noDefaultValue();
+  private static final ConfigOption<Long> VERSION =
+      ConfigOptions.key("scan.version").longType().noDefaultValue();
+  private static final ConfigOption<String> TIMESTAMP =
+      ConfigOptions.key("scan.timestamp").stringType().noDefaultValue();
+  private static final ConfigOption<Long> AFTER =
+      ConfigOptions.key("scan.after-version").longType().noDefaultValue();
+  private static final ConfigOption<Boolean> OLD_ROWS =
+      ConfigOptions.key("scan.old-rows").booleanType().defaultValue(false);
+  private static final List<String> OPTIONS =
+      Stream.of(FOLLOW, VERSION, TIMESTAMP, AFTER, OLD_ROWS, FactoryUtil.SOURCE_PARALLELISM)
+          .map(ConfigOption::key)
+          .toList();
+
+  private final Target target;
+  private final Filters translator;
+  private final DynamicTableFactory.Context table;
+  private final Configuration options;
+  private final Start start;
+  private final boolean follows;
+  private final boolean isKeyed;
+  private final List<Where> filters = new ArrayList<>();
+  private DataType type;
+
+  LakeTableSource(Target target, Filters translator, DynamicTableFactory.Context table) {
+    this.target = target;
+    this.translator = translator;
+    this.table = table;
+    type = table.getPhysicalRowDataType();
+    isKeyed = table.getPrimaryKeyIndexes().length > 0;
+    options = Configuration.fromMap(table.getCatalogTable().getOptions());
+    for (String name : options.keySet()) {
+      if (name.startsWith("scan.") && !OPTIONS.contains(name)) {
+        throw new ValidationException("there is no option " + name + ": a source takes " + OPTIONS);
+      }
+    }
+    start = start(options);
+    boolean isBatch =
+        table.getConfiguration().get(ExecutionOptions.RUNTIME_MODE) == RuntimeExecutionMode.BATCH;
+    follows =
+        options
+            .getOptional(FOLLOW)
+            .orElse(start.skipsRows() || !isBatch && start.equals(Start.LATEST));
+    if (follows ? isBatch : start.skipsRows()) {
+      throw new ValidationException(
+          "a read with scan.after-version or scan.follow never ends, and needs streaming mode");
+    }
+  }
+
+  private static Start start(Configuration options) {
+    if (Stream.of(VERSION, TIMESTAMP, AFTER).filter(options::contains).count() > 1) {
+      throw new ValidationException(
+          "give just one of scan.version, scan.timestamp and scan.after-version");
+    }
+    Long version = options.getOptional(VERSION).orElse(options.get(AFTER));
+    try {
+      Instant time = options.getOptional(TIMESTAMP).map(Instant::parse).orElse(null);
+      return new Start(version, time, options.contains(AFTER));
+    } catch (DateTimeParseException error) {
+      throw new ValidationException("scan.timestamp must be like 2027-01-08T12:00:00Z", error);
+    }
+  }
+
+  @Override
+  public ChangelogMode getChangelogMode() {
+    if (follows && options.get(OLD_ROWS)) {
+      return ChangelogMode.all();
+    }
+    return follows && isKeyed ? ChangelogMode.upsert(true) : ChangelogMode.insertOnly();
+  }
+
+  @Override
+  public boolean supportsNestedProjection() {
+    return false;
+  }
+
+  @Override
+  public void applyProjection(int[][] fields, DataType produced) {
+    type = Projection.of(fields).project(table.getPhysicalRowDataType());
+  }
+
+  /** They skip files and rows of the first version. Changes are filtered by Flink alone. */
+  @Override
+  public Result applyFilters(List<ResolvedExpression> conditions) {
+    var accepted = new ArrayList<ResolvedExpression>();
+    for (ResolvedExpression condition : conditions) {
+      Where filter = translator.translate(condition);
+      if (filter != null) {
+        accepted.add(condition);
+        filters.add(filter);
+      }
+    }
+    return Result.of(accepted, conditions);
+  }
+
+  @Override
+  public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
+    return new DataStreamScanProvider() {
+      @Override
+      public DataStream<RowData> produceDataStream(
+          ProviderContext provider, StreamExecutionEnvironment env) {
+        DataStreamSource<RowData> rows =
+            new Reading(
+                    target,
+                    (RowType) type.getLogicalType(),
+                    start,
+                    List.copyOf(filters),
+                    true,
+                    follows,
+                    isKeyed,
+                    options.get(OLD_ROWS),
+                    env.getCheckpointConfig().isCheckpointingEnabled())
+                .addTo(env, WatermarkStrategy.noWatermarks());
+        provider.generateUid("source").ifPresent(rows::uid);
+        return rows;
+      }
+
+      @Override
+      public boolean isBounded() {
+        return !follows;
+      }
+
+      @Override
+      public Optional<Integer> getParallelism() {
+        return options.getOptional(FactoryUtil.SOURCE_PARALLELISM);
+      }
+    };
+  }
+
+  @Override
+  public DynamicTableSource copy() {
+    var copy = new LakeTableSource(target, translator, table);
+    copy.type = type;
+    copy.filters.addAll(filters);
+    return copy;
+  }
+
+  @Override
+  public String asSummaryString() {
+    return "Ledgerline";
+  }
+}

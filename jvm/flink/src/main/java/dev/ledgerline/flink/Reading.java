@@ -1,0 +1,162 @@
+package dev.ledgerline.flink;
+
+import dev.ledgerline.ChangeSplit;
+import dev.ledgerline.Changes;
+import dev.ledgerline.ExpiredException;
+import dev.ledgerline.InvalidInputException;
+import dev.ledgerline.Lake;
+import dev.ledgerline.NotFoundException;
+import dev.ledgerline.Scan;
+import dev.ledgerline.Split;
+import dev.ledgerline.Table;
+import dev.ledgerline.TableView;
+import dev.ledgerline.Where;
+import java.util.List;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.api.connector.source.Source;
+import org.apache.flink.api.connector.source.SourceReader;
+import org.apache.flink.api.connector.source.SourceReaderContext;
+import org.apache.flink.api.connector.source.SplitEnumerator;
+import org.apache.flink.api.connector.source.SplitEnumeratorContext;
+import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
+import org.apache.flink.streaming.api.datastream.DataStreamSource;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.apache.flink.table.types.logical.RowType;
+import org.apache.flink.util.FlinkRuntimeException;
+
+/**
+ * What a source reads.
+ *
+ * @param filters conditions on the rows of the first version
+ * @param isFilteredAgain whether Flink applies those too, so that any may be left out
+ * @param awaitsCheckpoint whether the job takes checkpoints
+ */
+record Reading(
+    Target target,
+    RowType type,
+    Start start,
+    List<Where> filters,
+    boolean isFilteredAgain,
+    boolean follows,
+    boolean isKeyed,
+    boolean oldRows,
+    boolean awaitsCheckpoint)
+    implements Source<RowData, Piece, Backlog> {
+  private static final long SPLIT_BYTES = 32 << 20;
+  private static final String AFRESH = "Clear what the job wrote and start it with no state";
+
+  DataStreamSource<RowData> addTo(
+      StreamExecutionEnvironment env, WatermarkStrategy<RowData> watermarks) {
+    return env.fromSource(this, watermarks, target.destination().name(), InternalTypeInfo.of(type));
+  }
+
+  /** Flink keeps the order of rows only from one subtask to another. */
+  boolean isReadBy(int subtask) {
+    return subtask == 0 || !(follows && (isKeyed || oldRows));
+  }
+
+  String name() {
+    return '"' + target.destination().name() + '"';
+  }
+
+  Table table(Lake lake) {
+    return target.destination().table(lake);
+  }
+
+  /** What decides the rows and columns of a split. */
+  Piece.Terms terms() {
+    return new Piece.Terms(
+        target.destination().id(), type.asSerializableString(), filters.toString(), oldRows);
+  }
+
+  List<Split> cut(TableView view) {
+    try (TableView planned = view.plannedBy(target.destination(), type.getFieldNames())) {
+      Scan scan = planned.scan().columns(type.getFieldNames().toArray(String[]::new));
+      for (Where filter : filters) {
+        try {
+          scan.where(filter).schema();
+          scan = scan.where(filter);
+        } catch (InvalidInputException unfit) {
+          if (!isFilteredAgain) {
+            throw unfit;
+          }
+        }
+      }
+      return scan.splits(SPLIT_BYTES);
+    }
+  }
+
+  List<ChangeSplit> cut(Changes changes) {
+    try (Changes planned = changes.plannedBy(target.destination(), type.getFieldNames())) {
+      return planned.splits(SPLIT_BYTES);
+    }
+  }
+
+  void requireTable(long id) {
+    if (id != target.destination().id()) {
+      throw refusal(
+          "began with another table, which has been dropped or replaced. " + AFRESH, null);
+    }
+  }
+
+  /** Says what to do about a failure that no restart would mend. */
+  RuntimeException explain(Throwable error) {
+    if (error instanceof ExpiredException) {
+      return refusal(
+          "needs a version that is no longer retained. "
+              + AFRESH
+              + ", to read a later one whole. To allow more time, raise the table's 'retention'",
+          error);
+    } else if (error instanceof NotFoundException) {
+      return refusal(
+          "finds its table dropped, or its version missing. "
+              + AFRESH
+              + ", to read a table that has taken its place",
+          error);
+    } else if (error instanceof InvalidInputException) {
+      return refusal("cannot go on", error);
+    }
+    return error instanceof RuntimeException it ? it : new FlinkRuntimeException(error);
+  }
+
+  SuppressRestartsException refusal(String problem, Throwable cause) {
+    String why = cause == null ? "" : " (" + cause.getMessage() + ")";
+    return new SuppressRestartsException(
+        new FlinkRuntimeException("The source for " + name() + " " + problem + why, cause));
+  }
+
+  @Override
+  public Boundedness getBoundedness() {
+    return follows ? Boundedness.CONTINUOUS_UNBOUNDED : Boundedness.BOUNDED;
+  }
+
+  @Override
+  public SourceReader<RowData, Piece> createReader(SourceReaderContext context) {
+    return new PieceReader(this, context);
+  }
+
+  @Override
+  public SplitEnumerator<Piece, Backlog> createEnumerator(SplitEnumeratorContext<Piece> context) {
+    return restoreEnumerator(context, new Backlog(target.destination().id(), null, List.of()));
+  }
+
+  @Override
+  public SplitEnumerator<Piece, Backlog> restoreEnumerator(
+      SplitEnumeratorContext<Piece> context, Backlog backlog) {
+    return new Enumerator(this, context, backlog);
+  }
+
+  @Override
+  public SimpleVersionedSerializer<Piece> getSplitSerializer() {
+    return new StateSerializer<>();
+  }
+
+  @Override
+  public SimpleVersionedSerializer<Backlog> getEnumeratorCheckpointSerializer() {
+    return new StateSerializer<>();
+  }
+}
