@@ -22,7 +22,11 @@
     <repository>${project.basedir}/../..</repository>
     <!-- The folder with libledgerline_jni.so. -->
     <native>${repository}/target/debug</native>
+    <dist>${repository}/dist</dist>
+    <dist.jar>${dist}/${project.artifactId}-${project.version}.jar</dist.jar>
     <dist.skip>true</dist.skip>
+    <!-- The dependencies that the engine does not bring. -->
+    <dist.holds>dev.ledgerline:ledgerline-java:jar,org.apache.arrow:*,com.google.flatbuffers:*,commons-codec:*,com.fasterxml.jackson.*:*</dist.holds>
   </properties>
 
   <dependencies>
@@ -52,6 +56,10 @@
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
           <version>3.3.1</version>
+          <!-- Or else a newer debug library would stay in place of the optimised one. -->
+          <configuration>
+            <overwrite>true</overwrite>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
@@ -129,7 +137,7 @@
                 </goals>
                 <configuration>
                   <skip>${dist.skip}</skip>
-                  <outputFile>${repository}/dist/${project.artifactId}-${project.version}.jar</outputFile>
+                  <outputFile>${dist.jar}</outputFile>
                   <relocations>
                     <relocation>
                       <pattern>com.fasterxml.jackson</pattern>
@@ -162,6 +170,31 @@
                       </excludes>
                     </filter>
                   </filters>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <!-- `verify` runs each page's example again, with that jar in place of all that it holds. -->
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>packaged</id>
+                <phase>integration-test</phase>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <skip>${dist.skip}</skip>
+                  <test>*Test#theExample*</test>
+                  <reportNameSuffix>packaged</reportNameSuffix>
+                  <classesDirectory>${dist.jar}</classesDirectory>
+                  <classpathDependencyExcludes>${dist.holds}</classpathDependencyExcludes>
+                  <systemPropertyVariables combine.self="override">
+                    <ledgerline.repository>${repository}</ledgerline.repository>
+                    <org.slf4j.simpleLogger.defaultLogLevel>off</org.slf4j.simpleLogger.defaultLogLevel>
+                    <junit.jupiter.execution.timeout.default>5m</junit.jupiter.execution.timeout.default>
+                  </systemPropertyVariables>
                 </configuration>
               </execution>
             </executions>

@@ -11,6 +11,7 @@
   <properties>
     <kafka.version>4.1.2</kafka.version>
     <dist.skip>false</dist.skip>
+    <dist.holds>dev.ledgerline:ledgerline-java:jar,org.apache.arrow:*,com.google.flatbuffers:*,commons-codec:*</dist.holds>
   </properties>
 
   <dependencies>

@@ -10,6 +10,7 @@
 
   <properties>
     <dist.skip>false</dist.skip>
+    <dist.holds>dev.ledgerline:ledgerline-java:jar,org.apache.arrow:arrow-c-data</dist.holds>
   </properties>
 
   <dependencies>

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.contentOf;
 import dev.ledgerline.Examples;
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Lake;
+import dev.ledgerline.LakeOptions;
+import dev.ledgerline.Servers;
 import dev.ledgerline.Table;
 import java.io.File;
 import java.net.URI;
@@ -15,9 +17,12 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -54,9 +59,6 @@ class WorkersTest {
   @BeforeEach
   void start() throws Exception {
     broker = new Broker(folder.resolve("kafka"));
-    lake = Lake.open(folder.resolve("lake").toString(), Fixtures.CREATE);
-    lake.createTable("scans", Fixtures.PAIRS);
-    lake.createTable("parcels", Fixtures.PAIRS, Fixtures.KEYED);
     Map<String, Object> client = Map.of("bootstrap.servers", broker.address);
     admin = Admin.create(client);
     admin
@@ -67,10 +69,17 @@ class WorkersTest {
         .all()
         .get();
     producer = new KafkaProducer<>(client, new StringSerializer(), new StringSerializer());
-    String connector =
-        Examples.blocks("connect.md", "properties")
-            .get(0)
-            .replace("s3://corvid/lake", folder.resolve("lake").toString());
+    useLake(folder.resolve("lake").toString(), Map.of());
+  }
+
+  private void useLake(String uri, Map<String, String> options) throws Exception {
+    lake = Lake.open(uri, LakeOptions.of(options).with("create", "true").with("via", "direct"));
+    lake.createTable("scans", Fixtures.PAIRS);
+    lake.createTable("parcels", Fixtures.PAIRS, Fixtures.KEYED);
+    var connector =
+        new StringBuilder(
+            Examples.blocks("connect.md", "properties").get(0).replace(Servers.LAKE, uri));
+    options.forEach((name, value) -> connector.append("lake." + name + "=" + value + "\n"));
     Files.writeString(folder.resolve("connector"), connector + "lake.commit.interval.ms=150\n");
   }
 
@@ -182,6 +191,37 @@ class WorkersTest {
     return HttpClient.newHttpClient()
         .send(request.build(), HttpResponse.BodyHandlers.discarding())
         .statusCode();
+  }
+
+  @Test
+  void theExampleRuns() throws Exception {
+    startWorker();
+    flow();
+    awaitAll(1);
+  }
+
+  @Test
+  void relaysAreKilledBeforeDuringAndAfterCommits() throws Exception {
+    try (var servers = new Servers(folder.resolve("store"))) {
+      var options = new HashMap<>(servers.options);
+      options.put("via", "relay");
+      lake.close();
+      useLake(Servers.LAKE, options);
+      startWorker();
+      for (Servers.Moment moment : Servers.Moment.values()) {
+        flow();
+        var sender = Executors.newSingleThreadScheduledExecutor();
+        sender.scheduleWithFixedDelay(this::send, 0, 20, TimeUnit.MILLISECONDS);
+        try {
+          servers.killRelays(moment, lake.table("scans"));
+        } finally {
+          sender.shutdown();
+          assertThat(sender.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+        }
+      }
+      flow();
+      awaitAll(1);
+    }
   }
 
   @Test
