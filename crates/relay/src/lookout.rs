@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_commit::Delivery;
-use ledgerline_format::LogId;
+use ledgerline_format::{LogId, Request};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,6 +32,7 @@ pub(super) struct Traffic(Mutex<Counts>);
 #[derive(Debug)]
 struct Counts {
     began: Instant,
+    calls: u32,
     by_log: BTreeMap<LogId, u32>,
     /// Of the span before.
     total: u32,
@@ -41,11 +42,18 @@ struct Counts {
 impl Traffic {
     pub fn new() -> Self {
         let (by_log, busiest) = Default::default();
-        Self(Mutex::new(Counts { began: Instant::now(), by_log, total: 0, busiest }))
+        Self(Mutex::new(Counts { began: Instant::now(), calls: 0, by_log, total: 0, busiest }))
     }
 
-    pub fn note(&self, log: LogId) {
-        *self.0.lock().current().by_log.entry(log).or_default() += 1;
+    pub fn note(&self, log: LogId, request: &Request) {
+        // A transaction's parts reach this relay's own tables by no further call.
+        let parts = if let Request::Coordinate(txn) = request { &txn.writes[..] } else { &[] };
+        let mut counts = self.0.lock();
+        let counts = counts.current();
+        counts.calls += 1;
+        for log in parts.iter().map(|(table, ..)| LogId::from(*table)).chain([log]) {
+            *counts.by_log.entry(log).or_default() += 1;
+        }
     }
 
     pub fn rate(&self) -> u32 {
@@ -62,7 +70,7 @@ impl Counts {
     fn current(&mut self) -> &mut Self {
         if self.began.elapsed() >= SPAN {
             let mut counts = Vec::from_iter(std::mem::take(&mut self.by_log));
-            self.total = counts.iter().map(|(_, count)| count).sum();
+            self.total = std::mem::take(&mut self.calls);
             counts.retain(|(_, count)| *count > 1);
             counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
             self.busiest = counts.into_iter().take(MOST_WARMED).map(|(log, _)| log).collect();

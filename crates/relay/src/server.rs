@@ -178,7 +178,7 @@ impl Relay {
         place: Place,
     ) -> Result<Reply> {
         let writer = &self.writer;
-        self.traffic.note(log);
+        self.traffic.note(log, &request);
         if let Request::Coordinate(Transaction { id, .. }) | Request::Write(Write { id, .. }) =
             &request
         {

@@ -68,3 +68,37 @@ async fn a_process_takes_only_four_logs_to_the_bucket_while_its_relay_pauses() {
     tokio::join!(join_all(tables.iter().copied().map(append)), heal);
     assert!((1..=4).contains(&claims(&me)), "{} claims", claims(&me));
 }
+
+#[test]
+fn a_relay_opens_busy_logs_before_it_joins_and_no_transaction_waits_half_a_second() {
+    crate::meets_its_limit_on_every_seed(async |seed| {
+        let world = World::new(Profile::S3, seed);
+        let founder = world.process(Via::Direct);
+        let tables = [founder.create("t").await, founder.create("u").await];
+        world.start_relay("a").await;
+        let start = Instant::now();
+        let stream = async |_| {
+            let (me, mut longest) = (world.process(Via::Auto), Duration::ZERO);
+            me.append(&tables).await.unwrap();
+            while start.elapsed() < SECOND * 5 {
+                me.logs.objects().pause(SECOND / 2).await;
+                let began = Instant::now();
+                me.append(&tables).await.unwrap();
+                longest = longest.max(began.elapsed());
+            }
+            longest
+        };
+        let join = async {
+            sleep(SECOND * 3).await;
+            let relay = world.start_relay("b").await;
+            let has_read = tables.map(|table| relay.writer().logs().has_read(table));
+            let relays = roster(founder.logs.objects()).await.unwrap();
+            for (table, has_read) in tables.into_iter().zip(has_read) {
+                let owner = relays.iter().max_by_key(|it| it.score(table.into())).unwrap();
+                assert!(has_read || owner.address == "a", "it joined with a cold log");
+            }
+        };
+        let longest = tokio::join!(join_all((0..20).map(stream)), join).0.into_iter().max();
+        crate::at_most(500, longest.unwrap().as_millis() as u64, "ms")
+    });
+}
