@@ -9,6 +9,7 @@ use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result};
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringArray};
+use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
@@ -99,7 +100,7 @@ impl Lot {
             numbers(&day),
             numbers(&|_| tag as i64),
             numbers(&|id| grams(id, tag)),
-            Arc::new(StringArray::from_iter_values(ids.iter().map(|id| depot(*id, tag)))),
+            Arc::new(depots(&ids, tag)?),
         ];
         Ok(RecordBatch::try_new(SCHEMA.clone(), columns)?)
     }
@@ -118,9 +119,22 @@ pub fn grams(id: u64, tag: Tag) -> i64 {
 }
 
 /// A town and a code. The code does not compress, so that a thousand rows make 20 to 32 KB.
-fn depot(id: u64, tag: Tag) -> String {
-    let town = DEPOTS[grams(id, tag) as usize % DEPOTS.len()];
-    format!("{town} {:012x}", scramble(!id ^ tag) >> 16)
+fn write_depot(id: u64, tag: Tag, text: &mut Vec<u8>) {
+    let code = scramble(!id ^ tag);
+    let digit = |place| b"0123456789abcdef"[(code >> (60 - 4 * place)) as usize % 16];
+    text.extend_from_slice(DEPOTS[grams(id, tag) as usize % DEPOTS.len()].as_bytes());
+    text.push(b' ');
+    text.extend_from_slice(&std::array::from_fn::<_, 12, _>(digit));
+}
+
+fn depots(ids: &[u64], tag: Tag) -> Result<StringArray> {
+    let mut text = Vec::with_capacity(20 * ids.len());
+    let offsets = OffsetBuffer::from_lengths(ids.iter().map(|id| {
+        let start = text.len();
+        write_depot(*id, tag, &mut text);
+        text.len() - start
+    }));
+    Ok(StringArray::try_new(offsets, text.into(), None)?)
 }
 
 /// Tells one set of rows from any other, in whatever order they come. Sums and differences wrap.
@@ -193,12 +207,15 @@ impl Tally {
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
         let [ids, tags, weights] = numbers(batch)?;
         let depots = arrow::compute::cast(column(batch, "depot")?, &DataType::Utf8)?;
+        let mut depot = Vec::new();
         for (row, place) in depots.as_string::<i32>().iter().enumerate() {
             let (id, tag) = (ids[row] as u64, tags[row] as u64);
             let digest = self.blocks.entry((id / BLOCK, tag)).or_default();
             *digest = digest.with(id);
-            self.garbled +=
-                u64::from((weights[row], place) != (grams(id, tag), Some(&*depot(id, tag))));
+            depot.clear();
+            write_depot(id, tag, &mut depot);
+            let found = (weights[row], place.map(str::as_bytes));
+            self.garbled += u64::from(found != (grams(id, tag), Some(&depot[..])));
         }
         Ok(())
     }
@@ -232,6 +249,15 @@ mod tests {
         let large = table.stage(Lot::appended(0, 7, LARGE).on_day(7, 0)?).await?;
         let bytes: u64 = large.files.iter().map(|file| file.bytes).sum();
         assert!((10_000_000..11_000_000).contains(&bytes), "{bytes}");
+        Ok(())
+    }
+
+    #[test]
+    fn a_depot_is_a_town_and_twelve_hex_digits() -> Result<()> {
+        for (id, depot) in (0..).zip(&depots(&Vec::from_iter(0..1000), 7)?) {
+            let town = DEPOTS[grams(id, 7) as usize % DEPOTS.len()];
+            assert_eq!(depot, Some(&*format!("{town} {:012x}", scramble(!id ^ 7) >> 16)));
+        }
         Ok(())
     }
 
