@@ -21,3 +21,26 @@ Raft's messages are unchanged. A copy of a shard carries the bytes themselves, s
 
 A file goes when the log on the disk is trimmed past it, no key points into it, the delete is flushed, and no older snapshot or copy is being read.
 Each 32 KiB has a checksum, so a read of 25 KB from a pack fetches at most 64 KiB, where it fetched a MiB.
+
+## Runs
+
+Each row is one run of `tenfold` on a history of 20,000 commits. **Other work shared the machine and its disk, so bytes can be compared and waits cannot.**
+The first row also lacks the other changes of that hour. The disk's figures are for the whole machine, once the load had settled.
+
+| The store | Seconds | Load average | Written, MB/s | Put p50 / p99, ms | Appends' p99 after the start, ms |
+|---|--:|--:|---|---|--:|
+| Before | 20 | 16 | 930 to 1,525 | 53 / 434 | 819 |
+| Files synced in turn | 20 | 127 | 445 to 697 | 70 / 786 | 1,420 |
+| | 20 | 93 | | 73 / 2,263 | 5,307 |
+| Files synced side by side | 20 | 124, with the store's own tests running | | 48 / 1,111 | 6,770 |
+| | 16 | 212 | | 45 / 126 | 420 |
+| | 22 | 321 | | 48 / 170 | 565 |
+
+One more run of the last build, under `perf`, ended in an error after its load and before its audit. The message was not kept.
+
+The black-box check of the store passed through its 19 faults, with objects of 1.5 MB made 3% of its writes. No power was cut.
+
+## What is left
+
+The store then took 4.4 to 5.2 cores, and its profile was flat: 19% switching and waking threads, 6% MD5, 3% SHA-256, 2% checksums, and 9% copies.
+A body of under 128 KiB is still written twice. At 400 MB of objects a second, three replicas write 1.2 GB, which needs several such disks.
