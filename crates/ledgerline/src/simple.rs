@@ -18,7 +18,9 @@ use ledgerline_data::{Cell, filters, for_each};
 use ledgerline_format::{Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Condition, Filter, Formula, Plannable, Predicate, Result, Shape, Time, invalid};
+use crate::{
+    Bounds, Condition, Filter, Formula, Plannable, Predicate, Result, Shape, Time, invalid,
+};
 
 const DEEPEST: usize = 32;
 
@@ -172,6 +174,19 @@ impl Test {
         }
     }
 
+    /// The test for all other rows, those with nulls too.
+    fn rest(&self) -> Self {
+        match self {
+            Self::All(parts) => Self::Any(parts.iter().map(Self::rest).collect()),
+            Self::Any(parts) => Self::All(parts.iter().map(Self::rest).collect()),
+            Self::Null(column, is_null) => Self::Null(column.clone(), !is_null),
+            Self::Within(column, ranges) => Self::Any(vec![
+                Self::Null(column.clone(), true),
+                Self::Within(column.clone(), gaps(ranges.clone())),
+            ]),
+        }
+    }
+
     fn filter(&self, shape: &Shape) -> Result<Filter> {
         let each = |all: &[Self]| all.iter().map(|it| it.filter(shape)).collect::<Result<Vec<_>>>();
         Ok(match self {
@@ -229,11 +244,13 @@ impl Formula for Test {
 pub(crate) struct Planned {
     test: Arc<Test>,
     filter: Filter,
+    /// Every row that fails the test meets this.
+    rest: Filter,
 }
 
 impl Planned {
     pub fn new(shape: &Shape, test: Arc<Test>) -> Result<Self> {
-        Ok(Self { filter: test.filter(shape)?, test })
+        Ok(Self { filter: test.filter(shape)?, rest: test.rest().filter(shape)?, test })
     }
 }
 
@@ -266,6 +283,10 @@ impl Condition for Planned {
 
     fn filter(&self) -> &Filter {
         &self.filter
+    }
+
+    fn covers(&self, bounds: &Bounds) -> bool {
+        !self.rest.may_match(bounds)
     }
 }
 
