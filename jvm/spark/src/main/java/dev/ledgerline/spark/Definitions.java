@@ -27,6 +27,7 @@ import org.apache.spark.sql.connector.catalog.constraints.PrimaryKey;
 import org.apache.spark.sql.connector.expressions.Expressions;
 import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
 
@@ -57,12 +58,20 @@ final class Definitions {
       Stream.of(primary.columns()).forEach(it -> key.add(path(it.fieldNames())));
     }
     return new TableOptions(
-        key,
+        key.stream().map(it -> spelt(it, table.schema())).toList(),
         Stream.of(table.partitions()).map(Definitions::partition).toList(),
         take(properties, RETENTION).map(Definitions::span).orElse(null),
         take(properties, GRACE).map(Definitions::span).orElse(null),
         take(properties, ISOLATION).map(Isolation::of).orElse(Isolation.WRITE_SERIALIZABLE),
         properties);
+  }
+
+  /** A column's name in its own case, which Spark ignores unless it is told otherwise. */
+  private static String spelt(String name, StructType columns) {
+    return Stream.of(columns.fieldNames())
+        .filter(it -> !SQLConf.get().caseSensitiveAnalysis() && it.equalsIgnoreCase(name))
+        .findAny()
+        .orElse(name);
   }
 
   static Map<String, String> properties(TableOptions settings) {

@@ -36,7 +36,7 @@ record Partitions(List<String> columns) implements Serializable {
     var conditions = new Conditions(table.loaded);
     return Where.or(
         Stream.of(shares)
-            .flatMap(it -> ((RowWriter.Share) it).partitions().stream())
+            .flatMap(it -> ((RowWriter.Share) it).partitions.stream())
             .distinct()
             .map(
                 values ->

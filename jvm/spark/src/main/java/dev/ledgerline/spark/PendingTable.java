@@ -9,6 +9,7 @@ import dev.ledgerline.spark.RowWriter.Share;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.StagedTable;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
@@ -19,6 +20,7 @@ import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.SupportsTruncate;
 import org.apache.spark.sql.connector.write.Write;
 import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.types.StructType;
 
 /** The table of a {@code CREATE TABLE AS} or a {@code REPLACE TABLE}, which one commit saves. */
 final class PendingTable implements StagedTable, SupportsWrite {
@@ -63,8 +65,9 @@ final class PendingTable implements StagedTable, SupportsWrite {
 
   /** An overwrite, so the table keeps its history. No commit can also give it other columns. */
   static PendingTable replacing(LakeTable old, TableInfo table) {
+    StructType columns = CharVarcharUtils.replaceCharVarcharWithStringInSchema(table.schema());
     TableOptions asked = Definitions.settings(table);
-    if (!old.rowType.catalogString().equals(table.schema().catalogString())
+    if (!old.rowType.catalogString().equals(columns.catalogString())
         || !(asked.partitionBy().isEmpty()
             || asked.partitionBy().equals(old.settings.partitionBy()))
         || !old.properties().entrySet().containsAll(Definitions.properties(asked).entrySet())) {

@@ -4,6 +4,7 @@ import dev.ledgerline.Lake;
 import dev.ledgerline.Staged;
 import dev.ledgerline.Upload;
 import java.io.Serializable;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -34,8 +35,21 @@ final class RowWriter implements DeltaWriter<InternalRow> {
   /** How a task begins its upload. */
   interface Staging extends Function<Lake, Upload>, Serializable {}
 
-  /** What a task has uploaded, if anything, and the partitions that it has rows for, if asked. */
-  record Share(Staged staged, Set<List<Object>> partitions) implements WriterCommitMessage {
+  /**
+   * What a task has uploaded, if anything, and the partitions that it has rows for, if asked. It is
+   * no record, since Kryo cannot send those.
+   */
+  static final class Share implements WriterCommitMessage {
+    private static final long serialVersionUID = 1L;
+
+    private final Staged staged;
+    final HashSet<List<Object>> partitions;
+
+    Share(Staged staged, Set<List<Object>> partitions) {
+      this.staged = staged;
+      this.partitions = new HashSet<>(partitions);
+    }
+
     static List<Staged> staged(WriterCommitMessage[] shares) {
       return Stream.of(shares).map(it -> ((Share) it).staged).filter(Objects::nonNull).toList();
     }

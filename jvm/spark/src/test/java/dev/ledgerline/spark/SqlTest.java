@@ -35,7 +35,7 @@ class SqlTest extends WithSpark {
   @Test
   void tablesAreCreatedAlteredAndDropped() {
     sql(
-        "CREATE TABLE t (id BIGINT, n INT, at TIMESTAMP, s STRUCT<a: INT>, PRIMARY KEY (id)) PARTITIONED BY (days(at), bucket(4, id)) TBLPROPERTIES (retention = '2d', team = 'ops')");
+        "CREATE TABLE t (id BIGINT, n INT, at TIMESTAMP, s STRUCT<a: INT>, PRIMARY KEY (ID)) PARTITIONED BY (days(at), bucket(4, id)) TBLPROPERTIES (retention = '2d', team = 'ops')");
     TableOptions settings = lake.table("t").latest().settings();
     assertThat(settings.key()).containsExactly("id");
     assertThat(settings.partitionBy()).containsExactly("day(at)", "bucket(4, id)");

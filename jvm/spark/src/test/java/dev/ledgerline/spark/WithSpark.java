@@ -50,6 +50,8 @@ abstract class WithSpark {
 
   @BeforeEach
   void open() {
+    // The drivers that run in other processes keep the default.
+    System.setProperty("spark.serializer", "org.apache.spark.serializer.KryoSerializer");
     lake = Lake.open(folder.resolve("lake").toString(), Fixtures.CREATE);
     spark = session(folder);
   }
