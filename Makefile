@@ -16,7 +16,7 @@ CORES := $(shell nproc)
 SUITES := $(wildcard $(foreach crate,bench crates/* testing/*,$(crate)/tests/*.rs $(crate)/tests/*/main.rs))
 SUITES := $(sort $(basename $(notdir $(SUITES:/main.rs=))))
 
-.PHONY: build wheel check-wheel demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
+.PHONY: build wheel check-wheel demo bench bench-peers bench-lineitem bench-spark bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses check-subscribers
 .PHONY: jvm test-jvm small-core compile packages test-units test-docs test-buckets
@@ -62,6 +62,10 @@ bench-peers: $(BENCH) bench/peers/.venv/ready
 bench-lineitem: $(BENCH) bench/peers/.venv/ready
 	bench/peers/.venv/bin/pip install .
 	$(PEERS)/lineitem.py $(ARGS)
+
+## Spark's loads, scans and a merge, beside Iceberg's own connector.
+bench-spark: $(BENCH) jvm engines
+	PATH="$(CURDIR)/.tools/bin:$$PATH" $(BENCH) with-store -- python bench/spark.py dist/ledgerline-spark-*.jar $(ARGS)
 
 ## What long histories, many files and many tables cost: make bench-scale ARGS="history --versions 10000"
 bench-scale: $(BENCH)

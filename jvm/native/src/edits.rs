@@ -13,16 +13,21 @@ use serde_json::Value;
 use crate::condition::Given;
 use crate::failure::Result;
 use crate::feed::Feed;
-use crate::handles::Handle;
+use crate::handles::{Handle, Held};
 use crate::runtime::Caller;
 use crate::values::{Blob, blob, commit};
+
+impl Held for StagedEdits {
+    const NAME: &str = "share";
+}
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Call {
     Stage { to: Bound, plan: Plan },
-    Commit { to: Bound, plan: Plan, view: Handle<TableView>, shares: Vec<Blob> },
-    Create { to: Bound, shares: Vec<Blob> },
+    Receive { lake: Handle<Lake>, share: Blob },
+    Commit { to: Bound, plan: Plan, view: Handle<TableView>, shares: Vec<Handle<StagedEdits>> },
+    Create { to: Bound, shares: Vec<Handle<StagedEdits>> },
 }
 
 /// A destination, and a handle on its lake.
@@ -66,19 +71,22 @@ impl Call {
                     async move { Ok(blob(to.stage_edits(plan, rows).await?.to_bytes())) }.boxed()
                 }))
             }
+            Self::Receive { lake, share } => {
+                lake.hold(caller.wait(async move { StagedEdits::from_bytes(&share.0) })?)
+            }
             Self::Commit { to, plan, view, shares } => {
                 let (to, plan, view) = (to.get()?, plan.convert()?, view.get()?);
-                let shares = decode(shares)?;
+                let shares = held(shares)?;
                 caller.wait(async move { to.commit_edits(plan, &view, shares).await.map(commit) })
             }
             Self::Create { to, shares } => {
-                let (to, shares) = (to.get()?, decode(shares)?);
+                let (to, shares) = (to.get()?, held(shares)?);
                 caller.wait(async move { to.create(shares).await.map(commit) })
             }
         }
     }
 }
 
-fn decode(shares: Vec<Blob>) -> ledgerline::Result<Vec<StagedEdits>> {
-    shares.into_iter().map(|it| StagedEdits::from_bytes(&it.0)).try_collect()
+fn held(shares: Vec<Handle<StagedEdits>>) -> Result<Vec<StagedEdits>> {
+    shares.into_iter().map(|it| it.get().map(Arc::unwrap_or_clone)).try_collect()
 }

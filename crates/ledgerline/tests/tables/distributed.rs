@@ -130,6 +130,17 @@ async fn shares_that_do_not_add_up_are_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_key_that_exists_is_found_at_the_end_of_a_long_insert() {
+    let world = World::new(1);
+    let (_, view) = start(&world).await;
+    for last in [2, 10] {
+        let many = rows(&Vec::from_iter((10..70_000).chain([last]).map(|id| (id, 0))));
+        let error = run(&world, &view, plan(Operation::Append), &[many]).await.unwrap_err();
+        assert!(error.to_string().contains("duplicate key"), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_update_never_empties_a_column_that_it_was_not_planned_for() {
     let world = World::new(1);
     let ((table, view), update) = (start(&world).await, plan(Operation::Update));

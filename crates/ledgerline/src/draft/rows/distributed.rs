@@ -9,8 +9,10 @@ use arrow::datatypes::DataType;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{TryStreamExt, future};
-use ledgerline_data::{KeyCollector, Keys, ROW_ID_COLUMN, Shape, gather_ids, key_hashes, row_ids};
-use ledgerline_format::{Bounds, DataFile, Filter, IdSet, KeySet, RowId, codec};
+use ledgerline_data::{
+    KeyCollector, Keys, ROW_ID_COLUMN, Shape, batch_bounds, gather_ids, key_hashes, row_ids,
+};
+use ledgerline_format::{Bounds, DataFile, Filter, IdSet, KeyHashes, RowId, codec};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,9 @@ use crate::{
     TableView, Token, invalid,
 };
 
+/// A worker describes up to this many new keys by ranges, and any more by the bounds of their batches.
+const MOST_IN_RANGES: usize = 64 << 10;
+
 /// What a statement does, for its workers and for the process that commits.
 #[derive(Clone, Debug)]
 pub struct EditPlan {
@@ -31,7 +36,7 @@ pub struct EditPlan {
     /// The rows that it overwrites, or else that it reads. None stands for all.
     pub range: Option<Expression>,
     /// Whether it is refused if it would put a key in a second row. The process that commits then
-    /// gets 18 bytes for each new row.
+    /// gets 16 bytes for each new row.
     pub checks_keys: bool,
     /// What it does if it has missed a change by key.
     pub on_conflict: OnConflict,
@@ -57,8 +62,10 @@ struct Tally {
     /// How many new rows take the place of none.
     inserted: u64,
     taken: Vec<(u128, RowId)>,
-    written: Vec<u128>,
-    /// For each worker, what covers the keys that it wrote without taking their rows away.
+    /// The keys that each worker wrote, and again each that it wrote more than once.
+    written: Vec<KeyHashes>,
+    repeated: Vec<u128>,
+    /// What covers the keys that workers wrote without taking their rows away.
     fresh: Vec<(Filter, Bounds)>,
 }
 
@@ -70,7 +77,11 @@ impl StagedEdits {
 
     /// Reads what [`Self::to_bytes`] gave, in a process of the same release.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        codec::decode(bytes).map_err(|error| invalid(format!("these are no staged edits: {error}")))
+        let share: Self = codec::decode(bytes)
+            .map_err(|error| invalid(format!("these are no staged edits: {error}")))?;
+        // A caller can read many shares at once, and so sort their claims on many threads.
+        share.tally.written.iter().for_each(|keys| _ = keys.claims());
+        Ok(share)
     }
 }
 
@@ -79,7 +90,11 @@ impl StagedEdits {
 struct Counter {
     tally: Tally,
     taken: HashSet<u128>,
+    written: Vec<u128>,
+    /// Present if it counts keys. It takes the first of those that lose no row here.
     fresh: Option<KeyCollector>,
+    fresh_rows: usize,
+    later_fresh: Vec<Bounds>,
 }
 
 impl Counter {
@@ -104,14 +119,27 @@ impl Counter {
         let Some(fresh) = &mut self.fresh else { return Ok(()) };
         let hashes = key_hashes(shape, rows)?;
         let is_fresh = BooleanArray::from_iter(hashes.iter().map(|it| !self.taken.contains(it)));
-        self.tally.written.extend(hashes);
+        self.written.extend(hashes);
         let keys = filter_record_batch(&shape.conform_key(rows)?, &is_fresh).map_err(invalid)?;
-        if keys.num_rows() == 0 { Ok(()) } else { fresh.add(shape, &keys) }
+        self.fresh_rows += keys.num_rows();
+        match keys.num_rows() {
+            0 => {}
+            _ if self.fresh_rows <= MOST_IN_RANGES => fresh.add(shape, &keys)?,
+            _ => self.later_fresh.push(batch_bounds(shape, &keys)),
+        }
+        Ok(())
     }
 
     fn finish(mut self) -> Tally {
         let fresh = self.fresh.map(KeyCollector::distinct).filter(|it| !it.hashes().is_empty());
         self.tally.fresh.extend(fresh.map(|it| (it.filter().clone(), it.bounds().clone())));
+        for bounds in Bounds::at_most(MOST_BOUNDS, &self.later_fresh) {
+            self.tally.fresh.push((Filter::within(std::slice::from_ref(&bounds)), bounds));
+        }
+        self.written.sort_unstable();
+        let pairs = self.written.windows(2);
+        self.tally.repeated = pairs.filter(|it| it[0] == it[1]).map(|it| it[0]).collect();
+        self.tally.written = vec![KeyHashes::from_iter(self.written)];
         self.tally.removed.optimize();
         self.tally
     }
@@ -132,7 +160,16 @@ impl Tally {
     fn gained(&mut self, shape: &Shape) -> Result<Arc<Keys>> {
         let mut taken = Vec::from_iter(self.taken.iter().map(|(key, _)| *key));
         let filter = Filter::Or(self.fresh.iter().map(|(filter, _)| filter.clone()).collect());
-        Ok(Arc::new(Keys::new(gained(shape, &mut self.written, &mut taken)?, filter)))
+        let each = self.written.iter().map(KeyHashes::as_slice).chain([self.repeated.as_slice()]);
+        let mut written = Vec::from_iter(each).concat();
+        // Unlike the unstable sort, this one merges runs that are in order.
+        written.sort();
+        Ok(Arc::new(Keys::new(gained(shape, &mut written, &mut taken)?, filter)))
+    }
+
+    fn written_rows(&self) -> u64 {
+        (self.written.iter().map(|it| it.as_slice().len()).sum::<usize>() + self.repeated.len())
+            as u64
     }
 
     /// The rows that it takes away, each within the bounds of its file.
@@ -255,7 +292,7 @@ impl Draft {
         let (read, has_key) = (filter_of(range.as_ref()), !view.definition().key.is_empty());
         let gained = tally.gained(view.shape())?;
         let rows: u64 = files.iter().map(|file| file.rows).sum();
-        let is_claimed = !has_key || tally.written.len() as u64 == rows;
+        let is_claimed = !has_key || tally.written_rows() == rows;
         match operation {
             _ if checks_keys && !is_claimed => return Err(invalid("these edits lack their keys")),
             Operation::Append if tally.named == 0 => drop(self.appended.take_if(|_| !is_claimed)),
@@ -278,11 +315,12 @@ impl Draft {
             self.kill(tally.removals(&view, &read).await?);
         }
         require_absent(&self.view().await?, &gained).await?;
-        self.keys.extend(tally.written.iter().copied().map(KeySet::claim));
-        if operation == Operation::Append && !tally.written.is_empty() {
+        tally.written.iter().for_each(|keys| self.keys.extend(keys.claims().as_slice()));
+        self.keys.sort();
+        if operation == Operation::Append && !gained.hashes().is_empty() {
             let bounds = Vec::from_iter(tally.fresh.into_iter().map(|(_, bounds)| bounds));
             let near = Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds));
-            self.guard_written(Keys::new(tally.written, near), view.version());
+            self.guard_written(Keys::new(gained.hashes().to_vec(), near), view.version());
         }
         self.record(operation, files);
         Ok(())

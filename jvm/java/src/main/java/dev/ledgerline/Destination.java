@@ -79,18 +79,29 @@ public final class Destination implements Serializable {
 
   /** Commits all the shares of a statement that read this view. */
   public Commit commitEdits(Lake lake, EditPlan plan, TableView view, List<Staged> shares) {
-    return Commit.of(
-        sharing("commit", lake, shares).with("plan", plan).with("view", view.handle).run());
+    return commit(
+        call("edits", "commit", lake.handle).with("plan", plan).with("view", view.handle),
+        lake,
+        shares);
   }
 
   /** Creates the table that {@link Lake#reserveTable} gave, with these rows as its version 1. */
   public Commit create(Lake lake, List<Staged> shares) {
-    return Commit.of(sharing("create", lake, shares).run());
+    return commit(call("edits", "create", lake.handle), lake, shares);
   }
 
-  private Call sharing(String call, Lake lake, List<Staged> shares) {
-    return call("edits", call, lake.handle)
-        .with("shares", shares.stream().map(Staged::toBytes).toList());
+  /** Shares may hold millions of keys, so each crosses in a call of its own, beside the others. */
+  private static Commit commit(Call call, Lake lake, List<Staged> shares) {
+    List<Handle> held =
+        shares.parallelStream()
+            .map(it -> new Call("edits", "receive").with("share", it.toBytes()))
+            .map(it -> new Handle(it.with("lake", lake.handle).run(), lake.handle))
+            .toList();
+    try {
+      return Commit.of(call.with("shares", held).run());
+    } finally {
+      held.forEach(Handle::close);
+    }
   }
 
   private Call staging(Lake lake, boolean byKey, String deleted) {
