@@ -163,3 +163,12 @@ async fn a_reserved_table_appears_with_its_rows() {
     assert_eq!(to.create(shares).await.unwrap().version, 1);
     assert_eq!(latest(&lake.table("t").await.unwrap()).await, [(1, 10), (2, 20)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_table_gets_no_key_twice_from_one_worker() {
+    let world = World::new(1);
+    let options = TableOptions { key: vec!["id".to_owned()], ..TableOptions::default() };
+    let to = world.lake().reserve_table("t", &schema(), &options).await.unwrap();
+    let shares = stage(&world, &to, &plan(Operation::Append), &[rows(&[(1, 1), (1, 2)])]).await;
+    assert!(to.create(shares).await.unwrap_err().to_string().contains("duplicate key"));
+}

@@ -267,12 +267,14 @@ impl Destination {
         let (mut staged, mut all) = (Vec::new(), Tally::default());
         for StagedEdits { added, tally } in shares {
             staged.push(added);
-            all.removed |= tally.removed;
-            all.named = all.named.saturating_add(tally.named);
-            all.inserted = all.inserted.saturating_add(tally.inserted);
-            all.taken.extend(tally.taken);
-            all.written.extend(tally.written);
-            all.fresh.extend(tally.fresh);
+            let Tally { removed, named, inserted, taken, written, repeated, fresh } = tally;
+            all.removed |= removed;
+            all.named = all.named.saturating_add(named);
+            all.inserted = all.inserted.saturating_add(inserted);
+            all.taken.extend(taken);
+            all.written.extend(written);
+            all.fresh.extend(fresh);
+            all.repeated.extend(repeated);
         }
         Draft::alone(self.table()).check_ours(&staged)?;
         self.table().check_staged(&staged).await?;
