@@ -36,9 +36,14 @@ The first row also lacks the other changes of that hour. The disk's figures are 
 | | 16 | 212 | | 45 / 126 | 420 |
 | | 22 | 321 | | 48 / 170 | 565 |
 
-One more run of the last build, under `perf`, ended in an error after its load and before its audit. The message was not kept.
+On a quiet machine, one build ran without and with the change. In `tenfold` the put's p99 went from 2,953 ms to 1,070, and the store from 7.9 cores to 5.0.
+`tenfold-lake` went from 2,636 commits unsaved to none.
 
-The black-box check of the store passed through its 19 faults, with objects of 1.5 MB made 3% of its writes. No power was cut.
+**Every run with the pool had a bug, and none has been repeated since.** When the log's thread merged two writes, it waited only for the first one's files.
+So a put could be acknowledged before it was synced, which may flatter these figures. A node that read such a file too soon took its folder for damaged, which may explain the worst of them.
+It was found in the profile of a run that gave no result, where three nodes had restarted.
+
+The store's black-box check had passed on that build through all 19 faults, even with objects of 1.5 MB made 3% of its writes. It cuts no power, and a node that repairs itself gives no wrong answer.
 
 ## What is left
 

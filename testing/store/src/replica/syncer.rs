@@ -68,10 +68,21 @@ impl Write {
         filed + self.batch.approximate_size()
     }
 
+    fn merge(&mut self, Self { mut batch, files, filing, receipts }: Self) -> Result<()> {
+        self.files.extend(files);
+        self.filing.extend(filing);
+        self.receipts.extend(receipts);
+        Ok(self.batch.merge(&mut batch)?)
+    }
+
+    fn await_files(&mut self) -> Result<()> {
+        self.filing
+            .drain(..)
+            .try_for_each(|(_, synced)| synced.recv().or(Err(Error::ThreadDied))?)
+    }
+
     fn store(&mut self, node: &Node, sync: bool) -> Result<()> {
-        for (_, synced) in self.filing.drain(..) {
-            synced.recv().map_err(|_| Error::ThreadDied)??;
-        }
+        self.await_files()?;
         node.disk.log.write(&mut self.batch, sync)
     }
 }
@@ -111,11 +122,9 @@ pub fn start(node: &Arc<Node>) -> Result<Syncer> {
     node.spawn_thread("syncer", move |node| {
         while let Some(mut write) = next_write(node, &queue)? {
             while write.bytes() < BATCH_BYTES
-                && let Ok(mut next) = queue.try_recv()
+                && let Ok(next) = queue.try_recv()
             {
-                write.batch.merge(&mut next.batch)?;
-                write.files.append(&mut next.files);
-                write.receipts.append(&mut next.receipts);
+                write.merge(next)?;
             }
             if !write.batch.is_empty() {
                 node.pace.lock().begin(Instant::now());
@@ -148,5 +157,25 @@ fn next_write(node: &Node, queue: &mpsc::Receiver<Write>) -> Result<Option<Write
             Ok(Some(probe))
         }
         write => Ok(write.ok()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_writes_wait_for_the_files_of_each() {
+        let ((writes, queue), (files, unfiled)) = (mpsc::channel(), mpsc::channel());
+        let syncer = Syncer { writes, files };
+        for (index, outcome) in [(1, Ok(())), (2, Err(Error::Corrupt))] {
+            let name = Name { index, term: 1 };
+            let entry = LargeEntry { shard: 0, generation: 0, name, bytes: Bytes::new() };
+            syncer.send(Write { files: vec![entry], ..Write::default() });
+            unfiled.recv().unwrap().1.send(outcome).unwrap();
+        }
+        let mut write = queue.recv().unwrap();
+        write.merge(queue.recv().unwrap()).unwrap();
+        assert!(matches!(write.await_files(), Err(Error::Corrupt)));
     }
 }
