@@ -53,6 +53,7 @@ class Publisher(Redoer):
             processes = [self._start(cast, stack) for cast in CASTS]
             frozen, killed = random.sample(processes, 2)
             self._await_subscribers(processes)
+            table.configure(retention=self.retention)  # only now do the names have places
             for number in range(ROUNDS):
                 self._end = monotonic() + ROUND_SECONDS
                 calls = pool.map(self._repeat, roles, lakes)
@@ -77,7 +78,7 @@ class Publisher(Redoer):
     def _create(self, pool: ThreadPoolExecutor, lakes: list[ll.Lake]) -> ll.Table:
         """All the writers create the table at once."""
         self._name = f"race_{secrets.token_hex(6)}"
-        how = {"key": ["id"], "retention": self.retention, "grace": LONG, "exist_ok": True}
+        how = {"key": ["id"], "retention": LONG, "grace": LONG, "exist_ok": True}
         tables = list(pool.map(lambda it: it.create_table(self._name, SCHEMA, **how), lakes))
         self.names.append(self._name)
         self._put(tables[0], [random_row(key) for key in range(KEYS)])
