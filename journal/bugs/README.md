@@ -306,6 +306,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A join of two sorted sides was taken to be sorted by both](join-taken-for-sorted.md)
 - [A transaction's join read a table from before an acknowledged compaction or resolve](join-left-out-upkeep.md)
 - [An upsert that kept old values was saved under a name that had been reused](kept-values-hid-a-reused-name.md)
+- [A racing upsert erased the value that came with a new column](new-column-taken-for-kept.md)
 - [A rank of groups was taken for their key](rank-taken-for-a-key.md)
 - [A recursive `UNION` lost rows](recursive-union-lost-rows.md)
 - [A sort key is taken for a column that is printed alike](sort-key-printed-alike.md)

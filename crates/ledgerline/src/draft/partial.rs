@@ -125,7 +125,9 @@ impl Draft {
     async fn fill_from_latest(&mut self) -> Result<()> {
         let latest = self.table.lake.logs().view(self.table.id, Target::Latest).await?;
         self.filled_at = Some(latest.mark.version);
-        self.keeping = Some(Keeping::of(&self.given, &latest.definition));
+        // It does not keep the columns that its own commit adds.
+        let columns = self.with_own_columns(latest.clone()).definition;
+        self.keeping = Some(Keeping::of(&self.given, &columns));
         self.refill(latest).await?;
         self.drop_own_dead_rows().await
     }

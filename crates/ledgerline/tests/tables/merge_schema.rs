@@ -174,3 +174,27 @@ fn no_value_lands_in_the_wrong_column() {
     let seeds = std::env::var("RACES").map_or(36, |it| it.parse().unwrap());
     on_each_seed(0..seeds, |seed| simulate(Box::pin(race(seed))));
 }
+
+#[test]
+fn a_racing_upsert_keeps_the_value_that_came_with_a_new_column() {
+    let row = |cells: &[(&str, i64)]| {
+        Row::from_iter(cells.iter().chain(&[("id", 1)]).map(|(name, it)| (name.to_string(), *it)))
+    };
+    let race = async |seed: u64| {
+        let kit = ledgerline_kit::World::new(Profile::S3, seed);
+        let options = Options { via: Via::Direct, ..Options::default() };
+        let keyed = TableOptions { key: vec!["id".to_owned()], ..TableOptions::default() };
+        let lake = || Lake::new(kit.bucket(), kit.env(), options.clone());
+        let adder = lake().ensure_table("t", &schema(), &keyed).await.unwrap();
+        adder.upsert(merging(&row(&[("a", 0), ("b", 0)]))).await.unwrap();
+        let other = lake().table("t").await.unwrap();
+        let plain = async {
+            sleep(Duration::from_millis(seed * 10)).await;
+            other.upsert(merging(&row(&[("a", 1)])).merge_schema(false)).await.unwrap()
+        };
+        let (added, plain) = join(adder.upsert(merging(&row(&[("a", 1), ("c", 7)]))), plain).await;
+        let found = content(&adder, added.unwrap().version.max(plain.version)).await;
+        assert_eq!(found, [row(&[("a", 1), ("b", 0), ("c", 7)])].into(), "{seed}");
+    };
+    on_each_seed(0..24, |seed| simulate(Box::pin(race(seed))));
+}
