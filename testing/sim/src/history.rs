@@ -35,6 +35,8 @@ pub struct History {
     /// When a subscriber was told that the changes after a version had expired.
     pub fallen_behind: Vec<(TableId, Version, Time)>,
     pub lookups: Vec<Lookup>,
+    /// When each cut began, and its position in the lake log.
+    pub cuts: Vec<(u64, Position)>,
     /// What names stood for in cuts at these positions of the lake log.
     pub cut_names: Vec<(Position, &'static str, Option<TableId>)>,
     pub pins: Vec<Pin>,

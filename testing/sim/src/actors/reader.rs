@@ -3,13 +3,13 @@
 use std::ops::{Range, RangeInclusive};
 
 use futures::TryStreamExt;
-use ledgerline_format::{Error, LogId, Result, TableId, Version};
+use ledgerline_format::{Error, LogId, Position, Result, TableId, Version};
 use ledgerline_log::{Cut, Need, Target, View};
 use tokio::time::sleep;
 
 use super::Client;
 use crate::check::Checker;
-use crate::history::{Read, Seen, Way};
+use crate::history::{Lookup, Read, Seen, Way};
 use crate::plan::seconds;
 use crate::rows::{EVERY_KEY, Scan};
 
@@ -83,7 +83,9 @@ impl Client {
     pub async fn read_cut(&self, tables: Vec<TableId>, target: Target) -> Result<()> {
         let mut read = self.begin_read(target, EVERY_KEY);
         let of_names = self.begin_read(target, EVERY_KEY);
+        let known = self.world.history().lake_known;
         let cut = self.logs.cut().await?;
+        self.world.history().cuts.push((read.began, cut.position()));
         self.know_of(cut.position());
         for table in tables {
             if self.world.strikes(0.3) {
@@ -92,17 +94,18 @@ impl Client {
             read.tables.push((table, self.see(cut.view(table, target).await, &read.keys).await));
         }
         let ended = self.end_read(read);
-        self.read_names(of_names, &cut).await.and(ended)
+        self.read_names(of_names, &cut, known).await.and(ended)
     }
 
     /// Looks up names in a cut, which may have changed hands since, and then reads them all.
-    async fn read_names(&self, mut read: Read, cut: &Cut) -> Result<()> {
+    async fn read_names(&self, mut read: Read, cut: &Cut, known: Position) -> Result<()> {
         for name in ["a", "b"] {
             let table = match cut.table(name).await {
                 Err(Error::NotFound(_)) => None,
                 found => Some(found?),
             };
             self.world.history().cut_names.push((cut.position(), name, table));
+            self.world.history().lookups.push(Lookup { name, known, table });
         }
         let (position, catalog) = match cut.whole_catalog() {
             Some(catalog) => (cut.position(), catalog.clone()),

@@ -53,17 +53,20 @@ pub fn read(evidence: &Evidence) -> Finding {
     for read in &evidence.history.reads {
         let Some((position, _)) = read.lake else { continue };
         let mut real = Namespaces::new();
-        for (at, edit) in evidence.namespace_edits() {
-            if at <= position {
-                apply(&mut real, edit);
-                continue;
-            }
-            let mut calls = evidence.history.declarings.iter().filter(|call| call.edit == *edit);
-            let is_known =
-                calls.any(|call| matches!(call.answer, Some((at, true)) if at < read.began));
-            require!(!is_known, "read {} missed {edit:?}, which was acknowledged", read.began);
+        for (_, edit) in evidence.namespace_edits().filter(|(at, _)| *at <= position) {
+            apply(&mut real, edit);
         }
         require!(read.namespaces == real, "read {} got {:?}", read.began, read.namespaces);
+        fresh(evidence, read.began, position)?;
+    }
+    evidence.history.cuts.iter().try_for_each(|&(began, position)| fresh(evidence, began, position))
+}
+
+fn fresh(evidence: &Evidence, began: u64, position: Position) -> Finding {
+    for (_, edit) in evidence.namespace_edits().filter(|(at, _)| *at > position) {
+        let mut calls = evidence.history.declarings.iter().filter(|call| call.edit == *edit);
+        let is_known = calls.any(|call| matches!(call.answer, Some((at, true)) if at < began));
+        require!(!is_known, "read {began} missed {edit:?}, which was acknowledged");
     }
     Ok(())
 }
