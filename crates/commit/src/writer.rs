@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use ledgerline_bucket::{Latency, Objects};
-use ledgerline_format::layout::note::Author;
+use ledgerline_format::note::Author;
 use ledgerline_format::{Answer, FileName, LogId, Request, Result, TableId};
 use ledgerline_log::Logs;
 use parking_lot::Mutex;

@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ledgerline_format::layout::note::{Author, Note};
+use ledgerline_format::note::{Author, Note};
 use ledgerline_format::{Bounds, Change, DataFile, FileName, Location, Time, codec};
 use serde::{Deserialize, Serialize};
 

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::layout::note::{Author, Note};
 use crate::layout::{self, Area};
+use crate::note::{Author, Note};
 use crate::{
     Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut,
     List, Offsets, Position, RequestId, RowId, SetEdit, Table, TableId, Time, Version, Within,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::layout::note::{Author, Note};
+use crate::note::{Author, Note};
 use crate::{Commit, Mark, Operation, RequestId, TableId, Token};
 
 /// What history says of a commit. Its size does not depend on how much the commit did.

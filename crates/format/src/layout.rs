@@ -2,8 +2,6 @@
 //!
 //! Stores limit the request rate of a prefix, so busy folders are split into [`SHARDS`].
 
-pub mod note;
-
 use crate::{FileId, FileName, Lane, LogId, Position, TableId, Time, Version};
 
 /// How many ways a busy folder is split.

@@ -31,6 +31,7 @@ mod limits;
 mod list;
 mod lock;
 mod manifest;
+pub mod note;
 mod offsets;
 mod pairs;
 mod receipt;

@@ -5,7 +5,7 @@ use std::slice;
 
 use futures::{StreamExt, TryStreamExt};
 use ledgerline_format::Digest;
-use ledgerline_format::layout::note::{Author, Note};
+use ledgerline_format::note::{Author, Note};
 use ledgerline_log::Head;
 use serde::{Serialize, Serializer};
 

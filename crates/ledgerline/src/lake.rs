@@ -10,7 +10,7 @@ use ledgerline_bucket::{
 };
 use ledgerline_commit::Writer;
 use ledgerline_data::{Folder, Shape, Source, define};
-use ledgerline_format::layout::note::{Author, Note};
+use ledgerline_format::note::{Author, Note};
 use ledgerline_format::{Change, DataFile, Location};
 use ledgerline_keys::Indexes;
 use ledgerline_log::{Logs, Observed};

@@ -82,7 +82,7 @@ pub use ledgerline_data::{
     TableOptions, make_statics, partition_text,
 };
 pub use ledgerline_format::conflict::Reason;
-pub use ledgerline_format::layout::note::Note;
+pub use ledgerline_format::note::Note;
 pub use ledgerline_format::{
     Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Move, NotRedone, Offsets,
     Operation, Result, TableId, Time, Token, Version,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_format::layout::note::Author;
+use ledgerline_format::note::Author;
 use ledgerline_format::{Change, ClientId, Commit, Mark, Operation, RequestId, TableId, Time};
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@
 
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
-use ledgerline_format::layout::note::LONGEST_STATEMENT;
+use ledgerline_format::note::LONGEST_STATEMENT;
 
 use super::Ledgerline;
 
