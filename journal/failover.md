@@ -35,3 +35,18 @@ From `examples/waits.rs relays=2 tables=200 multi=0.05 freeze=6 seconds=30`: the
 - **The long gaps were transactions that had ended.** The lost relay had been told their verdicts, and its successor waited its usual 250 ms to be told. The lookup is the usual one, with [its checks](bugs/verdict-in-a-lost-place.md).
 - **Telling the peers gained nothing that one seed shows.** It stays because the race that it shortens is with writers whose rosters are fresh, of which a real lake has more.
 - At first every part that a relay had not written counted as inherited. It then read the lake log before a direct writer could beat it there, and so never learned that it should coordinate that writer's transactions.
+
+## Handing logs back
+
+In real runs most slow transactions came not when a relay failed, but when one joined or thawed. It listed itself and only then opened its logs, and a thawed one walked 150 segments in ever wider probes.
+These are p99s from `examples/bill.rs freeze=10`, on three seeds with nine blows each. Its relays never thaw.
+
+| Step | Appends, frozen | Transactions, frozen | Appends, killed | Transactions, killed |
+|---|---|---|---|---|
+| Before | 268 to 293 | 346 to 382 | 237 to 264 | 316 to 333 |
+| Open busy logs before joining, with the new [copies](hedging.md#many-logs) | 257 to 269 | 334 to 378 | 233 to 252 | 343 to 358 |
+| Read before claiming an inherited log, and take its verdicts from the lake head in hand | 237 to 246 | 340 to 357 | 210 to 220 | 301 to 314 |
+| Read the lake log while parts are placed, and count a transaction's tables as busy | 242 to 248 | 318 to 336 | 219 to 227 | 299 to 325 |
+
+With real processes, transactions went from 579 ms in a run of 27 s to 358 in one of 60 s, on a machine that other work kept full. The limit is 320.
+No slow call now comes with a join. What is left is a freeze: about 110 ms to notice it, and then a read, a claim and a floor in the table, and the verdict.

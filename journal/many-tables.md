@@ -57,3 +57,16 @@ To meet it, an append that conflicts with nothing would have to take its version
 
 The record of [that run](black-box-check.md) was not found, so this is not traced. A vacuum has no deadline of its own. It is a few dozen steps in a row, and took 0.5 to 5.5 s in `corvid`.
 Each step may wait 30 s for the store, so a few faults in a row could add up to that.
+
+## Real runs
+
+These are single runs, on a machine that other work kept full, with a history of 20,000 commits.
+
+| `corvid` | Appends | Warm | Transactions | $, and with relayed reads |
+|---|--:|--:|--:|---|
+| Before, 30 s | 186 | 151 | 275 | not split; 10.61 |
+| After, 55 s | 164 | 135 | 226 | 9.42; 9.91 |
+
+The longer run has fewer cold calls, and the later build has other changes too. Going back to the earlier copies would save about $0.50, for 7 ms of the warm p99.
+
+`transactions` saved 2,337 of 3,000 a second while the store kept to its profile. Three quarters of its relays' requests were the gets of looks, for writers who opened a table for the first time.
