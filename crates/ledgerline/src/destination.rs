@@ -134,7 +134,8 @@ impl Destination {
         let (Table { lake, id, name, .. }, definition) =
             (&self.table, (**self.definition()).clone());
         let rows_added = files.iter().map(|file| file.rows).sum();
-        let saved = lake.writer().create_table_at(*id, name, definition, files).await?;
+        let saved =
+            lake.writer().create_table_at(*id, name, definition, lake.first_rows(files)).await?;
         Ok(Commit { rows_added, ..Commit::at(saved.id, saved.marks[0]) })
     }
 
