@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_bucket::{Claim, Hedging};
+use ledgerline_bucket::Claim;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Answer, Error, FileName, LogId, PACK_LEAD, Request, Result, Segment, State, Verdict, codec,
@@ -188,10 +188,11 @@ impl Committer {
         if reserved.is_some_and(|it| self.throttles.watch(it, || self.writer.objects().now())) {
             self.tactics.try_again();
         }
+        let next_move = self.tactics.next_move(&self.machine, &self.log);
         if orders.stance != Stance::Standby {
-            self.write_packs();
+            self.write_packs(matches!(next_move, Move::Claim));
         }
-        match self.tactics.next_move(&self.machine, &self.log) {
+        match next_move {
             Move::Wait => {}
             Move::StopReading => self.reading.iter().for_each(AbortHandle::abort),
             Move::Read => self.tell(Event::Read),
@@ -338,13 +339,13 @@ impl Committer {
         });
     }
 
-    fn write_packs(&mut self) {
+    fn write_packs(&mut self, is_claim_due: bool) {
         let tip = self.machine.tip().filter(|tip| tip.state.shares_objects());
         let Some(time) = tip.filter(|tip| !tip.state.table.dropped).map(|tip| tip.state.time)
         else {
             return;
         };
-        while let Some(numbers) = self.packer.next_pack() {
+        while let Some(numbers) = self.packer.next_pack(is_claim_due) {
             let requests =
                 numbers.iter().filter_map(|it| Some((*it, &*self.waiters.get(it)?.request)));
             let (pack, offsets) = packer::pack(requests);
@@ -353,14 +354,16 @@ impl Committer {
             let stamp = objects.now().max(time) + PACK_LEAD;
             let name = FileName { stamp, origin: objects.env().random(), number: 0 };
             let key = layout::file(self.log.id(), Area::Packs, name);
-            self.start(async move {
-                Done::Pack(name, offsets, objects.put(&key, pack, Hedging::Copies(2)).await)
-            });
+            let hedging = self.packer.begin_pack();
+            self.start(
+                async move { Done::Pack(name, offsets, objects.put(&key, pack, hedging).await) },
+            );
         }
     }
 
     /// If a pack was not written, segments carry its files.
     fn packed(&mut self, pack: FileName, offsets: Vec<(Number, u64)>, result: Result<()>) {
+        self.packer.end_pack();
         for (number, _) in &offsets {
             self.unready.remove(number);
         }

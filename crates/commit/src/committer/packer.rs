@@ -16,6 +16,10 @@ use crate::machine::Number;
 const FLOOD: f64 = 2.0;
 /// Otherwise a segment carries this many packs' worth before any is written.
 const BURST: u64 = 6;
+/// A flooded log's segment carries no more than this part of a pack, so that its copies stay cheap.
+const REMNANT: u64 = 4;
+/// With so many packs on their way the link is the limit, and copies would only share it.
+const CROWDED: usize = 12;
 
 #[derive(Debug)]
 pub(super) struct Packer {
@@ -28,12 +32,21 @@ pub(super) struct Packer {
     /// The bytes that have come since the last claim, and a running mean of that.
     arrived: u64,
     load: f64,
+    packs_under_way: usize,
 }
 
 impl Packer {
     pub fn new(pack_bytes: u64) -> Self {
         let (loose, carried) = Default::default();
-        Self { pack_bytes, loose, loose_bytes: 0, carried, arrived: 0, load: 0.0 }
+        Self {
+            pack_bytes,
+            loose,
+            loose_bytes: 0,
+            carried,
+            arrived: 0,
+            load: 0.0,
+            packs_under_way: 0,
+        }
     }
 
     pub fn enter(&mut self, number: Number, request: &Request) {
@@ -79,20 +92,36 @@ impl Packer {
     }
 
     /// The requests of a pack that is due, oldest first. It leaves the oldest to the next segment.
-    pub fn next_pack(&mut self) -> Option<Vec<Number>> {
+    pub fn next_pack(&mut self, is_claim_due: bool) -> Option<Vec<Number>> {
         let is_flooded = self.load > FLOOD * self.pack_bytes as f64;
-        if self.loose_bytes < self.pack_bytes.saturating_mul(if is_flooded { 1 } else { BURST }) {
+        let least = match (is_flooded, is_claim_due) {
+            (false, _) => self.pack_bytes.saturating_mul(BURST),
+            (true, false) => self.pack_bytes,
+            (true, true) => self.pack_bytes.div_ceil(REMNANT),
+        };
+        if self.loose_bytes < least.max(1) {
             return None;
         }
         let (mut numbers, mut bytes) = (Vec::new(), 0);
-        while bytes < self.pack_bytes {
-            let (number, more) = self.loose.pop_last()?;
+        while bytes < self.pack_bytes.max(1)
+            && let Some((number, more)) = self.loose.pop_last()
+        {
             numbers.push(number);
             bytes += more;
         }
         self.loose_bytes -= bytes;
         numbers.reverse();
         Some(numbers)
+    }
+
+    /// How to send a pack that is about to be put.
+    pub fn begin_pack(&mut self) -> Hedging {
+        self.packs_under_way += 1;
+        if self.packs_under_way > CROWDED { Hedging::Normal } else { Hedging::Copies(2) }
+    }
+
+    pub fn end_pack(&mut self) {
+        self.packs_under_way -= 1;
     }
 }
 
