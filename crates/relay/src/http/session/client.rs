@@ -28,6 +28,8 @@ const KEEP_ALIVE: Duration = Duration::from_secs(5);
 const IDLE_SPANS: u32 = 36;
 /// For this long after an address has hung up on a session, it gets posts.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
+/// A process with so many calls under way sends them in batches.
+const CROWD: usize = 128;
 
 type Answer = Result<Bytes, Unreachable>;
 
@@ -154,9 +156,11 @@ impl Connection {
         socket.set_nodelay(true)?;
         self.0.state.lock().has_connected = true;
         let (from, to) = socket.split();
+        let opening = [PREFACE, self.0.exchange.ticket()].concat();
+        let is_crowded = || self.0.state.lock().waiting.len() >= CROWD;
         tokio::select! {
             biased;
-            ended = self.0.outbox.write_to(to, [PREFACE, self.0.exchange.ticket()].concat()) => ended,
+            ended = self.0.outbox.write_to(to, opening, is_crowded) => ended,
             ended = self.listen(BufReader::with_capacity(READ_BUFFER, from)) => ended,
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,6 +12,7 @@ use tokio::sync::Notify;
 
 /// Frames are joined into writes of up to this many bytes.
 const WRITE_BYTES: usize = 64 << 10;
+const GATHER_FOR: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Outbox {
@@ -54,11 +56,13 @@ impl Outbox {
         }
     }
 
-    /// Writes `opening`, and then frames for as long as the socket takes them.
+    /// Writes `opening`, and then frames for as long as the socket takes them. While
+    /// `is_crowded`, it lets them gather, since each write wakes threads at both ends.
     pub async fn write_to(
         &self,
         mut socket: impl AsyncWrite + Unpin,
         mut opening: Vec<u8>,
+        is_crowded: impl Fn() -> bool,
     ) -> io::Result<Infallible> {
         loop {
             let uncounted = opening.len();
@@ -70,6 +74,9 @@ impl Outbox {
             socket.write_all(&bytes).await?;
             self.queue.lock().bytes -= bytes.len() - uncounted;
             self.has_written.notify_waiters();
+            if is_crowded() && self.queue.lock().bytes < WRITE_BYTES / 2 {
+                tokio::time::sleep(GATHER_FOR).await;
+            }
         }
     }
 

@@ -46,7 +46,7 @@ pub async fn serve(service: Arc<Service>, mut socket: TcpStream, draining: Cance
     let session = Session { exchange, caller, outbox: Outbox::default() };
     let ended = tokio::select! {
         biased;
-        Err(error) = session.outbox.write_to(to, Vec::new()) => Err(error),
+        Err(error) = session.outbox.write_to(to, Vec::new(), || false) => Err(error),
         ended = session.run(from, draining) => ended,
     };
     tracing::debug!(?ended, "a session has ended");
