@@ -21,6 +21,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
 - [relay-overload.md](relay-overload.md): a relay past its limit for minutes, frozen there, and flooded with large calls.
 - [busy-relays.md](busy-relays.md): how a busy relay is told from a dead one, how it refuses calls, and the budget for leaving it.
+- [sessions.md](sessions.md): calls as frames on one connection, what else a relay spent on each commit, and the tail that bursts make.
 - [failover.md](failover.md): relays watch each other, tell writers, and open a silent peer's logs early.
 - [hedging.md](hedging.md): which segments are worth sending twice.
 - [relays.md](relays.md): how writers find, trust and leave relays, and what hedging buys.
