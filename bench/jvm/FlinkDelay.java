@@ -2,6 +2,7 @@ import dev.ledgerline.Changes;
 import dev.ledgerline.Lake;
 import dev.ledgerline.Subscription;
 import dev.ledgerline.Table;
+import dev.ledgerline.flink.LakeSink;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -90,7 +91,7 @@ class FlinkDelay {
     Lake lake = Lake.open(uri);
     var number = new ArrowType.Int(64, true);
     var fields = TYPE.getFieldNames().stream().map(it -> Field.nullable(it, number)).toList();
-    var readers = new ArrayList<FutureTask<Map<Long, Long>>>();
+    var readers = new ArrayList<FutureTask<Map<Long, Times>>>();
     for (int at = 0; at < Integer.parseInt(arguments[1]); at++) {
       Table table = lake.createTable("t" + at, new Schema(fields));
       LakeSink.into(uri, table.name()).write(stream, TYPE);
@@ -101,23 +102,31 @@ class FlinkDelay {
     }
     TreeMap<Long, Long> ends = run(env.getStreamGraph().getJobGraph(), settings);
 
+    var seen = new TreeMap<Long, Long>();
     var delays = new TreeMap<Long, Long>();
     for (var reader : readers) {
       for (var held : reader.get(30, TimeUnit.SECONDS).entrySet()) {
         var end = ends.higherEntry(held.getKey());
-        delays.merge(end.getKey(), held.getValue() - end.getValue(), Math::max);
+        seen.merge(end.getKey(), held.getValue().seen - end.getValue(), Math::max);
+        delays.merge(end.getKey(), held.getValue().read - end.getValue(), Math::max);
       }
     }
     for (String name : lake.tables()) {
       Preconditions.checkState(lake.table(name).latest().scan().count() == rows, "rows are doubled");
     }
+    print("version_seen", seen);
+    System.exit(print("rows_read", delays) <= LIMIT_MS ? 0 : 4);
+  }
+
+  /** Gives the p99. */
+  private static long print(String until, TreeMap<Long, Long> delays) {
     List<Long> sorted = delays.values().stream().sorted().toList();
     int count = sorted.size();
     long p99 = sorted.get((int) Math.ceil(0.99 * count) - 1);
     System.out.printf(
-        "{\"checkpoints\": %d, \"first_ms\": %d, \"p50_ms\": %d, \"p99_ms\": %d, \"max_ms\": %d}%n",
-        count, delays.firstEntry().getValue(), sorted.get(count / 2), p99, sorted.get(count - 1));
-    System.exit(p99 <= LIMIT_MS ? 0 : 4);
+        "{\"until\": \"%s\", \"checkpoints\": %d, \"p50\": %d, \"p99\": %d, \"max\": %d}%n",
+        until, count, sorted.get(count / 2), p99, sorted.get(count - 1));
+    return p99;
   }
 
   private static Long paced(Long id) throws InterruptedException {
@@ -140,9 +149,11 @@ class FlinkDelay {
     }
   }
 
-  /** For each stamp, the time at which the reader had the last of its rows. */
-  private static Map<Long, Long> follow(Table table, int rows) throws IOException {
-    var held = new HashMap<Long, Long>();
+  record Times(long seen, long read) {}
+
+  /** For each stamp, when the reader knew of its version, and had the last of its rows. */
+  private static Map<Long, Times> follow(Table table, int rows) throws IOException {
+    var held = new HashMap<Long, Times>();
     var missing = new BitSet();
     missing.set(0, rows);
     try (var allocator = new RootAllocator();
@@ -150,6 +161,7 @@ class FlinkDelay {
       while (!missing.isEmpty()) {
         try (Changes changes = subscription.next();
             ArrowReader reader = changes.read(allocator)) {
+          long seen = System.currentTimeMillis();
           while (reader.loadNextBatch()) {
             VectorSchemaRoot batch = reader.getVectorSchemaRoot();
             long now = System.currentTimeMillis();
@@ -157,7 +169,7 @@ class FlinkDelay {
               int id = (int) ((BigIntVector) batch.getVector(0)).get(at);
               Preconditions.checkState(missing.get(id), "row %s came twice", id);
               missing.clear(id);
-              held.put(((BigIntVector) batch.getVector(1)).get(at), now);
+              held.put(((BigIntVector) batch.getVector(1)).get(at), new Times(seen, now));
             }
           }
         }

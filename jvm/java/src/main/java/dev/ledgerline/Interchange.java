@@ -9,6 +9,7 @@ import org.apache.arrow.c.ArrowSchema;
 import org.apache.arrow.c.Data;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
@@ -19,7 +20,27 @@ final class Interchange {
   /** Holds only structs and schemas, for the length of a call. */
   private static final BufferAllocator STRUCTS = new RootAllocator();
 
+  private static boolean isLoaded;
+
   private Interchange() {}
+
+  /**
+   * Has Arrow unpack its own native library now, so that no commit waits for that. That library
+   * keeps its class loader for good, so one that could be collected is spared until it needs it.
+   */
+  static synchronized void load() {
+    if (isLoaded || Data.class.getClassLoader() != ClassLoader.getSystemClassLoader()) {
+      return;
+    }
+    try (var rows = VectorSchemaRoot.of(new BigIntVector("none", STRUCTS));
+        ArrowSchema schema = ArrowSchema.allocateNew(STRUCTS);
+        ArrowArray array = ArrowArray.allocateNew(STRUCTS)) {
+      Data.exportVectorSchemaRoot(STRUCTS, rows, null, array, schema);
+      array.release();
+      schema.release();
+    }
+    isLoaded = true;
+  }
 
   /** Makes a call that reads a schema from the argument with this name. */
   static JsonNode give(Call call, String name, Schema schema) {

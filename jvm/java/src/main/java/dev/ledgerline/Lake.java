@@ -36,6 +36,7 @@ public final class Lake implements AutoCloseable {
       throw new UnsupportedException(
           "Arrow needs Java to be started with --add-opens=java.base/java.nio=ALL-UNNAMED");
     }
+    Interchange.load();
     return new Lake(
         new Call("lake", "open").with("uri", uri).with("options", options.given()).run());
   }
