@@ -126,9 +126,12 @@ test-python: develop engines packages
 	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native
 	time .tools/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal --durations 10
 
-## Lints the Java, and tests it against the debug library. Two runs of Maven must not download at once.
+## Lints the Java, and tests it against the debug library, and then each packaged jar alone.
+## Two runs of Maven must not download at once.
 test-jvm: compile | engines
 	time $(MAVEN) -Dnative=$(TARGET)/debug --threads 2 --fail-at-end spotless:check checkstyle:check test
+	time $(MAVEN) -Dnative=$(TARGET)/debug --threads 3 --fail-at-end -Pdist -Ddist=$(TARGET)/jars \
+		-Dtest=none -Dsurefire.failIfNoSpecifiedTests=false verify
 
 ## Trino and Iceberg's compatibility kit. Trino needs Java 25.
 test-engines: export JAVA25_HOME ?= $(firstword $(wildcard /usr/lib/jvm/*-25-*))

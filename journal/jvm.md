@@ -1,4 +1,4 @@
-# The core in the JVM, and two sinks on it
+# The core in the JVM, and Flink and Kafka Connect on it
 
 Flink's and Kafka Connect's Iceberg sinks could not commit at all, and Java through the catalog saved 33 commits a second at about 3 s each.
 Iceberg's protocol does not say what a job read or meant, so the JVM now gets the Rust core itself.
@@ -17,7 +17,7 @@ Java holds numbers and no pointers, which makes use after close an exception. A 
 A class loader that had used the library took 22 s to be collected: Jackson keeps buffers in soft references of the calling thread. With a pool of its own it takes 1.4 s.
 
 400 handles in one process offered 300 appends a second, of 1,000 rows, for 15 s, to a new table on the `s3` profile, through one relay of a debug build. The machine was shared.
-This was a small program in each language, and not the benchmark's `storm`, which has no Java writers yet.
+This was a small program in each language, and not the benchmark's `storm`.
 
 | Three alternating runs, in ms | Rust | Java |
 |---|---|---|
@@ -25,7 +25,19 @@ This was a small program in each language, and not the benchmark's `storm`, whic
 | p99, after 5 s | 98, 91, 99 | 99, 101, 122 |
 | p99, with the cold start | 495, 274, 237 | 278, 271, 294 |
 
-The aim was a p99 within 1.1 times of Rust's. After the start it is 1.01, 1.11 and 1.23. Why the tail is longer was not looked into.
+The aim was a p99 within 1.1 times of Rust's. After the start it is 1.01, 1.11 and 1.23.
+
+The workload `storm-java` now has the benchmark hand each writer's schedule and rows to one of 32 JVMs, and check the lake as usual. No JVM is warmed up.
+These pairs ran for 15 s on a history of 20,000 commits, on a machine that was busy with builds.
+
+| Java / Rust, in ms | p50 | p99 | p99 after 5 s | First commit's p99 |
+|---|---|---|---|---|
+| At first | 56 / 54 | 253 / 165 | 116 / 99 | 366 / 223 |
+| With Arrow's native library loaded by `Lake.open` | 58 / 53 | 176 / 162 | 107 / 129 | 230 / 191 |
+| The same, again | 56 / 55 | 178 / 284 | 114 / 121 | 255 / 372 |
+
+Rust's own p99 varies by more than the aim allows, so these runs do not settle it.
+That load was first done in every class loader, and then none could be collected. It is now done only in the system's.
 
 ## What the core lacked
 
@@ -49,6 +61,27 @@ So a sequence has a random tag, and a job goes on only if the table's last seque
 
 Four subtasks wrote one table on the `s3` profile, with a checkpoint every 400 ms. From Flink's notice that a checkpoint was complete until a reader held its version took 111 ms at the median, and 210 at most, over 92 checkpoints.
 That includes the read, and a look for each staged file. A transaction over several tables was not timed.
+
+`bench/jvm/flink-delay` starts its clock earlier, at the checkpoint's last acknowledgement, and stops it when a subscriber has every row.
+With debug builds of the store and the relays, on a busy machine, its p50 and p99 were 148 and 317 ms over 130 checkpoints, and 143 and 234 ms over 113. The aim is a p99 of 300.
+
+## Flink's source
+
+The JobManager cuts a version into splits, and then subscribes. A subtask holds one split, and its state is that split and a count of rows, since a split always gives the same rows in the same order.
+The JobManager looks for changes only when it has no split left, so a slow job reads larger batches and its state does not grow.
+
+| To keep each key's order | Verdict |
+|---|---|
+| Every subtask reads every change, and keeps its own keys | No. Files are not cut by key, so it multiplies the reading |
+| The first version in parallel, and the changes after a checkpoint | Not built. It needs checkpoints, and aligned ones |
+| One subtask reads it all | Chosen, without measuring the others. The core still fetches and decodes on its own threads |
+
+- **Old rows are off by default,** because an upsert then reads no older file. Flink keeps them in its own state if a query needs them.
+- **An update is a delete and an insert.** It may change the key, and Flink drops an `UPDATE_BEFORE` ahead of a sink with the same key.
+- **A source that cannot go on waits for two checkpoints** before it fails. Otherwise the rows before a drop would never be committed.
+- **`FOR SYSTEM_TIME AS OF` was built and taken out.** A union of a table then and now gave the old rows twice. The likely cause is that Flink 2.1's logical scans are equal if their names, types and hints are. So the time is a hint.
+- **Flink holds a delete that has only its key to `NOT NULL`.** The sink now asks for whole deletes if its table has such a column.
+- **Flink applies every filter again.** Floats and UUIDs are not pushed down, because it compares them otherwise than the core does.
 
 ## Kafka Connect
 
