@@ -45,7 +45,7 @@ class Versions:
                     effect = {}
                 case ["restore", old]:
                     effect = dict.fromkeys(table) | self.rows[old]
-                case ["keep", rows]:
+                case ["put" | "keep", rows]:
                     effect = {it["id"]: table.get(it["id"], {}) | it for it in rows}
                 case step:
                     effect = effect_of(table, step, {})

@@ -203,20 +203,25 @@ class Publisher(Redoer):
 
 
 class Widener(Publisher):
-    """Its writers race to add columns with their rows. Only a transaction may be refused."""
+    """Its writers race to add columns with their rows. No lone write of rows may be refused."""
 
     scene = "merged schemas"
     retention = LONG
+    merge = Publisher.merge.replace("*", "(id, tag, n, lane) VALUES (s.id, s.tag, s.n, s.lane)")
     refusals = (ll.UnavailableError,)
 
     def roles(self) -> list[Role]:
-        return [self._add] * 3
+        return [*[self._add] * 3, self._stream, self._statement]
 
     def rows(self, columns: str = "c") -> list[Row]:
         """Every few seconds there are three new names, which writers give in any order."""
         names = [f"{columns}{int(monotonic() / 3)}{it}" for it in "abc"]
         names = random.sample(names, random.randint(0, 2))
         return [it | {name: new_tag() for name in names} for it in some_rows()]
+
+    def _statement(self, lake: ll.Lake, table: ll.Table) -> None:
+        with suppress(ll.ConflictError):  # it starts again for only so many changes of columns
+            super()._statement(lake, table)
 
     def _add(self, lake: ll.Lake, table: ll.Table) -> None:
         rows = self.rows()
@@ -243,13 +248,11 @@ class Widener(Publisher):
                 yield from (f"the catalog: {it}" for it in versions.misread(version, found))
         changes = without_nulls(table.changes(0, last).to_arrow())
         yield from (f"changes: {it}" for it in versions.misgiven(0, last, changes, old_rows=True))
-        steps = dict(self._saved)
         for entry in table.history(limit=None):
-            if entry.statement or entry.labels:
-                row = steps[entry.version][1][0]
-                has_values = any(str(row[it]) in str(entry) for it in ("tag", "n"))
-                if has_values or not entry.statement or entry.labels != {"job": "frame"}:
-                    yield f"history has {entry}"
+            statement = (entry.statement or "").replace(self._name, "")
+            labels = {"job": "frame"} if "frame" in statement else {}
+            if any(map(str.isdigit, statement)) or entry.labels != labels:
+                yield f"history has {entry}"
 
     def _through_the_catalog(self, version: int) -> pa.Table:
         from . import iceberg  # only this needs PyIceberg

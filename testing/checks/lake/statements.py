@@ -96,6 +96,7 @@ class Redoer(Director):
     """None may be refused. One maker is held up, at times for longer than its lock lasts."""
 
     scene = "redone statements"
+    merge = MERGE
     refusals = (ll.UnavailableError,)
 
     def play(self):
@@ -146,7 +147,9 @@ class Redoer(Director):
         if random.random() < 0.3:
             rows = some_rows(LASTING)
             values = ", ".join(str(tuple(it.values())) for it in rows)
-            return self._send(["merge", rows], sql(MERGE.format(name=self._name, values=values)))
+            return self._send(
+                ["merge", rows], sql(self.merge.format(name=self._name, values=values))
+            )
         verb, (where, values) = random.choice(list(STATEMENTS.items()))
         if values:
             column, value = values
