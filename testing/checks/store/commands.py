@@ -25,6 +25,14 @@ def add_commands(command):
     shared.add_records(command("store-verify", run_verify))
 
 
+def note_damage(nodes, recorder):
+    """The other replicas cover for a node that has harmed its own folder, so no call shows it."""
+    for node in nodes:
+        for line in node.log.read_text(errors="replace").splitlines():
+            if "is damaged" in line or "cannot be read" in line:
+                recorder.note("trouble", checker="undamaged", evidence=f"{node.name}: {line}")
+
+
 def run_whole(options):
     """Starts a store, loads it, deals it faults, and checks the record."""
 
@@ -46,6 +54,8 @@ def run_whole(options):
             for client in clients:
                 client.kill()
             load.read_back(endpoints, cluster.keys, folder, record.load([folder]))
+            if "disk" not in options.faults:
+                note_damage(cluster.nodes, recorder)
         return verify(record.load([folder]))
 
     return shared.in_folder(options, check)

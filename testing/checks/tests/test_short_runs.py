@@ -24,6 +24,7 @@ RACES = "--redoers 1 --flooders 1 --followers 1 --freeze 5"
 RACE_FAULTS = "kill_relay,freeze_relay,cut_off_relay,lost_replies,late_puts"
 RUNS = {
     "store": f"{QUICK} --processes 2 --faults {STORE_FAULTS}",
+    "store large": f"{QUICK} --processes 2 --large 0.3 --faults kill_node,kill_all_nodes",
     "lake": f"{QUICK} {SMALL} --changers 2 --faults {LAKE_FAULTS} {ZOMBIES}",
     "faces": f"{QUICK} {SMALL} {FACES} --faults {FACE_FAULTS}",
     "newcomers": f"{QUICK} {SMALL} --newcomers 1 --rivals 1 --faults {NEWCOMER_FAULTS}",
@@ -39,7 +40,7 @@ RUNS = {
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("check", RUNS)
 def test_short_run(check):
-    verb = check if check in ("store", "losses", "sequences") else "lake"
+    verb = next(filter(check.startswith, ["store", "losses", "sequences"]), "lake")
     command = [sys.executable, "-m", "testing.checks", verb, *RUNS[check].split()]
     assert subprocess.run(command, cwd=ROOT).returncode == 0
 
