@@ -4,6 +4,9 @@ One file for each design decision: the problem, the options and their figures, a
 [docs/](../docs/) says what the system does. This says why. The *starting design*, which some entries mention, is the sketch that was
 made before any code. Its rules, as corrected since, are the numbered rules of [the format](../spec/format.md#writing).
 
+The key decisions are [one committer](one-committer.md), [relays](relays.md), [receipts](receipts.md), [thin clients](thin-clients.md), [carried files](carried-files.md),
+[two-round transactions](two-round-transactions.md), [changes by key](changes-by-key.md) and [redone statements](redone-statements.md).
+
 Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, a *driver* a coordinator, a *trace* a write set and a *parcel* a chunk.
 
 [bugs/](bugs/README.md) has one file for each bug, [limits/](limits/README.md) one for each condition on a promise, [reviews/](reviews/README.md) what each review attacked and found, [runs/](runs/README.md) the records of benchmarks and checks, and [cost-of-the-fixes.md](cost-of-the-fixes.md) what the fixes cost in all.
