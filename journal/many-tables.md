@@ -70,3 +70,5 @@ These are single runs, on a machine that other work kept full, with a history of
 The longer run has fewer cold calls, and the later build has other changes too. Going back to the earlier copies would save about $0.50, for 7 ms of the warm p99.
 
 `transactions` saved 2,337 of 3,000 a second while the store kept to its profile. Three quarters of its relays' requests were the gets of looks, for writers who opened a table for the first time.
+So two looks at a log are now 1.5 ms apart for each log that is being looked at, up to 40 ms. In simulated time that took a transaction's gets of logs and floors from 4.9 to 1.7, and its p50 / p99 from 241 / 439 to 262 / 417.
+It has not been timed with real processes.

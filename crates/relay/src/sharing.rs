@@ -14,6 +14,10 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
+/// With many keys at work, each one's pieces are further apart, so that their rate follows the clock.
+const GAP_FOR_EACH_KEY: Duration = Duration::from_micros(1500);
+const WIDEST_GAP: Duration = Duration::from_millis(40);
+
 /// The work under way or waiting, by key.
 #[derive(Debug)]
 pub(super) struct Sharing<K, T> {
@@ -81,6 +85,7 @@ impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> Sharing<
         tokio::spawn(async move {
             let _turn = turns.acquire().await;
             if let Until::ItBegins(gap) = until {
+                let gap = gap.max(WIDEST_GAP.min(GAP_FOR_EACH_KEY * lanes.lock().len() as u32));
                 if let Some(last) = last.filter(|last| last.elapsed() < gap) {
                     sleep_until(last + gap).await;
                 }
