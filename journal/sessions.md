@@ -37,6 +37,10 @@ I expected more of the boxing, whose gain is within the noise. What is left on o
 Two threads in place of 32 gained 3%. Over many tables, requests to the store are 40% of the time and the sockets 8%.
 Copying and hashing carried bytes were under a tenth of the relays' time in `tenfold`, and were left alone.
 
+On a quiet machine, before the last row, a core took 28,700 on one table (13,000 before) and 2,600 over 2,000 (3,200 before, in another series). Both goals are missed.
+So is `ceiling`, which got worse: it saved 1,585 a second, where it had saved all 2,000. That build had many other changes, and we have not found which is to blame.
+Its one thread makes over four requests to the store for each commit, since nearly every commit first opens its table.
+
 ## Bursts
 
 In `tenfold` a burst is 1,250 commits, or sixty packs at once. Bursts are 4% of the commits, so they are the warm p99. Each row is one run of 11 s with two bursts, on the same busy machine.
@@ -59,3 +63,6 @@ Twenty-two rules were removed in turn, from admission, a refused writer's conduc
 Those that had none are now tested in `crates/relay/tests/refusals.rs` and beside `admission.rs`.
 
 In the scenario `resizing`, a fourth relay joins under 250 commits a second, and then another leaves. Only their own tables change hands, and the longest commit took 245 to 407 ms on eight seeds.
+
+On the busy machine `overload-writers` at 800 a second lost none of its rate, and was normal after 5 s. In `stalls`, losing a relay paused the hot table for 0.2 s, losing all for 1.1 s, and losing a store node for 0.5 s.
+That run gave 5.2 s for the frozen transaction. Its p99 fits only one such pause, so the blow probably fell late, beside the freeze of the whole store. A run that ended before that freeze gave 0.1 s.

@@ -5,14 +5,13 @@
 mod running;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_bucket::{Env, Memory};
 use ledgerline_commit::Options;
-use ledgerline_format::{Error, TableId};
+use ledgerline_format::Error;
 use ledgerline_relay::http::{Args, Http};
 use ledgerline_relay::{Network, Via};
 use ledgerline_serve::Listen;
@@ -122,15 +121,15 @@ async fn counter(relay: &Running, name: &str) -> u64 {
     page.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
 }
 
-/// Stalls the table's segments, and tells of each.
-fn stall_segments(relay: &Running, table: TableId, span: Duration) -> Arc<Notify> {
-    let (folder, stalled) = (format!("{table}/log/"), Arc::new(Notify::new()));
-    let tell = stalled.clone();
+/// Stalls the relay's checks of passes, and tells of each.
+fn stall_checks(relay: &Running, span: Duration) -> Arc<Notify> {
+    let checking = Arc::new(Notify::new());
+    let tell = checking.clone();
     relay.bucket.script(move |verb, key| {
-        let is_segment = verb == Verb::Create && key.contains(&folder);
-        is_segment.then_some(Fault::Stall(span)).inspect(|_| tell.notify_one())
+        let is_check = verb == Verb::Get && key.contains("/passes/");
+        is_check.then_some(Fault::Stall(span)).inspect(|_| tell.notify_one())
     });
-    stalled
+    checking
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -209,12 +208,7 @@ async fn an_overheard_session_commits_nothing_new() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ping_does_not_wait_for_the_check_of_a_pass() {
     let relay = start().await;
-    let checking = Arc::new(Notify::new());
-    let tell = checking.clone();
-    relay.bucket.script(move |_, key| {
-        let stall = Fault::Stall(Duration::from_hours(1));
-        key.contains("/passes/").then_some(stall).inspect(|_| tell.notify_one())
-    });
+    let checking = stall_checks(&relay, Duration::from_hours(1));
     let http = Http::new(objects(relay.memory.clone()));
     let ping = async {
         checking.notified().await;
@@ -241,16 +235,13 @@ async fn a_call_that_is_too_large_fails_alone() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stopping_relay_answers_the_calls_that_it_has() {
     let relay = start().await;
-    let me = writer(&relay.memory);
-    let tables = [me.create("t").await];
-    me.append(&tables).await.unwrap();
-    let stalled = stall_segments(&relay, tables[0], Duration::from_millis(150));
+    // A bare call, since a writer that has waited 250 ms pings, and rightly leaves such a relay.
+    let http = Http::new(objects(relay.memory.clone()));
+    let checking = stall_checks(&relay, Duration::from_secs(2));
     let stop = async {
-        stalled.notified().await;
+        checking.notified().await;
         relay.stop.send(()).unwrap();
         relay.stopped.await.unwrap().unwrap();
     };
-    let (saved, ()) = tokio::join!(timeout(LONG, me.append(&tables)), stop);
-    assert_eq!(saved.unwrap().unwrap().marks[0].version, 2);
-    assert_eq!(me.writer.stats().won.load(Relaxed), 0);
+    tokio::join!(http.call(&relay.member, "x".into()), stop).0.unwrap();
 }
