@@ -15,6 +15,7 @@ use ledgerline_format::{
     Attached, Change, Commit, Error, Filter, Guard, LOCK_LEASE, Locking, NotRedone, Reach, Result,
     RowId, TableId, Version,
 };
+use ledgerline_log::Target;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Edit, Saved, Writer, explain};
@@ -99,7 +100,7 @@ impl Writer {
 
     /// The same, for one that has just failed.
     pub async fn redo_after(&self, write: &mut dyn Redo, mut error: Error) -> Result<Saved> {
-        let mut first_lock: Option<Instant> = None;
+        let (mut first_lock, mut is_quiet) = (None::<Instant>, false);
         for round in 0.. {
             let Error::Conflict { table, reason, not_redone: None, .. } = &mut error else { break };
             let can_answer = write.can_answer(table, *reason);
@@ -116,8 +117,10 @@ impl Writer {
                      writers within the timeout; try again"
                 )));
             }
-            let (mut before, mut weight) = (u64::MAX, pass(write).await?);
-            let is_quiet = round == 0 && weight <= QUIET;
+            // One that has only just made a short pass needs no other before the lock.
+            let (mut before, mut weight) =
+                (u64::MAX, if is_quiet { 0 } else { pass(write).await? });
+            is_quiet = round == 0 && weight <= QUIET;
             while weight > SHORT && weight < before / 4 * 3 {
                 (before, weight) = (weight, pass(write).await?);
             }
@@ -184,11 +187,10 @@ impl Writer {
         seen: Version,
         wanted: &(dyn Fn(&Change) -> bool + Sync),
     ) -> Result<Backlog> {
-        let log = self.logs().log(table);
-        let head = self.logs().settled(&log).await?;
-        let version = head.state.table.mark.version.clamp(seen, seen.saturating_add(MOST_COMMITS));
+        let view = self.logs().view(table, Target::Latest).await?;
+        let version = view.mark.version.clamp(seen, seen.saturating_add(MOST_COMMITS));
         let mut backlog = Backlog { commits: Vec::new(), version, next_row: None, weight: 0 };
-        let mut batches = pin!(log.commits(&head, seen + 1..=version));
+        let mut batches = pin!(view.commits_in(seen + 1..=version).await?);
         let mut rows = 0;
         while let Some(mut commits) = batches.try_next().await? {
             backlog.next_row = commits.last().map(Commit::next_row).or(backlog.next_row);

@@ -89,9 +89,7 @@ impl Removals {
         plan: Plan,
     ) -> Result<Vec<LiveFile>> {
         let is_whole = |live: &LiveFile| predicate.is_none_or(|p| p.covers(&live.file.bounds));
-        let whole_rows: u64 =
-            plan.files.iter().filter(|live| is_whole(live)).map(|it| it.file.rows).sum();
-        self.keys.take_if(|_| whole_rows > MOST_CLAIMS);
+        self.keys.take_if(|_| rows_covered(predicate, &plan) > MOST_CLAIMS);
         let (whole, files): (Vec<_>, _) =
             plan.files.into_iter().partition(|live| self.keys.is_none() && is_whole(live));
         self.bounds.extend(whole.iter().map(|live| (live.id, live.file.bounds.clone())));
@@ -105,6 +103,12 @@ impl Removals {
         }
         Ok(whole)
     }
+}
+
+/// How many rows lie in the files of a plan that match as a whole.
+fn rows_covered(predicate: Option<&Predicate>, plan: &Plan) -> u64 {
+    let files = plan.files.iter().map(|live| &live.file);
+    files.filter(|file| predicate.is_none_or(|p| p.covers(&file.bounds))).map(|it| it.rows).sum()
 }
 
 fn with_ids(mut columns: Vec<String>) -> Vec<String> {
@@ -144,7 +148,11 @@ impl Draft {
 
     pub async fn delete_where(&mut self, predicate: Option<&Predicate>) -> Result<()> {
         let view = self.view().await?.narrowed_to(predicate).await?;
-        let plan = search(&view, predicate).await?;
+        let mut plan = search(&view, predicate).await?;
+        if rows_covered(predicate, &plan) > MOST_CLAIMS {
+            // Those files will not be read, so their superseded rows must be known by id.
+            plan = view.with_superseded(plan).await?;
+        }
         let (mut removals, dead) = (Removals::among(&view, &plan), plan.dead.clone());
         let whole = removals.add_matching(predicate, plan).await?;
         removals.ids |= view.row_ids(&whole).await? - &*dead;
@@ -213,7 +221,7 @@ impl Draft {
     /// Files that are replaced as a whole leave the table, so that cleanup can take them.
     async fn replace_range(&mut self, staged: Staged, predicate: Option<Predicate>) -> Result<()> {
         let view = self.view().await?;
-        let plan = search(&view, predicate.as_ref()).await?;
+        let plan = view.with_superseded(search(&view, predicate.as_ref()).await?).await?;
         // It reads their keys only if it meets a change by key that wrote outside its range.
         let mut removals = Removals { keys: None, ..Removals::among(&view, &plan) };
         let dead = plan.dead.clone();
@@ -350,5 +358,5 @@ impl Draft {
 async fn search(view: &TableView, predicate: Option<&Predicate>) -> Result<Plan> {
     let filter = filter_of(predicate);
     view.note_read(&filter);
-    view.plan_by_ids(&filter).await
+    view.plan(&filter).await
 }

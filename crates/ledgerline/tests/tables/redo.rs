@@ -511,3 +511,29 @@ async fn a_write_that_keeps_losing_its_lock_gives_up_after_the_timeout() {
     assert!(matches!(error, Error::Unavailable(_)), "{error}");
     assert_eq!(write.passes, 4, "the second locked pass ends 60 s after the first began");
 }
+
+/// The times of updates by four processes at once, beside streams that change the same rows.
+async fn lone_updates(seed: u64, via: Via) -> Vec<Duration> {
+    let (scene, times) = (Scene::new(seed, via, keyed()).await, RefCell::new(Vec::new()));
+    let update = async |first: u64| {
+        let table = scene.table().await;
+        for when in [When::Keys(1, 5), When::Divisible(3), When::Keys(10, 300)] {
+            sleep(millis(1000 + 300 * first)).await;
+            let began = Instant::now();
+            scene.write(&table, Write::Add(when)).await;
+            times.borrow_mut().push(began.elapsed());
+        }
+    };
+    scene.beside_streams(false, join_all((0..4).map(update)).map(drop)).await;
+    times.take()
+}
+
+#[test]
+fn an_update_that_is_overtaken_takes_few_round_trips() {
+    let means = [Via::Relay, Via::Inbox, Via::Direct].map(|via| {
+        let times = on_each_seed(0..4, |seed| simulate(lone_updates(seed, via)));
+        let times = Vec::from_iter(times.into_iter().flat_map(|(_, times)| times));
+        (times.iter().sum::<Duration>() / times.len() as u32).as_millis()
+    });
+    assert!(means.iter().zip([640, 1600, 2100]).all(|(mean, most)| *mean < most), "{means:?}");
+}

@@ -21,6 +21,10 @@ use crate::{
     Target, Version, invalid,
 };
 
+/// The claims of so many rows are too long for a segment.
+const LARGE_WRITE_ROWS: usize = 2048;
+const NEWEST_KEYS: usize = 64 << 10;
+
 /// Commits a statement's draft, and those of the tables that it has only read.
 pub async fn commit(
     mut draft: Draft,
@@ -47,7 +51,10 @@ pub async fn commit(
     let mut work =
         Redoing { statement, table, sources, first: Some((draft, trail)), revised: None };
     work.claim_its_keys();
-    let result = writer.commit_redoing(&mut work).await;
+    let result = match work.sure_refusal().await {
+        Some(refusal) => writer.redo_after(&mut work, refusal).await,
+        None => writer.commit_redoing(&mut work).await,
+    };
     if let Some(Revised { effects, .. }) = &work.revised {
         run.rows.store(effects.killed.len() + effects.inserted().len() as u64, Relaxed);
     }
@@ -135,6 +142,23 @@ impl Redoing {
             draft.keys.extend(claims());
             draft.claims_taken |= only.is_some();
         }
+    }
+
+    /// A large write uploads its sets with each try at a commit, and its committer fetches them to
+    /// refuse it. So it first looks whether one of the newest changes by key has taken a row of its.
+    async fn sure_refusal(&self) -> Option<Error> {
+        let (draft, trail) =
+            self.first.as_ref().filter(|it| it.1.taken.len() >= LARGE_WRITE_ROWS)?;
+        let (seen, latest) = (draft.base.as_ref()?.mark.version, self.table.view(Target::Latest));
+        let latest = latest.await.ok()?;
+        let missed = latest.log_view().tail.iter().rev().take_while(|it| it.mark.version > seen);
+        let keys = missed.filter_map(|commit| {
+            let keys = commit.change.by_key.as_ref()?.keys.get()?.as_slice();
+            Some(keys.iter().map(|key| (*key, commit.mark.version)))
+        });
+        let keys = BTreeMap::from_iter(keys.flatten().take(NEWEST_KEYS));
+        let version = trail.taken.iter().find_map(|(key, _)| keys.get(key))?;
+        Some(Error::conflict(self.table.name(), *version, Reason::SameKey))
     }
 
     async fn results(self, saved: Saved) -> Vec<(Table, Commit)> {
