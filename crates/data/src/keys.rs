@@ -406,26 +406,56 @@ impl Superseded {
 /// The keys of some changes, ascending, each with the highest `below` of those that have it.
 ///
 /// Every reader of a busy table does this for a hundred thousand keys or more. Hashes are evenly
-/// spread, so dealing them out by their first bits leaves little to sort.
+/// spread, so dealing them out by their first bits leaves little to sort. They are dealt twice, since
+/// dealing them straight into a pile each would miss the cache for every key.
 fn last_of_each(changes: &[Unresolved]) -> (Vec<u128>, Vec<RowId>) {
-    let all =
-        || changes.iter().flat_map(|it| it.keys.as_slice().iter().map(|key| (*key, it.below)));
+    const CACHED_KEYS: usize = 2048;
     let count: usize = changes.iter().map(|change| change.keys.as_slice().len()).sum();
-    let bits = count.max(2).ilog2();
+    let bits = (count / CACHED_KEYS).max(2).ilog2();
     let pile = |hash: u128| (hash >> (128 - bits)) as usize;
-    let mut ends = vec![0; 1 << bits];
-    all().for_each(|(hash, _)| ends[pile(hash)] += 1);
-    ends.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
-    let mut pairs = vec![(0, 0); count];
-    all().for_each(|pair| {
-        let end = &mut ends[pile(pair.0)];
-        pairs[*end] = pair;
-        *end += 1;
-    });
-    for (start, end) in [0].iter().chain(&ends).tuple_windows() {
-        pairs[*start..*end].sort_unstable();
+    let all = changes.iter().flat_map(|change| change.keys.as_slice());
+    let mut ends = pile_starts(1 << bits, all.map(|hash| pile(*hash)));
+    let (mut hashes, mut below) = (vec![0; count], vec![0; count]);
+    for change in changes {
+        for hash in change.keys.as_slice() {
+            let end = &mut ends[pile(*hash)];
+            (hashes[*end], below[*end]) = (*hash, change.below);
+            *end += 1;
+        }
     }
-    pairs.chunk_by(|a, b| a.0 == b.0).map(|same| same[same.len() - 1]).unzip()
+    let (mut pairs, mut kept) = (Vec::new(), 0);
+    for (&start, &end) in [0].iter().chain(&ends).tuple_windows() {
+        sort_pile(&hashes[start..end], &below[start..end], bits, &mut pairs);
+        for same in pairs.chunk_by(|a, b| a.0 == b.0) {
+            (hashes[kept], below[kept]) = same[same.len() - 1];
+            kept += 1;
+        }
+    }
+    hashes.truncate(kept);
+    below.truncate(kept);
+    (hashes, below)
+}
+
+/// Where each of so many piles begins, given the pile of each item.
+fn pile_starts(piles: usize, items: impl Iterator<Item = usize>) -> Vec<usize> {
+    let mut starts = vec![0; piles];
+    items.for_each(|pile| starts[pile] += 1);
+    starts.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
+    starts
+}
+
+/// Sorts into `pairs` some hashes that share their first bits, with their ids.
+fn sort_pile(hashes: &[u128], ids: &[RowId], shared_bits: u32, pairs: &mut Vec<(u128, RowId)>) {
+    let bits = hashes.len().max(1).ilog2() + 2;
+    let pile = |hash: u128| (hash << shared_bits >> (128 - bits)) as usize;
+    let mut ends = pile_starts(1 << bits, hashes.iter().map(|hash| pile(*hash)));
+    pairs.resize(hashes.len(), (0, 0));
+    for (hash, id) in hashes.iter().zip(ids) {
+        let end = &mut ends[pile(*hash)];
+        pairs[*end] = (*hash, *id);
+        *end += 1;
+    }
+    pairs.chunk_by_mut(|a, b| pile(a.0) == pile(b.0)).for_each(<[_]>::sort_unstable);
 }
 
 #[cfg(test)]
@@ -442,6 +472,20 @@ mod tests {
                 hasher.add(cell);
                 prop_assert_eq!(KeyHasher::of_one(cell), hasher.finish());
             }
+        }
+
+        #[test]
+        fn each_key_gets_the_id_of_its_last_change(
+            changes in prop::collection::vec((0..999_u128, 0..3000_u128, any::<bool>()), 0..12),
+        ) {
+            let changes = Vec::from_iter((0..).zip(changes).map(|(below, (first, count, is_even))| {
+                let stride = if is_even { 0x9e37_79b9_7f4a_7c15 << 64 } else { 1 };
+                let keys = (first..first + count).map(|key| key.wrapping_mul(stride)).collect();
+                Unresolved { version: below, below, keys, bounds: Bounds::default() }
+            }));
+            let all = changes.iter().flat_map(|it| it.keys.as_slice().iter().map(|key| (*key, it.below)));
+            let expected: (Vec<_>, Vec<_>) = std::collections::BTreeMap::from_iter(all).into_iter().unzip();
+            prop_assert!(last_of_each(&changes) == expected);
         }
 
         #[test]

@@ -30,6 +30,9 @@ const STEPS_AT_ONCE: usize = crate::LARGE_JOBS_AT_ONCE;
 /// A build is not cut into steps of fewer sorts than this.
 const LEAST_INPUTS: usize = 4;
 
+/// A sort runs on four cores.
+const SORT_BITS: u32 = 2;
+
 /// What a process remembers as the builder of one index.
 #[derive(Debug)]
 pub struct Builder {
@@ -203,13 +206,20 @@ impl Index {
         Ok(run)
     }
 
-    async fn sort(&self, mut entries: Vec<Entry>, is_hot: bool) -> Result<Vec<Part>> {
+    async fn sort(&self, entries: Vec<Entry>, is_hot: bool) -> Result<Vec<Part>> {
         let mut writer = PartWriter::new(&self.store, is_hot);
-        let sorted = compute(entries.len(), move || {
-            entries.sort_unstable();
-            Ok(entries)
+        // Hashes are evenly spread, so their first bits cut the work into equal shares.
+        let mut shares = vec![Vec::new(); 1 << SORT_BITS];
+        entries.into_iter().for_each(|it| shares[(it.hash >> (128 - SORT_BITS)) as usize].push(it));
+        let sorts = shares.into_iter().map(|mut share| {
+            compute(share.len(), move || {
+                share.sort_unstable();
+                Ok(share)
+            })
         });
-        writer.write(sorted.await?).await?;
+        for sorted in try_join_all(Vec::from_iter(sorts)).await? {
+            writer.write(sorted).await?;
+        }
         writer.finish().await
     }
 

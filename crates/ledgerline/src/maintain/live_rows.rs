@@ -7,7 +7,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::memory::Allowance;
 use ledgerline_data::{ROW_ID_COLUMN, Reader, compute, key_hashes, row_ids};
 use ledgerline_format::{Change, Filter, IdSet};
@@ -19,7 +19,8 @@ use crate::{Definition, Operation, Plan, Result, TableView, Version};
 
 /// A permit of [`Room`] stands for so many rows.
 const ROWS_PER_PERMIT: u64 = 1 << 16;
-const BATCHES_AT_ONCE: usize = 8;
+const CHUNK_ROWS: usize = 32 << 10;
+const CHUNKS_AT_ONCE: usize = 8;
 /// Putting a row in the map takes as long as decoding so many bytes.
 const EFFORT_PER_ROW: u64 = 64;
 
@@ -164,12 +165,27 @@ async fn fill(map: &Arc<RowMap>, view: &TableView, Plan { files, dead, .. }: Pla
     let shape = view.shape();
     let columns = [shape.key_names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
     let batches = view.read_small_first(Reader::new(shape, &columns, None)?, files, dead);
-    let added = batches.map_ok(|(_, batch)| {
+    // A stream's files are tiny, so many go to a thread together.
+    let chunks = stream::try_unfold(batches.fuse(), |mut batches| async move {
+        let (mut chunk, mut rows) = (Vec::new(), 0);
+        while rows < CHUNK_ROWS
+            && let Some((_, batch)) = batches.try_next().await?
+        {
+            rows += batch.num_rows();
+            chunk.push(batch);
+        }
+        Result::<_>::Ok((rows > 0).then_some(((chunk, rows), batches)))
+    });
+    let added = chunks.boxed().map_ok(|(chunk, rows)| {
         let (map, shape) = (map.clone(), shape.clone());
-        compute(batch.num_rows() as u64 * EFFORT_PER_ROW, move || {
-            map.insert(key_hashes(&shape, &batch)?.into_iter().zip(row_ids(&batch)));
+        compute(rows as u64 * EFFORT_PER_ROW, move || {
+            let mut all = Vec::with_capacity(rows);
+            for batch in &chunk {
+                all.extend(key_hashes(&shape, batch)?.into_iter().zip(row_ids(batch)));
+            }
+            map.insert(all);
             Ok(())
         })
     });
-    added.try_buffer_unordered(BATCHES_AT_ONCE).try_collect().await
+    added.try_buffer_unordered(CHUNKS_AT_ONCE).try_collect().await
 }

@@ -53,6 +53,14 @@ impl Pace {
         (idle / 2).clamp(SHORTEST_PAUSE, longest).max(LONGEST_PAUSE.min(idle / 1000))
     }
 
+    /// The same for a large table with a key, whose writers resolve for themselves, and dearly, if a
+    /// stream begins unseen. Unless it is dormant, it is looked at as often as those 40% allow.
+    pub fn pause_if_large(self, last_commit: Time, now: Time) -> Duration {
+        let (usual, soonest) =
+            (self.pause(last_commit, now), PRESSED_PAUSE.max(self.round * 5 / 2));
+        if now.since(last_commit) < DORMANT { usual.min(soonest) } else { usual }
+    }
+
     /// When a log that stays as it is gets an empty record. That takes a tenth of the rate.
     pub fn close_at(self, state: &State) -> Time {
         state.time + LONGEST_OPEN.max(self.round * 500)

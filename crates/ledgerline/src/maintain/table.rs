@@ -63,6 +63,7 @@ impl Places {
     }
 }
 
+const MANY_KEYS: u64 = 1 << 20;
 const REST_IN_DOUBT: Duration = Duration::from_mins(5);
 
 /// What the last visit saw. It is small, so that an idle table takes next to no memory.
@@ -124,6 +125,7 @@ pub struct TableState {
     /// While a folder's clock is in doubt a vacuum stays due, and must not run at every visit.
     rests_until: Time,
     file_backlog: Option<Box<FileBacklog>>,
+    has_many_keys: bool,
 }
 
 impl TableState {
@@ -141,6 +143,7 @@ impl TableState {
             rests_until,
             seen: None,
             file_backlog: None,
+            has_many_keys: false,
         }
     }
 
@@ -150,7 +153,8 @@ impl TableState {
         if self.resolver.backlog() == Backlog::Heavy {
             return Some(schedule::PRESSED_PAUSE);
         }
-        let usual = pace.pause(seen.last_commit, now);
+        let pause = if self.has_many_keys { Pace::pause_if_large } else { Pace::pause };
+        let usual = pause(pace, seen.last_commit, now);
         Some(usual.min(seen.chores_at.since(now).max(schedule::SHORTEST_PAUSE)))
     }
 
@@ -188,6 +192,8 @@ impl TableState {
                 )));
             }
 
+            self.has_many_keys =
+                !definition.key.is_empty() && head.state.table.next_row >= MANY_KEYS;
             let (busy, done) = oneshot::channel();
             let Self { table, compactor, resolver, is_thorough, rests_until, file_backlog, .. } =
                 self;
