@@ -59,7 +59,8 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [changes-by-key.md](changes-by-key.md): upserts that read nothing, and what it takes to keep every reader exact until they are resolved.
 - [partial-upserts.md](partial-upserts.md): keeping the columns that an upsert leaves out, with no read while they are empty and no feature.
 - [key-index.md](key-index.md): one row from fifty million in a few requests, by an index that names files and not versions.
-- [upkeep.md](upkeep.md): why resolves took nine seconds, what scans pay beside a stream, and where a maintainer still falls behind.
+- [upkeep.md](upkeep.md): why resolves took nine seconds, what scans pay beside a stream, and where a maintainer still fell behind.
+- [resolving-from-memory.md](resolving-from-memory.md): why a heavy stream is resolved without the key index, and who slows the writers when upkeep is behind.
 - [named-keys.md](named-keys.md): a delete that missed an upsert of its key, and which stale files a reused name refuses.
 - [compaction.md](compaction.md): forty compactors share a table with no coordinator.
 - [soak.md](soak.md): why half an hour of merges and compaction filled sixteen cores, and now takes one.

@@ -63,7 +63,19 @@ Passes stop shrinking at about 70 commits, which is their round trips. The lock 
 
 **A small statement can now take the lock where it once met no conflict:** beside appends whose bounds take in its rows, it must look at them. Many such statements a second would slow that table's streams.
 
+## Fewer round trips
+
+Redoing made a lone update slower: it now goes on where it used to be refused. Four changes take some of that back.
+
+- A delete or an update first searched for every superseded row of its files. It now tests the rows that it reads, as a scan does.
+- A pass read the whole log from the bucket. It now takes a view, which a relay answers in one call.
+- One that was refused after a short pass made another before it took the lock.
+- A large statement uploaded its sets for a first commit that was sure to be refused. It now looks at the newest changes first.
+
+Four processes updated the rows of three streams, in simulated time on the `s3` profile. The first three changes together cut the mean of 48 updates from 660 to 573 ms through a relay, from 1,519 to 1,403 through the inbox, and from 2,124 to 1,873 with neither.
+Their gains were not measured apart. What is left is three commits in a row: the refusal, the lock and the statement.
+
 ## What the checks found
 
 The simulation runs the shipped passes and lock on stand-in rows, and holds each statement against the version before its own. It found nothing in 400 seeds, and caught each of 13 mutants within 190.
-Yielding and the passing over of kept columns are not in it, as it has no columns. `tables::redo` tests those in simulated time, and `python/tests/sql/test_redo.py` 18 forms of SQL beside real threads.
+Yielding and the passing over of kept columns are not in it, as it has no columns. `tables::redo` tests those in simulated time, with three mutants of yielding, and `python/tests/sql/test_redo.py` 18 forms of SQL beside real threads.
