@@ -32,6 +32,16 @@ The profile of the first showed three more costs. Their gains were not measured 
 - The maintainer looked 5 s late, or 15 after half a minute's rest. A writer had begun to resolve by then, and one of the two lost its work. A large table with a key is now looked at every second, if the lake is small enough.
 - Each writer whose turn it was read the whole tail of the log to weigh the backlog. It now reads a summary, and passes if anybody has reserved the chore.
 
+## On 100 million rows
+
+One run each of 50 s, on 32 quiet cores.
+
+- **`merges`, with every change.** Loading the keys took 7.4 s, and later resolves 0.4 to 0.7 s for 30,000 to 140,000 keys. The maintainer used 1.2 cores and 5 GB. The streams' p99 was 155 ms, and scans took 0.96 times as long as at rest.
+  Every statement landed at its first call: a delete in 1.2 s (2.5 at rest), and a merge of 50,000 in 8.3 s (5.3). The times at rest were taken beside the first build of the index, which flatters these ratios.
+  The merge of ten million took 18 s at rest. Under load it ended just after the streams did, so it has no ratio. Its first pass took 7.8 s.
+- **`tenfold-changes`, before.** One resolve ended, after 16 s. The backlog reached 19 million keys, and 41,524 of 150,198 commits were not saved.
+- **`tenfold-changes` and `changes`, with every change,** both ended with no result and almost no work done, and their errors were not kept. That build's test store had a fault in large puts, which is the suspect. So neither is measured.
+
 ## Who slows the writers
 
 | Option | Verdict |
