@@ -97,3 +97,24 @@ The two fixes are the checker's own, and nobody else has reviewed them. The seco
 
 Of this check, `races` passed twice, and `losses`, `edges` and `trim` once. `losses` fails, as it should, if it does not wait out the window.
 Small appends no longer upload, so their zombies never froze between an upload and its commit; `--uploads` brings that back.
+
+## After subscriptions, merged schemas and framed connections
+
+Someone who wrote none of those added `--publishers`. A subscriber's process is killed with its notes on disk, so its successor goes on from them, and the judge sees every batch.
+A publisher settles each of its own doubts, so it knows what is at each version without an auditor, and its table can keep versions for 4 s.
+The cores were shared, at load averages of 50 to 400. Every run, in order:
+
+| Check | Seed | Faults | Verdict |
+|---|--:|--:|---|
+| The second, 2 relays | 956445 | 73 | Undecided, with 3,763 commits. It shared its processors with a build, and 9 versions expired unseen |
+| `subscribers`, short | 40639 | 7 | Passed, on a debug build that had the bug below |
+| `store --large 0.2` | 387988 | 19 | Passed |
+| `subscribers` | 424234 | 28 | **Failed** on all 12 tables that gained columns: [a racing upsert erased a new column's value](bugs/new-column-taken-for-kept.md), since fixed. The other scene never ended, as it let version 0 expire before its subscribers began |
+| `subscribers` | 789202 | 28 | Passed, with both put right |
+| `subscribers`, short | 117896, 926031 | | Failed by mistakes in the check, as statements joined the writers that add columns: an `INSERT *`, and then its reading of history |
+| `subscribers`, short | 871139 | | Passed |
+| `store --large 0.5`, kills only | 718565 | 21 | Passed, **on a store that could acknowledge a large put before its sync.** A kill loses no unsynced page, and no node found damage |
+| The second, 2 relays | 486292 | 87 | Passed, with 11,647 commits |
+
+The fix is the checker's own, and has been reviewed. The short run missed that bug, so a test in simulated time holds the fix.
+A meddler is an HTTP proxy, so `meddling` and `edges` reach relays by posts. The other runs have only TCP proxies, and use frames.
