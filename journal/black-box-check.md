@@ -111,10 +111,17 @@ The cores were shared, at load averages of 50 to 400. Every run, in order:
 | `store --large 0.2` | 387988 | 19 | Passed |
 | `subscribers` | 424234 | 28 | **Failed** on all 12 tables that gained columns: [a racing upsert erased a new column's value](bugs/new-column-taken-for-kept.md), since fixed. The other scene never ended, as it let version 0 expire before its subscribers began |
 | `subscribers` | 789202 | 28 | Passed, with both put right |
-| `subscribers`, short | 117896, 926031 | | Failed by mistakes in the check, as statements joined the writers that add columns: an `INSERT *`, and then its reading of history |
+| `subscribers`, short | 117896, 926031 | | Failed by mistakes in the check, as statements joined the writers that add columns: an `INSERT *`, its reading of history, and notes that were deleted as the rig read them |
 | `subscribers`, short | 871139 | | Passed |
 | `store --large 0.5`, kills only | 718565 | 21 | Passed, **on a store that could acknowledge a large put before its sync.** A kill loses no unsynced page, and no node found damage |
 | The second, 2 relays | 486292 | 87 | Passed, with 11,647 commits |
+| Short `subscribers`, `races`, `meddling` and `store --large` | | | Passed |
+| `subscribers` | 628785 | 28 | Passed. It ran on the final code, beside the next five |
+| `subscribers`, no relay | 557699 | 29 | Passed |
+| `store` | 605057 | 19 | Passed |
+| `store --large 0.2` | 348707 | 19 | Passed |
+| The second, 2 relays | 738072 | 79 | Undecided, and starved of CPU. Its 2,954 commits broke no promise, but of 54 doctored records one was missed and five could not be made |
+| The second, no relay | 237151 | 71 | Undecided, as starved, with 2,267 commits. Versions expired unseen |
 
 The fix is the checker's own, and has been reviewed. The short run missed that bug, so a test in simulated time holds the fix.
 A meddler is an HTTP proxy, so `meddling` and `edges` reach relays by posts. The other runs have only TCP proxies, and use frames.

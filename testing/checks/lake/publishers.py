@@ -3,7 +3,6 @@
 import json
 import random
 import secrets
-import shutil
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -72,7 +71,8 @@ class Publisher(Redoer):
         self._counts.update(it.get("error", it["event"]) for it in events)
         self.client.note("tally", counts={f"{self.scene}: {k}": n for k, n in self._counts.items()})
         if not self._faults:
-            shutil.rmtree(self._folder)
+            for path in self._folder.iterdir():
+                path.write_text("")  # it stays, since the rig may be about to read it
         return self._faults[:5], [[]]
 
     def _create(self, pool: ThreadPoolExecutor, lakes: list[ll.Lake]) -> ll.Table:
