@@ -41,6 +41,7 @@ def test_a_write_never_sees_a_line_without_its_order(shared_cluster, tmp_path, s
         for name in ("orders", "lines")
     )
     read, once, ordered = threading.Event(), threading.Lock(), []
+    found, missing = [], []
 
     def order_between_the_reads(method, path, forward):
         if lines in path and "/log/" in path:
@@ -49,8 +50,10 @@ def test_a_write_never_sees_a_line_without_its_order(shared_cluster, tmp_path, s
                 if not ordered:
                     ordered.append(order(lake, 2))
         reply = forward()
-        if orders in path and "/log/" in path and path.endswith("3") and reply[0] == 404:
-            read.set()
+        if orders in path and "/log/" in path:
+            (missing if reply[0] == 404 else found).append(int(path.rpartition("/")[2]))
+            if any(position - 1 in found for position in missing):
+                read.set()
         return reply
 
     with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], order_between_the_reads) as url:
