@@ -5,3 +5,22 @@ In the first, the store's five nodes share one disk, and its own put has a p99 o
 
 **The question for separate machines.** Do those two hold once each node of the store has a disk and the clients have their own cores, or is there a limit in Ledgerline itself?
 One machine cannot tell these apart. Five machines for the store, two for relays and six for clients should be enough.
+
+## What they showed
+
+Thirteen virtual machines of eight AMD EPYC cores ran `9dfab0ed`, with a history of 50,000 commits. Their disks wrote 280 to 400 MB/s. Their traffic went through tunnels, which took up to three quarters of a core on each,
+and the host took 15 to 48% of one store node's processors. Each row is one run, and each passed its check. Waits are p50 / p99 in ms.
+
+| | Saved a second | The whole call | Warm p99 | First reads' p99 | The store's put, p99 | Analysts' cores |
+|---|--:|---|--:|--:|--:|--:|
+| `tenfold`, 30 s | all | 145 / 704 | 546 | | 220 | |
+| `tenfold-lake`, 30 s | 1,993 | 5,631 / endless | endless | endless | 1,024 | 11.8 |
+| The same with no transactions, 20 s | all | 140 / 469 | 420 | 428 | 163 | 3.9 |
+
+A fourth run, with no analysts, was void: six machines were started before the lake was ready.
+
+- **`tenfold`'s waits of seconds come from the one disk.** They went here, as they did [with the store in memory](runs/sessions.md#tenfold-in-turn). It still missed 320.
+- **`tenfold-lake` probably has a limit in Ledgerline itself.** It fell behind with idle cores on every machine, and kept up without its 150 transactions a second. The store was slower in the first run too, so one pair does not prove it.
+  Most of those transactions write to the hottest table, where [appends wait behind undecided parts](many-tables.md#what-limits-fleet). The analysts also took three times the processor time.
+
+`fleet` has a thousand transactions a second, so it was not run. That wait has to go first.
