@@ -124,6 +124,8 @@ The cores were shared, at load averages of 50 to 400. Every run, in order:
 | The second, no relay | 237151 | 71 | Undecided, as starved, with 2,267 commits. Versions expired unseen |
 | The second, 2 relays | 489468 | 89 | Passed, with 13,727 commits, beside only the next |
 | The second, no relay | 881527 | 81 | Passed, with 12,307 commits |
+| `races` | 96706 | | Passed |
+| `subscribers`, short | | | Passed |
 
 The fix is the checker's own, and has been reviewed. The short run missed that bug, so a test in simulated time holds the fix.
 A meddler is an HTTP proxy, so `meddling` and `edges` reach relays by posts. The other runs have only TCP proxies, and use frames.

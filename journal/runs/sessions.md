@@ -38,3 +38,11 @@ The first column is a build between those two, from before a relay spaced its lo
 Nor is it known what slowed that run of `corvid`, whose store kept to its profile.
 
 One run of `changes` for 45 s was on another machine, beside other work. It saved everything at 217 / 2,766 and $2.91, with a put of 1,014.
+
+## With the last changes to upkeep
+
+These are of `ed2913fd`.
+
+- `corvid` gave 62 / 163 and 60 / 162, with warm p99s of 135 and 128, transactions at 227 and 222, and $9.47 and $9.61. The host took almost nothing in these two, so it is the suspect for the run above.
+- `changes`, for 45 s, saved everything at a p99 of 1,313 and $3.63. Scans took 1.41 times as long as at rest, and the put was 443.
+- `tenfold-changes`, for 30 s, left 5,981 unsaved. Its backlog reached 15 million keys, over 1% of reads never ended, and the put was 443.
