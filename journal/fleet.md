@@ -24,3 +24,8 @@ A fourth run, with no analysts, was void: six machines were started before the l
   Most of those transactions write to the hottest table, where [appends wait behind undecided parts](many-tables.md#what-limits-fleet). The analysts also took three times the processor time.
 
 `fleet` has a thousand transactions a second, so it was not run. That wait has to go first.
+
+## What else limits `fleet`
+
+**The question for separate machines.** A tenth of `fleet` fills 32 cores. What gives way between that and the whole, apart from the wait behind transactions: the names of 100,000 tables, connections, reads, the hottest table's relay, or the store?
+Its rows and their compaction are about 900 MB a second, so three copies need twelve of those disks. Six machines hold the 48 cores allowed for relays, and fifteen should do for clients.
