@@ -138,12 +138,13 @@ test-engines: export JAVA25_HOME ?= $(firstword $(wildcard /usr/lib/jvm/*-25-*))
 test-engines: develop .tools/jars/trino/ready .tools/jars/connect/ready .tools/jars/kit/ready
 	.tools/bin/pytest -m engines
 
-## Chromium for the console, Ceph for the bucket contract, and libfaketime for wrong clocks.
+## Chromium for the console, Ceph for the bucket contract, libfaketime for wrong clocks, and promtool for the alerts.
 ## Without one of them its tests fail in CI, and are skipped elsewhere.
 packages:
 	-command -v chromium || command -v chromium-browser || scripts/install-packages chromium
 	-hash radosgw ceph-mon ceph-osd curl || scripts/install-packages radosgw ceph-mon ceph-osd curl
 	-ls /usr/lib/*/faketime/libfaketimeMT.so.1 || scripts/install-packages libfaketime
+	-command -v promtool || scripts/install-packages promtool || scripts/install-packages prometheus
 
 ## Spark, for examples/spark-submit.
 engines: .tools/ready .tools/jars/spark/ready

@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::process::{ExitCode, ExitStatus};
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_bucket::{Env, Objects, Policy};
+use ledgerline::{Lake, Options};
+use ledgerline_bucket::Env;
 use ledgerline_console::{Args, Console, Subject};
-use ledgerline_log::Logs;
 use ledgerline_serve::{DefaultToken, Listen, make_private};
 
 use crate::plan::{PLAN_FILE, Plan, connect, wall_clock};
@@ -154,11 +154,10 @@ pub async fn run(
 /// Serves for as long as this process lives, and returns where.
 async fn start_console(store: &Store) -> Result<String> {
     let uri = store.lake().to_owned();
-    let objects = Objects::new(store.connect()?, Env::system(), Policy::default());
+    let lake = Lake::new(store.connect()?, Env::system(), Options::default());
     let listed = store.environment().get("AWS_ENDPOINT_URL");
     let endpoints = listed.iter().flat_map(|list| list.split(',')).map(String::from).collect();
-    let subject =
-        Subject { uri, logs: Logs::new(objects, ledgerline_manifest::Shape::USUAL), endpoints };
+    let subject = Subject { uri, lake, endpoints };
     let args =
         Args { listen: Listen::loopback(), token: None, default_token: DefaultToken::default() };
     let console = Console::bind(subject, args).await?;

@@ -98,6 +98,18 @@ function drawServers({ relays, stores }) {
   fill("servers", h("b", label), (relays ?? []).map(chip), stores.length ? h("b", "Store") : [], stores.map(chip));
 }
 
+function drawStatus({ is_well, problems, servers, worst_tables }) {
+  const running = (role) => servers.filter((it) => it.role === role && it.state === "running").length;
+  const behind = ({ name, small_files, unresolved_keys, error }) =>
+    h("a.tag", { href: href(name) },
+      `${name}: ${error ? "unreadable" : `${count(small_files)} small files, ${count(unresolved_keys)} unresolved keys`}`);
+  const facts = h("small", `Maintainers running: ${running("maintainer")}.`,
+    worst_tables.length ? [" Furthest behind:", ...worst_tables.map(behind)] : []);
+  const problem = ({ detail, remedy }) => h("p", h("span.error", `${detail}.`), h("br"), remedy);
+  fill("status", is_well ? [h("b", "The lake is well. "), facts]
+    : h("div.card", title("The lake is not well"), problems.map(problem), facts));
+}
+
 function drawTables({ lake, now, total, matching, page_size, tables }) {
   const turn = (pages) => () => {
     state.offset = Math.max(0, state.offset + pages * page_size);
@@ -233,6 +245,7 @@ const ofTable = (rest) => chosen() && `tables/${encodeURIComponent(chosen())}${r
 const listing = () => `tables?${new URLSearchParams({ contains: $("search").value, offset: state.offset })}`;
 const panels = {
   servers: panel(["servers"], () => "servers", drawServers),
+  status: panel(["status"], () => "status", drawStatus),
   tables: panel(["tables", "overview"], listing, drawTables),
   table: panel(["summary", "rate", "writers", "definition"], () => ofTable(""), drawTable),
   files: panel(["files"], () => ofTable("/files"), drawFiles, FILES_REFRESH_MS),

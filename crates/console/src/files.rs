@@ -22,8 +22,8 @@ pub struct Sizes {
 impl Subject {
     pub(crate) async fn sizes(&self, name: &str) -> Result<Sizes> {
         let table = self.table_id(name).await?;
-        let view = self.logs.view(table, Target::Latest).await?;
-        let (manifests, base) = (self.logs.manifests(), &view.base.manifest);
+        let view = self.lake.logs().view(table, Target::Latest).await?;
+        let (manifests, base) = (self.lake.logs().manifests(), &view.base.manifest);
         let ids = manifests.ids(table, base, &view.tail).await?;
         let newest = IdSet::from_iter(ids.iter().rev().take(MOST_MEASURED));
         let files = manifests.files_by_id(table, base, &view.tail, &newest).await?;

@@ -38,11 +38,11 @@ impl Subject {
     /// The commits up to a version, or up to the latest.
     pub(crate) async fn history(&self, name: &str, until: Option<Version>) -> Result<History> {
         let (table, lake) = futures::try_join!(self.table_id(name), self.lake())?;
-        let head = self.logs.settled(&self.logs.log(table)).await?;
+        let head = self.lake.logs().settled(&self.lake.logs().log(table)).await?;
         let last = head.state.table.mark.version.min(until.unwrap_or(Version::MAX));
         let first = last.saturating_sub(PAGE - 1).max(first_in_log(&head));
-        let commits = self.logs.log(table).commits(&head, first..=last).try_concat().await?;
-        let digests = self.logs.digests(table, &commits).await?;
+        let commits = self.lake.logs().log(table).commits(&head, first..=last).try_concat().await?;
+        let digests = self.lake.logs().digests(table, &commits).await?;
         let names = BTreeMap::from_iter(lake.state.catalog.names.iter().map(|(n, id)| (id, n)));
         let commits = digests.iter().rev().map(|commit| {
             let others = commit.tables.iter().filter(|&&other| other != table);

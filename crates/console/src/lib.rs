@@ -8,13 +8,15 @@ mod files;
 mod history;
 mod routes;
 mod servers;
+mod status;
 mod tables;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline::Lake;
 use ledgerline_format::{Result, TableId};
-use ledgerline_log::{Head, Logs};
+use ledgerline_log::Head;
 use ledgerline_serve::{Access, DefaultToken, Listen, console_link};
 
 /// A head this old is good enough, so that many viewers cost the bucket little more than one.
@@ -40,19 +42,19 @@ pub struct Args {
 pub struct Subject {
     /// The lake's name.
     pub uri: String,
-    /// Its logs.
-    pub logs: Logs,
+    /// The lake, which is only read.
+    pub lake: Lake,
     /// The store's endpoints, if it has its own.
     pub endpoints: Vec<String>,
 }
 
 impl Subject {
     async fn lake(&self) -> Result<Arc<Head>> {
-        self.logs.lake().recent(FRESH).await
+        self.lake.logs().lake().recent(FRESH).await
     }
 
     async fn head(&self, table: TableId) -> Result<Arc<Head>> {
-        self.logs.log(table).recent(FRESH).await
+        self.lake.logs().log(table).recent(FRESH).await
     }
 
     async fn table_id(&self, name: &str) -> Result<TableId> {

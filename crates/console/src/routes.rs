@@ -1,7 +1,7 @@
 //! The console's HTTP face. Every route is a GET, and none reads a body.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{StatusCode, header};
@@ -9,8 +9,9 @@ use axum::middleware::{Next, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
+use ledgerline::health::Problem;
 use ledgerline_format::{Error, Result, Version};
-use ledgerline_serve::{Access, health_by, metrics};
+use ledgerline_serve::{Access, health_by, metrics, register_problems, with_causes};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -19,15 +20,19 @@ use tokio::sync::Semaphore;
 
 use crate::Subject;
 use crate::servers::Prober;
+use crate::status::Watch;
 use crate::tables::Search;
 
 const QUESTIONS_AT_ONCE: usize = 64;
+/// Prometheus gives a scrape 10 s by default.
+const PATIENCE_OF_SCRAPE: Duration = Duration::from_secs(5);
 /// Should text from the lake ever be taken for markup, it can still run nothing.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
     img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 struct Service {
     subject: Subject,
+    status: Watch,
     prober: Prober,
     access: Access,
     places: Semaphore,
@@ -39,6 +44,7 @@ type Shared = State<Arc<Service>>;
 
 pub fn all(subject: Subject, access: Access) -> Result<Router> {
     let service = Arc::new(Service {
+        status: Watch::new(subject.lake.clone()),
         subject,
         prober: Prober::new()?,
         access,
@@ -49,11 +55,17 @@ pub fn all(subject: Subject, access: Access) -> Result<Router> {
     let mut registry = Registry::with_prefix("ledgerline_console");
     registry.register("answer_seconds", "How long answers took", service.answer_seconds.clone());
     registry.register("unauthorized", "Questions refused", service.unauthorized.clone());
+    let watched = service.clone();
+    register_problems(&mut registry, move || {
+        watched.status.last().map_or_else(Vec::new, |status| Problem::counts(&status.problems))
+    });
+    let metrics = metrics(registry).layer(from_fn_with_state(service.clone(), judge_first));
     let api = Router::new()
         .route("/tables", get(tables))
         .route("/tables/{name}", get(table))
         .route("/tables/{name}/history", get(history))
         .route("/tables/{name}/files", get(files))
+        .route("/status", get(status))
         .route("/servers", get(servers))
         .layer(from_fn_with_state(service.clone(), guard));
     Ok(Router::new()
@@ -62,7 +74,8 @@ pub fn all(subject: Subject, access: Access) -> Result<Router> {
         .route("/console.css", file("text/css", include_str!("../page/console.css")))
         .route("/console.js", file("text/javascript", include_str!("../page/console.js")))
         .route("/health", get(health))
-        .route("/metrics", metrics(registry))
+        .route("/health/lake", get(lake_health))
+        .route("/metrics", metrics)
         .layer(map_response(harden))
         .with_state(service))
 }
@@ -133,6 +146,26 @@ async fn servers(State(service): Shared) -> Response {
     Json(service.prober.servers(&service.subject).await).into_response()
 }
 
-async fn health(State(service): Shared) -> (StatusCode, &'static str) {
-    health_by(service.subject.lake()).await
+async fn status(State(service): Shared) -> Response {
+    Json(&*service.status.fresh().await).into_response()
+}
+
+async fn judge_first(State(service): Shared, request: Request, next: Next) -> Response {
+    let _ = tokio::time::timeout(PATIENCE_OF_SCRAPE, service.status.fresh()).await;
+    next.run(request).await
+}
+
+/// Its status is the console's own, which must not be restarted for another process's fault.
+async fn health(State(service): Shared) -> (StatusCode, String) {
+    let causes = service.status.last().map(|status| Problem::causes(&status.problems));
+    with_causes(health_by(service.subject.lake()).await, &causes.unwrap_or_default())
+}
+
+async fn lake_health(State(service): Shared) -> (StatusCode, String) {
+    let status = service.status.fresh().await;
+    let answer = match status.is_well {
+        true => ledgerline_serve::health(true),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "the lake is not well\n"),
+    };
+    with_causes(answer, &Problem::causes(&status.problems))
 }

@@ -50,7 +50,8 @@ impl Prober {
 
     pub async fn servers(&self, subject: &Subject) -> Servers {
         let relays = async {
-            let members = tokio::time::timeout(PATIENCE, roster(subject.logs.objects())).await;
+            let members =
+                tokio::time::timeout(PATIENCE, roster(subject.lake.logs().objects())).await;
             let addresses = members.ok()?.ok()?.into_iter().map(|member| member.address);
             Some(self.probe_all(&Vec::from_iter(addresses.take(MOST_RELAYS))).await)
         };

@@ -84,7 +84,7 @@ impl Subject {
         Ok(Page {
             tables: join_all(rows).await,
             lake: self.uri.clone(),
-            now: self.logs.objects().now(),
+            now: self.lake.logs().objects().now(),
             total: names.len(),
             matching: found.len(),
             page_size: PAGE,
@@ -98,13 +98,13 @@ impl Subject {
     }
 
     async fn open(&self, table: TableId) -> Result<(Summary, Arc<Head>, Arc<Definition>)> {
-        let view = self.logs.view(table, Target::Latest).await?;
+        let view = self.lake.logs().view(table, Target::Latest).await?;
         let (totals, head) = futures::try_join!(view.totals(), self.head(table))?;
         let covered = head.state.checkpoints.newest().map_or(0, |checkpoint| checkpoint.position);
         let summary = Summary {
             version: view.mark.version,
             time: view.mark.time,
-            commits_per_second: Landmarks::of(&head).rate(self.logs.objects().now()),
+            commits_per_second: Landmarks::of(&head).rate(self.lake.logs().objects().now()),
             totals,
             checkpoint_lag: head.state.position.saturating_sub(covered),
             pin_count: head.state.table.pins.len(),
@@ -121,7 +121,7 @@ impl Subject {
             version: pin.mark.version,
             expires: pin.expires,
         });
-        let (pins, now) = (pins.collect(), self.logs.objects().now());
+        let (pins, now) = (pins.collect(), self.lake.logs().objects().now());
         let activity = self.activity(table, &head, now).await?;
         let (id, oldest) = (table.to_string(), head.state.fence.oldest);
         Ok(Detail { now, id, summary, oldest, definition, activity, pins })
@@ -143,7 +143,7 @@ impl Subject {
         first: Version,
         last: Version,
     ) -> Result<Vec<Digest>> {
-        let batches = self.logs.log(table).commits(head, first..=last);
+        let batches = self.lake.logs().log(table).commits(head, first..=last);
         batches.map_ok(|batch| Vec::from_iter(batch.iter().map(Digest::from))).try_concat().await
     }
 }

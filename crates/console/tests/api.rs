@@ -36,13 +36,15 @@ impl Lake {
     }
 
     async fn console(&self, token: Option<&str>, endpoints: Vec<String>) -> Viewer {
-        let Process { logs, bucket, .. } = self.process();
+        let bucket = self.process().bucket;
+        let options = ledgerline::Options { hedge: false, ..Default::default() };
+        let lake = ledgerline::Lake::new(bucket.clone(), Env::system(), options);
         let args = Args {
             listen: Listen::loopback(),
             token: token.map(String::from),
             default_token: NO_TOKEN,
         };
-        let subject = Subject { uri: "memory:".to_owned(), logs, endpoints };
+        let subject = Subject { uri: "memory:".to_owned(), lake, endpoints };
         let console = Console::bind(subject, args).await.unwrap();
         let url = console.url();
         tokio::spawn(console.run(pending()));
@@ -203,7 +205,8 @@ async fn without_a_good_token_it_serves_only_this_machine() {
         [(None, false), (Some(""), false), (Some("short"), false), (Some(TOKEN), true)]
     {
         let listen = Listen { listen: "0.0.0.0:0".to_owned(), no_tls: true, ..Listen::loopback() };
-        let subject = Subject { uri: String::new(), logs: lake.process().logs, endpoints: vec![] };
+        let lake = ledgerline::Lake::new(lake.0.clone(), Env::system(), Default::default());
+        let subject = Subject { uri: String::new(), lake, endpoints: vec![] };
         let args = Args { listen, token: token.map(String::from), default_token: NO_TOKEN };
         assert_eq!(Console::bind(subject, args).await.is_ok(), may);
     }

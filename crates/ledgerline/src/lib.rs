@@ -53,6 +53,7 @@ mod snapshot;
 mod split;
 mod stage;
 mod statement;
+mod status;
 mod subscribe;
 mod table;
 mod transaction;
@@ -87,6 +88,7 @@ pub use ledgerline_format::{
     Bounds, CommitId, Definition, Error, Filter, Isolation, LiveFile, Move, NotRedone, Offsets,
     Operation, Result, TableId, Time, Token, Version,
 };
+pub use ledgerline_health::{self as health, Status};
 pub use ledgerline_log::Target;
 pub use ledgerline_relay::Via;
 pub use maintain::{BacklogLimits, MaintainReport, Maintainer};

@@ -170,6 +170,13 @@ impl Router {
         &self.inbox
     }
 
+    /// Tells the relays that this process is a maintainer whose writes the bucket refuses.
+    pub async fn tell_of_refusal(&self) {
+        if let Some(relays) = &self.relays {
+            relays.tell_of_refusal().await;
+        }
+    }
+
     async fn await_relay(&self, log: LogId, stay: Duration) {
         match &self.relays {
             Some(relays) => relays.await_owner(log, stay).await,

@@ -14,6 +14,7 @@ use super::intake::Intake;
 use super::lookout::Traffic;
 use super::membership::Membership;
 use super::reads::Reads;
+use super::refusal::Refusals;
 use super::{Call, Member, Network, Place, Relays, Reply};
 use crate::{Router, Via};
 
@@ -29,6 +30,8 @@ pub struct Relay {
     pub(crate) me: Member,
     pub(crate) membership: Membership,
     pub(crate) traffic: Traffic,
+    /// What maintainers that may not write have told it.
+    pub refusals: Refusals,
     admission: Admission,
     intake: Intake,
     closer: Closer,
@@ -61,6 +64,7 @@ impl Relay {
             me,
             membership: Membership::new(),
             traffic: Traffic::new(),
+            refusals: Refusals::default(),
             intake: Intake::new(),
             closer: Closer::default(),
         }
@@ -127,6 +131,7 @@ impl Relay {
         codec::encode(&match codec::decode_within(call, LARGEST_READERS_CALL as u64) {
             Ok((Call::Close(log, time), _)) => self.close(log, time).await,
             Ok((Call::Read(read), _)) => self.reads.answer(read).await.unwrap_or_else(refusal),
+            Ok((Call::MaintainerRefused, _)) => self.refusals.note(),
             _ => Reply::Failed("a reader may only have a time closed, or read".to_owned()),
         })
     }
@@ -164,6 +169,7 @@ impl Relay {
             }
             Call::Close(log, time) => return Ok(self.close(log, time).await),
             Call::Read(read) => return self.reads.answer(read).await,
+            Call::MaintainerRefused => return Ok(self.refusals.note()),
             Call::Inquire(inquiry) => return self.reads.rule(inquiry).await.map(Reply::Rulings),
             Call::Submit { log, request, forwarded } => (log, request, forwarded),
         };

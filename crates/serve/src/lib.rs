@@ -11,6 +11,6 @@ mod token;
 pub use access::{Access, bearer};
 pub use descriptors::make_room_for_connections;
 pub use listen::{Listen, Server, terminated};
-pub use monitor::{encode_metric, health, health_by, metrics};
+pub use monitor::{encode_metric, health, health_by, metrics, register_problems, with_causes};
 pub use threads::{end_threads, on_own_threads};
 pub use token::{DefaultToken, console_link, make_private};

@@ -107,3 +107,22 @@ def test_the_link_that_it_prints_opens_it_and_keeps_its_token_from_the_address_b
                 assert "token" not in page.url
         finally:
             console.terminate()
+
+
+def test_it_says_what_is_wrong_and_what_to_do_until_that_is_done(folder, lake, page):
+    table, shown = lake.create_table("scans", SCHEMA), page.locator("#status")
+    with Server("--lake", folder, "console") as console:
+        page.goto(console.url)
+        with Server("--lake", folder, "maintain") as maintainer:
+            expect(shown).to_contain_text("The lake is well. Maintainers running: 1.")
+            maintainer.process.kill()
+        for id in range(130):
+            table.append(rows(id))
+        expect(shown).to_contain_text("it is dead")
+        expect(shown).to_contain_text('table "scans" has 130 small files to merge')
+        expect(shown).to_contain_text("Start `ledgerline maintain`")
+        shown.get_by_role("link", name="scans").click()
+        expect(page.locator("#summary h1")).to_have_text("scans")
+        expect(shown).to_contain_text("The lake is not well")
+        with Server("--lake", folder, "maintain"):
+            expect(shown).to_contain_text("The lake is well.")

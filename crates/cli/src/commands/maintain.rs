@@ -5,11 +5,16 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
+use axum::http::StatusCode;
 use axum::middleware::map_request;
 use axum::routing::get;
 use indicatif::HumanBytes;
+use ledgerline::health::{Cause, Problem};
 use ledgerline::{Lake, MaintainReport, Maintainer};
-use ledgerline_serve::{Access, Listen, encode_metric, health, health_by, metrics, terminated};
+use ledgerline_serve::{
+    Access, Listen, encode_metric, health, health_by, metrics, register_problems, terminated,
+    with_causes,
+};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -64,11 +69,21 @@ async fn serve(
     let (stop, server) = (terminated(), listen.bind_for(access).await?);
     let mut registry = Registry::with_prefix("ledgerline_maintain");
     registry.register_collector(Box::new(Counters(maintainer.clone())));
+    let watched = maintainer.clone();
+    register_problems(&mut registry, move || Problem::counts(&watched.problems()));
     let guard = move |request: Request| ready(access.check(&request).map(|()| request));
     let (watched, log) = (maintainer.clone(), lake.logs().lake());
-    let check = async move || match watched.is_healthy() {
-        true => health_by(log.recent(Duration::from_secs(1))).await,
-        false => health(false),
+    let check = async move || {
+        let causes = Problem::causes(&watched.problems());
+        // A restart may bring new credentials. It mends no table, and only adds to a backlog.
+        let answer = match watched.is_healthy() {
+            true if causes.contains(&Cause::MaintainerReadOnly) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "the bucket refuses its writes\n")
+            }
+            true => health_by(log.recent(Duration::from_secs(1))).await,
+            false => health(false),
+        };
+        with_causes(answer, &causes)
     };
     let routes = Router::new()
         .route("/metrics", metrics(registry).layer(map_request(guard)))

@@ -6,6 +6,7 @@ mod pins;
 mod read;
 mod servers;
 mod sql;
+mod status;
 mod tail;
 mod upkeep;
 mod write;
@@ -51,6 +52,8 @@ pub enum Command {
     Unpin { name: String },
     /// List the pins.
     Pins,
+    /// Say whether the lake is well, and if not, why and what to do. Exits with 1 if it is not.
+    Status,
     /// Merge small files, and rewrite those with many deleted rows.
     Compact(upkeep::Compact),
     /// Keep every table checkpointed, compacted and cleaned. Run any number.
@@ -127,6 +130,7 @@ impl Command {
             Self::Unpin { name } => pins::unpin(context, &name).await,
             Self::Pins => pins::list(context).await,
             Self::Import(command) => command.run(context).await,
+            Self::Status => status::status(context).await,
             Self::Compact(command) => command.run(context).await,
             Self::Maintain(command) => command.run(context).await,
             Self::Vacuum(command) => command.run(context).await,

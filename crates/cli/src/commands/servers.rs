@@ -10,10 +10,10 @@ use crate::context::Context;
 use crate::failure::Result;
 
 pub async fn console(context: &Context, args: ledgerline_console::Args) -> Result<()> {
-    let lake = context.lake()?;
-    let (uri, logs) = (lake.uri().to_owned(), lake.logs().clone());
+    let lake = context.lake()?.clone();
+    let uri = lake.uri().to_owned();
     let endpoints = if uri.starts_with("s3://") { context.endpoints() } else { Vec::new() };
-    let console = Console::bind(Subject { uri, logs, endpoints }, args).await?;
+    let console = Console::bind(Subject { uri, lake, endpoints }, args).await?;
     let stop = terminated();
     announce(context, &console.url(), console.new_token(), &console.link())?;
     Ok(console.run(stop).await?)

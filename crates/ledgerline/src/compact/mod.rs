@@ -3,6 +3,7 @@
 //! A run goes round: it surveys the table, cuts the free work into jobs, and takes them in random
 //! order. Each job reserves its files in the log first, so any number of runs can share a table.
 
+mod backlog;
 mod job;
 mod plan;
 mod revived;

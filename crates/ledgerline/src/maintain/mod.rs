@@ -8,6 +8,7 @@ pub(crate) mod chore;
 mod file_backlog;
 mod index;
 mod live_rows;
+mod reporting;
 mod resolver;
 mod schedule;
 mod table;
@@ -26,6 +27,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::reporting::Outcomes;
 use self::schedule::Pace;
 use self::table::{Places, TableState, maintain_log};
 use crate::{CompactReport, Error, Lake, Result, TableId, VacuumOptions, VacuumReport};
@@ -86,6 +88,7 @@ struct Shared {
     lake: Lake,
     idle_rate: f64,
     last_contact: Mutex<Option<Instant>>,
+    outcomes: Mutex<Outcomes>,
     visits: Semaphore,
     places: Arc<Places>,
 }
@@ -129,6 +132,7 @@ impl Maintainer {
             lake: lake.clone(),
             idle_rate,
             last_contact: Mutex::default(),
+            outcomes: Mutex::default(),
             visits: Semaphore::new(VISITS_AT_ONCE),
             places: Arc::new(Places::new(limits)),
         }))
@@ -168,16 +172,21 @@ impl Maintainer {
         self.0.lake.indexes().keep_on_disk(INDEX_BYTES_ON_DISK);
         let (stopping, stopped) = watch::channel(false);
         let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
+        let mut reporter = self.reporter();
         let watching = async {
             self.follow_tables(&mut tasks, &mut running, &stopped).await?;
             self.0.lake.logs().objects().bucket().check_safe_to_write()?;
             tasks.spawn(self.clone().watch_lake(stopped.clone()));
-            loop {
-                sleep(NEW_TABLES_EVERY).await;
-                if let Err(error) = self.follow_tables(&mut tasks, &mut running, &stopped).await {
-                    tracing::warn!(%error, "the lake's tables could not be read");
+            let following = async {
+                loop {
+                    sleep(NEW_TABLES_EVERY).await;
+                    if let Err(error) = self.follow_tables(&mut tasks, &mut running, &stopped).await
+                    {
+                        tracing::warn!(%error, "the lake's tables could not be read");
+                    }
                 }
-            }
+            };
+            tokio::join!(following, self.keep_reporting(&mut reporter)).0
         };
         let watched: Result<()> = tokio::select! {
             failed = watching => failed,
@@ -185,7 +194,8 @@ impl Maintainer {
         };
         stopping.send_replace(true);
         *self.0.last_contact.lock() = None;
-        let _ = timeout(DRAIN, async { while tasks.join_next().await.is_some() {} }).await;
+        let drained = timeout(DRAIN, async { while tasks.join_next().await.is_some() {} });
+        let _ = tokio::join!(drained, reporter.stop());
         watched.map(|()| self.report())
     }
 
@@ -212,6 +222,7 @@ impl Maintainer {
             running.insert(id, task.unwrap_or_else(start));
         }
         dropped.values().for_each(AbortHandle::abort);
+        dropped.keys().for_each(|table| self.0.outcomes.lock().forget(*table));
         while tasks.try_join_next().is_some() {}
         Ok(())
     }
@@ -236,7 +247,9 @@ impl Maintainer {
 
     async fn watch_lake(self, mut stopped: watch::Receiver<bool>) {
         loop {
-            if let Err(error) = self.maintain_lake().await {
+            let result = self.maintain_lake().await;
+            self.0.outcomes.lock().end(None, 0, result.as_ref().err());
+            if let Err(error) = result {
                 self.0.places.report.lock().failures += 1;
                 tracing::warn!(%error, "the lake's own log could not be looked after");
             }
@@ -258,12 +271,14 @@ impl Maintainer {
 
     async fn visit(&self, state: &mut TableState) -> Result<()> {
         let mut done = MaintainReport::default();
+        self.0.outcomes.lock().begin(state.table.id);
         let result = match state.visit(&self.0.places, self.pace(), &mut done).await {
             // It was dropped, which makes it the lake's to clean.
             Err(Error::NotFound(_)) => Ok(()),
             result => result,
         };
         let (table, files) = (state.table.name(), done.compaction.files_removed);
+        self.0.outcomes.lock().end(Some(&state.table), files, result.as_ref().err());
         if let Err(error) = &result {
             done.failures += 1;
             tracing::warn!(table, %error, "a table could not be looked after");

@@ -26,6 +26,7 @@ mod short_lived;
 mod since;
 mod splits;
 mod staged;
+mod status;
 mod subscribe;
 mod transactions;
 mod upkeep;

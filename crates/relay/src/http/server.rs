@@ -10,9 +10,10 @@ use axum::routing::get;
 use ledgerline_bucket::Objects;
 use ledgerline_commit::Options;
 use ledgerline_format::{Error, Result};
+use ledgerline_health::{Problem, Reporter};
 use ledgerline_log::Logs;
 use ledgerline_manifest::Shape;
-use ledgerline_serve::{Listen, on_own_threads};
+use ledgerline_serve::{Listen, on_own_threads, register_problems, with_causes};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -52,8 +53,14 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
     let me = Member { address, public_key: identity.public_key() };
     let logs = Logs::new(objects.clone(), Shape::USUAL);
     let relay = Relay::new(logs, Options::default(), Http::new(objects.clone()), me);
-    let (metrics, registry) = Metrics::new(&relay);
+    let (metrics, mut registry) = Metrics::new(&relay);
     let service = Service::new(relay, identity, metrics);
+    let watched = service.clone();
+    register_problems(&mut registry, move || {
+        Problem::counts(&watched.vitals.problems(&watched.relay))
+    });
+    let (stop_reporting, stopped) = oneshot::channel();
+    let reporting = AbortOnDropHandle::new(tokio::spawn(report(service.clone(), stopped)));
     let served = service.clone();
     let server = server.with_protocol(session::PREFACE[0], move |socket, draining| {
         Box::pin(session::serve(served.clone(), socket, draining))
@@ -87,8 +94,22 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         })
     };
     let ((), ended) = tokio::try_join!(serving, life)?;
-    let _ = timeout(CLOSE_TIMEOUT, service.relay.writer().close()).await;
+    let _ = stop_reporting.send(ended.is_ok());
+    let _ = tokio::join!(timeout(CLOSE_TIMEOUT, service.relay.writer().close()), reporting);
     ended
+}
+
+/// Reports on the relay's health until it hears whether that has stopped on purpose.
+async fn report(service: Arc<Service>, stopped: oneshot::Receiver<bool>) {
+    let Service { relay, vitals, .. } = &*service;
+    let mut reporter = Reporter::new(relay.writer().objects().clone(), relay.me.address.clone());
+    let is_on_purpose = tokio::select! {
+        never = vitals.keep_reporting(relay, &mut reporter) => match never {},
+        stopped = stopped => stopped == Ok(true),
+    };
+    if is_on_purpose {
+        reporter.stop().await;
+    }
 }
 
 async fn tidy_passes(gate: &Gate, objects: &Objects) -> std::convert::Infallible {
@@ -102,11 +123,13 @@ async fn tidy_passes(gate: &Gate, objects: &Objects) -> std::convert::Infallible
 
 /// For monitors. Writers believe only [`ping`].
 async fn health(State(service): State<Arc<Service>>) -> impl IntoResponse {
-    let (status, text) = match ledgerline_serve::health(service.is_healthy().await) {
+    let answer = match ledgerline_serve::health(service.is_healthy().await) {
         (StatusCode::OK, _) if service.relay.is_unreachable() => {
             (StatusCode::SERVICE_UNAVAILABLE, "unreachable at the address that it advertises\n")
         }
         answer => answer,
     };
+    let causes = Problem::causes(&service.vitals.problems(&service.relay));
+    let (status, text) = with_causes(answer, &causes);
     (status, [(QUEUE, service.relay.queue().as_millis().to_string())], text)
 }

@@ -16,6 +16,7 @@ use super::lag::Lag;
 use super::metrics::Metrics;
 use super::pass::Gate;
 use super::seal::{Exchange, Identity, PublicKey};
+use super::vitals::Vitals;
 use super::{Endpoint, ORDINARY_CALL};
 use crate::membership::PROBE_TIMEOUT;
 use crate::{Health, Place, Relay, Reply, Room};
@@ -33,6 +34,7 @@ pub struct Service {
     pub sockets_lag: Lag,
     pub workers_lag: Lag,
     pub metrics: Metrics,
+    pub vitals: Vitals,
     identity: Identity,
     calls: Semaphore,
     room: Room,
@@ -50,6 +52,7 @@ impl Service {
             sockets_lag: Lag::new(),
             workers_lag: Lag::new(),
             metrics,
+            vitals: Vitals::default(),
             identity,
             calls: Semaphore::new(CALLS_AT_ONCE),
             room: Room::new(ORDINARY_CALL as u64, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
