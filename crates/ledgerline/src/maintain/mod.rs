@@ -27,7 +27,6 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::reporting::Outcomes;
 use self::schedule::Pace;
 use self::table::{Places, TableState, maintain_log};
 use crate::{CompactReport, Error, Lake, Result, TableId, VacuumOptions, VacuumReport};
@@ -88,7 +87,6 @@ struct Shared {
     lake: Lake,
     idle_rate: f64,
     last_contact: Mutex<Option<Instant>>,
-    outcomes: Mutex<Outcomes>,
     visits: Semaphore,
     places: Arc<Places>,
 }
@@ -132,7 +130,6 @@ impl Maintainer {
             lake: lake.clone(),
             idle_rate,
             last_contact: Mutex::default(),
-            outcomes: Mutex::default(),
             visits: Semaphore::new(VISITS_AT_ONCE),
             places: Arc::new(Places::new(limits)),
         }))
@@ -222,7 +219,7 @@ impl Maintainer {
             running.insert(id, task.unwrap_or_else(start));
         }
         dropped.values().for_each(AbortHandle::abort);
-        dropped.keys().for_each(|table| self.0.outcomes.lock().forget(*table));
+        dropped.keys().for_each(|table| self.0.places.outcomes.lock().forget(*table));
         while tasks.try_join_next().is_some() {}
         Ok(())
     }
@@ -248,7 +245,7 @@ impl Maintainer {
     async fn watch_lake(self, mut stopped: watch::Receiver<bool>) {
         loop {
             let result = self.maintain_lake().await;
-            self.0.outcomes.lock().end(None, 0, result.as_ref().err());
+            self.0.places.outcomes.lock().end(None, 0, result.as_ref().err());
             if let Err(error) = result {
                 self.0.places.report.lock().failures += 1;
                 tracing::warn!(%error, "the lake's own log could not be looked after");
@@ -271,14 +268,14 @@ impl Maintainer {
 
     async fn visit(&self, state: &mut TableState) -> Result<()> {
         let mut done = MaintainReport::default();
-        self.0.outcomes.lock().begin(state.table.id);
+        self.0.places.outcomes.lock().begin(state.table.id);
         let result = match state.visit(&self.0.places, self.pace(), &mut done).await {
             // It was dropped, which makes it the lake's to clean.
             Err(Error::NotFound(_)) => Ok(()),
             result => result,
         };
         let (table, files) = (state.table.name(), done.compaction.files_removed);
-        self.0.outcomes.lock().end(Some(&state.table), files, result.as_ref().err());
+        self.0.places.outcomes.lock().end(Some(&state.table), files, result.as_ref().err());
         if let Err(error) = &result {
             done.failures += 1;
             tracing::warn!(table, %error, "a table could not be looked after");

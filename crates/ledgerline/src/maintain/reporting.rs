@@ -18,12 +18,19 @@ const FAILURES_TOLD: usize = 3;
 const LONGEST_ERROR: usize = 400;
 const BUSIEST: usize = 16;
 
+/// A table's resolves run apart from the visits to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Task {
+    Visit,
+    Resolve,
+}
+
 /// How its last visits went. An idle table takes no room here.
 #[derive(Debug, Default)]
 pub struct Outcomes {
     is_refused: bool,
-    /// With how many visits in a row have failed.
-    failing: BTreeMap<LogId, (u32, Failing)>,
+    /// With how many times in a row each has failed.
+    failing: BTreeMap<(LogId, Task), (u32, Failing)>,
     /// When each visit that is under way began.
     visiting: BTreeMap<TableId, Instant>,
     /// How many files a table's last compaction merged, and when.
@@ -41,7 +48,15 @@ impl Outcomes {
             self.visiting.remove(&table.id);
             self.merged.extend((files > 0).then(|| (table.id, (files, Instant::now()))));
         }
-        let log = table.map_or(LogId::Lake, |table| table.id.into());
+        self.note(table, Task::Visit, error);
+    }
+
+    pub fn resolved(&mut self, table: &Table, error: Option<&Error>) {
+        self.note(Some(table), Task::Resolve, error.filter(|it| !matches!(it, Error::NotFound(_))));
+    }
+
+    fn note(&mut self, table: Option<&Table>, task: Task, error: Option<&Error>) {
+        let log = (table.map_or(LogId::Lake, |table| table.id.into()), task);
         let before = self.failing.remove(&log).map_or(0, |(count, _)| count);
         if let Some(error) = error {
             let error = error.to_string().chars().take(LONGEST_ERROR).collect();
@@ -52,7 +67,7 @@ impl Outcomes {
 
     /// For a table that has been dropped.
     pub fn forget(&mut self, table: TableId) {
-        self.failing.remove(&table.into());
+        self.failing.retain(|(log, _), _| *log != table.into());
         self.visiting.remove(&table);
     }
 
@@ -83,7 +98,7 @@ impl Maintainer {
         loop {
             let (work, busiest) = self.work();
             let is_refused = matches!(reporter.report(work, busiest).await, Err(Error::Denied(_)));
-            self.0.outcomes.lock().is_refused = is_refused;
+            self.0.places.outcomes.lock().is_refused = is_refused;
             if is_refused {
                 self.0.lake.router().tell_of_refusal().await;
             }
@@ -97,7 +112,7 @@ impl Maintainer {
     }
 
     fn work(&self) -> (Work, Vec<TableId>) {
-        let (logs, mut outcomes) = (self.0.lake.logs(), self.0.outcomes.lock());
+        let (logs, mut outcomes) = (self.0.lake.logs(), self.0.places.outcomes.lock());
         let busiest = outcomes.busiest();
         let heads = busiest.iter().filter_map(|table| logs.log(*table).last_seen());
         let now = logs.objects().now();

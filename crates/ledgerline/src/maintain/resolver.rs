@@ -112,6 +112,7 @@ impl Shared {
             let (began, place) = (Instant::now(), places.resolves.acquire().await);
             let outcome = Box::pin(rounds.next()).await;
             drop(place);
+            places.outcomes.lock().resolved(&table, outcome.as_ref().err());
             match outcome {
                 Ok(Some(pause)) => {
                     backoff = AFTER_FAILURE;
@@ -215,7 +216,7 @@ impl<'a> Rounds<'a> {
         let (began, view) = (Instant::now(), self.table.view(Target::Latest).await?);
         let (keys, last) = (view.log_view().backlog(), self.last.replace(began));
         let head = self.table.last_head().await?;
-        let is_taken = self.is_taken(&head.state);
+        let is_taken = self.is_taken(&head.state, keys);
         if is_taken || !self.was_heavy_within(KEYS_KEPT) {
             self.rows = None;
         }
@@ -246,7 +247,7 @@ impl<'a> Rounds<'a> {
     }
 
     /// Whether another maintainer is doing the work.
-    fn is_taken(&mut self, state: &State) -> bool {
+    fn is_taken(&mut self, state: &State, keys: u64) -> bool {
         let (last, now) = (state.table.last_resolve, self.table.lake.logs().objects().now());
         let has_resolved = self.resolved.is_some_and(|(known, _)| known < last);
         let (_, since) = match self.resolved {
@@ -256,7 +257,7 @@ impl<'a> Rounds<'a> {
         match Chore::KeepResolving.holder(state, now) {
             Some(holder) => holder.id != self.lease && since.elapsed() < LONGEST_STALL,
             // Under a heavy stream that was a writer, or a compaction by hand.
-            None => has_resolved && !self.was_heavy_within(KEYS_KEPT),
+            None => has_resolved && keys < HEAVY_BACKLOG && !self.was_heavy_within(KEYS_KEPT),
         }
     }
 

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::file_backlog::FileBacklog;
 use super::live_rows::Room;
+use super::reporting::Outcomes;
 use super::resolver::{Backlog, Resolver};
 use super::schedule::Pace;
 use super::{BacklogLimits, MaintainReport, schedule};
@@ -36,13 +37,22 @@ pub struct Places {
     pub room: Room,
     pub limits: BacklogLimits,
     pub report: Mutex<MaintainReport>,
+    pub outcomes: Mutex<Outcomes>,
 }
 
 impl Places {
     pub fn new(limits: BacklogLimits) -> Self {
         let [any, light] = [COMPACTIONS_AT_ONCE; 2].map(Semaphore::new);
-        let (room, report) = Default::default();
-        Self { any, light, resolves: Semaphore::new(RESOLVES_AT_ONCE), room, limits, report }
+        let (room, report, outcomes) = Default::default();
+        Self {
+            any,
+            light,
+            resolves: Semaphore::new(RESOLVES_AT_ONCE),
+            room,
+            limits,
+            report,
+            outcomes,
+        }
     }
 
     /// Logs and counts a change in how a table's writers are slowed.
