@@ -4,7 +4,7 @@ from . import _native
 from ._convert import lit
 from ._lake import Lake, open
 from ._read import Changes, Result, Scan, Snapshot, TableView
-from ._records import Commit, HistoryEntry, Pin, Settings, Staged, WriterState
+from ._records import Commit, DroppedTable, HistoryEntry, Pin, Settings, Staged, WriterState
 from ._reports import CompactReport, ImportReport, RepairReport, VacuumReport, VerifyReport
 from ._subscription import Subscription
 from ._table import Table
@@ -34,6 +34,7 @@ __all__ = [
     "CompactReport",
     "ConflictError",
     "CorruptError",
+    "DroppedTable",
     "ExpiredError",
     "FencedError",
     "HistoryEntry",

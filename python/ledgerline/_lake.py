@@ -13,7 +13,7 @@ from typing import Any, Literal
 from . import _convert, _native, _sql
 from ._interrupts import names_commits
 from ._read import Result, Snapshot
-from ._records import Commit, Isolation, Pin
+from ._records import Commit, DroppedTable, Isolation, Pin
 from ._reports import ImportReport, RepairReport, VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction
@@ -137,6 +137,18 @@ class Lake:
     def drop_table(self, name: str) -> None:
         """Drops a table. Cleanup removes its files once its retention is over."""
         self._handle.drop_table(name)
+
+    def dropped(self) -> list[DroppedTable]:
+        """The dropped tables that can be brought back, most recently dropped first."""
+        return [DroppedTable._of(table) for table in json.loads(self._handle.dropped())]
+
+    def undrop_table(self, name: str, to: str | None = None) -> Table:
+        """Brings back the table that was last dropped with this name, or the one with this `id`.
+
+        It keeps its history, its pins and its writers' places, and takes the name `to` if that is
+        given. Once cleanup has found its retention over, this raises `NotFoundError`.
+        """
+        return Table(self, *self._handle.undrop_table(name, to))
 
     def sql(
         self,

@@ -121,6 +121,24 @@ class Settings:
 
 
 @dataclass(frozen=True, slots=True)
+class DroppedTable:
+    """A table that `undrop_table` can bring back."""
+
+    name: str
+    id: str
+    """Tells it from other tables that have had its name."""
+    timestamp: datetime
+    """When it was dropped."""
+    expires: datetime
+    """When its retention is over, and cleanup may purge it."""
+
+    @classmethod
+    def _of(cls, table: dict[str, Any]) -> DroppedTable:
+        times = (_convert.time(table[name]) for name in ("timestamp", "expires"))
+        return cls(table["name"], table["id"], *times)
+
+
+@dataclass(frozen=True, slots=True)
 class Pin:
     """A named snapshot."""
 

@@ -120,6 +120,20 @@ impl Lake {
         run(py, self.lake.get()?.drop_table(name))
     }
 
+    fn dropped(&self, py: Python<'_>) -> PyResult<String> {
+        json(run(py, self.lake.get()?.dropped())?)
+    }
+
+    fn undrop_table(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        to: Option<&str>,
+    ) -> PyResult<(u64, String)> {
+        let table = run(py, self.lake.get()?.undrop_table(name, to))?;
+        Ok((table.id().0, table.name().to_owned()))
+    }
+
     fn resolve(&self, py: Python<'_>, id: &str) -> PyResult<Option<Commit>> {
         Ok(run(py, self.lake.get()?.resolve(commit_id(id).map_err(raise)?))?.map(values::commit))
     }

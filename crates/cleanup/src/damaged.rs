@@ -11,7 +11,8 @@ use std::time::Duration;
 use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
-    Definition, Error, Floor, IdSet, Position, Result, Segment, TableId, Time, codec, layout,
+    Definition, Error, Floor, IdSet, Naming, Position, Result, Segment, TableId, Time, codec,
+    layout,
 };
 use ledgerline_log::{Floors, Logs};
 use ledgerline_manifest::Shape;
@@ -175,9 +176,15 @@ impl Sweep<'_> {
         Ok(!pins.values().flat_map(|pin| pin.tables.values()).any(|(id, _)| *id == table))
     }
 
-    /// Purges a table without reading its log.
-    pub async fn purge_damaged(&mut self, table: TableId) -> Result<()> {
+    /// Purges a table without reading its log, unless its drop of that time has been undone.
+    pub async fn purge_damaged(&mut self, table: TableId, dropped: Time) -> Result<()> {
         if !self.options.dry_run {
+            // Its own log can take no fence, so the lake log puts this and an undrop in order (R22).
+            let naming = Naming::before_purge(table, dropped);
+            match self.writer.name_without_parts(naming, &table.to_string()).await {
+                Err(Error::NotFound(_)) => return Ok(()),
+                outcome => outcome?,
+            }
             self.shut().await?;
             self.erase(None).await?;
         }

@@ -39,7 +39,13 @@ impl Sweep<'_> {
         {
             return Ok(false);
         }
-        self.erase(Some(&noted.state)).await?;
+        // Once the log has this fence it refuses an undrop, and after an undrop it refuses this (R22).
+        let revision = dropped.definition.as_ref().map(|it| it.revision);
+        let fence = Fence { oldest: dropped.mark.version, revision, ..Fence::default() };
+        if !self.raise_fence(fence).await? {
+            return Ok(false);
+        }
+        self.erase(Some(&self.log.refresh().await?.state)).await?;
         self.forget(table).await.map(|()| true)
     }
 

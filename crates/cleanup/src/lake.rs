@@ -122,7 +122,7 @@ async fn vacuum_dropped(
             if layout::table_of(&key) == Some(table)
                 && Box::pin(sweep.is_due_though_damaged(table, since, retention)).await? =>
         {
-            Box::pin(sweep.purge_damaged(table)).await.map(|()| sweep.report)
+            Box::pin(sweep.purge_damaged(table, since)).await.map(|()| sweep.report)
         }
         result => result,
     }

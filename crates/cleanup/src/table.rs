@@ -137,18 +137,22 @@ impl Sweep<'_> {
             return Ok(());
         }
         let is_covered = newest.is_some_and(|newest| newest.mark == state.table.mark);
+        // The list of files that was kept for an undrop must not stay for as long as a pin does.
+        let is_over = state.table.dropped && is_idle;
         if is_covered
             && !(is_idle && self.is_full(state))
             && !self.may_leave_packs(state, newest).await?
         {
             let base = self.log.base(newest).await?;
             let has_stretch = base.stretch.as_ref().is_some_and(|stretch| stretch.began.is_some());
-            if !has_stretch && !base.manifest.runs.iter().any(Run::has_removals) {
+            let is_spent = is_over && base.manifest.last.is_some();
+            if !has_stretch && !is_spent && !base.manifest.runs.iter().any(Run::has_removals) {
                 return Ok(());
             }
         }
         // The fence in a checkpoint dates the files that no later commit can name.
-        if !self.raise_fence(self.fence_by(definition)).await? {
+        let oldest = if is_over { due } else { 0 };
+        if !self.raise_fence(Fence { oldest, ..self.fence_by(definition) }).await? {
             return Ok(());
         }
         match self.writer.checkpoint(&self.log, &*self.log.refresh().await?).await {

@@ -92,8 +92,8 @@ struct Expected {
 impl Expected {
     fn new(state: &State, files: u64) -> Self {
         let next_ids = (state.table.next_file, state.table.next_row);
-        // A checkpoint after a drop need list no files.
-        let files = if state.table.dropped { 0 } else { files };
+        // A checkpoint after a drop that cannot be undone need list no files.
+        let files = if state.is_dropped_for_good() { 0 } else { files };
         Self { segment: state.segment, mark: state.table.mark, next_ids, files }
     }
 }
@@ -185,7 +185,7 @@ impl<'a, 'f> Check<'a, 'f> {
         self.expected.insert(segment.position, Expected::new(&self.state, self.live.len()));
         if let Some(newest) = self.head.state.checkpoints.newest()
             && newest.position == segment.position
-            && !self.state.table.dropped
+            && !self.state.is_dropped_for_good()
         {
             let manifest = self.log.base(Some(newest)).await?.manifest.clone();
             let (live, dead, unresolved) = self.contents(&manifest).await?;

@@ -72,7 +72,7 @@ impl Writer {
         let (manifest, stretch) = match log.id() {
             LogId::Lake => (base.manifest.clone(), None),
             // No version is read from it, and it may stay for as long as any pin does.
-            LogId::Table(_) if state.table.dropped => (Arc::default(), None),
+            LogId::Table(_) if state.is_dropped_for_good() => (Arc::default(), None),
             LogId::Table(table) if head.is_due_to_scrub(checkpoint.root.stamp) => {
                 let commits = Vec::from_iter(commits);
                 (self.logs().manifests().scrub(table, &base.manifest, &commits).await?.into(), None)

@@ -39,7 +39,7 @@ pub struct Edit {
 }
 
 impl Edit {
-    fn blind(table: TableId, name: &str, change: Option<Change>) -> Self {
+    pub(crate) fn blind(table: TableId, name: &str, change: Option<Change>) -> Self {
         Self { table, name: name.to_owned(), change: change.map(Arc::new), basis: None }
     }
 
@@ -162,7 +162,11 @@ impl Writer {
 
     /// Has the lake take a table for dropped, by a verdict with no part. Its log must be gone.
     pub async fn free_name(&self, table: TableId, name: &str) -> Result<()> {
-        let naming = Naming::new(table, Some(name), None);
+        self.name_without_parts(Naming::new(table, Some(name), None), name).await
+    }
+
+    /// Asks for a commit verdict that has only a naming. Errors call the table `name`.
+    pub async fn name_without_parts(&self, naming: Naming, name: &str) -> Result<()> {
         let txn = self.new_txn();
         let since = self.logs().lake().refresh().await?.state.position;
         let ticket = Ticket { since, ahead: Vec::new(), time: Time::default(), untimed: 0 };

@@ -36,6 +36,7 @@ mod route;
 mod send;
 mod sent;
 mod transaction;
+mod undrop;
 mod worker;
 mod writer;
 
@@ -47,5 +48,6 @@ pub use redo::{Backlog, Redo};
 pub use route::{Delivery, Local, Route};
 pub use sent::Sent;
 pub use transaction::COORDINATION_TIMEOUT;
+pub use undrop::not_dropped;
 pub use worker::{Reply, Waiter, Worker};
 pub use writer::{Options, Stats, Writer};

@@ -78,7 +78,8 @@ async fn read_through(source: &Source, length: u64) -> Result<Seal> {
         modified.get_or_insert(part.modified);
     }
     let parts = parts.into_iter().flat_map(u32::to_le_bytes).collect();
-    Ok(Seal { checksums: join(whole, end), modified: modified.unwrap_or_default(), parts })
+    let modified = modified.unwrap_or_default();
+    Ok(Seal { checksums: join(whole, end), modified, parts, adopted: None })
 }
 
 fn count_parts(length: u64) -> u64 {

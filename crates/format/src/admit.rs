@@ -160,7 +160,8 @@ pub fn check_write(
     basis: Option<&Basis>,
 ) -> Result<RangeInclusive<Version>, Refusal> {
     if let Some(change) = change {
-        require(!change.needs_basis() || basis.is_some(), Refusal::Malformed)?;
+        let is_founded = !change.needs_basis() || change.creates_with_dead_rows();
+        require(is_founded || basis.is_some(), Refusal::Malformed)?;
         if let (Operation::Restore(version), Some(basis)) = (change.operation, basis) {
             require(version <= basis.version, Refusal::Malformed)?;
         }
@@ -233,7 +234,8 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
         // Cleanup fences a log that has no table only when it is about to erase the folder.
         return require(state.fence.stamp == Time::default(), Refusal::BehindFence);
     };
-    require(!table.dropped, Refusal::NoTable)?;
+    let is_undrop = change.operation == Operation::Undrop;
+    require(if is_undrop { state.can_undrop() } else { !table.dropped }, Refusal::NoTable)?;
     if let Some(token) = &change.token {
         check_token(state, change, token)?;
     }

@@ -38,12 +38,16 @@ pub struct Naming {
     /// For a drop: no less than the table's retention, which its own log may one day fail to tell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention: Option<Duration>,
+    /// For a dropped table: it is refused unless the lake has that drop at this time (R22).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped_at: Option<Time>,
 }
 
 impl Naming {
     /// One with no retention.
     pub fn new(table: TableId, from: Option<&str>, to: Option<&str>) -> Self {
-        Self { table, from: from.map(Into::into), to: to.map(Into::into), retention: None }
+        let (from, to) = (from.map(Into::into), to.map(Into::into));
+        Self { table, from, to, retention: None, dropped_at: None }
     }
 }
 
@@ -327,6 +331,7 @@ impl Catalog {
             (Some(from), _) if self.names.get(from) != Some(&naming.table) => {
                 Some(Refusal::NameGone(from.clone()))
             }
+            _ if !self.has_the_drop_of(naming) => Some(Refusal::NoTable),
             (_, Some(to)) if !is_valid_name(to) => Some(Refusal::Malformed),
             (_, Some(to)) if self.names.contains_key(to) => Some(Refusal::NameTaken(to.clone())),
             _ => None,
@@ -356,6 +361,9 @@ impl Catalog {
             None => drop(self.dropped.insert(naming.table, *time)),
         }
         self.retentions.extend(naming.retention.map(|retention| (naming.table, retention)));
+        if naming.to.is_some() {
+            self.forget_table(naming.table);
+        }
     }
 
     pub(crate) fn forget_table(&mut self, table: TableId) {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::adoption::Adopted;
 use crate::layout::{self, Area};
 use crate::note::{Author, Note};
 use crate::{
@@ -102,6 +103,10 @@ pub struct Seal {
     /// For a long file: the CRC-32C of each of its equal parts, in 4 little-endian bytes.
     #[serde(default, skip_serializing_if = "Bytes::is_empty")]
     pub parts: Bytes,
+    /// Present for an adopted file. Only its last 128 KiB were read, and both halves of `checksums`
+    /// are of those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub adopted: Option<Arc<Adopted>>,
 }
 
 /// How to tell the ids of a file's rows.
@@ -148,6 +153,8 @@ pub enum Operation {
     Create,
     Alter,
     Drop,
+    /// Brings a dropped table back as it was (R22).
+    Undrop,
     #[default]
     Append,
     Import,
@@ -377,7 +384,8 @@ impl Change {
                 && file.location.stays_inside()
                 && seen.insert(&file.location)
         }) && (self.revive.is_empty() || matches!(self.operation, Operation::Restore(_)))
-            && (self.definition.is_some() || self.operation != Operation::Create)
+            && (self.definition.is_some()
+                || !matches!(self.operation, Operation::Create | Operation::Undrop))
             && (self.inserts.is_none() || self.only_adds_claimed_rows())
             && self.resolves.is_some() == (self.operation == Operation::Resolve)
             && (self.resolves.is_none() || self.add.is_empty() && self.remove.is_empty())
@@ -395,7 +403,7 @@ impl Change {
     }
 }
 
-fn is_zero(count: &u64) -> bool {
+pub(crate) fn is_zero(count: &u64) -> bool {
     *count == 0
 }
 

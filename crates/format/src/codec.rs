@@ -209,6 +209,11 @@ fn malformed(error: impl std::error::Error) -> DecodeError {
     DecodeError::Malformed(error.to_string())
 }
 
+/// The MessagePack of a value that lies within another's body.
+pub fn to_body(value: &impl Serialize) -> Vec<u8> {
+    rmp_serde::to_vec_named(value).unwrap_or_default()
+}
+
 /// Reads the MessagePack of a body.
 pub fn from_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, DecodeError> {
     rmp_serde::from_slice(body).map_err(malformed)

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::slice::from_ref;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::adoption::Adoption;
 use crate::{ColumnId, DataFile};
 
 /// Everything about a table but its name and its rows.
@@ -28,6 +30,9 @@ pub struct Definition {
     /// The revision that added each field that the first revision lacked.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub added_at: Vec<(ColumnId, u32)>,
+    /// Present if it has taken the files of a table in another format.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub adoption: Option<Arc<Adoption>>,
     /// How rows are split between files.
     pub partition_by: Vec<PartitionField>,
     /// The columns that identify a row to an upsert.
@@ -57,6 +62,7 @@ impl Default for Definition {
             next_column: 1,
             former_names: Vec::new(),
             added_at: Vec::new(),
+            adoption: None,
             partition_by: Vec::new(),
             key: Vec::new(),
             retention: Duration::from_hours(62 * 24),

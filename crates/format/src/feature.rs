@@ -20,10 +20,17 @@ pub const OWN_KILLS: &str = "own-kills";
 /// A reader feature: the log may record named subscribers (R20).
 pub const SUBSCRIBERS: &str = "subscribers";
 
+/// A reader feature: a drop can be undone until a fence reaches it (R22).
+pub const UNDROP: &str = "undrop";
+
+/// A reader feature: some imported files are read as the definition's `adoption` says.
+pub const ADOPTED_FILES: &str = "adopted-files";
+
 /// The features that this release knows.
-const KNOWN: &[&str] = &[UUID, OFFSETS, CARRIED_FILES, OWN_KILLS, SUBSCRIBERS];
+const KNOWN: &[&str] =
+    &[UUID, OFFSETS, CARRIED_FILES, OWN_KILLS, SUBSCRIBERS, UNDROP, ADOPTED_FILES];
 /// The reader features that a new table has, and that an upgrade gives an older one.
-const USUAL: &[&str] = &[CARRIED_FILES, OWN_KILLS, SUBSCRIBERS];
+const USUAL: &[&str] = &[CARRIED_FILES, OWN_KILLS, SUBSCRIBERS, UNDROP];
 
 /// A table that has this property, whose one value is `0.1`, takes up no feature.
 pub const COMPATIBLE_WITH: &str = "compatible-with";

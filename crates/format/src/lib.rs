@@ -9,6 +9,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod admit;
+pub mod adoption;
 mod bounds;
 mod by_key;
 mod carry;
@@ -46,6 +47,7 @@ mod table;
 mod tail;
 mod tenure;
 mod transaction;
+mod undrop;
 mod write_set;
 
 pub use admit::{Admission, CLOCK_LEAD, ORDER_LEAD, admit, check_write};

@@ -219,7 +219,7 @@ impl State {
 
     /// Every commit and change of names that this log gains from here on is dated after this (R14).
     pub fn complete_to(&self) -> Time {
-        if self.table.dropped {
+        if self.is_dropped_for_good() {
             return Time::MAX;
         }
         let next = self.queue.iter().map(|entry| entry.time).fold(self.time, Time::min);

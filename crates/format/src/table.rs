@@ -50,8 +50,14 @@ pub struct Table {
     pub definition: Option<Arc<Definition>>,
     /// The commit that made the definition.
     pub defined_at: Version,
+    /// The last commit that brought the definition of an adoption.
+    #[serde(default, skip_serializing_if = "crate::change::is_zero")]
+    pub adopted_at: Version,
     /// Whether the last commit dropped it.
     pub dropped: bool,
+    /// The drops that have been undone, from [`Swept::oldest`] on.
+    #[serde(default, skip_serializing_if = "OrdSet::is_empty")]
+    pub undone_drops: OrdSet<Version>,
     /// The last commit that changed rows.
     pub last_row_change: Version,
     /// The last commit that was not blind.
@@ -184,6 +190,9 @@ impl Table {
         if let Some(definition) = &change.definition {
             self.definition = Some(definition.clone());
             self.defined_at = version;
+            if definition.adoption.as_ref().is_some_and(|it| it.revision == definition.revision) {
+                self.adopted_at = version;
+            }
         }
         if let Some(token) = &change.token {
             let stream = self.streams.entry(token.name.clone()).or_default();
@@ -205,6 +214,10 @@ impl Table {
         if let Operation::Restore(_) = change.operation {
             self.restores.insert(version);
         }
+        if change.operation == Operation::Undrop {
+            self.dropped = false;
+            self.undone_drops.insert(version.saturating_sub(1));
+        }
         self.dropped |= change.operation == Operation::Drop;
     }
 
@@ -221,5 +234,6 @@ impl Table {
             self.barred.iter().filter(|key| key.stamp >= swept.orphans).copied().collect();
         pairs::retain(&mut self.released, |pin| !swept.pins.contains(&pin.id));
         self.restores = self.restores.range(swept.oldest..).copied().collect();
+        self.undone_drops = self.undone_drops.range(swept.oldest..).copied().collect();
     }
 }

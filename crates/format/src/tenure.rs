@@ -125,6 +125,14 @@ impl Catalog {
         Some(Time(tenure.until.0.saturating_sub(1)))
     }
 
+    /// The dropped tables that are not yet purged, with their last names, most recent first.
+    pub fn dropped_tables(&self) -> impl Iterator<Item = (TableId, &str)> {
+        let is_a_drop = |it: &&Tenure| {
+            self.dropped.get(&it.table) == Some(&it.until) && !self.tenures.dates(it.table).0
+        };
+        self.tenures.ended.iter().rev().filter(is_a_drop).map(|it| (it.table, it.name.as_str()))
+    }
+
     /// Whether it remembers more names than it always must.
     pub fn has_old_names(&self) -> bool {
         self.tenures.ended.len() > REMEMBERED

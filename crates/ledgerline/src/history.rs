@@ -47,7 +47,10 @@ pub struct HistoryEntry {
     pub labels: BTreeMap<String, String>,
 }
 
-fn as_text<S: Serializer>(id: &CommitId, serializer: S) -> Result<S::Ok, S::Error> {
+pub(crate) fn as_text<S: Serializer>(
+    id: &impl std::fmt::Display,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     serializer.collect_str(id)
 }
 

@@ -40,6 +40,8 @@ pub struct Block {
     checksums: Numbers,
     #[serde(default, skip_serializing_if = "Strings::is_empty")]
     parts: Strings,
+    #[serde(default, skip_serializing_if = "Strings::is_empty")]
+    adopted: Strings,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     places: Option<Box<Places>>,
     pub bounds: BoundsColumns,
@@ -116,6 +118,10 @@ impl Block {
                 checksums: self.checksums.get(row)?,
                 modified: Time(self.stamps.get(row)?.cast_signed()),
                 parts: self.parts.get(row).unwrap_or_default().to_vec().into(),
+                adopted: match self.adopted.get(row).unwrap_or_default() {
+                    [] => None,
+                    body => Some(codec::from_body(body).ok()?),
+                },
             }),
         };
         let within = match self.places.as_ref().filter(|places| places.objects.get(row) != 0) {
@@ -194,6 +200,9 @@ impl Block {
                     self.stamps.set(row, seal.modified.0.cast_unsigned());
                     if !seal.parts.is_empty() {
                         self.parts.set(row, &seal.parts);
+                    }
+                    if let Some(adopted) = &seal.adopted {
+                        self.adopted.set(row, &codec::to_body(adopted));
                     }
                 }
             }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use common::{History, Metered, PARTITION, TABLE, between};
+use ledgerline_format::adoption::Adopted;
 use ledgerline_format::{
     Attached, Bounds, Change, ColumnBounds, Commit, DataFile, FileName, Filter, IdSet, LiveFile,
     Location, Manifest, Place, Seal, Time, Totals, Value, Within,
@@ -66,6 +67,10 @@ fn file() -> impl Strategy<Value = DataFile> {
                 checksums: revision.into(),
                 modified: Time(partition),
                 parts: revision.to_le_bytes().repeat(bytes as usize % 3).into(),
+                adopted: (bytes % 4 > 1).then(|| {
+                    let constant = (1, Some(Value::Int(partition)).filter(|_| bytes % 5 > 0));
+                    Adopted { constants: vec![constant; bytes as usize % 2] }.into()
+                }),
             });
             DataFile {
                 location,

@@ -33,6 +33,8 @@ pub const CARRYING: u64 = 1 << 56;
 pub const FIRST_CROWD_SEED: u64 = 1 << 45;
 /// The 2^32 seeds from here on have subscribers in place of those crowds.
 pub const FIRST_SUBSCRIBER_SEED: u64 = 1 << 47;
+/// The 2^32 seeds from here on drop tables, and bring them back just as cleanup comes for them.
+pub const FIRST_UNDROP_SEED: u64 = 3 << 44;
 
 /// A meeting of events that chance alone seldom brings about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,6 +116,8 @@ pub struct Plan {
     pub padder: Option<Via>,
     /// The way of one that only creates, renames, swaps and drops tables, and appends to them.
     pub renamer: Option<Via>,
+    /// The ways of those that drop tables and bring them back.
+    pub undroppers: Vec<Via>,
     pub readers: u64,
     /// How many processes read in crowds. If any do, a copy of the lake is read at the end.
     pub crowds: u64,
@@ -244,10 +248,22 @@ impl Plan {
             false if seed >> 32 == FIRST_SUBSCRIBER_SEED >> 32 => {
                 Self { crowds: 0, subscribers: 3, ..Self::draw(dice, 0).with_crowds(dice) }
             }
+            false if seed >> 32 == FIRST_UNDROP_SEED >> 32 => {
+                Self::draw(dice, 0).with_undrops(dice)
+            }
             false => Self::draw(dice, seed),
         };
         (plan.hazards.dates_replies, plan.hazards.has_one_address) = (seed & 1 > 0, seed & 2 > 0);
         plan
+    }
+
+    fn with_undrops(mut self, dice: &Dice) -> Self {
+        self.writers.truncate(2);
+        self.undroppers = vec![self.writers[0].0, Via::Direct];
+        (self.cleaners, self.neglects_tables) = (2, false);
+        (self.think, self.settings.retention) = (millis(400), seconds(dice.one_of([0, 1, 3])));
+        self.rounds = vec![(seconds(8), seconds(dice.one_of([0, 3]))); 3];
+        self
     }
 
     /// A look can be out of date only if another committer goes on while it is held up.
@@ -304,6 +320,7 @@ impl Plan {
             definers: Vec::new(),
             padder: None,
             renamer: None,
+            undroppers: Vec::new(),
             readers: dice.within(1..3),
             crowds: 0,
             subscribers: 0,

@@ -41,6 +41,7 @@ enum Job {
     Define,
     Pad,
     Rename,
+    Undrop,
     Read,
     Crowd,
     Subscribe,
@@ -79,6 +80,7 @@ pub async fn play(world: &Arc<World>) {
         .chain(plan.definers.iter().map(|&via| (Role::Writer(via), Job::Define)))
         .chain(plan.padder.map(|via| (Role::Writer(via), Job::Pad)))
         .chain(plan.renamer.map(|via| (Role::Writer(via), Job::Rename)))
+        .chain(plan.undroppers.iter().map(|&via| (Role::Writer(via), Job::Undrop)))
         .chain((0..plan.readers).map(|_| (Role::Reader, Job::Read)))
         .chain((0..plan.crowds).map(|_| (Role::Reader, Job::Crowd)))
         .chain((0..plan.subscribers).map(|_| (Role::Writer(Via::Auto), Job::Subscribe)))
@@ -224,6 +226,7 @@ async fn live(client: &Client, job: Job) {
         Job::Define => client.keep_defining().await,
         Job::Pad => client.keep_padding().await,
         Job::Rename => client.keep_renaming().await,
+        Job::Undrop => client.keep_undropping().await,
         Job::Read => {
             futures::join!(client.read(), client.read_together());
             insist(client, || client.read_cut(client.banks(), Target::Latest)).await;

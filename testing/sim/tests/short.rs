@@ -8,7 +8,7 @@ use ledgerline_kit::on_each_seed;
 use ledgerline_sim::{
     CARRYING, FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_CROWD_SEED,
     FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_SINK_SEED, FIRST_STATEMENT_SEED,
-    FIRST_SUBSCRIBER_SEED, FIRST_WIDE_SEED, Report, run,
+    FIRST_SUBSCRIBER_SEED, FIRST_UNDROP_SEED, FIRST_WIDE_SEED, Report, run,
 };
 
 const SEEDS: u64 = 240;
@@ -98,6 +98,13 @@ fn so_too_with_subscribers() {
         subscriber: found its place moved\nsubscriber: fell behind";
     let first = CARRYING + FIRST_SUBSCRIBER_SEED;
     check(first..first + 40, branches);
+}
+
+#[test]
+fn so_too_with_undrops_that_race_cleanup() {
+    let branches = "commit: undrop\nundrop: after a checkpoint\nundrop: too late";
+    check(FIRST_UNDROP_SEED..FIRST_UNDROP_SEED + 16, branches);
+    check(CARRYING + FIRST_UNDROP_SEED..CARRYING + FIRST_UNDROP_SEED + 8, "commit: undrop");
 }
 
 fn check(seeds: Range<u64>, branches: &str) {

@@ -26,7 +26,7 @@ impl Repair {
             };
             // A reader may have closed the time that it had (R14).
             let time = time.max(state.complete_to().next());
-            let naming = Some(Box::new(Naming { table, from, to, retention }));
+            let naming = Some(Box::new(Naming { table, from, to, retention, dropped_at: None }));
             let (position, ruling) = (state.position + 1, Ruling::Commit { time, naming });
             let record = Record::Verdict(Verdict { txn, position, ruling }, Arc::default());
             state.record(&record, &mut Vec::<Commit>::new());

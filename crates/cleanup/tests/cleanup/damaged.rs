@@ -16,7 +16,7 @@ async fn filled(process: &Process, name: &str) -> TableId {
     table
 }
 
-async fn damage(world: &World, table: TableId) {
+pub async fn damage(world: &World, table: TableId) {
     world.bucket.delete(&[layout::hint(table.into())]).await.unwrap();
     world.bucket.put(&layout::segment(table.into(), 1), "damaged".into()).await.unwrap();
 }

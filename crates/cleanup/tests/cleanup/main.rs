@@ -10,6 +10,7 @@ mod lifetimes;
 mod pins;
 mod repair;
 mod stale;
+mod undrop;
 mod vacuum;
 mod verify;
 mod window;

@@ -1,6 +1,7 @@
 //! The commands.
 
 mod demo;
+mod dropped;
 mod maintain;
 mod pins;
 mod read;
@@ -44,6 +45,10 @@ pub enum Command {
     Rename { table: String, new_name: String },
     /// Drop a table. Its files stay until its retention is over.
     Drop { table: String },
+    /// List the dropped tables that can be brought back.
+    Dropped,
+    /// Bring a dropped table back, with its history.
+    Undrop(dropped::Undrop),
     /// Settle a commit whose outcome was unknown.
     Resolve { commit_id: ledgerline::CommitId },
     /// Keep some tables readable as they are, under a name.
@@ -95,7 +100,7 @@ impl Command {
         match self {
             Sql(sql) => !sql.prompts(),
             Create(_) | Append(_) | Import(_) | Restore(_) | Rename { .. } | Drop { .. } => true,
-            Upgrade { .. } | Pin(_) | Unpin { .. } => true,
+            Undrop(_) | Upgrade { .. } | Pin(_) | Unpin { .. } => true,
             _ => false,
         }
     }
@@ -125,6 +130,8 @@ impl Command {
             Self::Rename { table, new_name } => write::rename(context, &table, &new_name).await,
             Self::Upgrade { table } => write::upgrade(context, &table).await,
             Self::Drop { table } => write::drop(context, &table).await,
+            Self::Dropped => dropped::list(context).await,
+            Self::Undrop(command) => command.run(context).await,
             Self::Resolve { commit_id } => write::resolve(context, commit_id).await,
             Self::Pin(command) => command.run(context).await,
             Self::Unpin { name } => pins::unpin(context, &name).await,

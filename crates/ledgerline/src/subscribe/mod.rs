@@ -133,16 +133,18 @@ impl Subscription {
         let task = self.fetching.get_or_insert_with(|| {
             let anew = || self.table.lake.logs().follow(self.table.id, self.passed.0);
             let mut follower = self.follower.take().unwrap_or_else(anew);
+            let table = self.table.clone();
             Task::spawn(async move {
-                let commits = follower.next().await;
+                let commits = past_undone_drops(&table, &mut follower).await;
                 Ok((follower, commits))
             })
         });
         let fetched = task.await;
         self.fetching = None;
         let (follower, commits) = fetched?;
-        self.follower = Some(follower);
+        // One that has failed may be past commits that it never gave.
         self.waiting.extend(commits?);
+        self.follower = Some(follower);
         Ok(())
     }
 
@@ -150,7 +152,7 @@ impl Subscription {
     fn take(&mut self) -> Result<Option<Changes>> {
         let commits = Vec::from_iter(self.waiting.iter().take(self.batch_length()).cloned());
         let (Some(last), count) = (commits.last().cloned(), commits.len()) else { return Ok(None) };
-        if last.change.operation == Operation::Drop {
+        if last.change.operation == Operation::Drop && self.waiting.len() == count {
             return Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name())));
         }
         last.change.definition.iter().try_for_each(|next| next.check_readable())?;
@@ -178,4 +180,18 @@ impl Subscription {
         };
         self.waiting.iter().take_while(fits).count().max(1)
     }
+}
+
+/// A follower's next commits. They end with a drop only if that still stands.
+async fn past_undone_drops(table: &Table, follower: &mut Follower) -> Result<Vec<Commit>> {
+    let (logs, mut commits) = (table.lake.logs(), follower.next().await?);
+    while let Some(last) = commits.last().filter(|it| it.change.operation == Operation::Drop) {
+        match logs.settled(&logs.log(table.id)).await {
+            Ok(head) if head.state.table.mark.version > last.mark.version => {}
+            Ok(_) | Err(Error::NotFound(_)) => break,
+            Err(error) => return Err(error),
+        }
+        commits.extend(follower.next().await?);
+    }
+    Ok(commits)
 }

@@ -94,6 +94,7 @@ impl Logs {
                 head = self.settle(log, skimmed).await?;
             }
             let state = &head.state;
+            let early = early.filter(|view| !was_dropped(&head, target, view));
             match early.filter(|view| view.mark.version >= state.fence.oldest) {
                 Some(view) => Ok((Ok(View { reach: Reach::of(&head), ..view }), head)),
                 None => Ok((self.view_in(log, head.clone(), target, limit.lake).await, head)),
@@ -135,6 +136,7 @@ impl Logs {
                 }
                 let error = match self.assemble(log, &head, limit).await {
                     Ok(view) if view.mark.version < oldest => return Err(expired(oldest)),
+                    Ok(view) if was_dropped(&head, target, &view) => return Err(dropped()),
                     Err(error @ (Error::Corrupt { .. } | Error::Expired(_))) => error,
                     result => return result,
                 };
@@ -205,6 +207,11 @@ fn check_exists(head: &Head, limit: Limit) -> Result<()> {
         ))),
         _ => Ok(()),
     }
+}
+
+/// A time at which the table was dropped shows no table after an undrop either (P8).
+fn was_dropped(head: &Head, target: Target, view: &View) -> bool {
+    matches!(target, Target::AsOf(_)) && head.state.table.undone_drops.contains(&view.mark.version)
 }
 
 fn expired(oldest: Version) -> Error {

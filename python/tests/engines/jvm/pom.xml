@@ -18,6 +18,14 @@
       </dependencies>
     </profile>
     <profile>
+      <id>delta</id>
+      <dependencies>
+        <dependency>
+          <groupId>io.delta</groupId><artifactId>delta-spark_4.1_2.13</artifactId><version>4.4.1</version>
+        </dependency>
+      </dependencies>
+    </profile>
+    <profile>
       <id>trino</id>
       <dependencies>
         <dependency>

@@ -107,7 +107,7 @@ async fn the_parts_of_seals_take_no_room_from_an_imports_files() {
     let import = |folder: &str, files: usize| {
         let file = |n: usize| {
             let parts = noise[n % 100 * 40_000..][..(70 << 20) / files].to_vec().into();
-            let seal = Some(Seal { checksums: 0, modified: Time(0), parts });
+            let seal = Some(Seal { checksums: 0, modified: Time(0), parts, adopted: None });
             DataFile { location: Location::Imported(format!("{folder}/{n}")), seal, ..like.clone() }
         };
         Change { add: (0..files).map(file).collect(), ..Change::default() }

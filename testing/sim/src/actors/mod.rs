@@ -20,6 +20,7 @@ mod snapshots;
 mod statement;
 mod stream;
 mod subscriber;
+mod undropper;
 mod upkeep;
 mod writer;
 

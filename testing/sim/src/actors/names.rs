@@ -51,7 +51,7 @@ impl Client {
         }
     }
 
-    async fn create_scratch(&self, name: &str) -> Result<TableId> {
+    pub(super) async fn create_scratch(&self, name: &str) -> Result<TableId> {
         let table = Box::pin(self.naming(None, Some(name), self.create(name))).await?;
         self.world.history().scratch.push(table);
         Ok(table)
@@ -110,7 +110,8 @@ impl Client {
         let settings = &self.world.plan.settings;
         let (retention, grace) = (settings.retention, settings.grace);
         let mut new = Definition { next_column: 2, retention, grace, ..Definition::default() };
-        if self.world.plan.enclosed_files.is_some() || self.world.plan.subscribers > 0 {
+        let plan = &self.world.plan;
+        if plan.enclosed_files.is_some() || plan.subscribers > 0 || !plan.undroppers.is_empty() {
             new.take_up_usual_features();
         }
         new

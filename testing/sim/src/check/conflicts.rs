@@ -15,7 +15,9 @@ pub fn commits(Evidence { truth, history, .. }: &Evidence) -> Finding {
         let (table, version) = (&truth.tables[&id], commit.mark.version as usize);
         let ahead = &table.commits[..version];
         let follows_drop = ahead.last().is_some_and(|c| c.change.operation == Operation::Drop);
-        require!(!follows_drop, "{id} has a commit after its drop");
+        let is_undrop = commit.change.operation == Operation::Undrop;
+        require!(is_undrop || !follows_drop, "{id} has a commit after its drop");
+        require!(follows_drop || !is_undrop, "{id} was undropped, and had not been dropped");
         let (Some(write), Some(intent)) = (commit.write, &commit.intent) else { continue };
         check_unseen(write, intent, ahead)?;
         check_epoch(id, table, commit)?;

@@ -102,6 +102,7 @@ fn operation(operation: Operation) -> &'static str {
         Operation::Create => "commit: create",
         Operation::Alter => "commit: alter",
         Operation::Drop => "commit: drop",
+        Operation::Undrop => "commit: undrop",
         Operation::Append | Operation::Import => "commit: append",
         Operation::Delete => "commit: delete",
         Operation::Update | Operation::Upsert | Operation::Merge => "commit: upsert",

@@ -82,6 +82,7 @@ pub fn dropped_tables(evidence: &Evidence) -> Finding {
                 Target::AsOf(time) => evidence.truth.as_of(*table, time),
             };
             // The drop is a version too, so one with a successor is from before it.
+            let version = version.filter(|it| !evidence.truth.is_drop(*table, *it));
             let is_known = |version: &u64| *version < evidence.known_before(read, *table);
             require!(
                 !version.is_some_and(|it| is_known(&it))

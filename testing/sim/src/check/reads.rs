@@ -100,6 +100,7 @@ pub fn fresh(evidence: &Evidence) -> Finding {
                 ),
                 Err(error @ Error::NotFound(_)) => require!(
                     evidence.truth.dropped(table).is_some()
+                        || evidence.truth.has_drop_from(table, oldest)
                         || oldest > evidence.known_before(read, table),
                     "read {began} of {table} was told {error:?}, when version {oldest} was known"
                 ),

@@ -109,6 +109,15 @@ impl Truth {
         (last.change.operation == Operation::Drop).then_some(last.mark.time)
     }
 
+    pub fn is_drop(&self, table: TableId, version: Version) -> bool {
+        self.commit(table, version).is_some_and(|it| it.change.operation == Operation::Drop)
+    }
+
+    /// Whether this version or a later one is a drop, though it may have been undone.
+    pub fn has_drop_from(&self, table: TableId, version: Version) -> bool {
+        (version..self.commits_of(table).len() as Version).any(|it| self.is_drop(table, it))
+    }
+
     /// The newest version whose time is no later than `time`.
     pub fn as_of(&self, table: TableId, time: Time) -> Option<Version> {
         let early = self.commits_of(table).iter().take_while(|commit| commit.mark.time <= time);

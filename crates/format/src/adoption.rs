@@ -1,0 +1,93 @@
+//! What a table remembers of the table, in another format, whose files it has taken in place.
+
+use serde::{Deserialize, Serialize};
+
+use crate::feature::OWN_KILLS;
+use crate::{Change, ColumnId, DataFile, Operation, Table, Value};
+
+/// A table's source, and how its columns are found in that source's files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adoption {
+    /// The source's folder, with a trailing slash.
+    pub root: String,
+    /// Tells the source from any other table, even in the same folder.
+    pub source: String,
+    /// The revision that the last adoption brought.
+    pub revision: u32,
+    /// Whether names match in either case of ASCII letters.
+    pub ignores_case: bool,
+    /// By ascending `column`. A field that is not here is null in every adopted file.
+    pub fields: Vec<StoredField>,
+}
+
+/// How one of a table's fields is found in an adopted file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredField {
+    /// The table's field.
+    pub column: ColumnId,
+    /// Its field id in the files that have ids. Without one, it always goes by name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<ColumnId>,
+    /// Its names in files.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub names: Vec<String>,
+}
+
+impl Adoption {
+    /// How a field is found, if the source has ever had it.
+    pub fn field(&self, column: ColumnId) -> Option<&StoredField> {
+        let place = self.fields.binary_search_by_key(&column, |field| field.column);
+        self.fields.get(place.ok()?)
+    }
+}
+
+/// What an adopted file's source says of it, and the file itself does not.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Adopted {
+    /// The columns that have one value in all its rows, whatever the file holds. None is null.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub constants: Vec<(ColumnId, Option<Value>)>,
+}
+
+/// Floats are compared by their total order, so each value equals itself.
+impl Eq for Adopted {}
+
+impl Adopted {
+    /// A column's one value, if it is among the constants.
+    pub fn constant(&self, column: ColumnId) -> Option<&Option<Value>> {
+        self.constants.iter().find(|(id, _)| *id == column).map(|(_, value)| value)
+    }
+}
+
+impl DataFile {
+    /// Present if it was adopted.
+    pub fn adopted(&self) -> Option<&Adopted> {
+        self.seal.as_ref()?.adopted.as_deref()
+    }
+}
+
+impl Table {
+    /// Whether it was adopted, and nothing but an adoption has taken a row or a file away, or changed
+    /// which columns it has. Appends leave no trace here.
+    pub fn is_as_adopted(&self) -> bool {
+        let Some(definition) = &self.definition else { return false };
+        let Some(adoption) = &definition.adoption else { return false };
+        let renamed = definition.former_names.iter().map(|former| former.until);
+        let mut altered = renamed.chain(definition.added_at.iter().map(|(_, revision)| *revision));
+        // A new table's rows are its version 1.
+        self.last_rewrite <= self.adopted_at.max(1)
+            && definition.reverted_at <= adoption.revision
+            && altered.all(|revision| revision <= adoption.revision)
+    }
+}
+
+impl Change {
+    /// Whether it creates a table with files in which some rows are dead. The ids of a new table's
+    /// rows count from 0, so it needs no basis to know them.
+    pub(crate) fn creates_with_dead_rows(&self) -> bool {
+        self.operation == Operation::Create
+            && self.undone > 0
+            && self.definition.as_ref().is_some_and(|it| it.has_feature(OWN_KILLS))
+            && !Self { kill: None, ..self.clone() }.needs_basis()
+    }
+}
