@@ -32,6 +32,8 @@ def open(
     timeout: timedelta | float | None = None,
     hedge: bool = True,
     allow_imports: Iterable[str | os.PathLike[str]] | None = None,
+    cache: str | int | None = None,
+    memory_limit: str | int | None = None,
 ) -> Lake:
     """Opens a lake, or with `create=True` starts one if there is none.
 
@@ -51,13 +53,19 @@ def open(
         allow_imports: The only folders or prefixes in which imported files may be read. By default
             those are whatever its writers can read in the lake's own bucket, or for a lake in a
             folder on this machine, and whatever this handle imports.
+        cache: How much of data files to keep in memory for later reads: bytes, or text such as
+            "512MB". It takes at most a quarter of the memory limit, and handles that give the same
+            size share it. The default is "4GB" in a bucket, and 0, which is off, in a folder.
+        memory_limit: The memory that its SQL and its cache go by, if that is less than the process
+            may have. Sorts, groups and joins spill beyond half of it.
     """
     options = {key: str(value) for key, value in (storage_options or {}).items()}
     if isinstance(allow_imports, str | os.PathLike):
         allow_imports = [allow_imports]
     places = None if allow_imports is None else [os.fspath(place) for place in allow_imports]
     patience = _convert.optional_span("timeout", timeout)
-    lake = Lake(os.path.expanduser(uri), create, options, via, patience, hedge, places)
+    sizes = [None if size is None else str(size) for size in (cache, memory_limit)]
+    lake = Lake(os.path.expanduser(uri), create, options, via, patience, hedge, places, *sizes)
     if create or lake._handle.address().startswith("/"):
         lake._handle.ready()
         # A copy in another process must not start a second lake if this one's volume has gone.

@@ -36,6 +36,8 @@ impl Lake {
         timeout: Option<Duration>,
         hedge: bool,
         allow_imports: Option<Vec<String>>,
+        cache: Option<&str>,
+        memory_limit: Option<&str>,
     ) -> PyResult<Self> {
         ledgerline_cli::log_if_asked();
         let (via, defaults) = (via.parse().map_err(raise)?, Options::default());
@@ -43,6 +45,8 @@ impl Lake {
         let create = create.unwrap_or(defaults.create);
         let mut options =
             Options { create, storage_options, allow_imports, via, timeout, hedge, ..defaults };
+        let size = |text: Option<&str>| text.map(ledgerline::parse_size).transpose().map_err(raise);
+        (options.cache, options.memory_limit) = (size(cache)?, size(memory_limit)?);
         let threads = Threads::get(py)?;
         let _entered = threads.runtime.enter();
         // With the GIL held, as it is during a fork, so that a child finds nothing locked.

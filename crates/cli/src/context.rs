@@ -45,6 +45,13 @@ pub struct Context {
     /// Never send a second copy of a request that is merely slow.
     #[arg(long, global = true)]
     no_hedge: bool,
+    /// How much of data files to keep in memory for later reads [default: 4GB for `sql` in a
+    /// bucket, and otherwise 0].
+    #[arg(long, global = true, value_name = "SIZE", value_parser = ledgerline::parse_size)]
+    cache: Option<u64>,
+    /// The memory that SQL and the cache go by, if less than the process may have, such as 2GB.
+    #[arg(long, global = true, value_name = "SIZE", value_parser = ledgerline::parse_size)]
+    memory_limit: Option<u64>,
     /// A label for the history of the commits that it makes. May be repeated.
     #[arg(long, global = true, value_name = "KEY=VALUE", value_parser = pair)]
     label: Vec<(String, String)>,
@@ -56,6 +63,11 @@ impl Context {
     /// Keeps a commit from making this process read a file outside its table, unless told to.
     pub fn distrust_imports(&mut self) {
         self.allow_imports.get_or_insert_default();
+    }
+
+    /// For a command that reads nothing twice.
+    pub fn do_without_cache(&mut self) {
+        self.cache.get_or_insert(0);
     }
 
     pub fn lake(&self) -> Result<&Lake> {
@@ -71,6 +83,8 @@ impl Context {
             via: self.via,
             timeout: self.timeout.unwrap_or(defaults.timeout),
             hedge: !self.no_hedge,
+            cache: self.cache,
+            memory_limit: self.memory_limit,
             ..defaults
         };
         let lake = Lake::open(self.lake.as_ref().ok_or_else(unnamed)?, options)?;

@@ -48,6 +48,9 @@ pub fn main(words: Vec<OsString>) -> u8 {
     if command.acts_for_others() {
         context.distrust_imports();
     }
+    if !matches!(command, commands::Command::Sql(_)) {
+        context.do_without_cache();
+    }
     let runtime = match command {
         // A store node starts its own threads.
         commands::Command::Store(_) => Builder::new_current_thread().enable_all().build(),

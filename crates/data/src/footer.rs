@@ -1,5 +1,7 @@
 //! Opens a Parquet file in a bucket, and fetches parts of it.
 
+mod cached;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +26,7 @@ use parquet::file::metadata::{FileMetaData, FooterTail, ParquetMetaData, RowGrou
 use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 
+use self::cached::Cached;
 use crate::conform::{Conform, Origin};
 use crate::extension::json_as_text;
 use crate::int96::{Fit, int96_as_microseconds, rounded_leaves};
@@ -124,6 +127,8 @@ pub struct Chunk {
     leaf: usize,
     is_page: bool,
     range: Range<u64>,
+    /// The range of the whole chunk.
+    column: Range<u64>,
     checksum: Option<u32>,
     pub decoded_bytes: u64,
 }
@@ -143,6 +148,7 @@ pub struct Footer {
     tail: Fetched,
     pub has_checksums: bool,
     guard: Option<Guard>,
+    cached: Option<Cached>,
 }
 
 impl Footer {
@@ -224,7 +230,7 @@ impl Footer {
             return Err(Error::corrupt(&source.key, "another data file has taken its place"));
         }
         let tail = Fetched { length, parts: vec![(length - tail.len() as u64, tail)] };
-        Ok(Self { source, metadata, tail, has_checksums, guard })
+        Ok(Self { source, metadata, tail, has_checksums, guard, cached: None })
     }
 
     pub fn fields(&self) -> &Fields {
@@ -247,18 +253,24 @@ impl Footer {
 
     /// The column chunks of these top-level columns in one row group.
     pub fn chunks(&self, group: usize, roots: &[usize]) -> Result<Vec<Chunk>> {
+        self.chunks_where(group, |root| roots.contains(&root))
+    }
+
+    fn chunks_where(&self, group: usize, is_wanted: impl Fn(usize) -> bool) -> Result<Vec<Chunk>> {
         let (schema, key) = (self.metadata.parquet_schema(), &self.source.key);
         let all = self.metadata.metadata().row_group(group).columns().iter().enumerate();
-        let wanted = all.filter(|(leaf, _)| roots.contains(&schema.get_column_root_idx(*leaf)));
+        let wanted = all.filter(|(leaf, _)| is_wanted(schema.get_column_root_idx(*leaf)));
         let chunks = wanted.map(|(leaf, chunk)| {
             let (start, bytes) = decode(key, || Ok::<_, Error>(chunk.byte_range()))?;
             let end = start.checked_add(bytes).filter(|end| *end <= self.tail.length);
             let index = group * schema.num_columns() + leaf;
+            let range = start..end.ok_or_else(|| Error::corrupt(key, outside()))?;
             Ok(Chunk {
                 leaf,
                 is_page: false,
                 checksum: checksums::of_chunk(self.metadata.metadata(), index),
-                range: start..end.ok_or_else(|| Error::corrupt(key, outside()))?,
+                column: range.clone(),
+                range,
                 decoded_bytes: chunk.uncompressed_size().unsigned_abs(),
             })
         });
@@ -297,6 +309,7 @@ impl Footer {
                 leaf: *leaf,
                 is_page: true,
                 range: page.bytes,
+                column: range.clone(),
                 checksum: Some(page.checksum),
                 decoded_bytes,
             }));
@@ -322,11 +335,12 @@ impl Footer {
 
     /// Fetches chunks, with one request for those that lie close together.
     pub async fn fetch(&self, chunks: &[Chunk]) -> Result<Fetched> {
+        let held = self.at_hand(chunks);
         let mut ranges = Vec::<Range<u64>>::new();
         for Chunk { range, is_page, .. } in chunks {
             let gap = if *is_page { PAGE_GAP_BYTES } else { GAP_BYTES };
             match ranges.last_mut() {
-                _ if self.tail.get(range).is_some() => {}
+                _ if held.get(range).is_some() => {}
                 Some(last)
                     if (last.end..last.end + gap).contains(&range.start)
                         && range.end - last.start <= REQUEST_BYTES =>
@@ -344,7 +358,7 @@ impl Footer {
             ))
         };
         let mut parts = try_join_all(ranges.into_iter().map(part)).await?;
-        parts.extend(self.tail.parts.iter().cloned());
+        parts.extend(held.parts);
         Ok(Fetched { length, parts })
     }
 

@@ -8,6 +8,7 @@
 //! [`Filter`]: ledgerline_format::Filter
 
 mod assign;
+pub mod cache;
 mod checksums;
 mod condition;
 pub mod conform;
@@ -47,6 +48,7 @@ mod work;
 mod write;
 
 pub use assign::Assignments;
+pub use cache::{Cache, Weighed};
 pub use condition::{Condition, Expression, Formula, Named, Plannable, Predicate};
 pub use define::{TableOptions, define};
 pub use footer::{Source, check_file, describe, file_schema, has_field_ids};
@@ -83,5 +85,6 @@ fn invalid(problem: impl std::fmt::Display) -> Error {
 /// Makes whatever this crate makes on first use, or waits for the thread that is making it.
 pub fn make_statics() {
     work::parallelism();
+    cache::make_statics();
     std::sync::LazyLock::force(&shape::ROW_ID_FIELD);
 }

@@ -19,6 +19,8 @@ pub const STEP_BYTES: u64 = 16 << 20;
 /// For a system that does not say how much it has.
 const USUAL_MACHINE: u64 = 16 << 30;
 const LARGEST_MARGIN: u64 = 512 << 20;
+/// The cache is emptied before less than this is free, or less than a quarter of the limit.
+const LARGEST_SPARE: u64 = 2 * LARGEST_MARGIN;
 /// DataFusion's usual batch.
 pub const BATCH_ROWS: u64 = 8192;
 /// What the next step may make of a batch.
@@ -41,6 +43,16 @@ impl Memory {
         all.reduce(tighter).unwrap_or(Self::of(USUAL_MACHINE, 0))
     }
 
+    /// What is free, once the cache has given way if so many more bytes would leave little.
+    fn free_for(self, bytes: u64) -> u64 {
+        let spare = (self.limit / 4).min(LARGEST_SPARE);
+        if bytes.saturating_add(spare) <= self.free || !crate::cache::empty_all() {
+            return self.free;
+        }
+        hand_back_freed();
+        Self::now().free
+    }
+
     fn of(limit: u64, used: u64) -> Self {
         Self { limit, free: limit.saturating_sub(used) }
     }
@@ -50,27 +62,34 @@ impl Memory {
 #[derive(Clone, Copy, Debug)]
 pub struct Allowance {
     at_start: Memory,
+    /// A lower limit that the user has set, by which work spills.
+    chosen: u64,
 }
 
 impl Allowance {
     /// For work that starts now.
     pub fn now() -> Self {
-        Self { at_start: Memory::now() }
+        Self { at_start: Memory::now(), chosen: u64::MAX }
+    }
+
+    /// The same, with no higher a limit than this.
+    pub fn within(self, limit: Option<u64>) -> Self {
+        Self { chosen: limit.unwrap_or(u64::MAX).min(self.chosen), ..self }
     }
 
     /// The most that the process could ever have.
     pub fn limit(self) -> u64 {
-        self.at_start.limit
+        self.at_start.limit.min(self.chosen)
     }
 
     /// Fails unless so many more bytes can be had.
     pub fn check(self, bytes: u64) -> Result<()> {
-        self.check_within(Memory::now().free, bytes)
+        self.check_within(make_room(bytes), bytes)
     }
 
     fn check_within(self, free: u64, bytes: u64) -> Result<()> {
         // The allocator keeps what earlier work freed, so a process that looks full may still work.
-        let margin = (self.limit() / 8).min(LARGEST_MARGIN).min(self.at_start.free / 2);
+        let margin = (self.at_start.limit / 8).min(LARGEST_MARGIN).min(self.at_start.free / 2);
         if bytes <= free.saturating_sub(margin) { Ok(()) } else { Err(invalid(TOO_LITTLE)) }
     }
 
@@ -78,6 +97,11 @@ impl Allowance {
     pub fn gauge(self, copies: u64) -> Gauge {
         Gauge { allowance: self, copies, passed: 0 }
     }
+}
+
+/// Empties the cache if so many more bytes would leave little free. Says how much is free then.
+pub(crate) fn make_room(bytes: u64) -> u64 {
+    Memory::now().free_for(bytes)
 }
 
 /// Fails unless so many bytes can be had at once.
@@ -109,6 +133,16 @@ pub(crate) fn keep_no_large_blocks() {
     }
 }
 
+/// Has glibc return to the system the pages that it holds and does not use.
+#[allow(unsafe_code, reason = "the allocator is C's")]
+fn hand_back_freed() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it touches only free blocks, under the allocator's own locks.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// Counts the rows that pass, and checks at every step that there is memory for another.
 #[derive(Debug)]
 pub struct Gauge {
@@ -127,11 +161,11 @@ impl Gauge {
             return Ok(());
         }
         // Operators gather a full batch of rows and then copy it, which counts if they are long.
-        let free = Memory::now().free;
-        let taken = self.allowance.at_start.free.saturating_sub(free).min(self.passed);
+        let memory = Memory::now();
+        let taken = self.allowance.at_start.free.saturating_sub(memory.free).min(self.passed);
         let gathered = (bytes / batch.num_rows().max(1) as u64 * BATCH_ROWS).min(taken);
         let wanted = (bytes * GROWTH).max(gathered).max(STEP_BYTES) + self.passed * self.copies;
-        self.allowance.check_within(free, wanted)
+        self.allowance.check_within(memory.free_for(wanted), wanted)
     }
 }
 

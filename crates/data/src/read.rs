@@ -27,7 +27,7 @@ use crate::shape::{ROW_ID_FIELD, plain_schema};
 use crate::types::Form;
 use crate::width::rows_at_once;
 use crate::work::{Task, compute, decode, parallelism};
-use crate::{Formula, Keys, Predicate, ROW_ID, Shape, Superseded, invalid};
+use crate::{Cache, Formula, Keys, Predicate, ROW_ID, Shape, Superseded, invalid};
 
 const BATCH_ROWS: usize = 64 << 10;
 /// So many rows of a few columns stay in a core's cache.
@@ -68,6 +68,7 @@ pub struct Reader {
     only: Option<Arc<IdSet>>,
     positions: Arc<Positions>,
     keys: Option<Arc<Keys>>,
+    cache: Option<Cache>,
     /// It reads the runs of row groups whose numbers leave the first when divided by the second.
     share: (usize, usize),
     is_paced: bool,
@@ -102,11 +103,17 @@ impl Reader {
             only: None,
             positions: Arc::default(),
             keys: None,
+            cache: None,
             share: (0, 1),
             is_paced: false,
             parallelism: parallelism(),
             opening: parallelism() * 4,
         })
+    }
+
+    /// Takes what it can from this cache, and keeps there what it fetches.
+    pub fn through(self, cache: Option<Cache>) -> Self {
+        Self { cache, ..self }
     }
 
     /// Leaves out the rows with these ids.
@@ -199,20 +206,7 @@ impl Reader {
 
     /// Opens the files that one request fetches, and gives their row groups.
     async fn open(self: Arc<Self>, files: Vec<(LiveFile, Source)>) -> Result<Vec<Group>> {
-        let footers = match files.as_slice() {
-            [] => Vec::new(),
-            [(live, source)] => vec![Footer::of(source.clone(), &live.file).await?],
-            [(_, source), ..] => {
-                let shared = Vec::from_iter(files.iter().map(|(live, _)| &live.file));
-                Footer::of_shared(source, shared).await?
-            }
-        };
-        if let Some((_, source)) = files.get(footers.len()) {
-            return Err(Error::corrupt(
-                &source.key,
-                "only a table's own files can share an object",
-            ));
-        }
+        let footers = Footer::of_all(&files, self.cache.as_ref()).await?;
         let opened = files.into_iter().zip(footers);
         opened.map(|((live, _), footer)| self.clone().groups(live, footer)).flatten_ok().collect()
     }
@@ -353,6 +347,7 @@ impl Group {
         };
         let begin = move || {
             self.open.footer.check(&chunks, &fetched)?;
+            self.open.footer.keep(self.index, &chunks, &fetched);
             let decoder = self.decoder(fetched, metadata, most_rows)?;
             self.burst(decoder)
         };

@@ -144,6 +144,11 @@ impl Guard {
         size.saturating_mul(BTreeSet::from_iter(parts).len() as u64)
     }
 
+    /// Whether all that is fetched of the file is held against a checksum.
+    pub fn checks_every_byte(&self) -> bool {
+        self.length <= SMALL_FILE_BYTES || self.part_bytes().is_some()
+    }
+
     /// None if the file is small, or an earlier release sealed it.
     pub fn part_bytes(&self) -> Option<u64> {
         let count = self.seal.parts.len() as u64 / 4;

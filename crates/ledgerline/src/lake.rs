@@ -9,7 +9,7 @@ use ledgerline_bucket::{
     Bucket, Env, Objects, Policy, ReadLimiter, first_mount_of, is_switched_on,
 };
 use ledgerline_commit::Writer;
-use ledgerline_data::{Folder, Shape, Source, define};
+use ledgerline_data::{Cache, Folder, Shape, Source, cache, define};
 use ledgerline_format::note::{Author, Note};
 use ledgerline_format::{Change, DataFile, Location};
 use ledgerline_keys::Indexes;
@@ -25,6 +25,7 @@ use crate::{Commit, CommitId, Error, Result, Rows, Table, TableId, TableOptions,
 /// As good as for ever, and still safe to add to a clock.
 const LONGEST_TIMEOUT: Duration = Duration::from_hours(24 * 365);
 const MEMORY: &str = "memory://";
+const USUAL_CACHE_BYTES: u64 = 4_000_000_000;
 
 /// How to reach a lake. Nothing here bears on the safety of commits.
 #[derive(Clone)]
@@ -44,6 +45,12 @@ pub struct Options {
     pub timeout: Duration,
     /// Whether to send a second copy of a slow request.
     pub hedge: bool,
+    /// How many bytes of data files to keep in memory for later reads, within a quarter of the
+    /// memory limit. Handles that give the same size share it. If none is given, [`Lake::open`]
+    /// takes 4 GB for a lake in a bucket, and a folder and [`Lake::new`] do without.
+    pub cache: Option<u64>,
+    /// The memory that its SQL and its cache go by, if that is less than the process may have.
+    pub memory_limit: Option<u64>,
     /// A checkpoint is due after this many positions of a log.
     pub checkpoint_every: u64,
     /// How large the parts of new manifests are. Tests make them tiny.
@@ -74,6 +81,8 @@ impl Default for Options {
             via: Via::default(),
             timeout: commit.timeout,
             hedge: Policy::default().hedge,
+            cache: None,
+            memory_limit: None,
             checkpoint_every: commit.checkpoint_every,
             manifest_shape: ledgerline_manifest::Shape::USUAL,
             index_sizes: ledgerline_keys::Sizes::USUAL,
@@ -99,6 +108,11 @@ impl Options {
         let way = endpoints.fold(address.clone(), |way, (_, endpoint)| way + " " + endpoint);
         self.limiter.get_or_insert_with(|| ReadLimiter::shared(&way));
         self.observed.get_or_insert_with(|| Observed::shared(&without_account(&address)));
+    }
+
+    fn new_cache(&self) -> Option<Cache> {
+        let most = self.memory_limit.map_or(u64::MAX, |limit| limit / cache::MEMORY_SHARE);
+        Some(self.cache?.min(most)).filter(|bytes| *bytes > 0).map(Cache::new)
     }
 
     fn policy(&self) -> Policy {
@@ -155,6 +169,8 @@ struct Shared {
     router: Arc<Router>,
     outside: Outside,
     indexes: Indexes,
+    cache: Option<Cache>,
+    memory_limit: Option<u64>,
     habits: Habits,
     handle: OnceLock<u64>,
 }
@@ -168,6 +184,9 @@ impl Lake {
         let bucket = ledgerline_bucket::open(uri, &options.storage_options)?;
         let mut objects = Objects::new(bucket, Env::system(), options.policy());
         options.share_with_handles_on(uri);
+        if objects.bucket().is_remote() {
+            options.cache.get_or_insert(USUAL_CACHE_BYTES);
+        }
         options.user.get_or_insert_with(this_user);
         options.host.get_or_insert_with(this_host);
         let mut address = address(uri)?;
@@ -194,6 +213,7 @@ impl Lake {
     }
 
     fn at(uri: String, address: String, objects: Objects, options: Options) -> Self {
+        let (cache, memory_limit) = (options.new_cache(), options.memory_limit);
         let Options { via, timeout, checkpoint_every, manifest_shape, network, .. } = options;
         let objects = objects.sharing(options.limiter.unwrap_or_default());
         let observed = options.observed.unwrap_or_default();
@@ -209,7 +229,18 @@ impl Lake {
         let writer = Writer::new(logs, router.clone(), options);
         let (habits, handle) = Default::default();
         Self(
-            Arc::new(Shared { uri, address, writer, router, outside, indexes, habits, handle }),
+            Arc::new(Shared {
+                uri,
+                address,
+                writer,
+                router,
+                outside,
+                indexes,
+                cache,
+                memory_limit,
+                habits,
+                handle,
+            }),
             None,
         )
     }
@@ -237,6 +268,16 @@ impl Lake {
     /// How its commits reach a committer.
     pub fn router(&self) -> &Router {
         &self.0.router
+    }
+
+    /// Its cache, if it has one.
+    pub fn cache(&self) -> Option<&Cache> {
+        self.0.cache.as_ref()
+    }
+
+    /// Its [`Options::memory_limit`].
+    pub fn memory_limit(&self) -> Option<u64> {
+        self.0.memory_limit
     }
 
     /// A handle whose commits also have this note in their history.
@@ -325,7 +366,14 @@ impl Lake {
 
     /// A handle on a table whose id is known. Makes no request. `name` is used in errors.
     pub fn table_by_id(&self, id: TableId, name: &str) -> Table {
-        Table { lake: self.clone(), id, name: name.into(), token: None, since: None }
+        Table {
+            lake: self.clone(),
+            id,
+            name: name.into(),
+            token: None,
+            since: None,
+            retained: None,
+        }
     }
 
     /// All the tables, by name.
@@ -351,8 +399,9 @@ impl Lake {
         Ok(self.writer().resolve(id).await?.map(|mark| Commit::at(id, mark)))
     }
 
-    /// Waits for background work such as checkpoints. Skipping this loses nothing.
+    /// Waits for background work such as checkpoints, and empties its cache. Skipping this loses nothing.
     pub async fn close(&self) {
+        self.cache().inspect(|cache| cache.clear());
         self.writer().close().await;
     }
 

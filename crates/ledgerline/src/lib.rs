@@ -30,6 +30,7 @@
 
 mod alter;
 mod by_key;
+mod cached;
 mod changes;
 mod compact;
 mod destination;
@@ -63,6 +64,7 @@ mod view;
 mod writers;
 
 pub use arrow;
+pub use cached::parse_size;
 pub use changes::{ChangeSplit, Changes};
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
 pub use destination::Destination;

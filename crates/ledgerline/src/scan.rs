@@ -85,7 +85,7 @@ impl TableView {
             filter = Filter::And(vec![filter, keys.filter().clone()]);
         }
         self.note_read(&filter);
-        Ok(Scan { view: self.clone(), predicate, keys, filter, reader })
+        Ok(Scan { view: self.cached(), predicate, keys, filter, reader })
     }
 }
 

@@ -7,6 +7,7 @@ use ledgerline_data::Shape;
 use ledgerline_format::Mark;
 use ledgerline_log::Head;
 
+use crate::cached::Retained;
 use crate::draft::{self, Draft, Keyed};
 use crate::stage::Stager;
 use crate::{
@@ -49,6 +50,8 @@ pub struct Table {
     pub(crate) name: Arc<str>,
     pub(crate) token: Option<Token>,
     pub(crate) since: Option<Version>,
+    /// Present in the handle of a view that is read through the cache.
+    pub(crate) retained: Option<Arc<Retained>>,
 }
 
 impl Table {
@@ -91,7 +94,7 @@ impl Table {
     /// At a time when another table had the name that this one was opened by, it is that table.
     pub async fn view(&self, target: Target) -> Result<TableView> {
         let view = self.lake.writer().view_opened_as(self.id, &self.name, target).await?;
-        Ok(TableView::new(Self { id: view.table, ..self.clone() }, view))
+        Ok(TableView::new(Self { id: view.table, retained: None, ..self.clone() }, view))
     }
 
     /// Fixes a version to read. Files are not looked at until the scan is used.

@@ -11,6 +11,7 @@ use ledgerline_data::{
 use ledgerline_format::{DataFile, Filter, IdSet, Location, RowId, RowIds};
 use ledgerline_log::View;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::by_key::Known;
 use crate::{Definition, Error, Expression, LiveFile, Result, Table, Time, Version};
@@ -53,7 +54,7 @@ pub struct Plan {
 /// A table at one version. It never moves.
 #[derive(Clone)]
 pub struct TableView {
-    table: Table,
+    pub(crate) table: Table,
     pub(crate) view: View,
     shape: Shape,
     /// Empty, unless it has been [narrowed](Self::narrowed) to some keys.
@@ -61,6 +62,7 @@ pub struct TableView {
     pub(crate) overlay: Arc<Overlay>,
     pub(crate) reads: Option<Reads>,
     pub(crate) known: Arc<Known>,
+    pub(crate) made: Instant,
 }
 
 impl TableView {
@@ -68,7 +70,7 @@ impl TableView {
     pub fn new(table: Table, view: View) -> Self {
         let shape = Shape::new(view.definition.clone());
         let (positions, overlay, known) = Default::default();
-        Self { table, view, shape, positions, overlay, reads: None, known }
+        Self { table, view, shape, positions, overlay, reads: None, known, made: Instant::now() }
     }
 
     /// The table that it is a version of.
@@ -178,8 +180,8 @@ impl TableView {
             RowIds::Counted(ids) => dead.range_cardinality(ids) < live.file.rows,
             RowIds::Stored(_) => true,
         });
-        let (sources, view) = (self.table.sources(files), Arc::new(self.clone()));
-        let batches = reader.without(dead).at(self.positions.clone()).read_by_file(sources);
+        let view = Arc::new(self.clone());
+        let batches = self.table.read(reader.without(dead).at(self.positions.clone()), files);
         let explain = move |error| {
             let view = view.clone();
             async move { Err(view.explain(error).await) }

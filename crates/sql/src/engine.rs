@@ -37,11 +37,12 @@ pub struct Engine {
     context: SessionContext,
     /// Holds what `now()` gives, once the engine has a twin.
     clock: OnceLock<ExecutionProps>,
+    memory_limit: Option<u64>,
 }
 
 impl Engine {
-    pub fn new() -> Result<Self> {
-        let (memory, config) = (Allowance::now(), session().config().clone());
+    pub fn new(memory_limit: Option<u64>) -> Result<Self> {
+        let (memory, config) = (Allowance::now().within(memory_limit), session().config().clone());
         let threads = config.target_partitions().min(threads_within(memory.limit()));
         let state = SessionStateBuilder::new_from_existing(session().clone());
         let mut state = twins::register(shared::register(state))
@@ -52,13 +53,17 @@ impl Engine {
             .build();
         state.register_udaf(Arc::new(ExactSum::default().into())).map_err(failed)?;
         sorting::register(&mut state).map_err(failed)?;
-        Ok(Self { context: SessionContext::new_with_state(state), clock: OnceLock::new() })
+        Ok(Self {
+            context: SessionContext::new_with_state(state),
+            clock: OnceLock::new(),
+            memory_limit,
+        })
     }
 
     /// One with no tables yet. From here on, `now()` is the same in both.
     pub fn twin(&self) -> Result<Self> {
         let clock = self.clock.get_or_init(|| self.context.state().execution_props().clone());
-        Ok(Self { clock: clock.clone().into(), ..Self::new()? })
+        Ok(Self { clock: clock.clone().into(), ..Self::new(self.memory_limit)? })
     }
 
     fn state(&self) -> SessionState {

@@ -144,7 +144,7 @@ impl Session {
     }
 
     async fn execute(&self, kind: Kind, wanted: Wanted, terms: &Terms) -> Result<Answer> {
-        let (lake, engine) = (&self.lake, Engine::new()?);
+        let (lake, engine) = (&self.lake, Engine::new(self.lake.memory_limit())?);
         match (kind, &self.scope) {
             (Kind::Query(query), scope) => {
                 let notes_reads = wanted.load_query(&query, lake, scope, &engine).await?;
@@ -212,7 +212,7 @@ async fn insert_alone(
         .await
         {
             Err(Error::Conflict { reason: Reason::SameKey | Reason::Replaced, .. }) => {
-                engine = Engine::new()?
+                engine = Engine::new(lake.memory_limit())?
             }
             result => return result,
         }

@@ -133,6 +133,8 @@ async fn open(uri: String, given: LakeOptions) -> ledgerline::Result<Lake> {
         via: given.via.map_or(Ok(usual.via), |via| via.parse())?,
         timeout: given.timeout.unwrap_or(usual.timeout),
         hedge: given.hedge.unwrap_or(usual.hedge),
+        // Engines budget their memory, and would not know of this.
+        cache: Some(0),
         ..usual
     };
     let (is_new, lake) = (options.create, Lake::open(&uri, options)?);

@@ -65,7 +65,12 @@ impl Table {
             Ok(reverts) => reverts,
             Err(error) => return Err(first.log_view().explain(error).await),
         };
-        let changes = Changes::new(self, after, through.version(), through.shape().clone())?;
+        let changes = Changes::new(
+            first.cached().table(),
+            after,
+            through.version(),
+            through.shape().clone(),
+        )?;
         Ok(Changes { reverts, ..changes })
     }
 
@@ -231,11 +236,12 @@ impl Changes {
 
     /// Reads all the rows of some files, which takes no view.
     fn read(&self, reader: Reader, files: Vec<LiveFile>) -> FileBatches {
-        reader.read_by_file(self.table.sources(files))
+        self.table.read(reader, files)
     }
 
     async fn view(&self, version: Version) -> Result<TableView> {
-        self.table.view(Target::Version(version)).await
+        let view = self.table.view(Target::Version(version)).await?;
+        Ok(if self.table.retained.is_some() { view.cached() } else { view })
     }
 
     async fn attached<'a, T: Set>(&self, set: &'a Attached<T>) -> Result<&'a T> {

@@ -9,7 +9,7 @@ use ledgerline::{CompactOptions, Error, ImportOptions, ImportReport, VacuumOptio
 
 use super::*;
 
-fn write(folder: &Path, name: &str, batch: &RecordBatch) {
+pub fn write(folder: &Path, name: &str, batch: &RecordBatch) {
     fs::create_dir_all(folder.join(name).parent().unwrap()).unwrap();
     let file = fs::File::create(folder.join(name)).unwrap();
     let mut writer = parquet::arrow::ArrowWriter::try_new(file, batch.schema(), None).unwrap();

@@ -5,6 +5,7 @@
 mod bad_input;
 mod basics;
 mod by_key;
+mod cache;
 mod carried;
 mod compaction;
 mod conflicts;
@@ -62,7 +63,16 @@ impl World {
 
     /// The lake as a new process sees it.
     fn lake(&self) -> Lake {
-        let options = Options { checkpoint_every: 4, hedge: false, ..Options::default() };
+        self.lake_with(None)
+    }
+
+    /// The same, with a cache.
+    fn caching_lake(&self) -> Lake {
+        self.lake_with(Some(1 << 30))
+    }
+
+    fn lake_with(&self, cache: Option<u64>) -> Lake {
+        let options = Options { checkpoint_every: 4, hedge: false, cache, ..Options::default() };
         Lake::new(self.bucket.clone(), self.env.clone(), options)
     }
 

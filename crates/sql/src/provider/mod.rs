@@ -101,6 +101,7 @@ impl Provider {
             Some(hashes) => self.0.narrowed(&hashes, &filter).await.map_err(to_datafusion)?,
             None => self.0.clone(),
         };
+        let view = view.cached();
         let Plan { files, dead, superseded } = view.plan(&filter).await.map_err(to_datafusion)?;
         let reader = superseded.into_iter().fold(reader, Reader::without_superseded);
         let statistics = estimate(self.0.shape(), reader.schema(), &files).into();

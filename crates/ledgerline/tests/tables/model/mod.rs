@@ -98,7 +98,7 @@ impl Run {
             world.lake().create_table(name, &Schema::new(fields.to_vec()), &options).await.unwrap();
         }
         let (lakes, versions) =
-            ([world.lake(), world.lake()], [(); 2].map(|()| vec![Plain::new()]));
+            ([world.caching_lake(), world.caching_lake()], [(); 2].map(|()| vec![Plain::new()]));
         Self {
             world,
             random,
@@ -163,7 +163,7 @@ impl Run {
             88..94 => Box::pin(self.restore(index, &table)).await,
             94..100 => Box::pin(self.alter(index, &table)).await,
             100..118 => Box::pin(self.upkeep(index, &table)).await,
-            _ => self.lakes[process] = self.world.lake(),
+            _ => self.lakes[process] = self.world.caching_lake(),
         }
     }
 

@@ -1,0 +1,52 @@
+"""The cache and the memory limit, as `open` and the command take them."""
+
+import os
+import subprocess
+
+import ledgerline as ll
+import pyarrow as pa
+import pytest
+from conftest import command
+from gateway import gateway
+
+ROWS = pa.table({"id": range(20_000), "code": [os.urandom(200) for _ in range(20_000)]})
+READS = {
+    "scan": lambda lake: lake.table("t").scan(),
+    "sql": lambda lake: lake.sql("SELECT * FROM t"),
+    "changes": lambda lake: lake.table("t").changes(0),
+}
+
+
+@pytest.mark.parametrize("read", READS)
+@pytest.mark.parametrize("options", [{}, {"cache": 0}, {"cache": "1kB"}], ids=str)
+def test_a_second_read_fetches_no_data_unless_there_is_no_room(shared_cluster, read, options):
+    uri, paths = f"s3://corvid/{os.urandom(8).hex()}", []
+    ll.open(uri).create_table("t", ROWS.schema).append(ROWS)
+
+    def note(method, path, forward):
+        paths.append(path)
+        return forward()
+
+    with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], note) as url:
+        lake = ll.open(uri, {"endpoint": url}, **options)
+        for fetches in True, bool(options):
+            paths.clear()
+            assert READS[read](lake).to_arrow().select(["id", "code"]).sort_by("id") == ROWS
+            assert any("/data/" in path for path in paths) == fetches
+
+
+def test_a_sort_spills_by_the_memory_limit(tmp_path):
+    query = "SELECT count(*) FROM (SELECT value FROM range(6000000) ORDER BY -value OFFSET 1)"
+    words = [command(), "--lake", tmp_path, "sql", "--format", "csv", query]
+    nowhere = {"env": os.environ | {"TMPDIR": str(tmp_path / "none")}, "capture_output": True}
+    assert b"5999999" in subprocess.run(words, **nowhere).stdout
+    words += ["--memory-limit", "80MB"]
+    assert b"cannot spill" in subprocess.run(words, **nowhere).stderr
+    assert b"5999999" in subprocess.run(words, capture_output=True).stdout
+
+
+@pytest.mark.parametrize("name", ["cache", "memory_limit"])
+@pytest.mark.parametrize("size", ["", "much", "4 gallons", -1, True])
+def test_a_bad_size_is_refused(name, size):
+    with pytest.raises(ll.InvalidInputError, match="is no size"):
+        ll.open("memory://", **{name: size})
