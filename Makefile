@@ -16,7 +16,7 @@ CORES := $(shell nproc)
 SUITES := $(wildcard $(foreach crate,bench crates/* testing/*,$(crate)/tests/*.rs $(crate)/tests/*/main.rs))
 SUITES := $(sort $(basename $(notdir $(SUITES:/main.rs=))))
 
-.PHONY: build wheel check-wheel demo bench bench-peers bench-lineitem bench-spark bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
+.PHONY: build wheel check-wheel demo bench bench-peers bench-calls bench-queries bench-lineitem bench-spark bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses check-subscribers
 .PHONY: jvm test-jvm small-core compile packages test-units test-docs test-buckets
@@ -57,6 +57,16 @@ bench-peers: $(BENCH) bench/peers/.venv/ready
 	$(BENCH) scale files --plans-only
 	$(PEERS)/run.py plan $(ARGS)
 	$(PEERS)/run.py commits $(ARGS)
+
+## Everyday calls through Python, SQL and the command, beside deltalake, Lance and DuckLake.
+bench-calls: $(BENCH) bench/peers/.venv/ready
+	bench/peers/.venv/bin/pip install .
+	$(PEERS)/calls.py $(ARGS)
+
+## The TPC-H queries beside DuckLake, on a new handle and then again.
+bench-queries: $(BENCH) bench/peers/.venv/ready
+	bench/peers/.venv/bin/pip install .
+	$(PEERS)/queries.py $(ARGS)
 
 ## Bulk append and full scan of TPC-H lineitem, beside deltalake and plain Parquet.
 bench-lineitem: $(BENCH) bench/peers/.venv/ready

@@ -94,3 +94,10 @@ class Table:
         self._attach()
         found = self.db.sql(f"SELECT id FROM lake.shipments WHERE {column} = {value} LIMIT 1")
         assert found.fetchall(), "the real file should have matched"
+
+
+def attached(place: Place) -> duckdb.DuckDBPyConnection:
+    """A new DuckDB whose tables are those of the lake at this place."""
+    table = Table(place)
+    table._attach()
+    return table.db.execute("USE lake")
