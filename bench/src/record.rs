@@ -25,6 +25,7 @@ pub enum Record {
         subscriber: usize,
         table: usize,
         after: u64,
+        process: String,
     },
     /// By this subscriber.
     Received(usize, Received),
@@ -182,6 +183,7 @@ pub struct Received {
 pub struct Subscriber {
     pub table: usize,
     pub after: u64,
+    pub process: String,
     pub received: Vec<Received>,
 }
 
@@ -317,9 +319,9 @@ impl Records {
                 lots.for_each(|lot| lot.undone = rows);
             }
             Record::Read(read) => self.reads.push(read),
-            Record::Subscribed { subscriber, table, after } => {
+            Record::Subscribed { subscriber, table, after, process } => {
                 self.subscribers
-                    .insert(subscriber, Subscriber { table, after, received: Vec::new() });
+                    .insert(subscriber, Subscriber { table, after, process, received: Vec::new() });
             }
             Record::Received(subscriber, received) => {
                 self.subscribers.entry(subscriber).and_modify(|it| it.received.push(received));

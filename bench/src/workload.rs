@@ -225,6 +225,8 @@ pub enum Victim {
     Node,
     /// Every node of the store: an outage.
     Store,
+    /// Every process on every third machine of a run on several.
+    Zone,
 }
 
 impl Blow {

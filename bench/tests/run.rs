@@ -115,7 +115,8 @@ fn changes_check_out_until_their_records_are_doctored() -> Result<()> {
     Ok(())
 }
 
-const SMALL_FLEET: [&str; 10] = [
+const SMALL_FLEET: [&str; 11] = [
+    r#"faults=[{at_s=3, kill="zone"}]"#,
     "duration_s=4",
     "drain_s=120",
     "processes=2",
@@ -129,7 +130,7 @@ const SMALL_FLEET: [&str; 10] = [
 ];
 
 #[test]
-fn two_machines_share_a_run_and_a_third_checks_it_from_the_bucket() -> Result<()> {
+fn three_machines_share_a_run_and_lose_one_and_a_fourth_checks_it_from_the_bucket() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let step = |name: &str| {
         let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline-bench"));
@@ -139,9 +140,9 @@ fn two_machines_share_a_run_and_a_third_checks_it_from_the_bucket() -> Result<()
     };
     assert!(step("prepare").status()?.success());
     let start = (std::time::UNIX_EPOCH.elapsed()?.as_secs() + 12).to_string();
-    let machines = ["0", "1"].map(|it| {
+    let machines = ["0", "1", "2"].map(|it| {
         step("work")
-            .args(["--start", &start, "--machines", "2", "--machine", it, "--out", it])
+            .args(["--start", &start, "--machines", "3", "--machine", it, "--out", it])
             .spawn()
     });
     for machine in machines {
@@ -151,5 +152,6 @@ fn two_machines_share_a_run_and_a_third_checks_it_from_the_bucket() -> Result<()
         bench(folder.path(), &["check", "all", "--lake", "lake", "--allow-misses"])?;
     assert_eq!((code, &result["figures"]["load.unsaved"]), (Some(0), &0.0.into()));
     assert!(result["figures"]["multi_table.count"].as_f64() > Some(5.0));
+    assert!(result["figures"]["load.of_struck_writers"].as_f64() > Some(0.0));
     Ok(())
 }

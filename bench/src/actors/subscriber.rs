@@ -27,7 +27,12 @@ async fn subscriber(process: Arc<Process>, number: usize) -> Result<()> {
     let (plan, past, lake) = (&process.plan, &process.past, process.lake()?);
     let table = plan.workload.subscribers.table(number, plan.workload.lake.tables);
     let mut after = past.version(table, TICKS) + u64::from(past.loaded(table).is_some());
-    process.recorder.write(&Record::Subscribed { subscriber: number, table, after });
+    process.recorder.write(&Record::Subscribed {
+        subscriber: number,
+        table,
+        after,
+        process: process.part.name(),
+    });
     plan.sleep_until(BEGIN_S).await;
     let mut subscription = None;
     loop {

@@ -41,7 +41,12 @@ mod tests {
             let rows = |tag, rows| Lot::appended(0, tag, rows).on_day(tag, 3).ok();
             let digest = |&(tag, count)| Some((tag, Digest::of_values(&rows(tag, count)?).ok()?));
             let commits = got.iter().filter_map(digest).collect();
-            records.add(Record::Subscribed { subscriber: 0, table: 0, after: 1 });
+            records.add(Record::Subscribed {
+                subscriber: 0,
+                table: 0,
+                after: 1,
+                process: String::new(),
+            });
             records.add(Record::Received(0, Received { at: 0.0, through: 3, commits }));
             wrongs(&records, |_| (1..=4).map(write).collect()).is_empty()
         };

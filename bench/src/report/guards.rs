@@ -115,9 +115,9 @@ impl Figures {
         let on_hottest = |a: &&Attempt| a.began.lots.iter().any(|lot| lot.table == 0);
         let saved = streamed(records).filter(on_hottest).filter_map(Attempt::saved);
         let times: Vec<_> = saved.map(|(ended, _)| ended.at).sorted_by(f64::total_cmp).collect();
-        for Struck { fault, at, .. } in &records.struck {
+        for Struck { fault, at, .. } in records.struck.iter().dedup_by(|a, b| a.fault == b.fault) {
             let over = at + fault.for_s;
-            if fault.blow.victim() == Victim::Store {
+            if matches!(fault.blow.victim(), Victim::Store | Victim::Zone) {
                 let later = records.struck.iter().map(|next| next.at).find(|next| *next > over);
                 let backlog = streamed(records).filter(|attempt| {
                     let scheduled = attempt.began.scheduled;
@@ -133,7 +133,8 @@ impl Figures {
                 });
                 let last = held_up.map(|read| read.at).fold(over, f64::max);
                 self.raise("outage.reads_drain_s".to_owned(), last - over);
-            } else {
+            }
+            if fault.blow.victim() != Victim::Store {
                 let until = (over + AFTERMATH_S).min(workload.duration_s);
                 self.raise(
                     format!("stall.{}_s", fault.blow.name()),

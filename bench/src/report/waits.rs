@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
+
 use crate::record::{Attempt, Kind, Outcome, Read, Records, Sought, Struck, Subscriber, Warmth};
 use crate::workload::Blow;
 
@@ -55,11 +57,12 @@ pub fn counted(records: &Records) -> impl Iterator<Item = &Attempt> + Clone {
             Blow::Kill(_) => f64::INFINITY,
             Blow::Freeze(_) => struck.at + struck.fault.for_s,
         };
-        struck.process == began.process
-            && began.scheduled < over
-            && ended.as_ref().is_none_or(|ended| ended.at > struck.at)
+        began.scheduled < over && ended.as_ref().is_none_or(|ended| ended.at > struck.at)
     };
-    records.attempts.values().filter(move |attempt| !records.struck.iter().any(|s| hit(attempt, s)))
+    let blows = records.struck.iter().into_group_map_by(|struck| &struck.process);
+    records.attempts.values().filter(move |attempt| {
+        !blows.get(&attempt.began.process).is_some_and(|its| its.iter().any(|it| hit(attempt, it)))
+    })
 }
 
 /// The counted commits of the streams.
@@ -129,7 +132,9 @@ fn deliveries(records: &Records, is_wanted: fn(usize) -> bool) -> Waits {
             calls.entry(lot.table).or_default().push((*version, attempt.began.scheduled));
         }
     }
-    let subscribers = records.subscribers.values().filter(|it| is_wanted(it.table));
+    let is_spared = |it: &&Subscriber| records.struck.iter().all(|blow| blow.process != it.process);
+    let subscribers = records.subscribers.values().filter(is_spared);
+    let subscribers = subscribers.filter(|it| is_wanted(it.table));
     Waits::of_seconds(subscribers.flat_map(|Subscriber { table, received, .. }| {
         calls.get(table).into_iter().flatten().map(|(version, called)| {
             let batch = received.get(received.partition_point(|it| it.through < *version));

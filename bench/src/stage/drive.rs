@@ -16,6 +16,7 @@ use crate::workload::{Blow, Fault, Victim};
 
 /// How long past the drain a process may take to end by itself.
 const LAST_SECONDS: f64 = 5.0;
+const ZONES: usize = 3;
 
 enum Event {
     Start(Part),
@@ -34,6 +35,8 @@ struct Driver<'a> {
     accountant: Accountant,
     progress: Progress,
     frozen: Vec<(Fault, u32)>,
+    /// Present once this machine counts as lost. Only its driver goes on, to hand in the records.
+    loss: Option<Struck>,
 }
 
 pub async fn drive(plan: &Plan, folder: &Path, store: &mut Store) -> Result<()> {
@@ -45,6 +48,7 @@ pub async fn drive(plan: &Plan, folder: &Path, store: &mut Store) -> Result<()> 
         accountant: Accountant::default(),
         progress: Progress::default(),
         frozen: Vec::new(),
+        loss: None,
         plan,
         folder,
         name,
@@ -89,6 +93,10 @@ fn events(plan: &Plan) -> Vec<(f64, Event)> {
 
 impl Driver<'_> {
     fn start(&mut self, part: Part) -> Result<()> {
+        if let Some(loss) = &self.loss {
+            self.recorder.write(&Record::Struck(Struck { process: part.name(), ..loss.clone() }));
+            return Ok(());
+        }
         let mut command = myself()?;
         command.envs(self.store.environment()).arg("act").arg(self.folder);
         command.arg(serde_json::to_string(&part)?);
@@ -104,12 +112,17 @@ impl Driver<'_> {
         running.is_empty()
     }
 
-    /// Strikes the store. Writers and relays strike themselves.
+    /// Strikes the store, or this whole machine. Single writers and relays strike themselves.
     fn strike(&mut self, fault: Fault) {
         let nodes = self.store.nodes();
         let victims = match fault.blow.victim() {
             Victim::Store => nodes,
             Victim::Node => nodes.choose(&mut rand::rng()).cloned().into_iter().collect(),
+            Victim::Zone if self.plan.machine % ZONES == ZONES - 1 => {
+                let loss = Struck { fault, at: self.plan.now(), process: self.name.clone() };
+                self.loss = matches!(fault.blow, Blow::Kill(_)).then_some(loss);
+                self.workers.running()
+            }
             _ => return,
         };
         for (process, _, id) in victims {
