@@ -13,6 +13,9 @@ pub const MARKER: &str = "lake/marker";
 /// The list of running relays. Overwritten at will, and never trusted.
 pub const ROSTER: &str = "lake/relays";
 
+/// How many copies of it there are, for processes to choose from.
+pub const ROSTER_COPIES: u64 = 8;
+
 /// In a folder: when the machine started, by its wall clock. Overwritten at will, and read only to
 /// make cleanup late.
 pub const STARTS: &str = "lake/probes/starts";
@@ -101,6 +104,11 @@ pub fn probe(choice: u64) -> String {
 /// store may allow a key one write a second.
 pub fn clock_probe(choice: u64) -> String {
     format!("lake/probes/{:x}/{:02x}", choice % SHARDS, choice / SHARDS % 256)
+}
+
+/// One of the copies of the [`ROSTER`].
+pub fn roster_copy(choice: u64) -> String {
+    format!("lake/rosters/{}/relays", choice % ROSTER_COPIES)
 }
 
 /// The folder of the passes, with a trailing slash.

@@ -25,6 +25,7 @@ use super::{Call, Member, Network, News};
 const ROSTER_LIFE: Duration = Duration::from_secs(15);
 const EMPTY_ROSTER_LIFE: Duration = Duration::from_secs(3);
 const SUSPECT_ROSTER_LIFE: Duration = Duration::from_secs(1);
+const COPIED_WITHIN: Duration = Duration::from_secs(2);
 /// How often a relay is told that a log is in use. It keeps one open for much longer.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(120);
 
@@ -209,15 +210,26 @@ impl Relays {
         let is_stale = known.read_at.is_some_and(|at| at.elapsed() > life);
         drop(known);
         if is_stale {
-            self.reread_roster();
+            self.reread(|relays| async move { relays.renew_roster().await });
         }
     }
 
+    /// Reads the roster in the background, on hearing that it has changed.
     pub(super) fn reread_roster(self: &Arc<Self>) {
+        self.reread(|relays| async move {
+            if !relays.is_one() {
+                // Every writer hears at once, and before the copies are written.
+                relays.objects.pause(COPIED_WITHIN).await;
+            }
+            relays.renew_roster().await
+        });
+    }
+
+    fn reread<F: Future + Send + 'static>(self: &Arc<Self>, read: impl FnOnce(Arc<Self>) -> F) {
         if !std::mem::replace(&mut self.known.lock().is_rereading, true) {
-            let relays = self.clone();
+            let (relays, read) = (self.clone(), read(self.clone()));
             tokio::spawn(async move {
-                let _ = relays.read_roster().await;
+                read.await;
                 relays.recall_suspects();
                 relays.known.lock().is_rereading = false;
             });
@@ -236,10 +248,23 @@ impl Relays {
     }
 
     pub(super) async fn read_roster(&self) -> Result<Roster> {
-        // A new process's first call waits for it.
         let is_first = self.known.lock().read_at.is_none();
-        let hedging = if is_first { Hedging::Copies(2) } else { Hedging::Normal };
-        let roster = Roster::read(&self.objects, hedging).await?;
+        Ok(self.take_in(match is_first && !self.is_one() {
+            true => Roster::read_promptly(&self.objects).await?,
+            false => Roster::read(&self.objects, Hedging::Normal).await?,
+        }))
+    }
+
+    /// The same for no reason but age. While its relays answer, a copy will do.
+    pub(super) async fn renew_roster(&self) -> Result<Roster> {
+        let is_content = !self.is_one() && self.serve_readers() == Some(true);
+        if is_content && let Some(copy) = Roster::read_copy(&self.objects).await {
+            return Ok(self.take_in(copy));
+        }
+        self.read_roster().await
+    }
+
+    fn take_in(&self, roster: Roster) -> Roster {
         let mut known = self.known.lock();
         known.suspects.retain(|suspect, _| roster.relays.contains(suspect));
         known.contacts.retain(|relay, _| roster.relays.contains(relay));
@@ -247,7 +272,13 @@ impl Relays {
         if std::mem::replace(&mut known.roster, roster.clone()).relays != roster.relays {
             self.changed.notify_waiters();
         }
-        Ok(roster)
+        roster
+    }
+
+    /// The roster, if this relay is the first on it that answers.
+    pub(super) fn roster_if_first(&self) -> Option<Roster> {
+        let known = self.known.lock();
+        (known.trusted().next() == self.me.as_ref()).then(|| known.roster.clone())
     }
 
     /// The relays that were on the roster when it was last read.

@@ -12,6 +12,7 @@ mod beacon;
 mod calls;
 mod closer;
 mod contact;
+mod copies;
 mod fallback;
 #[cfg(feature = "http")]
 pub mod http;

@@ -148,6 +148,7 @@ impl Relay {
         tokio::select! {
             biased;
             error = self.keep_roster() => error,
+            never = self.keep_copies() => match never {},
             never = self.watch_peers() => match never {},
             never = self.keep_beacon() => match never {},
             never = self.greet_peers() => match never {},
@@ -239,6 +240,7 @@ impl Relay {
         self.relays.changed.notify_waiters();
         let mut roster = self.relays.read_roster().await?;
         roster.relays.retain(|member| *member != self.me);
-        roster.write(self.writer().objects()).await
+        let objects = self.writer().objects();
+        futures::join!(roster.write(objects), roster.write_copies(objects)).0
     }
 }

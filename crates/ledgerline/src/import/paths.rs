@@ -40,6 +40,7 @@ pub fn is_reserved(uri: &str) -> bool {
     match Vec::from_iter(uri.split('/'))[..] {
         [.., "lake", "hint" | "end" | "relays"]
         | [.., "lake", "inbox", "board"]
+        | [.., "lake", "rosters", _, "relays"]
         | [.., "lake", "probes", "starts"]
         | [.., "lake", "probes", _, "probe"] => true,
         [.., "lake", "late", name]

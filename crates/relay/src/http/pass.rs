@@ -21,6 +21,8 @@ use crate::sharing::{Sharing, Until};
 pub const LIFETIME: Duration = Duration::from_secs(3600);
 /// Keeps strangers from turning the relay's bucket budget against it.
 const CHECKS_AT_ONCE: usize = 256;
+/// With more checks than this under way, they are much of a relay's requests, and are not doubled.
+const CROWD: usize = 16;
 
 /// Anything else in the folder is another program's, and may have been imported.
 fn is_pass(found: &str) -> bool {
@@ -60,7 +62,9 @@ impl Gate {
         let (objects, checking) = (self.objects.clone(), self.checking.clone());
         let check = async move {
             let _turn = checking.acquire().await;
-            let pass = objects.get(&layout::pass(&holder), None, Hedging::Copies(2)).await?;
+            let is_crowd = CHECKS_AT_ONCE - checking.available_permits() > CROWD;
+            let hedging = if is_crowd { Hedging::Prompt } else { Hedging::Copies(2) };
+            let pass = objects.get(&layout::pass(&holder), None, hedging).await?;
             Ok(pass.map(|pass| pass.modified + LIFETIME))
         };
         let (Some(expires), _) = self.checks.run(holder, Until::ItEnds, check).await? else {

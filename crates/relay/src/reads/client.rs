@@ -21,6 +21,7 @@ use super::feeds::LONGEST_HOLD;
 use super::{Challenge, Findings, Found, LARGEST_RANGE, Query, Read};
 use crate::admission::Priority;
 use crate::pings::stay_awake;
+use crate::roster::Roster;
 use crate::{Call, Member, Relays, Reply};
 
 /// The least that a read waits for the roster.
@@ -148,7 +149,8 @@ impl Reader {
             }
             let needs_proof = !is_proven && !query.is_guess();
             if needs_proof && !is_roster_new {
-                self.renew_nonces(|read| read.elapsed() < RECENT_ROSTER).await?;
+                let is_recent = |read: Instant| read.elapsed() < RECENT_ROSTER;
+                self.renew_nonces(is_recent, self.relays.renew_roster()).await?;
             }
             let sent = Instant::now();
             let challenge = needs_proof.then(|| Challenge::of(&self.objects));
@@ -171,7 +173,7 @@ impl Reader {
                     self.note(&relay, Standing::Shunned(Instant::now()));
                 }
                 Some(Reply::Stranger) => {
-                    self.renew_nonces(|read| read > sent).await?;
+                    self.renew_nonces(|read| read > sent, self.relays.read_roster()).await?;
                     is_roster_new = true;
                 }
                 Some(Reply::Busy) if query.is_for_writer() => self.objects.pause(BUSY_PAUSE).await,
@@ -182,10 +184,14 @@ impl Reader {
     }
 
     /// Reads the roster, unless the time of its last reading will do.
-    async fn renew_nonces(&self, will_do: impl Fn(Instant) -> bool) -> Option<()> {
+    async fn renew_nonces(
+        &self,
+        will_do: impl Fn(Instant) -> bool,
+        read: impl Future<Output = Result<Roster>>,
+    ) -> Option<()> {
         let _alone = self.renewing.lock().await;
         if !self.relays.read_at().is_some_and(will_do) {
-            self.relays.read_roster().await.ok()?;
+            read.await.ok()?;
         }
         Some(())
     }

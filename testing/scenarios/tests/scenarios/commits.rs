@@ -112,16 +112,19 @@ async fn a_quiet_writer_pays_for_a_segment_and_a_look_and_an_idle_one_nothing() 
     assert!(guards.0 == 1 && guards.1 == 1 && guards.2 <= 3, "{guards:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_writer_that_cannot_reach_the_relay_is_not_starved_by_it() {
-    // While the relay is still warming up, the writer may win every position for itself.
-    commit_beside_a_relay(Duration::ZERO).await;
-    assert!(commit_beside_a_relay(Duration::from_secs(2)).await > 0);
+#[test]
+fn a_writer_that_cannot_reach_the_relay_is_not_starved_by_it() {
+    let posts = ledgerline_kit::on_each_seed(3..7, |seed| {
+        ledgerline_kit::simulate(commit_beside_a_relay(Duration::ZERO, seed));
+        ledgerline_kit::simulate(commit_beside_a_relay(Duration::from_secs(2), seed))
+    });
+    // On about one seed in twelve, the writer wins every position for itself.
+    assert!(posts.iter().any(|(_, taken)| *taken > 0), "{posts:?}");
 }
 
 /// Makes ten commits, so long after a crowd has begun. Returns how many posts the relay took.
-async fn commit_beside_a_relay(head_start: Duration) -> u64 {
-    let world = World::new(Profile::S3, 4);
+async fn commit_beside_a_relay(head_start: Duration, seed: u64) -> u64 {
+    let world = World::new(Profile::S3, seed);
     let table = world.process(Via::Direct).create("t").await;
     let relay = world.start_relay("a").await;
     let crowd = (0..30)

@@ -22,6 +22,7 @@ mod refused_posts;
 mod relayed_reads;
 mod relays;
 mod resizing;
+mod roster;
 mod summaries;
 mod surges;
 mod thin;

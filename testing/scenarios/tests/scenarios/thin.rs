@@ -83,7 +83,8 @@ fn a_new_writer_reads_no_log_and_writes_nothing_but_its_pass() {
         let (world, table) = quiet_lake(seed, true).await;
         let me = world.newcomer();
         me.bucket.script(|verb, key| {
-            let is_guess = verb == Verb::Get && (key == ROSTER || key.starts_with("lake/labels/"));
+            let guesses = [ROSTER, "lake/rosters/", "lake/labels/"];
+            let is_guess = verb == Verb::Get && guesses.iter().any(|it| key.starts_with(it));
             assert!(is_guess || key.starts_with(PASSES), "{verb:?} {key}");
             None
         });
