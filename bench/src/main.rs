@@ -125,7 +125,7 @@ fn main() -> Result<ExitCode> {
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     }
     let runtime = match &command {
-        Command::Act { folder, part } => runtime_for(part.role, folder)?,
+        Command::Act { folder, part } => runtime_for(part, folder)?,
         Command::Store(_) | Command::Job { job: scale::Job::Flood(_), .. } => {
             Builder::new_current_thread().enable_all().build()?
         }
@@ -143,15 +143,18 @@ fn main() -> Result<ExitCode> {
 }
 
 /// Hundreds of processes with a thread for every core would measure the scheduler.
-fn runtime_for(role: Role, folder: &Path) -> Result<Runtime> {
+fn runtime_for(part: &Part, folder: &Path) -> Result<Runtime> {
     stage::end_with_parent();
     // Hundreds of clients share this process, where each would have its own.
     ledgerline_serve::make_room_for_connections();
-    let runtime = match role {
+    let workload = || Plan::read(&folder.join(PLAN_FILE)).map(|plan| plan.workload);
+    let runtime = match part.role {
         Role::Relay => {
-            let threads = Plan::read(&folder.join(PLAN_FILE))?.workload.commit.relay_threads;
+            let threads = workload()?.commit.relay_threads;
             Builder::new_multi_thread().worker_threads(threads.max(1)).enable_all().build()
         }
+        // As `ledgerline maintain` has.
+        Role::Upkeep if part.index < workload()?.upkeep.maintainers => Runtime::new(),
         Role::Merges | Role::Upkeep | Role::Scanner => {
             // In earnest these have machines of their own.
             rustix::process::nice(10)?;

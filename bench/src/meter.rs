@@ -46,6 +46,7 @@ pub struct Requests {
     pub metadata: Bill,
     /// Of both kinds, by a relay for its readers. They are in neither of the above.
     pub for_readers: Bill,
+    pub data_bytes_sent: u64,
     pub metadata_bytes_sent: u64,
     pub bytes_received: u64,
 }
@@ -106,6 +107,7 @@ impl Meter {
             total.for_readers = total.for_readers + request;
         } else if is_data(key) {
             total.data = total.data + request;
+            total.data_bytes_sent += bytes_sent as u64;
         } else {
             total.metadata = total.metadata + request;
             total.metadata_bytes_sent += bytes_sent as u64;

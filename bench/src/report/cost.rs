@@ -44,6 +44,13 @@ impl Figures {
         for ((verb, kind), count) in all.served().into_iter().filter(|(_, count)| *count > 0) {
             self.set(format!("per_commit.{verb}_{kind}"), count as f64 / commits);
         }
+        // All that it sent, before the run too. What is not Parquet is mostly the key index.
+        let upkeep = records.spent.iter().filter(|(process, _)| process.starts_with("upkeep"));
+        let sent = upkeep.filter_map(|(_, spent)| Some(spent.last()?.1));
+        let megabytes =
+            |bytes: fn(Requests) -> u64| sent.clone().map(bytes).sum::<u64>() as f64 / 1e6;
+        self.set("upkeep.data_mb", megabytes(|sent| sent.data_bytes_sent));
+        self.set("upkeep.other_mb", megabytes(|sent| sent.metadata_bytes_sent));
 
         let herd = records.spent.iter().filter(|(process, _)| process.starts_with("herd"));
         let bills = herd.filter_map(|(_, spent)| Some(spent.last()?.1.metadata));

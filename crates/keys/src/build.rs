@@ -4,7 +4,8 @@
 //! them could write lists only finished runs, and those are true for ever.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -16,8 +17,9 @@ use tokio::time::Instant;
 
 use crate::part::{Entry, Part};
 use crate::root::{Live, MOST_INPUTS, Root, Run, fingerprint, next_merge, sift};
+use crate::sort::{Batch, SORTS_AT_ONCE, Sorter};
 use crate::store::PartWriter;
-use crate::{Index, KeySource, compute};
+use crate::{Index, KeySource, Sizes, compute};
 
 /// A run that has left the root stays in the bucket this long, for the lookups under way.
 const LINGER: Duration = Duration::from_secs(20);
@@ -26,17 +28,40 @@ const PROBE_EVERY: Duration = Duration::from_hours(1);
 const PROBES_AT_ONCE: usize = 16;
 /// A job of fewer entries never waits behind large ones.
 const LARGE_JOB: u64 = 256 << 10;
-const STEPS_AT_ONCE: usize = crate::LARGE_JOBS_AT_ONCE;
+/// How many large builds and merges a process runs at once. Each holds about 200 MB.
+const LARGE_JOBS_AT_ONCE: usize = 4;
+const STEPS_AT_ONCE: usize = LARGE_JOBS_AT_ONCE;
 /// A build is not cut into steps of fewer sorts than this.
 const LEAST_INPUTS: usize = 4;
+/// What an entry takes while it is being sorted.
+const SORTED_ENTRY_BYTES: u64 = 64;
 
-/// A sort runs on four cores.
-const SORT_BITS: u32 = 2;
+/// What the builders of all a process's indexes share.
+#[derive(Debug)]
+pub struct Capacity {
+    large_jobs: Semaphore,
+    /// The memory for builds that are larger than one sort. A permit is for one sort's entries.
+    sorts: OnceLock<Semaphore>,
+}
+
+impl Default for Capacity {
+    fn default() -> Self {
+        Self { large_jobs: Semaphore::new(LARGE_JOBS_AT_ONCE), sorts: OnceLock::new() }
+    }
+}
+
+impl Capacity {
+    /// Only the first call counts.
+    pub fn allow(&self, bytes: u64, sizes: Sizes) {
+        let sorts = bytes / SORTED_ENTRY_BYTES / sizes.sort_entries as u64;
+        self.sorts.get_or_init(|| Semaphore::new(sorts.min(u32::MAX.into()) as usize));
+    }
+}
 
 /// What a process remembers as the builder of one index.
 #[derive(Debug)]
 pub struct Builder {
-    large_jobs: Arc<Semaphore>,
+    capacity: Arc<Capacity>,
     /// Held while new files are read, so that they are read once.
     extending: tokio::sync::Mutex<()>,
     /// The runs that are being merged.
@@ -53,13 +78,13 @@ struct Published {
 }
 
 impl Builder {
-    pub fn new(large_jobs: Arc<Semaphore>) -> Self {
+    pub fn new(capacity: Arc<Capacity>) -> Self {
         let (extending, merging, published) = Default::default();
-        Self { large_jobs, extending, merging, published }
+        Self { capacity, extending, merging, published }
     }
 
     async fn turn(&self, entries: u64) -> Option<SemaphorePermit<'_>> {
-        if entries < LARGE_JOB { None } else { self.large_jobs.acquire().await.ok() }
+        if entries < LARGE_JOB { None } else { self.capacity.large_jobs.acquire().await.ok() }
     }
 }
 
@@ -88,9 +113,13 @@ impl Index {
         }
         // Small files are soon merged and deleted, which a long build must not come too late for.
         files.sort_by_key(|live| live.file.rows);
+        let all = files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add);
+        if let room @ Some(_) = self.room_for(all) {
+            self.step(live, files.into_iter().cloned().collect(), source, room).await?;
+            return Ok(all);
+        }
         // A long build is saved in steps, each of which takes one merge. Several go at once, since
         // until they are done each resolve has to read every key.
-        let all = files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add);
         let [least, most] = [LEAST_INPUTS, MOST_INPUTS].map(|it| (it * sizes.sort_entries) as u64);
         let (most_rows, mut steps) =
             ((all / (2 * STEPS_AT_ONCE as u64)).clamp(least, most), vec![]);
@@ -101,15 +130,32 @@ impl Index {
                 rows <= most_rows
             });
             let count = fitting.count().max(1);
-            steps.push(self.step(live, files.drain(..count).cloned().collect(), source));
+            steps.push(self.step(live, files.drain(..count).cloned().collect(), source, None));
         }
         stream::iter(steps).buffer_unordered(STEPS_AT_ONCE).try_collect::<()>().await?;
         Ok(all)
     }
 
-    async fn step(&self, live: &Live, files: Vec<LiveFile>, source: &impl KeySource) -> Result<()> {
-        let run = Box::pin(self.build(live, files, source)).await?;
+    /// The memory to sort so many entries at once, if they need more than usual and it is free.
+    fn room_for(&self, entries: u64) -> Option<SemaphorePermit<'_>> {
+        let sorts = u32::try_from(entries.div_ceil(self.store.sizes.sort_entries as u64)).ok()?;
+        self.builder.capacity.sorts.get().filter(|_| sorts > 1)?.try_acquire_many(sorts).ok()
+    }
+
+    async fn step(
+        &self,
+        live: &Live,
+        files: Vec<LiveFile>,
+        source: &impl KeySource,
+        room: Option<SemaphorePermit<'_>>,
+    ) -> Result<()> {
+        let run = Box::pin(self.build(live, files, source, room)).await?;
         self.publish(live, Some(run)).await.map(drop)
+    }
+
+    /// How many runs the root that [`Self::extend`] left has.
+    pub fn runs(&self) -> usize {
+        self.root.lock().as_ref().map_or(0, |(root, _)| root.runs.len())
     }
 
     /// Does one merge, if the root that [`Self::extend`] left calls for any. Says whether it did.
@@ -179,20 +225,27 @@ impl Index {
         live: &Live,
         files: Vec<LiveFile>,
         source: &impl KeySource,
+        room: Option<SemaphorePermit<'_>>,
     ) -> Result<Run> {
         let rows = files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add);
         let _turn = self.builder.turn(rows).await;
         let mut run = self.new_run(live, &files);
-        let (mut batches, mut waiting, mut spills) =
-            (source.entries(files), Vec::new(), Vec::new());
+        let room = room.or_else(|| self.room_for(rows));
+        let most = if room.is_some() { rows } else { self.store.sizes.sort_entries as u64 };
+        let sorter = Sorter::new(most.min(rows));
+        let batches = source.entries(files).map_ok(move |entries| sorter.batch(entries));
+        let mut batches = batches.try_buffered(SORTS_AT_ONCE).boxed();
+        let (mut waiting, mut held, mut spills) = (Vec::new(), 0, Vec::new());
         while let Some(batch) = batches.try_next().await? {
-            if waiting.len() + batch.len() > self.store.sizes.sort_entries {
-                let parts = self.sort(std::mem::take(&mut waiting), false).await?;
+            if held + batch.entries() > most {
+                let parts = self.sort(sorter, std::mem::take(&mut waiting), false).await?;
                 spills.push(Run { parts, ..self.new_run(live, []) });
+                held = 0;
             }
-            waiting.extend(batch);
+            held += batch.entries();
+            waiting.push(batch);
         }
-        run.parts = self.sort(waiting, spills.is_empty() && self.is_hot()).await?;
+        run.parts = self.sort(sorter, waiting, spills.is_empty() && self.is_hot()).await?;
         if !spills.is_empty() {
             spills.push(Run { parts: run.parts, ..self.new_run(live, []) });
             run.parts = self.merge_parts(&spills, |_| run.files.clone()).await?.unwrap_or_default();
@@ -206,19 +259,12 @@ impl Index {
         Ok(run)
     }
 
-    async fn sort(&self, entries: Vec<Entry>, is_hot: bool) -> Result<Vec<Part>> {
-        let mut writer = PartWriter::new(&self.store, is_hot);
-        // Hashes are evenly spread, so their first bits cut the work into equal shares.
-        let mut shares = vec![Vec::new(); 1 << SORT_BITS];
-        entries.into_iter().for_each(|it| shares[(it.hash >> (128 - SORT_BITS)) as usize].push(it));
-        let sorts = shares.into_iter().map(|mut share| {
-            compute(share.len(), move || {
-                share.sort_unstable();
-                Ok(share)
-            })
-        });
-        for sorted in try_join_all(Vec::from_iter(sorts)).await? {
-            writer.write(sorted).await?;
+    async fn sort(&self, sorter: Sorter, batches: Vec<Batch>, is_hot: bool) -> Result<Vec<Part>> {
+        let entries = batches.iter().map(Batch::entries).sum();
+        let mut writer = PartWriter::new(&self.store, is_hot).expecting(entries);
+        let mut shares = pin!(sorter.sorted(batches));
+        while let Some(share) = shares.try_next().await? {
+            writer.write(share).await?;
         }
         writer.finish().await
     }

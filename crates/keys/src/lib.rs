@@ -22,6 +22,7 @@ mod lookup;
 mod memory;
 mod part;
 mod root;
+mod sort;
 mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,10 +32,9 @@ use futures::stream::BoxStream;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{Error, FileName, LiveFile, Result, TableId};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::build::Builder;
+use crate::build::{Builder, Capacity};
 use crate::disk::Disk;
 use crate::root::Root;
 use crate::store::Store;
@@ -43,9 +43,6 @@ pub use lookup::{Found, Reuse};
 pub use memory::RowMap;
 pub use part::Entry;
 pub use root::Live;
-
-/// How many large builds and merges a process runs at once. Each holds about 200 MB.
-const LARGE_JOBS_AT_ONCE: usize = 4;
 
 /// Reads the keys of data files.
 pub trait KeySource: Sync {
@@ -108,20 +105,31 @@ pub struct Indexes {
     objects: Objects,
     sizes: Sizes,
     disk: Arc<Disk>,
-    large_jobs: Arc<Semaphore>,
+    capacity: Arc<Capacity>,
     open: Arc<Mutex<BTreeMap<TableId, Arc<Index>>>>,
 }
 
 impl Indexes {
     /// Makes no request.
     pub fn new(objects: Objects, sizes: Sizes) -> Self {
-        let large_jobs = Arc::new(Semaphore::new(LARGE_JOBS_AT_ONCE));
-        Self { objects, sizes, disk: Arc::default(), large_jobs, open: Arc::default() }
+        Self {
+            objects,
+            sizes,
+            disk: Arc::default(),
+            capacity: Arc::default(),
+            open: Arc::default(),
+        }
     }
 
     /// Lets lookups with [`Reuse::Likely`] keep this much of the indexes in temporary files.
     pub fn keep_on_disk(&self, bytes: u64) {
         self.disk.allow(bytes);
+    }
+
+    /// Lets builds take this much more memory between them. One that fits writes each entry once, and
+    /// one that does not up to three times. Only the first call counts.
+    pub fn sort_in_memory(&self, bytes: u64) {
+        self.capacity.allow(bytes, self.sizes);
     }
 
     /// Whether a table of so many files and rows is large enough to be given an index.
@@ -131,13 +139,13 @@ impl Indexes {
 
     /// One table's index, which may be empty. Makes no request.
     pub fn of(&self, table: TableId) -> Arc<Index> {
-        let Self { objects, sizes, disk, large_jobs, .. } = self.clone();
+        let Self { objects, sizes, disk, capacity, .. } = self.clone();
         let new = || {
             Arc::new(Index {
                 store: Store { objects, table, sizes, disk },
                 root: Mutex::default(),
                 damaged: Mutex::default(),
-                builder: Builder::new(large_jobs),
+                builder: Builder::new(capacity),
             })
         };
         self.open.lock().entry(table).or_insert_with(new).clone()

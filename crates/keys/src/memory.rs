@@ -6,7 +6,7 @@ use ledgerline_format::RowId;
 use parking_lot::Mutex;
 
 /// So many threads' worth of shards that those which fill it seldom meet.
-const SHARD_BITS: u32 = 6;
+const SHARD_BITS: u32 = 8;
 /// A bucket is searched from end to end, and its own overhead is that of one entry.
 const BUCKET_ENTRIES: u64 = 24;
 const BUCKET_GROWTH: usize = 4;

@@ -16,7 +16,11 @@ use crate::part::{Blocks, Entry, Part};
 use crate::root::{Root, Run};
 use crate::{Sizes, compute};
 
+/// A run's parts go up a few at a time, so as to leave room for commits.
 const UPLOADS_AT_ONCE: usize = 2;
+/// A long run has one upload for every so many parts, within a limit.
+const PARTS_PER_UPLOAD: u64 = 16;
+const MOST_UPLOADS: usize = 8;
 /// A run is read through in pieces, this many to a whole part.
 const READS_PER_PART: u32 = 16;
 
@@ -114,12 +118,20 @@ pub struct PartWriter<'a> {
     is_hot: bool,
     waiting: VecDeque<Entry>,
     uploads: JoinSet<Result<(usize, Part)>>,
+    most_uploads: usize,
     parts: Vec<(usize, Part)>,
 }
 
 impl<'a> PartWriter<'a> {
     pub fn new(store: &'a Store, is_hot: bool) -> Self {
-        Self { store, is_hot, waiting: VecDeque::new(), uploads: JoinSet::new(), parts: Vec::new() }
+        let (waiting, uploads, parts) = Default::default();
+        Self { store, is_hot, waiting, uploads, most_uploads: UPLOADS_AT_ONCE, parts }
+    }
+
+    /// One for a run of so many entries.
+    pub fn expecting(self, entries: u64) -> Self {
+        let uploads = entries / u64::from(self.store.sizes.part_entries) / PARTS_PER_UPLOAD;
+        Self { most_uploads: (uploads as usize).clamp(UPLOADS_AT_ONCE, MOST_UPLOADS), ..self }
     }
 
     pub async fn write(&mut self, entries: Vec<Entry>) -> Result<()> {
@@ -141,7 +153,7 @@ impl<'a> PartWriter<'a> {
     }
 
     async fn upload(&mut self, count: usize) -> Result<()> {
-        self.wait_until_only(UPLOADS_AT_ONCE - 1).await?;
+        self.wait_until_only(self.most_uploads - 1).await?;
         let (name, entries) =
             (self.store.objects.upload_name(), self.waiting.drain(..count).collect());
         let place = self.parts.len() + self.uploads.len();

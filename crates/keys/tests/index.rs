@@ -296,3 +296,28 @@ async fn a_run_of_another_log_answers_only_for_the_files_that_the_logs_share() {
         copy.append(7);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_build_that_has_the_memory_writes_each_entry_once() {
+    let (table, mut counts) = (table_of(80), Vec::new());
+    // With none, with enough for its steps, and with enough for all of it.
+    for bytes in [0, 64 << 10, 1 << 20] {
+        let world = World::new(1);
+        let bucket = Faulty::new(world.memory.clone(), world.env.clone(), Faults::default());
+        let parts = Arc::new(Mutex::new(0));
+        let counted = parts.clone();
+        bucket.script(move |verb, key| {
+            let is_part = key.contains("/index/") && !key.ends_with("/root");
+            *counted.lock() += u64::from(verb == Verb::Put && is_part);
+            None
+        });
+        let objects = Objects::new(bucket, world.env.clone(), Policy::default());
+        let indexes = Indexes::new(objects, Sizes::TINY);
+        indexes.sort_in_memory(bytes);
+        maintain(&indexes.of(TABLE), &table.live).await.unwrap();
+        assert_eq!(unindexed(&world.index(), &table.live).await, 0);
+        counts.push(*parts.lock());
+    }
+    let once = table.next_row / u64::from(Sizes::TINY.part_entries);
+    assert!(counts[0] > counts[1] && counts[1] > once && counts[2] == once, "{counts:?}");
+}

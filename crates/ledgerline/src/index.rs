@@ -19,6 +19,14 @@ const HASHED_AT_ONCE: usize = 4;
 /// How many files are opened at once for their keys. Most of a stream's are tiny.
 const SMALL_FILES_AT_ONCE: usize = 128;
 const SMALL_FILE_BYTES: u64 = 256 << 10;
+const MEDIUM_FILE_BYTES: u64 = 32 << 20;
+
+/// For how long compaction is expected to replace a new file, by its size.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Fleeting {
+    pub small: Duration,
+    pub medium: Duration,
+}
 
 impl Table {
     /// Brings the key index up to date, and says how many rows that added to it. A table that is
@@ -55,8 +63,8 @@ impl TableView {
     }
 
     pub(crate) async fn index_keys(&self) -> Result<u64> {
-        let rows = self.extend_index(Duration::ZERO).await?;
-        self.merge_index().await?;
+        let rows = self.extend_index(Fleeting::default()).await?;
+        self.merge_index(0).await?;
         Ok(rows)
     }
 
@@ -69,18 +77,20 @@ impl TableView {
         Ok(reach(&files) && reach(&index.uncovered(files).await?))
     }
 
-    /// Indexes the files that are not indexed yet, but for small ones that are under `least_age`.
-    pub(crate) async fn extend_index(&self, least_age: Duration) -> Result<u64> {
+    /// Indexes the files that are not indexed yet, but for those that are `left_out`.
+    pub(crate) async fn extend_index(&self, left_out: Fleeting) -> Result<u64> {
         let Some(index) = self.key_index() else { return Ok(0) };
         self.definition().check_writable()?;
-        index.extend(&self.live().await?, &Settled { view: self, least_age }).await
+        index.extend(&self.live().await?, &Settled { view: self, left_out }).await
     }
 
-    /// Merges the index's runs until they are few.
-    pub(crate) async fn merge_index(&self) -> Result<()> {
-        let Some(index) = self.key_index() else { return Ok(()) };
+    /// Merges the index's runs until they are few, or no more than `left`.
+    pub(crate) async fn merge_index(&self, left: usize) -> Result<()> {
+        let Some(index) = self.key_index().filter(|index| index.runs() > left) else {
+            return Ok(());
+        };
         let live = self.live().await?;
-        while index.merge(&live).await? {}
+        while index.runs() > left && index.merge(&live).await? {}
         Ok(())
     }
 
@@ -153,7 +163,7 @@ impl TableView {
 /// A version's files, without the small ones that compaction is about to replace.
 struct Settled<'a> {
     view: &'a TableView,
-    least_age: Duration,
+    left_out: Fleeting,
 }
 
 impl KeySource for Settled<'_> {
@@ -163,10 +173,15 @@ impl KeySource for Settled<'_> {
 
     fn may_read(&self, live: &LiveFile) -> bool {
         let now = self.view.timestamp();
+        let least_age = match live.file.bytes {
+            bytes if bytes <= SMALL_FILE_BYTES => self.left_out.small,
+            bytes if bytes <= MEDIUM_FILE_BYTES => self.left_out.medium,
+            _ => Duration::ZERO,
+        };
         // A stamp that is far ahead came from a wrong clock, and says nothing of its age.
         let is_young = matches!(&live.file.location, Location::Own(name)
-            if now.since(name.stamp).max(name.stamp.since(now)) < self.least_age);
-        !(is_young && live.file.bytes <= SMALL_FILE_BYTES) && self.view.may_read(live)
+            if now.since(name.stamp).max(name.stamp.since(now)) < least_age);
+        !is_young && self.view.may_read(live)
     }
 }
 

@@ -167,6 +167,14 @@ impl<'a> Job<'a> {
         };
         let basis = Basis { version: self.view.version(), read: None };
         let commit = table.commit_change(change, Some(basis)).await?;
+        let CompactReport { files_removed, bytes_removed, bytes_written, .. } = report;
+        tracing::debug!(
+            table = table.name(),
+            files_removed,
+            bytes_removed,
+            bytes_written,
+            "compacted"
+        );
         Ok(CompactReport { version: Some(commit.version), ..report })
     }
 

@@ -8,6 +8,7 @@
 //! and their rows tend to die soon, so a few of them would spoil a file's bounds and wear it out.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +24,14 @@ const MOST_FILES: usize = 512;
 /// In the background, a group waits until it weighs this much or has a file this old.
 const RIPE_WEIGHT: u64 = 128 * LEAST_WEIGHT;
 pub const RIPE_AGE: Duration = Duration::from_secs(30);
+/// In the background, files merge into so many times the largest of them.
+const GAIN: u64 = 6;
+/// While they are all young, more are coming fast, and a short wait saves a whole rewrite.
+const YOUNG_GAIN: u64 = 64;
+/// Under a heavy stream of changes by key, a worn file waits until it is so many seconds old, or this share of it is
+/// dead. Scattered keys wear all files alike, so each has its own point in these ranges.
+const PRESSED_AGE: Range<f64> = 120.0..600.0;
+const PRESSED_SHARE: Range<f64> = 0.3..0.7;
 /// One sort takes in at most this many times a job's files and bytes.
 const SORT_SPAN: usize = 64;
 const LONGEST_ERASURE_AGE: Duration = Duration::from_hours(28 * 24);
@@ -51,13 +60,26 @@ impl Rules {
 
     /// Whether a file has waited long enough for others to join it.
     pub fn is_ripe(self, live: &LiveFile) -> bool {
-        match (self.effort, &live.file.location) {
+        self.effort != Effort::Background || self.age(live) >= RIPE_AGE
+    }
+
+    fn age(self, live: &LiveFile) -> Duration {
+        match &live.file.location {
             // A stamp that is far ahead came from a wrong clock, and says nothing of its age.
-            (Effort::Background, Location::Own(name)) => {
-                self.now.since(name.stamp).max(name.stamp.since(self.now)) >= RIPE_AGE
-            }
-            _ => true,
+            Location::Own(name) => self.now.since(name.stamp).max(name.stamp.since(self.now)),
+            _ => Duration::MAX,
         }
+    }
+
+    /// Whether a worn file is rewritten even while a heavy stream would soon wear it out again.
+    ///
+    /// At a fifth, four rows are copied for each that is dropped. At a half, one is.
+    pub fn is_worn_out(self, live: &LiveFile, dead: u64) -> bool {
+        // Multiples of the golden ratio spread evenly.
+        let place = live.id.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f64 / u64::MAX as f64;
+        let within = |range: Range<f64>| range.start + (range.end - range.start) * place;
+        dead as f64 >= live.file.rows as f64 * within(PRESSED_SHARE)
+            || self.age(live).as_secs_f64() >= within(PRESSED_AGE)
     }
 
     /// Whether a file is rewritten for any deleted row or dropped field that it holds.
@@ -121,7 +143,12 @@ impl Rules {
         let total = if is_tiny { bin.iter().map(weight).sum() } else { bytes(bin) };
         bytes(bin) >= self.target_bytes
             || match self.effort {
-                Effort::Background => total >= 6 * weight(largest),
+                Effort::Background if bin.iter().any(|live| self.is_ripe(live)) => {
+                    total >= GAIN * weight(largest)
+                }
+                Effort::Background => {
+                    total >= if is_tiny { GAIN } else { YOUNG_GAIN } * weight(largest)
+                }
                 Effort::Normal => 2 * total >= 3 * weight(largest),
                 Effort::Full => true,
             }

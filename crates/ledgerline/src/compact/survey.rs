@@ -9,6 +9,7 @@ use ledgerline_format::{Commit, FileId, Filter, IdSet, RowId};
 
 use super::Effort;
 use super::plan::{self, Dropped, Group, Rules};
+use crate::maintain::chore::Chore;
 use crate::{LiveFile, Result, TableView, Time};
 
 /// In the background, a table with more files is listed only when it is sure to have a worn one,
@@ -118,10 +119,16 @@ impl Surveyor {
         if searches {
             self.wear.retain(|_, wear| !matches!(wear, Wear::Counted { in_file: 0, .. }));
         }
+        let head = view.table().last_head().await?;
+        let is_pressed = rules.effort == Effort::Background
+            && Chore::KeepResolving.holder(&head.state, now).is_some();
         let is_wanted = |live: &LiveFile, dead| {
             // A stream may wear files out as fast as a run writes them, and other chores wait for its end.
             let is_in_reach = rules.effort != Effort::Background || live.id < horizon.file;
-            let is_worn = is_in_reach && rules.is_ripe(live) && rules.is_worn(dead, live.file.rows);
+            let is_worn = is_in_reach
+                && rules.is_ripe(live)
+                && rules.is_worn(dead, live.file.rows)
+                && (!is_pressed || rules.is_worn_out(live, dead));
             !busy.contains(live.id) && (is_worn || dead > 0 && is_due(live))
         };
         alone.extend(self.with_dead_rows(view, files, &dead, is_wanted).await?);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// One large write, or the start of a stream, makes a backlog that is soon gone.
+/// One large write makes a backlog that is soon gone. One that grows by half the limit gets no patience.
 const PATIENCE: Duration = Duration::from_secs(8);
 /// At first the writers may add an eighth of the limit each second.
 const FIRST_SHARE: u64 = 8;
@@ -18,24 +18,25 @@ pub struct Backpressure {
     limit: u64,
     /// When the backlog passed the limit, and the least that it has been since.
     behind: Option<(Instant, u64)>,
+    is_slowing: bool,
 }
 
 impl Backpressure {
     pub fn new(limit: u64) -> Self {
-        Self { limit: limit.max(1), behind: None }
+        Self { limit: limit.max(1), behind: None, is_slowing: false }
     }
 
     /// Takes note of the backlog. Gives how much the writers may add to it a second, if they must slow.
     pub fn rate_at(&mut self, backlog: u64, now: Instant) -> Option<u64> {
-        let is_slowing = self.behind.is_some_and(|(since, _)| now - since >= PATIENCE);
-        if backlog <= if is_slowing { self.limit / 2 } else { self.limit } {
-            self.behind = None;
+        if backlog <= if self.is_slowing { self.limit / 2 } else { self.limit } {
+            *self = Self::new(self.limit);
             return None;
         }
-        let (_, least) = self.behind.get_or_insert((now, backlog));
+        let (since, least) = self.behind.get_or_insert((now, backlog));
         *least = backlog.min(*least);
         let halvings = ((backlog - *least) / self.limit.div_ceil(4)).min(MOST_HALVINGS);
-        is_slowing.then(|| ((self.limit / FIRST_SHARE) >> halvings).max(1))
+        self.is_slowing |= now - *since >= PATIENCE || backlog - *least >= self.limit.div_ceil(2);
+        self.is_slowing.then(|| ((self.limit / FIRST_SHARE) >> halvings).max(1))
     }
 }
 
@@ -62,6 +63,12 @@ mod tests {
             let most = backlogs(0, 150_000, done).into_iter().map(|(backlog, _)| backlog).max();
             assert!(most < Some(4 * LIMIT), "{most:?} at {done} a second");
         }
+    }
+
+    #[test]
+    fn a_fast_stream_is_slowed_before_the_backlog_is_twice_the_limit() {
+        let first = backlogs(0, LIMIT / 4, 0).into_iter().find(|(_, rate)| rate.is_some());
+        assert!(first.is_some_and(|(backlog, _)| backlog < 2 * LIMIT), "{first:?}");
     }
 
     #[test]

@@ -2,21 +2,45 @@
 
 use std::time::Duration;
 
+use ledgerline_data::memory::Allowance;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::chore::{Chore, Lease};
 use crate::compact::is_auto_compacted;
-use crate::{Result, TableView};
+use crate::index::Fleeting;
+use crate::{Lake, Result, TableView};
 
+/// Enough for the index of a billion keys.
+const BYTES_ON_DISK: u64 = 32 << 30;
 /// So that small runs are still merged while the largest are.
 const MERGES_AT_ONCE: usize = 2;
 /// A build that takes longer goes on in the background. Its files' keys are scanned meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// Small files that outlast this are indexed after all, as those of many partitions may.
-const MERGED_WITHIN: Duration = Duration::from_secs(5);
+const OF_WRITERS: Fleeting = Fleeting { small: Duration::from_secs(5), medium: Duration::ZERO };
+/// Under the heaviest streams, the files that those are merged into are soon merged again.
+const UNFINISHED: Fleeting = Fleeting { medium: Duration::from_secs(10), ..OF_WRITERS };
+/// While no resolve needs the index, so many runs are left unmerged. Most go with their files.
+const RUNS_LEFT: usize = 32;
 /// A build of fewer rows costs less than reserving it would.
 const WORTH_RESERVING: u64 = 256 << 10;
+
+/// Gives a maintainer's indexes room on disk, and an eighth of its memory for their builds.
+pub fn make_room(lake: &Lake) {
+    lake.indexes().keep_on_disk(BYTES_ON_DISK);
+    lake.indexes().sort_in_memory(Allowance::now().limit() / 8);
+}
+
+/// The changes by key that a table is getting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stream {
+    Light,
+    /// Each resolve scans whatever the index lacks.
+    Heavy,
+    /// Heavy, but only lookups use the index.
+    ResolvedFromMemory,
+}
 
 /// The build and the merges under way for one table. They stop when it is dropped.
 #[derive(Debug, Default)]
@@ -32,7 +56,7 @@ impl Indexer {
     ///
     /// A heavy stream's small files are merged within seconds. A build that took them in would end
     /// after they had gone, and would keep the files that replace them waiting.
-    pub async fn step(&mut self, view: TableView, is_heavy: bool) -> Result<bool> {
+    pub async fn step(&mut self, view: TableView, stream: Stream) -> Result<bool> {
         if !view.may_have_index() {
             self.build = JoinSet::new();
             return Ok(false);
@@ -47,16 +71,19 @@ impl Indexer {
                 return Ok(true);
             }
             // Whoever resolves a heavy stream has its index too.
-            let is_long = !is_heavy && view.has_unindexed(WORTH_RESERVING).await?;
+            let is_long = stream == Stream::Light && view.has_unindexed(WORTH_RESERVING).await?;
             if is_long && !lease.hold(None).await? {
                 return Ok(true);
             }
-            let leaves_small = is_heavy && is_auto_compacted(view.definition());
-            let (view, least_age) =
-                (view.clone(), if leaves_small { MERGED_WITHIN } else { Duration::ZERO });
+            let left_out = match (stream, is_auto_compacted(view.definition())) {
+                (Stream::Light, _) | (_, false) => Fleeting::default(),
+                (Stream::Heavy, true) => OF_WRITERS,
+                (Stream::ResolvedFromMemory, true) => UNFINISHED,
+            };
+            let view = view.clone();
             self.build.spawn(async move {
                 if !is_long {
-                    return view.extend_index(least_age).await;
+                    return view.extend_index(left_out).await;
                 }
                 lease.during(Box::pin(view.index_keys())).await
             });
@@ -68,7 +95,8 @@ impl Indexer {
             ended.unwrap_or(Ok(()))?;
         }
         if self.merges.len() < MERGES_AT_ONCE {
-            self.merges.spawn(async move { view.merge_index().await });
+            let left = if stream == Stream::ResolvedFromMemory { RUNS_LEFT } else { 0 };
+            self.merges.spawn(async move { view.merge_index(left).await });
         }
         Ok(!self.build.is_empty())
     }

@@ -7,10 +7,11 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::memory::Allowance;
-use ledgerline_data::{ROW_ID_COLUMN, Reader, compute, key_hashes, row_ids};
-use ledgerline_format::{Change, Filter, IdSet};
+use ledgerline_data::{ROW_ID_COLUMN, Reader, Superseded, compute, key_hashes, row_ids};
+use ledgerline_format::{Change, Filter, IdSet, RowId};
 use ledgerline_keys::RowMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -20,7 +21,8 @@ use crate::{Definition, Operation, Plan, Result, TableView, Version};
 /// A permit of [`Room`] stands for so many rows.
 const ROWS_PER_PERMIT: u64 = 1 << 16;
 const CHUNK_ROWS: usize = 32 << 10;
-const CHUNKS_AT_ONCE: usize = 8;
+const CHUNKS_AT_ONCE: usize = 32;
+const TAKES_AT_ONCE: usize = 8;
 /// Putting a row in the map takes as long as decoding so many bytes.
 const EFFORT_PER_ROW: u64 = 64;
 
@@ -118,12 +120,7 @@ impl LiveRows {
     /// Resolves the view that it has been brought to. Gives itself back unless that fails.
     pub async fn resolve(mut self, view: &TableView) -> Result<(Self, Option<Version>)> {
         let Some(superseded) = view.superseded().await?.cloned() else { return Ok((self, None)) };
-        let (map, effort) = (self.map.clone(), view.backlog_bytes());
-        let find = move || {
-            let taken = map.take(&Vec::from_iter(superseded.each()));
-            Ok((set_of(taken.iter().map(|(_, id)| *id).collect()), taken))
-        };
-        let (ids, taken) = compute(effort, find).await?;
+        let (ids, taken) = take(&self.map, superseded).await?;
         self.resolved = view.mark_superseded(&ids - &self.killed).await?;
         if self.resolved.is_some() {
             self.rows -= ids.len();
@@ -131,14 +128,33 @@ impl LiveRows {
         } else {
             let map = self.map.clone();
             let put_back = move || {
-                map.insert(taken);
+                map.insert(taken.into_iter().flatten());
                 Ok(())
             };
-            compute(effort, put_back).await?;
+            compute(view.backlog_bytes(), put_back).await?;
         }
         let resolved = self.resolved;
         Ok((self, resolved))
     }
+}
+
+/// Takes the superseded rows out of a map, on several cores. Gives their ids, and what would put them back.
+async fn take(
+    map: &Arc<RowMap>,
+    superseded: Arc<Superseded>,
+) -> Result<(IdSet, Vec<Vec<(u128, RowId)>>)> {
+    let count = superseded.keys().hashes().len();
+    let share = count.div_ceil(TAKES_AT_ONCE).max(CHUNK_ROWS);
+    let takes = (0..count).step_by(share).map(|start| {
+        let (map, superseded) = (map.clone(), superseded.clone());
+        compute(share.min(count) as u64 * EFFORT_PER_ROW, move || {
+            let taken = map.take(&Vec::from_iter(superseded.each().skip(start).take(share)));
+            Ok((set_of(taken.iter().map(|(_, id)| *id).collect()), taken))
+        })
+    });
+    let (ids, taken): (Vec<_>, _) = try_join_all(Vec::from_iter(takes)).await?.into_iter().unzip();
+    let unite = move || Ok(ids.into_iter().fold(IdSet::new(), |all, ids| all | ids));
+    Ok((compute(size_of::<RowId>() as u64 * count as u64, unite).await?, taken))
 }
 
 fn rows_in(plan: &Plan) -> u64 {

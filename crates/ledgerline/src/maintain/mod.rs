@@ -33,8 +33,6 @@ use crate::{CompactReport, Error, Lake, Result, TableId, VacuumOptions, VacuumRe
 
 const IDLE_REQUESTS_A_SECOND: f64 = 100.0;
 const VISITS_AT_ONCE: usize = 64;
-/// Enough for the index of a billion keys.
-const INDEX_BYTES_ON_DISK: u64 = 32 << 30;
 const NEW_TABLES_EVERY: Duration = Duration::from_secs(10);
 const LAKE_VACUUM_EVERY: Duration = Duration::from_secs(120);
 const AFTER_FAILURE: Duration = Duration::from_secs(5);
@@ -115,7 +113,7 @@ pub struct BacklogLimits {
 
 impl Default for BacklogLimits {
     fn default() -> Self {
-        Self { keys: 8 << 20, files: 64 << 10 }
+        Self { keys: 4 << 20, files: 64 << 10 }
     }
 }
 
@@ -166,7 +164,7 @@ impl Maintainer {
     ///
     /// Fails only if it cannot use the lake to begin with. Later errors are logged and retried.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<MaintainReport> {
-        self.0.lake.indexes().keep_on_disk(INDEX_BYTES_ON_DISK);
+        index::make_room(&self.0.lake);
         let (stopping, stopped) = watch::channel(false);
         let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
         let mut reporter = self.reporter();

@@ -5,6 +5,8 @@
 //! made the last resolve, or has reserved the chore, as one does under a heavy stream.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_data::Task;
@@ -15,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::backpressure::Backpressure;
 use super::chore::{Chore, Lease};
-use super::index::Indexer;
+use super::index::{Indexer, Stream};
 use super::live_rows::LiveRows;
 use super::schedule::{PRESSED_PAUSE, SHORTEST_PAUSE};
 use super::table::Places;
@@ -58,6 +60,8 @@ pub struct Resolver {
 struct Shared {
     backlog: Mutex<Backlog>,
     turned_heavy: Notify,
+    /// Whether the last resolve had every key in memory.
+    has_keys: AtomicBool,
     indexer: tokio::sync::Mutex<Indexer>,
 }
 
@@ -94,6 +98,14 @@ impl Resolver {
 impl Shared {
     fn pause(&self) -> Duration {
         if *self.backlog.lock() == Backlog::Heavy { PRESSED_PAUSE } else { SHORTEST_PAUSE }
+    }
+
+    fn stream(&self) -> Stream {
+        match (*self.backlog.lock(), self.has_keys.load(Relaxed)) {
+            (Backlog::Light | Backlog::Taken, _) => Stream::Light,
+            (Backlog::Heavy, false) => Stream::Heavy,
+            (Backlog::Heavy, true) => Stream::ResolvedFromMemory,
+        }
     }
 
     fn found(&self, backlog: Backlog) {
@@ -168,7 +180,9 @@ impl Shared {
         let mut last = Instant::now();
         loop {
             sleep(PRESSED_PAUSE).await;
-            if *self.backlog.lock() == Backlog::Taken || last.elapsed() < self.pause() {
+            let pause =
+                self.pause() * if self.stream() == Stream::ResolvedFromMemory { 2 } else { 1 };
+            if *self.backlog.lock() == Backlog::Taken || last.elapsed() < pause {
                 continue;
             }
             if let Err(error) = Box::pin(self.index(&table)).await {
@@ -181,8 +195,17 @@ impl Shared {
 
     async fn index(&self, table: &Table) -> Result<bool> {
         let mut indexer = self.indexer.lock().await;
-        let is_heavy = *self.backlog.lock() == Backlog::Heavy;
-        indexer.step(table.view(Target::Latest).await?, is_heavy).await
+        indexer.step(table.view(Target::Latest).await?, self.stream()).await
+    }
+}
+
+async fn until_heavy(table: &Table) {
+    loop {
+        sleep(PRESSED_PAUSE / 2).await;
+        let view = table.view(Target::Latest).await;
+        if view.is_ok_and(|view| view.log_view().backlog() >= HEAVY_BACKLOG) {
+            return;
+        }
     }
 }
 
@@ -233,8 +256,15 @@ impl<'a> Rounds<'a> {
 
         let is_stream = keys >= HEAVY_BACKLOG
             && (was_heavy || view.log_view().unresolved().await?.len() >= STREAM_CHANGES);
-        let resolved = self.resolve(&view, is_stream).await?;
+        // With no index yet, even a few keys take a scan of the table. A stream must not wait for that.
+        let (table, may_be_overtaken) = (self.table, !is_heavy && self.rows.is_none());
+        let resolved = tokio::select! {
+            biased;
+            resolved = self.resolve(&view, is_stream) => resolved?,
+            () = Box::pin(until_heavy(table)), if may_be_overtaken => return Ok(Some(Duration::ZERO)),
+        };
         let (took, from_memory) = (began.elapsed(), self.rows.is_some());
+        self.shared.has_keys.store(from_memory, Relaxed);
         tracing::debug!(table = self.table.name(), keys, resolved, ?took, from_memory, "resolved");
         self.places.report.lock().resolves += u64::from(resolved.is_some());
         self.resolved = resolved.map(|it| (it, Instant::now())).or(self.resolved);

@@ -269,3 +269,44 @@ fn a_maintainer_that_is_behind_slows_the_writers_until_it_catches_up_or_dies() {
         on_each_seed(0..4, |seed| simulate(falling_behind(seed, limits)));
     }
 }
+
+#[test]
+fn a_stream_that_begins_during_a_slow_resolve_is_soon_throttled() {
+    on_each_seed(0..3, |seed| {
+        simulate(async {
+            let world = World::new(seed);
+            let table = world.uploading_table("t", &[&[(-1, 0), (KEYS, 0)]]).await;
+            table.upsert(rows(&[(0, 0)])).await.unwrap();
+            world.bucket.script(|verb, key| {
+                (verb == Verb::Get && key.contains("/data/")).then_some(Fault::Stall(25 * SECOND))
+            });
+            let limits = BacklogLimits { keys: 3 * KEYS as u64, ..BacklogLimits::default() };
+            let (maintainer, running) = run(world.lake().maintainer().within(limits));
+            sleep(SECOND).await;
+            stream(&table, 8 * SECOND).await;
+            assert_eq!(maintainer.report().throttles, 1);
+            running.abort();
+        });
+    });
+}
+
+#[test]
+fn under_a_heavy_stream_only_the_files_that_are_worn_out_are_rewritten() {
+    on_each_seed(0..2, |seed| {
+        simulate(async {
+            let world = World::new(seed);
+            // The stream deletes a quarter of the first, and three quarters of the second.
+            let [worn, worn_out] =
+                [-3..1, KEYS - 3..KEYS + 1].map(|ids| Vec::from_iter(ids.map(|id| (id, 0))));
+            let table = world.uploading_table("t", &[&worn, &worn_out]).await;
+            sleep(25 * SECOND).await;
+            stream(&table, SECOND / 2).await;
+            let (maintainer, running) = start(&world);
+            stream(&table, 12 * SECOND).await;
+            assert_eq!(maintainer.report().compaction.rows_dropped, 3);
+            sleep(60 * SECOND).await;
+            assert_eq!(maintainer.report().compaction.rows_dropped, 4);
+            running.abort();
+        });
+    });
+}
