@@ -25,7 +25,7 @@ const QUIET: Duration = Duration::from_mins(5);
 const KEYS_ALONE: u64 = 2 << 20;
 /// With a maintainer, a table is behind once it has so many of either.
 const OVERDUE_FILES: u64 = 500;
-const OVERDUE_KEYS: u64 = 8 << 20;
+const OVERDUE_KEYS: u64 = 4 << 20;
 const WORST_TABLES: usize = 5;
 
 /// What has become of a server.
@@ -43,7 +43,8 @@ pub enum State {
 }
 
 impl Heard {
-    fn is_running(&self) -> bool {
+    /// Whether its server still reports, and has not been told to stop.
+    pub fn is_running(&self) -> bool {
         !self.report.is_stopped && self.age < SILENCE
     }
 

@@ -34,6 +34,11 @@ impl Reporter {
         Self { objects, id, name, started: Instant::now(), slot: None, last: None }
     }
 
+    /// The id in its reports.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
     /// Writes a report, or logs why it could not. Read-only credentials give [`Error::Denied`].
     pub async fn report(&mut self, work: Work, busiest: Vec<TableId>) -> Result<()> {
         let (id, name, uptime) = (self.id, self.name.clone(), self.started.elapsed());

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -11,7 +12,7 @@ use ledgerline_format::{LogId, Request};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{BUSY_RATE, Call, LONG_QUEUE, Member, Relay, Reply};
+use super::{BUSY_RATE, Call, LONG_QUEUE, Member, Relay, Relays, Reply};
 
 /// How often a peer is pinged while it is busy, and while it is not.
 const PING_BUSY_EVERY: Duration = Duration::from_millis(20);
@@ -80,6 +81,22 @@ impl Counts {
     }
 }
 
+impl Relays {
+    pub(crate) async fn busiest(self: &Arc<Self>) -> Option<Vec<LogId>> {
+        let roster = self.read_roster().await.ok()?;
+        let ask = |relay| timeout(SPAN, self.ask_for_logs(relay, &Call::Busiest));
+        let answers = join_all(Vec::from_iter(roster.relays.iter().map(ask))).await;
+        answers.into_iter().flatten().flatten().reduce(|all, more| [all, more].concat())
+    }
+
+    async fn ask_for_logs(self: &Arc<Self>, relay: &Member, call: &Call) -> Option<Vec<LogId>> {
+        match self.call(relay, call, &Delivery::default()).await {
+            Some(Reply::Logs(logs)) => Some(logs.into_iter().take(MOST_WARMED).collect()),
+            _ => None,
+        }
+    }
+}
+
 impl Relay {
     /// Keeps watching every peer on the roster.
     pub(super) async fn watch_peers(&self) -> Infallible {
@@ -133,10 +150,7 @@ impl Relay {
     }
 
     async fn ask_for_logs(&self, peer: &Member, call: &Call) -> Vec<LogId> {
-        match self.relays.call(peer, call, &Delivery::default()).await {
-            Some(Reply::Logs(logs)) => logs.into_iter().take(MOST_WARMED).collect(),
-            _ => Vec::new(),
-        }
+        self.relays.ask_for_logs(peer, call).await.unwrap_or_default()
     }
 
     /// Returns the peer once it is off the roster.

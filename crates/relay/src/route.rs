@@ -177,6 +177,11 @@ impl Router {
         }
     }
 
+    /// The logs that the relays say are their busiest. None if no relay answers.
+    pub async fn busiest(&self) -> Option<Vec<LogId>> {
+        self.relays.as_ref()?.busiest().await
+    }
+
     async fn await_relay(&self, log: LogId, stay: Duration) {
         match &self.relays {
             Some(relays) => relays.await_owner(log, stay).await,

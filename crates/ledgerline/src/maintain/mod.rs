@@ -11,9 +11,10 @@ mod live_rows;
 mod reporting;
 mod resolver;
 mod schedule;
+mod share;
 mod table;
+mod watch;
 
-use std::collections::BTreeMap;
 use std::ops::AddAssign;
 use std::pin::pin;
 use std::sync::Arc;
@@ -23,18 +24,17 @@ use futures::stream::{self, StreamExt};
 use ledgerline_cleanup::vacuum_lake_log;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::{Semaphore, watch};
-use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
 
 use self::schedule::Pace;
 use self::table::{Places, TableState, maintain_log};
-use crate::{CompactReport, Error, Lake, Result, TableId, VacuumOptions, VacuumReport};
+use self::watch::Watch;
+use crate::{CompactReport, Error, Lake, Result, VacuumOptions, VacuumReport};
 
 const IDLE_REQUESTS_A_SECOND: f64 = 100.0;
 const VISITS_AT_ONCE: usize = 64;
 const NEW_TABLES_EVERY: Duration = Duration::from_secs(10);
-const LAKE_VACUUM_EVERY: Duration = Duration::from_secs(120);
 const AFTER_FAILURE: Duration = Duration::from_secs(5);
 const AFTER_MANY_FAILURES: Duration = Duration::from_secs(300);
 /// How long chores under way may take once it has been told to stop. Cutting them short is safe.
@@ -43,7 +43,7 @@ const DRAIN: Duration = Duration::from_secs(8);
 /// What a maintainer has done.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct MaintainReport {
-    /// The tables in its care.
+    /// The tables of its lake. If they are many, it shares them out with other maintainers.
     pub tables: u64,
     /// Times that it looked whether a table had changed.
     pub looks: u64,
@@ -165,103 +165,25 @@ impl Maintainer {
     /// Fails only if it cannot use the lake to begin with. Later errors are logged and retried.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<MaintainReport> {
         index::make_room(&self.0.lake);
-        let (stopping, stopped) = watch::channel(false);
-        let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
         let mut reporter = self.reporter();
+        let mut watch = Watch::new(self.clone(), reporter.id());
         let watching = async {
-            self.follow_tables(&mut tasks, &mut running, &stopped).await?;
+            let tables = watch.tables().await?;
             self.0.lake.logs().objects().bucket().check_safe_to_write()?;
-            tasks.spawn(self.clone().watch_lake(stopped.clone()));
-            let following = async {
-                loop {
-                    sleep(NEW_TABLES_EVERY).await;
-                    if let Err(error) = self.follow_tables(&mut tasks, &mut running, &stopped).await
-                    {
-                        tracing::warn!(%error, "the lake's tables could not be read");
-                    }
-                }
-            };
-            tokio::join!(following, self.keep_reporting(&mut reporter)).0
+            tokio::join!(watch.follow(tables), self.keep_reporting(&mut reporter));
+            Ok(())
         };
         let watched: Result<()> = tokio::select! {
             failed = watching => failed,
             () = pin!(stop) => Ok(()),
         };
-        stopping.send_replace(true);
         *self.0.last_contact.lock() = None;
-        let drained = timeout(DRAIN, async { while tasks.join_next().await.is_some() {} });
-        let _ = tokio::join!(drained, reporter.stop());
+        let _ = tokio::join!(timeout(DRAIN, watch.drain()), reporter.stop());
         watched.map(|()| self.report())
-    }
-
-    /// Starts a task for each new table, and ends those of dropped ones.
-    async fn follow_tables(
-        &self,
-        tasks: &mut JoinSet<()>,
-        running: &mut BTreeMap<TableId, AbortHandle>,
-        stopped: &watch::Receiver<bool>,
-    ) -> Result<()> {
-        let mut tables = self.0.lake.tables().await?;
-        *self.0.last_contact.lock() = Some(Instant::now());
-        self.0.places.report.lock().tables = tables.len() as u64;
-        // Maintainers that start together begin with different tables.
-        tables.sort_by_cached_key(|_| self.0.lake.logs().objects().env().random());
-        let mut dropped = std::mem::take(running);
-        for table in tables {
-            let task = dropped.remove(&table.id).filter(|task| !task.is_finished());
-            let id = table.id;
-            let start = || {
-                tasks
-                    .spawn(self.clone().watch_table(TableState::new(table, false), stopped.clone()))
-            };
-            running.insert(id, task.unwrap_or_else(start));
-        }
-        dropped.values().for_each(AbortHandle::abort);
-        dropped.keys().for_each(|table| self.0.places.outcomes.lock().forget(*table));
-        while tasks.try_join_next().is_some() {}
-        Ok(())
-    }
-
-    async fn watch_table(self, mut state: TableState, mut stopped: watch::Receiver<bool>) {
-        let mut backoff = AFTER_FAILURE;
-        loop {
-            let place = self.0.visits.acquire().await;
-            if *stopped.borrow() {
-                return;
-            }
-            // Boxed, so that the task of an idle table is small.
-            let _ = Box::pin(self.visit(&mut state)).await;
-            drop(place);
-            let pause = state.pause(self.pace());
-            backoff = pause.map_or(AFTER_MANY_FAILURES.min(backoff * 2), |_| AFTER_FAILURE / 2);
-            if self.rest(pause.unwrap_or(backoff), &mut stopped).await {
-                return;
-            }
-        }
-    }
-
-    async fn watch_lake(self, mut stopped: watch::Receiver<bool>) {
-        loop {
-            let result = self.maintain_lake().await;
-            self.0.places.outcomes.lock().end(None, 0, result.as_ref().err());
-            if let Err(error) = result {
-                self.0.places.report.lock().failures += 1;
-                tracing::warn!(%error, "the lake's own log could not be looked after");
-            }
-            if self.rest(LAKE_VACUUM_EVERY, &mut stopped).await {
-                return;
-            }
-        }
     }
 
     fn pace(&self) -> Pace {
         Pace::new(self.report().tables, self.0.idle_rate)
-    }
-
-    /// Says whether it was told to stop.
-    async fn rest(&self, about: Duration, stopped: &mut watch::Receiver<bool>) -> bool {
-        let span = self.0.lake.logs().objects().env().jitter(about);
-        timeout(span, stopped.wait_for(|is_stopped| *is_stopped)).await.is_ok()
     }
 
     async fn visit(&self, state: &mut TableState) -> Result<()> {

@@ -65,10 +65,12 @@ impl Outcomes {
         }
     }
 
-    /// For a table that has been dropped.
-    pub fn forget(&mut self, table: TableId) {
-        self.failing.retain(|(log, _), _| *log != table.into());
-        self.visiting.remove(&table);
+    /// For a log that has been dropped, or has gone to another maintainer.
+    pub fn forget(&mut self, log: LogId) {
+        self.failing.retain(|(failing, _), _| *failing != log);
+        if let LogId::Table(table) = log {
+            self.visiting.remove(&table);
+        }
     }
 
     /// The tables whose visits drag on, and those that have lately had the most files to merge.

@@ -32,6 +32,8 @@ const MOST_BETWEEN_ERASING_VACUUMS: Duration = Duration::from_hours(24);
 /// A table with no commit for this long, and so few since its files were last rewritten, is in no hurry.
 const DORMANT: Duration = Duration::from_hours(1);
 const FEW_COMMITS: u64 = 8;
+/// A lake is large once a request for each table takes this long: 200 tables, at the usual rate.
+const LARGE_ROUND: Duration = Duration::from_secs(2);
 
 /// How thinly a maintainer must spread its attention over idle tables, to keep to its rate of requests.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,6 +46,31 @@ impl Pace {
     pub fn new(tables: u64, requests_a_second: f64) -> Self {
         let round = Duration::try_from_secs_f64(tables as f64 / requests_a_second);
         Self { round: round.unwrap_or(Duration::MAX).min(MOST_BETWEEN_VACUUMS) }
+    }
+
+    /// Whether the tables are too many for each maintainer to look after them all.
+    pub fn is_large(self) -> bool {
+        self.round >= LARGE_ROUND
+    }
+
+    /// The least time between visits to a table with under a commit a second, whose files must ripen
+    /// anyway. A lake of very many tables has thousands of those.
+    pub fn least_pause(self, head: &Head, now: Time) -> Duration {
+        match recent_commits(head, now) < RIPE_AGE.as_secs() as u32 {
+            true => RIPE_AGE.min(self.round / 10),
+            false => Duration::ZERO,
+        }
+    }
+
+    /// For a maintainer that is new to a large lake: over what span to spread the first vacuums of tables
+    /// as busy as this one. Each takes a hundred listings, and all of them may be due.
+    pub fn first_vacuums(self, head: &Head, now: Time) -> Duration {
+        match self.is_large() && !may_erase(&head.state) {
+            true => {
+                MOST_BETWEEN_BUSY_VACUUMS.min(self.round * 10) / recent_commits(head, now).max(1)
+            }
+            false => Duration::ZERO,
+        }
     }
 
     /// How long to leave a table alone: half as long as it has been without a commit, up to five
@@ -81,6 +108,15 @@ impl Pace {
     }
 }
 
+/// How many of a table's commits are younger than [`RIPE_AGE`], as far as its head tells.
+fn recent_commits(head: &Head, now: Time) -> u32 {
+    let marks = head.state.checkpoints.iter().map(|checkpoint| checkpoint.mark);
+    let marks = marks.chain(head.tail.commits().iter().map(|commit| commit.mark));
+    let first = marks.filter(|mark| now.since(mark.time) < RIPE_AGE).map(|mark| mark.version).min();
+    let count = first.map_or(0, |first| head.state.table.mark.version.saturating_sub(first) + 1);
+    count.try_into().unwrap_or(u32::MAX)
+}
+
 /// Whether any value has ever been taken out of a table, with its row or with its column.
 fn may_erase(state: &State) -> bool {
     state.table.last_row_change > 0 || state.table.defined_at > 0
@@ -93,7 +129,7 @@ pub fn needs_floors(last_commit: Time, floors_read: Time, now: Time) -> bool {
 }
 
 /// When a table whose chores were all done at `now` will have more, unless its log grows first.
-pub fn chores_at(head: &Head, definition: &Definition, pace: Pace, now: Time) -> Time {
+pub fn chores_at(head: &Head, vacuum_at: Time, pace: Pace, now: Time) -> Time {
     let State { table, queue, .. } = &head.state;
     let ripening = [RIPE_AGE, QUIET].map(|wait| table.mark.time + wait);
     let lapses = table.reserved.in_force(now).map(|(_, until)| *until);
@@ -104,7 +140,7 @@ pub fn chores_at(head: &Head, definition: &Definition, pace: Pace, now: Time) ->
         .filter(|time| *time > now)
         .chain(lapses)
         .chain(stuck);
-    waits.fold(vacuum_at(head, definition), Time::min)
+    waits.fold(vacuum_at, Time::min)
 }
 
 pub fn needs_checkpoint(head: &Head, now: Time) -> bool {

@@ -85,6 +85,13 @@ struct Seen {
     last_commit: Time,
     /// Until then, there is nothing to do unless the log grows.
     chores_at: Time,
+    least_pause: Duration,
+}
+
+/// Any time within a span from now.
+fn within(span: Duration, objects: &Objects) -> Time {
+    let share = || f64::from(objects.env().random() as u32) / 2f64.powi(32);
+    objects.now() + if span.is_zero() { span } else { span.mul_f64(share()) }
 }
 
 impl Seen {
@@ -95,16 +102,15 @@ impl Seen {
             Some(head) => head,
             None => log.head(Need::Summary).await?,
         };
-        let now = objects.now();
-        let (table, share) =
-            (&head.state.table, f64::from(objects.env().random() as u32) / 2f64.powi(32));
+        let (table, now) = (&head.state.table, objects.now());
         let leisure = table.definition.as_ref().and_then(|it| pace.leisure(&head, it, now));
         Ok(leisure.map(|span| Self {
             position: head.state.position,
             floors: head.floors,
             floors_read: now,
             last_commit: table.mark.time,
-            chores_at: now + span.mul_f64(share),
+            chores_at: within(span, objects),
+            least_pause: Duration::ZERO,
         }))
     }
 
@@ -134,6 +140,8 @@ pub struct TableState {
     seen: Option<Seen>,
     /// While a folder's clock is in doubt a vacuum stays due, and must not run at every visit.
     rests_until: Time,
+    /// No vacuum is due before this.
+    first_vacuum: Time,
     file_backlog: Option<Box<FileBacklog>>,
     has_many_keys: bool,
 }
@@ -151,6 +159,7 @@ impl TableState {
             is_thorough,
             is_new,
             rests_until,
+            first_vacuum: Time::default(),
             seen: None,
             file_backlog: None,
             has_many_keys: false,
@@ -164,7 +173,7 @@ impl TableState {
             return Some(schedule::PRESSED_PAUSE);
         }
         let pause = if self.has_many_keys { Pace::pause_if_large } else { Pace::pause };
-        let usual = pause(pace, seen.last_commit, now);
+        let usual = pause(pace, seen.last_commit, now).max(seen.least_pause);
         Some(usual.min(seen.chores_at.since(now).max(schedule::SHORTEST_PAUSE)))
     }
 
@@ -186,13 +195,21 @@ impl TableState {
                 }
             }
             report.visits += 1;
-            if std::mem::take(&mut self.is_new) {
+            let is_new = std::mem::take(&mut self.is_new);
+            if is_new {
                 self.seen = Seen::if_at_leisure(&log, pace, logs.objects()).await?;
                 if self.seen.is_some() {
                     return Ok(());
                 }
             }
             let head = log.refresh().await?;
+            let span = pace.first_vacuums(&head, now);
+            if span.is_zero() {
+                self.first_vacuum = Time::default();
+            } else if is_new {
+                self.first_vacuum = within(span, logs.objects());
+            }
+            let first_vacuum = self.first_vacuum;
             maintain_log(self.table.lake.writer(), &log, &head, pace, report).await?;
             let Some(definition) = head.state.table.definition.clone() else { return Ok(()) };
             if head.state.table.dropped {
@@ -218,7 +235,13 @@ impl TableState {
             };
             let chores = async {
                 let _busy = busy;
-                let tidying = Tidying { table, compactor, is_thorough: *is_thorough, rests_until };
+                let tidying = Tidying {
+                    table,
+                    compactor,
+                    is_thorough: *is_thorough,
+                    rests_until,
+                    first_vacuum,
+                };
                 let tidied = Box::pin(tidying.run(&definition, &places.any, report)).await;
                 let indexed = match (has_key, *is_thorough) {
                     (false, _) => Ok(false),
@@ -251,8 +274,10 @@ impl TableState {
                 chores_at: if has_more {
                     now
                 } else {
-                    schedule::chores_at(&head, &definition, pace, now).max(self.rests_until)
+                    let vacuum_at = schedule::vacuum_at(&head, &definition).max(first_vacuum);
+                    schedule::chores_at(&head, vacuum_at, pace, now).max(self.rests_until)
                 },
+                least_pause: pace.least_pause(&head, now),
             });
             Ok(())
         })
@@ -265,6 +290,7 @@ struct Tidying<'a> {
     compactor: &'a mut Compactor,
     is_thorough: bool,
     rests_until: &'a mut Time,
+    first_vacuum: Time,
 }
 
 impl Tidying<'_> {
@@ -283,7 +309,9 @@ impl Tidying<'_> {
         }
         let latest = logs.log(self.table.id).recent(Duration::MAX).await?;
         let (due, objects) = (schedule::vacuum_at(&latest, definition), logs.objects());
-        if self.is_thorough || objects.now_or_earlier() >= due.max(*self.rests_until) {
+        if self.is_thorough
+            || objects.now_or_earlier() >= due.max(*self.rests_until).max(self.first_vacuum)
+        {
             report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
             let now = objects.now_or_earlier();
             *self.rests_until = now + now.since(objects.now_to_expire_by()).min(REST_IN_DOUBT);

@@ -1,11 +1,13 @@
 //! A lake that is left to its maintainers.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline::{Error, Isolation, MaintainReport};
 use ledgerline_bucket::testing::{Fault, Verb};
+use ledgerline_kit::{on_each_seed, simulate};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -170,4 +172,101 @@ async fn a_write_that_began_before_the_oldest_write_set_has_expired() {
     running.await.unwrap();
     let result = late.commit().await;
     assert!(matches!(result, Err(Error::Expired(_))), "{result:?}");
+}
+
+/// The folders of the tables that a maintainer has asked for.
+type Touched = Arc<std::sync::Mutex<BTreeSet<String>>>;
+
+/// At five requests a second, a dozen tables make a large lake. It is refused the keys that hold `denied`.
+fn sharing(world: &World, denied: &'static str) -> (Touched, JoinHandle<Result<MaintainReport>>) {
+    let bucket = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
+    let touched = Touched::default();
+    let noted = touched.clone();
+    bucket.script(move |_, key| {
+        let folder = key.strip_prefix("tables/").and_then(|rest| rest.split('/').next());
+        noted.lock().unwrap().extend(folder.map(str::to_owned));
+        key.contains(denied).then_some(Fault::Rejected)
+    });
+    let maintainer = Lake::new(bucket, world.env.clone(), Options::default()).maintainer_at(5.0);
+    (touched, tokio::spawn(async move { maintainer.run(std::future::pending()).await }))
+}
+
+async fn dozen_tables(world: &World) -> Vec<Table> {
+    let table = async |number| world.uploading_table(&format!("t{number}"), &[]).await;
+    futures::future::join_all((0..12).map(table)).await
+}
+
+/// Gives each table six more files, and requires that they are merged within so long.
+async fn require_compaction(tables: &[Table], within: Duration) {
+    for (table, id) in tables.iter().flat_map(|table| (0..6).map(move |id| (table, id))) {
+        table.append(rows(&[(id, 0)])).await.unwrap();
+    }
+    sleep(within).await;
+    for table in tables {
+        let files = table.view(Target::Latest).await.unwrap().files(&Filter::ALL).await.unwrap();
+        assert_eq!(files.len(), 1, "{}", table.name());
+    }
+}
+
+#[test]
+fn maintainers_share_out_a_large_lake_and_take_over_from_one_that_dies() {
+    on_each_seed(0..4, |seed| {
+        simulate(async {
+            let world = World::new(seed);
+            let tables = dozen_tables(&world).await;
+            let all = [(); 3].map(|()| sharing(&world, "nothing"));
+            require_compaction(&tables, MINUTE).await;
+            let counts = all.each_ref().map(|(touched, _)| touched.lock().unwrap().len());
+            assert_eq!(counts.iter().sum::<usize>(), tables.len(), "{counts:?}");
+            assert!(!counts.contains(&tables.len()));
+
+            all[(0..3).max_by_key(|at| counts[*at]).unwrap()].1.abort();
+            require_compaction(&tables, 2 * MINUTE).await;
+        });
+    });
+}
+
+#[test]
+fn the_tables_at_which_one_maintainer_fails_are_looked_after_by_another() {
+    on_each_seed(0..4, |seed| {
+        simulate(async {
+            let world = World::new(seed);
+            let tables = dozen_tables(&world).await;
+            let _all = ["/data/", "nothing", "nothing"].map(|denied| sharing(&world, denied));
+            require_compaction(&tables, 3 * MINUTE).await;
+        });
+    });
+}
+
+#[test]
+fn in_a_large_lake_a_table_that_turns_busy_is_soon_compacted_and_quiet_ones_can_wait() {
+    on_each_seed(0..2, |seed| {
+        simulate(async {
+            let kit = ledgerline_kit::World::new(Profile::default(), seed);
+            let options = Options { network: Some(kit.wires.clone()), ..Options::default() };
+            let lake = || Lake::new(kit.bucket(), kit.env(), options.clone());
+            let (writers, plain) = (lake(), TableOptions::default());
+            for number in 0..400 {
+                writers.create_table(&format!("t{number}"), &schema(), &plain).await.unwrap();
+            }
+            sleep(120 * MINUTE).await;
+            kit.start_relay("relay").await;
+            let maintainer = lake().maintainer();
+            let running = maintainer.clone();
+            tokio::spawn(async move { running.run(std::future::pending()).await });
+            sleep(MINUTE / 15).await;
+            assert!((64..200).contains(&maintainer.report().visits), "{:?}", maintainer.report());
+            sleep(MINUTE / 4).await;
+            assert!(maintainer.report().visits >= 400);
+
+            let table = writers.table("t7").await.unwrap();
+            for _ in 0..20 {
+                let appends = (0..40).map(|id| table.append(rows(&[(id, 0)])));
+                tokio::join!(futures::future::try_join_all(appends), sleep(MINUTE / 120))
+                    .0
+                    .unwrap();
+            }
+            assert!(maintainer.report().compaction.files_removed >= 128);
+        });
+    });
 }
