@@ -27,7 +27,7 @@ pub type Generation = u64;
 pub struct Disk {
     pub folder: PathBuf,
     pub log: Logs,
-    /// Added to each sync of the log, to play a slow disk.
+    /// Added to each sync of the log or of an entry's file, to play a slow disk.
     pub sync_delay: Duration,
     keyspaces: Mutex<HashMap<(ShardId, Generation), Arc<Keyspace>>>,
     cache: Arc<Cache>,

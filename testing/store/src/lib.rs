@@ -26,6 +26,7 @@ mod map;
 mod node;
 mod peer;
 mod reclaim;
+mod repeats;
 mod replica;
 mod router;
 mod s3;

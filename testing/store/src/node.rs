@@ -16,10 +16,11 @@ use crate::codec::encode_about;
 use crate::disk::Disk;
 use crate::map::{Map, Members, NodeId, ShardId};
 use crate::peer::{Dialer, Peers, Request, Response};
+use crate::repeats::RecentPuts;
 use crate::replica::{self, Refusal, Replicas, Stance, copy::Arrivals, pace::Pace};
 use crate::router::Routes;
 use crate::s3::{Contests, Entrant};
-use crate::shard::{self, Answer, Command, Proposal, Query, Ticket};
+use crate::shard::{self, Answer, Command, Outcome, Proposal, Query, Ticket};
 use crate::{Error, Result};
 
 const PROPOSED_BYTES: u64 = 48 << 20;
@@ -42,6 +43,7 @@ pub struct Node {
     pub arrivals: Arrivals,
     pub pace: Mutex<Pace>,
     contests: Contests,
+    recent_puts: RecentPuts,
     map: watch::Sender<Map>,
     saving_map: Mutex<()>,
     /// Free bytes above the reserve.
@@ -79,6 +81,7 @@ impl Node {
             arrivals: Arrivals::default(),
             pace: Mutex::default(),
             contests: Contests::default(),
+            recent_puts: RecentPuts::default(),
             map,
             saving_map: Mutex::default(),
             room: u64::MAX.into(),
@@ -144,12 +147,16 @@ impl Node {
         {
             return Response::Failed; // The sender tries again shortly.
         }
-        let entry =
-            encode_about(bytes as usize, &Proposal { ticket, time: shard::now(), command }).into();
-        match self.replicas.propose(shard, entry, stores_bytes).await {
-            Ok(outcome) => Response::Written(outcome),
-            Err(refusal) => self.refuse(shard, refusal),
+        for command in self.recent_puts.shorten(&command).into_iter().chain([command]) {
+            let bulk = command.payload().unwrap_or(0);
+            let entry = encode_about(bulk, &Proposal { ticket, time: shard::now(), command });
+            match self.replicas.propose(shard, entry.into(), stores_bytes).await {
+                Ok(Outcome::NeedsBody) => {}
+                Ok(outcome) => return Response::Written(outcome),
+                Err(refusal) => return self.refuse(shard, refusal),
+            }
         }
+        Response::Failed
     }
 
     fn contend(&self, shard: ShardId, key: String, entrant: Entrant) -> Response {

@@ -39,6 +39,7 @@ pub struct LargeEntry {
 
 impl LargeEntry {
     fn store(&self, node: &Node, sync: bool) -> Result<()> {
+        std::thread::sleep(2 * node.disk.sync_delay); // For its bytes, and for its name.
         // Only a leader is read.
         let leads = matches!(node.replicas.stance(self.shard), Some(Stance::Leader { .. }));
         let keyspace = node.disk.keyspace(self.shard, self.generation)?;

@@ -197,7 +197,6 @@ pub async fn store(
 ) -> S3Result<String> {
     let (node, shard) = (call.node.clone(), call.shard);
     let expected = digests.announced_bytes();
-    let receiving = node.routes.writes.enter(shard, expected);
     let contender = conditional.then(|| Contender::of(call, expected)).flatten();
     if contender.is_some() && !digests.headers.contains_key("content-md5") {
         digests.md5 = None;
@@ -206,10 +205,8 @@ pub async fn store(
         Staging { node: node.clone(), shard, blob: Id::fresh(), sent: 0, writes: JoinSet::new() };
     let mut held = Vec::new();
     let hold = contender.is_some().then_some(&mut held);
-    let (last, size) = receive(body, &mut digests, &mut staging, hold).await?;
+    let (last, size) = receive(call, body, &mut digests, &mut staging, hold).await?;
     let etag = digests.verify(size)?;
-    staging.settle(0).await?;
-    drop(receiving);
     call.carried(size);
     call.transfer(size);
     let due = call.due();
@@ -231,7 +228,10 @@ pub async fn store(
 }
 
 /// Stages all chunks but the last, unless they are to be `held`. Returns that, and the body's size.
+///
+/// Chunks are staged at the profile's speed, so a large body does not take the whole disk in a burst.
 async fn receive(
+    call: &Call,
     body: Option<StreamingBlob>,
     digests: &mut Digests,
     staging: &mut Staging,
@@ -240,6 +240,8 @@ async fn receive(
     let (mut frames, mut buffer, mut size) = (stream::iter(body).flatten(), BytesMut::new(), 0);
     let expected = digests.announced_bytes() as u64;
     let most = if held.is_some() { expected } else { LARGEST_BODY_BYTES };
+    let count = || call.node.routes.writes.enter(call.shard, expected as usize);
+    let (began, mut counted) = (Instant::now(), count());
     while let Some(frame) =
         timeout(CLIENT_PATIENCE, frames.next()).await.map_err(|_| s3_error!(RequestTimeout))?
     {
@@ -253,7 +255,12 @@ async fn receive(
                 let chunk = std::mem::take(&mut buffer).freeze();
                 match &mut held {
                     Some(held) => held.push(chunk),
-                    None => staging.push(chunk).await?,
+                    None => {
+                        drop(counted); // Injected latency is no load.
+                        wait_until(began + call.fate.transfer(size - CHUNK_BYTES)).await;
+                        counted = count();
+                        staging.push(chunk).await?;
+                    }
                 }
             }
             let room = CHUNK_BYTES as usize - buffer.len();
@@ -263,6 +270,7 @@ async fn receive(
             size += part.len() as u64;
         }
     }
+    staging.settle(0).await?;
     Ok((buffer.freeze(), size))
 }
 

@@ -166,6 +166,7 @@ pub fn check(outcome: Outcome) -> S3Result<()> {
         Outcome::InvalidPart => Err(s3_error!(InvalidPart)),
         Outcome::PartTooSmall => Err(s3_error!(EntityTooSmall)),
         Outcome::Expired => Err(s3_error!(RequestTimeout)),
+        Outcome::NeedsBody => Err(s3_error!(InternalError)),
     }
 }
 

@@ -126,7 +126,9 @@ impl Machine {
             None => change.run(command)?,
         };
         session.settled_below = session.settled_below.max(ticket.settled_below);
-        session.outcomes.insert(ticket.number, outcome);
+        if outcome != Outcome::NeedsBody {
+            session.outcomes.insert(ticket.number, outcome);
+        }
         session.outcomes.retain(|number, _| *number >= session.settled_below);
         change.set(session_key, &session);
         let batch = change.batch;
@@ -156,6 +158,9 @@ impl Change<'_> {
         match command {
             Command::Put { key, if_absent, attributes, body, spacing_ms } => {
                 return self.put(&key, Terms { if_absent, spacing_ms }, attributes, body);
+            }
+            Command::Repeat { key, if_absent, attributes, blob, spacing_ms } => {
+                return self.repeat(&key, Terms { if_absent, spacing_ms }, attributes, blob);
             }
             Command::PutPart { key, upload, number, body } => {
                 return self.put_part(&key, upload, number, body);
@@ -200,6 +205,24 @@ impl Change<'_> {
             return Ok(Outcome::Expired);
         }
         self.publish(key, old, vec![body.blob], body.etag, attributes, None)?;
+        Ok(Outcome::Done)
+    }
+
+    fn repeat(
+        &mut self,
+        key: &str,
+        terms: Terms,
+        attributes: Attributes,
+        blob: Blob,
+    ) -> Result<Outcome> {
+        let old = self.live(key)?;
+        if let Some(refusal) = terms.refusal(old.as_ref(), self.time) {
+            return Ok(refusal);
+        }
+        let Some(old) = old.filter(|old| old.blobs == [blob]) else {
+            return Ok(Outcome::NeedsBody);
+        };
+        self.set(keys::object(key), &Object { attributes, modified: self.time, ..old });
         Ok(Outcome::Done)
     }
 

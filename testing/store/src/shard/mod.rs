@@ -158,6 +158,14 @@ pub enum Command {
     },
     /// Removes abandoned uploads and objects that have lingered long enough.
     Sweep,
+    /// A put without its body. Unless it is `if_absent`, that has the same bytes as `blob`.
+    Repeat {
+        key: String,
+        if_absent: bool,
+        attributes: Attributes,
+        blob: Blob,
+        spacing_ms: Millis,
+    },
 }
 
 impl Command {
@@ -166,7 +174,7 @@ impl Command {
         match self {
             Self::Put { body, .. } | Self::PutPart { body, .. } => Some(body.last.bytes.len()),
             Self::Stage { chunk, .. } => Some(chunk.bytes.len()),
-            Self::BeginUpload { .. } => Some(0),
+            Self::BeginUpload { .. } | Self::Repeat { .. } => Some(0),
             _ => None,
         }
     }
@@ -185,6 +193,8 @@ pub enum Outcome {
     PartTooSmall,
     /// The sender gave up on this command, or its staged chunks were swept.
     Expired,
+    /// A repeat did nothing, and left its ticket for the whole put.
+    NeedsBody,
 }
 
 /// Lets a node resend a command to any replica, knowing that it takes effect at most once.
