@@ -8,6 +8,7 @@
 //! and their rows tend to die soon, so a few of them would spoil a file's bounds and wear it out.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ const YOUNG_GAIN: u64 = 64;
 /// dead. Scattered keys wear all files alike, so each has its own point in these ranges.
 const PRESSED_AGE: Range<f64> = 120.0..600.0;
 const PRESSED_SHARE: Range<f64> = 0.3..0.7;
+/// A partition is filling if it has gained one part in so many of a finished file within that age.
+const FILLING_SHARE: u64 = 8;
 /// One sort takes in at most this many times a job's files and bytes.
 const SORT_SPAN: usize = 64;
 const LONGEST_ERASURE_AGE: Duration = Duration::from_hours(28 * 24);
@@ -105,12 +108,18 @@ impl Rules {
         let small: Vec<_> = partition.iter().filter(is_small).cloned().collect();
         let (lanes, mut groups) = (self.lanes(small), Vec::new());
         // What others are writing will come back between its neighbours, so no group spans it.
-        for stretch in lanes.iter().flat_map(|lane| lane.split(|live| reserved.contains(live.id))) {
+        let stretches = lanes.iter().flat_map(|lane| {
+            lane.split(|live| reserved.contains(live.id)).zip(repeat(self.is_filling(lane)))
+        });
+        for (stretch, is_filling) in stretches {
             let mut bins = fill(stretch, MOST_FILES, self.target_bytes);
             while let Some(bin) = bins.pop() {
                 match (0..bin.len()).max_by_key(|index| bin[*index].file.bytes) {
                     _ if bin.len() < 2 => {}
-                    Some(largest) if !self.is_gain(bin, &bin[largest]) => {
+                    Some(largest)
+                        if !self.is_gain(bin, &bin[largest])
+                            || is_filling && self.is_halfway(bin, &bin[largest]) =>
+                    {
                         bins.extend([&bin[..largest], &bin[largest + 1..]]);
                     }
                     _ => groups.push(bin.to_vec()),
@@ -135,6 +144,18 @@ impl Rules {
             Effort::Full => false,
         };
         if stay_apart { vec![appended, amending] } else { vec![small] }
+    }
+
+    /// Whether appends come so fast that they will make a finished file within minutes.
+    fn is_filling(self, lane: &[LiveFile]) -> bool {
+        let fresh = lane.iter().filter(|live| !live.file.amends && !self.is_ripe(live));
+        fresh.map(|live| live.file.bytes).fold(0, u64::saturating_add)
+            > self.target_bytes / FILLING_SHARE
+    }
+
+    /// Whether a merge would neither rid readers of tiny files alone, nor finish a file.
+    fn is_halfway(self, bin: &[LiveFile], largest: &LiveFile) -> bool {
+        largest.file.bytes >= LEAST_WEIGHT && bytes(bin) < self.target_bytes
     }
 
     fn is_gain(self, bin: &[LiveFile], largest: &LiveFile) -> bool {
