@@ -63,6 +63,16 @@ impl WriteOptions {
             enclosed_bytes: 0,
         })
     }
+
+    /// The same for files that will last, and that no commit waits for. Those are worth more work
+    /// to make smaller.
+    pub fn lasting(definition: &Definition) -> Result<Self> {
+        let mut options = Self::of(definition)?;
+        if !definition.properties.contains_key("compression") {
+            options.compression = Compression::ZSTD(ZstdLevel::default());
+        }
+        Ok(options)
+    }
 }
 
 /// A table's data folder.

@@ -122,12 +122,13 @@ impl<'a> Job<'a> {
         // A group a little over the target makes one file, rather than one and a sliver.
         let target = settings.target_bytes;
         let is_one_file = plan::bytes(&plan.files) / 2 < target;
+        let (schema, amends) = (reader.schema().clone(), plan::mostly_amends(&plan.files));
+        let usual = if amends { WriteOptions::of } else { WriteOptions::lasting };
         let options = WriteOptions {
             target_bytes: if is_one_file { target.saturating_mul(2) } else { target },
             store_row_ids: true,
-            ..WriteOptions::of(shape.definition())?
+            ..usual(shape.definition())?
         };
-        let (schema, amends) = (reader.schema().clone(), plan::mostly_amends(&plan.files));
         let read = || self.view.read(reader.clone(), plan.clone());
         let mut batches = match settings.sort_by.as_slice() {
             [] => read(),
