@@ -96,6 +96,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [store-disks.md](store-disks.md): the store's two engines, corruption, and full disks.
 - [store-speed.md](store-speed.md): a pause that was not in the store, reads with one witness, and shedding.
 - [store-write-once.md](store-write-once.md): the disk was the limit of `tenfold`, so large entries are written once.
+- [store-bytes.md](store-bytes.md): every byte that `tenfold` writes, and how half of them were spared.
 - [store-old-disk.md](store-old-disk.md): a node that returns with an old copy of its disk, which Raft does not allow for.
 
 ## Evidence

@@ -76,11 +76,19 @@ class Client:
             time.sleep(0.2)
 
     def write(self, verb, key):
-        call = secrets.token_hex(6)
         [size] = random.choices([10, 1000, 40_000, 1_500_000], [300, 300, 20, 0.3])
         if random.random() < self._large:
             size = random.randrange(100_000, 600_000)
-        value = "" if verb == "delete" else f"{call}-{size}"
+        value = "" if verb == "delete" else f"{secrets.token_hex(6)}-{size}"
+        answered = self._send(verb, key, value)
+        # The store takes a shorter way with bytes that it has just had.
+        if size > 1000 and random.random() < 0.5:
+            time.sleep(random.expovariate(50))
+            answered = self._send(verb, key, value)
+        return answered
+
+    def _send(self, verb, key, value):
+        call = secrets.token_hex(6)
         self._recorder.note("request", call=call, verb=verb, key=key, value=value)
         path, headers = f"{BUCKET}/{key}", IF_ABSENT if verb == "create" else {}
         the_long_way = random.random() < 0.05

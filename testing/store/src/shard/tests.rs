@@ -96,6 +96,27 @@ fn a_resent_command_takes_effect_once() {
 }
 
 #[test]
+fn a_repeat_acts_as_its_put_or_leaves_it_the_ticket() {
+    let mut shard = Shard::new();
+    let repeat = |id, if_absent, spacing_ms| {
+        let (key, attributes) = ("k".into(), Attributes::default());
+        Command::Repeat { key, if_absent, attributes, blob: body(id, 0).blob, spacing_ms }
+    };
+    assert_eq!(shard.send(1, 1, repeat(1, true, 0)), Outcome::NeedsBody);
+    assert_eq!(shard.send(1, 1, put("k", body(1, 0))), Outcome::Done);
+    assert_eq!(shard.send(1, 1, repeat(1, true, 0)), Outcome::Done, "it lost to itself");
+    assert_eq!(shard.run(repeat(2, false, 0)), Outcome::NeedsBody);
+    assert_eq!(shard.run(repeat(1, false, 1000)), Outcome::TooSoon);
+    shard.time = 2000;
+    assert_eq!(shard.run(repeat(1, false, 1000)), Outcome::Done);
+    assert_eq!(shard.run(repeat(1, true, 0)), Outcome::Exists { modified: 2000 });
+    assert!(shard.has("k"));
+    shard.run(delete("k", 5000));
+    assert_eq!(shard.run(repeat(1, false, 0)), Outcome::NeedsBody);
+    assert!(!shard.has("k"));
+}
+
+#[test]
 fn a_refused_put_leaves_no_chunks_and_a_late_discard_harms_nothing() {
     let mut shard = Shard::new();
     shard.run(stage(1));
