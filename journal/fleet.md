@@ -29,3 +29,5 @@ A fourth run, with no analysts, was void: six machines were started before the l
 
 **The question for separate machines.** A tenth of `fleet` fills 32 cores. What gives way between that and the whole, apart from the wait behind transactions: the names of 100,000 tables, connections, reads, the hottest table's relay, or the store?
 Its rows and their compaction are about 900 MB a second, so three copies need twelve of those disks. Six machines hold the 48 cores allowed for relays, and fifteen should do for clients.
+
+A further question: what do bystanders see when a third of the machines go silent at once, with a third of the store, whose unsynced writes are lost? One machine cannot cut power, and its dead processes close their sockets.
