@@ -171,6 +171,7 @@ impl Destination {
         )))
     }
 
+    /// It uploads even small files: an older relay would save a new table, and drop those that its request enclosed.
     pub(crate) async fn stager(&self) -> Result<Stager> {
         Ok(Stager::new(&self.table, Some(self.shape.clone())).await?.uploading())
     }

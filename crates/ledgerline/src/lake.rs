@@ -9,7 +9,7 @@ use ledgerline_bucket::{
     Bucket, Env, Objects, Policy, ReadLimiter, first_mount_of, is_switched_on,
 };
 use ledgerline_commit::Writer;
-use ledgerline_data::{Cache, Folder, Shape, Source, cache, define};
+use ledgerline_data::{Cache, Folder, Source, cache, define};
 use ledgerline_format::note::{Author, Note};
 use ledgerline_format::{Change, DataFile, Location};
 use ledgerline_keys::Indexes;
@@ -18,7 +18,6 @@ use ledgerline_relay::{Network, Router};
 
 use crate::import::Outside;
 use crate::notes::{this_host, this_user};
-use crate::stage::Stager;
 use crate::transaction::Habits;
 use crate::{Commit, CommitId, Error, Result, Rows, Table, TableId, TableOptions, Via};
 
@@ -336,18 +335,8 @@ impl Lake {
         options: &TableOptions,
         rows: impl Into<Rows>,
     ) -> Result<Commit> {
-        let definition = define(schema, options)?;
-        self.require_free(name).await?;
-        let table = self.table_by_id(self.writer().reserve_table(definition.grace).await?, name);
-        let stager = Stager::new(&table, Some(Shape::new(Arc::new(definition.clone())))).await?;
-        // An older relay would save a new table, and drop the files that its request enclosed.
-        let staged = stager.uploading().stage(rows.into(), |_, _| Ok(())).await?;
-        let rows_added = staged.files.iter().map(|file| file.rows).sum();
-        let saved = self
-            .writer()
-            .create_table_at(table.id, name, definition, self.first_rows(staged.files))
-            .await?;
-        Ok(Commit { rows_added, ..Commit::at(saved.id, saved.marks[0]) })
+        let destination = self.reserve_table(name, schema, options).await?;
+        destination.create_with(destination.stage(rows).await?.files).await
     }
 
     /// Fails if a table has this name now, which spares the work of filling another.

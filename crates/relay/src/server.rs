@@ -102,6 +102,7 @@ impl Relay {
     }
 
     /// The same for a reader's call, which is never urgent. The error is when to come back.
+    #[cfg(feature = "http")]
     pub(crate) fn admit_reader(&self, packed: &[u8]) -> Result<Entry, Duration> {
         let call = codec::decode_within::<Call>(packed, LARGEST_READERS_CALL as u64);
         let priority = call.map_or(Priority::Read, |(call, _)| call.priority());
