@@ -16,7 +16,7 @@ CORES := $(shell nproc)
 SUITES := $(wildcard $(foreach crate,bench crates/* testing/*,$(crate)/tests/*.rs $(crate)/tests/*/main.rs))
 SUITES := $(sort $(basename $(notdir $(SUITES:/main.rs=))))
 
-.PHONY: build wheel check-wheel demo bench bench-peers bench-calls bench-queries bench-lineitem bench-spark bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
+.PHONY: build wheel check-wheel demo bench bench-peers bench-calls bench-queries bench-lineitem bench-spark bench-adopt bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses check-subscribers
 .PHONY: jvm test-jvm small-core compile packages test-units test-docs test-buckets
@@ -76,6 +76,11 @@ bench-lineitem: $(BENCH) bench/peers/.venv/ready
 ## Spark's loads, scans and a merge, beside Iceberg's own connector.
 bench-spark: $(BENCH) jvm engines
 	PATH="$(CURDIR)/.tools/bin:$$PATH" $(BENCH) with-store -- python bench/spark.py dist/ledgerline-spark-*.jar $(ARGS)
+
+## How long `adopt` takes: make bench-adopt ARGS="--files 100000"
+bench-adopt: $(BENCH) build
+	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt deltalake numpy pyiceberg SQLAlchemy
+	$(BENCH) with-store -- .venv/bin/python bench/adopt.py $(ARGS)
 
 ## What long histories, many files and many tables cost: make bench-scale ARGS="history --versions 10000"
 bench-scale: $(BENCH)
@@ -156,8 +161,11 @@ packages:
 	-ls /usr/lib/*/faketime/libfaketimeMT.so.1 || scripts/install-packages libfaketime
 	-command -v promtool || scripts/install-packages promtool || scripts/install-packages prometheus
 
-## Spark, for examples/spark-submit.
-engines: .tools/ready .tools/jars/spark/ready
+## Spark, for examples/spark-submit, and Delta Lake for the tests of `adopt`.
+engines: .tools/ready .tools/jars/spark/ready .tools/jars/delta/ready
+
+# Two runs of Maven must not download at once.
+.tools/jars/delta/ready: | .tools/jars/spark/ready
 
 .tools/jars/%/ready: python/tests/engines/jvm/pom.xml | .tools/ready
 	rm -rf $(@D)

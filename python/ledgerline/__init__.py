@@ -5,7 +5,14 @@ from ._convert import lit
 from ._lake import Lake, open
 from ._read import Changes, Result, Scan, Snapshot, TableView
 from ._records import Commit, DroppedTable, HistoryEntry, Pin, Settings, Staged, WriterState
-from ._reports import CompactReport, ImportReport, RepairReport, VacuumReport, VerifyReport
+from ._reports import (
+    AdoptReport,
+    CompactReport,
+    ImportReport,
+    RepairReport,
+    VacuumReport,
+    VerifyReport,
+)
 from ._subscription import Subscription
 from ._table import Table
 from ._transaction import Transaction, TransactionTable
@@ -27,6 +34,7 @@ from .errors import (
 __version__ = _native.VERSION
 
 __all__ = [
+    "AdoptReport",
     "AlreadyExistsError",
     "Changes",
     "Commit",

@@ -14,7 +14,7 @@ from . import _convert, _native, _sql
 from ._interrupts import names_commits
 from ._read import Result, Snapshot
 from ._records import Commit, DroppedTable, Isolation, Pin
-from ._reports import ImportReport, RepairReport, VacuumReport, VerifyReport
+from ._reports import AdoptReport, ImportReport, RepairReport, VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction
 from .errors import InvalidInputError
@@ -255,6 +255,39 @@ class Lake:
             table, place, files, only_new, trust_listing, _convert.labels(labels)
         )
         return ImportReport(**json.loads(report))
+
+    def adopt(
+        self,
+        table: str,
+        source: str | os.PathLike[str],
+        *,
+        key: Iterable[str] | None = None,
+        partition_types: Mapping[str, Any] | None = None,
+        trust_listing: bool = False,
+        labels: _convert.Labels | None = None,
+    ) -> AdoptReport:
+        """Gives a table the rows of a Delta table, an Iceberg metadata file or a Hive-style folder.
+
+        It makes one commit and copies no data, so the source's files must stay there unchanged.
+        A missing table is created, with `key` if that is given. A later call catches up with the
+        source, or raises `AlreadyExistsError` if the table has been changed in this lake. A source
+        that a table would misread raises `UnsupportedError`, which names the feature.
+
+        For a Hive-style folder, `partition_types` overrules the types that are guessed from the
+        names of its folders, and `trust_listing` is as for `import_files`.
+        """
+        import pyarrow as pa
+
+        types = pa.schema(partition_types or {}).__arrow_c_schema__()
+        report = self._handle.adopt(
+            table,
+            os.fspath(source),
+            _convert.names(key or []),
+            types,
+            trust_listing,
+            _convert.labels(labels),
+        )
+        return AdoptReport(**json.loads(report))
 
     def vacuum(
         self, *, dry_run: bool = False, full: bool = False, trust_clock: bool = False

@@ -80,6 +80,15 @@ class Lake:
     def pinned(self, pin: str, names: list[str] | None) -> Snapshot: ...
     def pins(self) -> _Json: ...
     def unpin(self, name: str) -> None: ...
+    def adopt(
+        self,
+        table: str,
+        source: str,
+        key: list[str],
+        partition_types: object,
+        trust_listing: bool,
+        labels: dict[str, str],
+    ) -> _Json: ...
     def import_files(
         self,
         table: str,

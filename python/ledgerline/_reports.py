@@ -4,6 +4,25 @@ from dataclasses import dataclass
 
 
 @dataclass(frozen=True, slots=True)
+class AdoptReport:
+    """What an adoption found and did."""
+
+    version: int
+    """The version that has the source's rows. If the table had them already, none was made."""
+    created: bool
+    format: str
+    """`delta`, `iceberg` or `hive`."""
+    source_version: int | None
+    """The Delta version or the Iceberg snapshot that was read."""
+    files: int
+    rows: int
+    """How many rows the source has, without the deleted ones."""
+    files_added: int
+    files_removed: int
+    warnings: list[str]
+
+
+@dataclass(frozen=True, slots=True)
 class CompactReport:
     """What a compaction did."""
 

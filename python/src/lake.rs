@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline::{ImportOptions, Options, TableId, TableOptions, Time, VacuumOptions};
+use ledgerline_adopt::{AdoptOptions, adopt};
 use ledgerline_cli::Progress;
 use ledgerline_sql::Session;
 use pyo3::prelude::*;
@@ -193,6 +194,26 @@ impl Lake {
             Some(folder) => run(py, lake.import(table, folder, &options, progress))?,
             None => run(py, lake.import_files(table, &files, &options, progress))?,
         })
+    }
+
+    #[allow(clippy::too_many_arguments, reason = "they are Python's keywords")]
+    fn adopt(
+        &self,
+        py: Python<'_>,
+        table: &str,
+        source: &str,
+        key: Vec<String>,
+        partition_types: &Capsule<'_>,
+        trust_listing: bool,
+        labels: Labels,
+    ) -> PyResult<String> {
+        let partition_types =
+            import_schema::<arrow::datatypes::Schema>(partition_types)?.fields().clone();
+        let mut options =
+            AdoptOptions { partition_types, trust_listing, ..AdoptOptions::default() };
+        options.table.key = key;
+        let (lake, progress) = (self.labelled(labels)?, Progress::new("adopting").callback());
+        json(run(py, adopt(&lake, table, source, &options, &progress))?)
     }
 
     fn vacuum(

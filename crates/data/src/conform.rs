@@ -13,13 +13,14 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
+use ledgerline_format::adoption::{Adopted, Adoption};
 use ledgerline_format::{
-    ColumnId, DataFile, Definition, Field, FormerName, Location, Result, Type,
+    ColumnId, DataFile, Definition, Field, FormerName, Location, Result, Type, Value,
 };
 
 use crate::text::Number;
 use crate::types::{Form, leaf_type, stored_id};
-use crate::{define, extension, invalid, uuids, widens};
+use crate::{adopted, define, extension, invalid, uuids, widens};
 
 /// Where arrays come from, which decides how fields are matched and how far values are trusted.
 #[derive(Clone, Copy, Debug)]
@@ -32,12 +33,17 @@ pub(crate) enum Origin<'a> {
     File,
     /// By the names that fields had at this revision.
     Import(u32, &'a [FormerName]),
+    /// As the table's source found them, but for the columns whose one value it gave.
+    Adopted(&'a Adoption, &'a Adopted),
 }
 
 impl<'a> Origin<'a> {
     /// That of a file which is in a table.
-    pub fn of(file: &DataFile, table: &'a Definition) -> Self {
+    pub fn of(file: &'a DataFile, table: &'a Definition) -> Self {
         match file.location {
+            _ if let Some((table, file)) = table.adoption.as_deref().zip(file.adopted()) => {
+                Self::Adopted(table, file)
+            }
             Location::Imported(_) => Self::Import(file.revision, &table.former_names),
             _ => Self::File,
         }
@@ -56,7 +62,16 @@ impl<'a> Origin<'a> {
                 });
                 former.map_or(*candidate.name() == field.name, |former| former.id == field.id)
             }
+            Self::Adopted(adoption, _) => {
+                self.constant(field).is_none() && adopted::is_field(adoption, candidate, field)
+            }
         })
+    }
+
+    /// The value that a column has in every row, whatever the file holds. Within, None is null.
+    pub fn constant(self, field: &Field) -> Option<Option<&'a Value>> {
+        let Self::Adopted(_, file) = self else { return None };
+        file.constant(field.id).map(Option::as_ref)
     }
 }
 
@@ -106,6 +121,9 @@ impl Conform<'_> {
         }
         let member = |(field, place): (&Field, Option<usize>)| match place {
             Some(index) => self.part(&arrays[index], field, hidden),
+            None if let Some(value) = self.origin.constant(field) => {
+                self.array(&adopted::repeat(value, &field.kind, rows).map_err(invalid)?, field)
+            }
             None if field.nullable => Ok(new_null_array(&self.form.data_type(&field.kind), rows)),
             None => Err(invalid(format!("the required column {:?} is missing", field.name))),
         };
@@ -210,11 +228,12 @@ impl Conform<'_> {
         let checked = match (self.origin, fitted.data_type()) {
             (Origin::User, DataType::Utf8) => check_utf8(fitted.as_string()),
             // Parquet keeps only as many bytes as the precision needs.
-            (Origin::User | Origin::Import(..), DataType::Decimal128(precision, _)) => {
-                fitted.as_primitive::<Decimal128Type>().validate_decimal_precision(*precision)
-            }
+            (
+                Origin::User | Origin::Import(..) | Origin::Adopted(..),
+                DataType::Decimal128(precision, _),
+            ) => fitted.as_primitive::<Decimal128Type>().validate_decimal_precision(*precision),
             // Or else no compaction could store them.
-            (Origin::Import(..), DataType::Timestamp(..)) => {
+            (Origin::Import(..) | Origin::Adopted(..), DataType::Timestamp(..)) => {
                 cast(&fitted, &Form::Stored.data_type(&field.kind)).map(drop)
             }
             _ => Ok(()),

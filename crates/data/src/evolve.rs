@@ -116,6 +116,21 @@ pub fn revert(next: &mut Definition, earlier: &Definition) {
     (next.reads_from_revision, next.reverted_at) = (next.revision, next.revision);
 }
 
+/// Adds, renames and drops fields all at once. Those that stay must keep their ids.
+pub fn replace_fields(next: &mut Definition, fields: Vec<Field>) {
+    let (mut before, mut after) = (Vec::new(), Vec::new());
+    list_names(&next.fields, 0, next.revision, &mut before);
+    list_names(&fields, 0, next.revision, &mut after);
+    next.fields = fields;
+    next.former_names.extend(before.iter().filter(|name| !after.contains(name)).cloned());
+    for new in after.iter().filter(|name| !before.contains(name)) {
+        note_taken(next, new.parent, new.id, &new.name);
+        if next.revision > 0 && before.iter().all(|old| old.id != new.id) {
+            next.added_at.push((new.id, next.revision));
+        }
+    }
+}
+
 fn list_names(fields: &[Field], parent: ColumnId, until: u32, names: &mut Vec<FormerName>) {
     for field in fields {
         names.push(FormerName { id: field.id, parent, name: field.name.clone(), until });
@@ -194,7 +209,8 @@ pub(crate) fn any_alike<'a>(names: impl Iterator<Item = &'a String>) -> bool {
     names.map(|name| name.to_lowercase()).any(|name| !seen.insert(name))
 }
 
-pub(crate) fn children_mut(kind: &mut Type) -> Vec<&mut Field> {
+/// The fields directly within a type, to be changed.
+pub fn children_mut(kind: &mut Type) -> Vec<&mut Field> {
     match kind {
         Type::Struct(fields) => fields.iter_mut().collect(),
         Type::List(item) | Type::FixedList(item, _) => vec![item],
@@ -203,7 +219,14 @@ pub(crate) fn children_mut(kind: &mut Type) -> Vec<&mut Field> {
     }
 }
 
-pub(crate) fn children(kind: &Type) -> Vec<Field> {
+/// These fields, and all within them.
+pub fn all_fields(fields: &[Field]) -> Vec<Field> {
+    let within = fields.iter().flat_map(|field| all_fields(&children(&field.kind)));
+    fields.iter().cloned().chain(within).collect()
+}
+
+/// The fields directly within a type.
+pub fn children(kind: &Type) -> Vec<Field> {
     match kind {
         Type::Struct(fields) => fields.clone(),
         Type::List(item) | Type::FixedList(item, _) => vec![*item.clone()],

@@ -200,7 +200,7 @@ impl Footer {
     }
 
     /// Given the file's last bytes, or all of them.
-    async fn ending_in(
+    pub async fn ending_in(
         source: Source,
         location: &Location,
         length: u64,
@@ -363,7 +363,7 @@ impl Footer {
     }
 
     /// Whether it has 96-bit times of which a reader would drop the nanoseconds.
-    async fn would_be_rounded(&self) -> Result<bool> {
+    pub async fn would_be_rounded(&self) -> Result<bool> {
         let (leaves, schema) = (rounded_leaves(&self.metadata), self.metadata.parquet_schema());
         let roots = Vec::from_iter(leaves.iter().map(|leaf| schema.get_column_root_idx(*leaf)));
         let mut fit = Fit::ANY;

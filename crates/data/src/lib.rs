@@ -7,6 +7,7 @@
 //! [`DataFile`]: ledgerline_format::DataFile
 //! [`Filter`]: ledgerline_format::Filter
 
+pub mod adopted;
 mod assign;
 pub mod cache;
 mod checksums;
@@ -50,7 +51,7 @@ mod write;
 pub use assign::Assignments;
 pub use cache::{Cache, Weighed};
 pub use condition::{Condition, Expression, Formula, Named, Plannable, Predicate};
-pub use define::{TableOptions, define};
+pub use define::{TableOptions, comparable, define};
 pub use footer::{Source, check_file, describe, file_schema, has_field_ids};
 pub use guess::Guess;
 pub use ids::{gather_ids, row_ids};

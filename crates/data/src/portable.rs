@@ -13,6 +13,7 @@ use parquet::basic::{ConvertedType, Encoding, LogicalType, Repetition, Type as P
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::schema::types::Type as Node;
 
+use crate::adopted::engines_agree;
 use crate::conform::{Origin, item_of};
 use crate::encode::Encoder;
 use crate::evolve::{any_alike, named_apart};
@@ -62,6 +63,7 @@ pub async fn file_form(table: &Definition, file: &DataFile, source: Source) -> R
     Ok(FileForm {
         is_portable: roots().all(is_sound)
             && !has_names_alike(fields)
+            && (file.adopted().is_none() || engines_agree(table, file, fields))
             && misfits.iter().all(|it| may_stay_narrow(file, it)),
         has_narrow_integers: misfits.iter().any(|field| field.kind == Type::Int64),
         has_field_ids,
@@ -71,7 +73,7 @@ pub async fn file_form(table: &Definition, file: &DataFile, source: Source) -> R
 }
 
 /// Trino finds a column by its id, but then reads the file's first of that name in any case.
-fn has_names_alike(stored: &Fields) -> bool {
+pub(crate) fn has_names_alike(stored: &Fields) -> bool {
     fn within(kind: &DataType) -> bool {
         match kind {
             DataType::Struct(members) => has_names_alike(members),

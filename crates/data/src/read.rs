@@ -270,7 +270,7 @@ impl Reader {
         Ok(groups.collect())
     }
 
-    fn origin(&self, file: &LiveFile) -> Origin<'_> {
+    fn origin<'a>(&'a self, file: &'a LiveFile) -> Origin<'a> {
         Origin::of(&file.file, self.shape.definition())
     }
 

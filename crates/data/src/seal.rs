@@ -5,6 +5,8 @@
 //!
 //! Damage, on a disk or on the way, changes no date. So a long file is fetched in whole parts, of
 //! each of which the seal has a checksum.
+//!
+//! Of an adopted file only the end was read. If it is longer than that, another date counts as a change.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
@@ -14,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use crc32c::{crc32c, crc32c_append};
 use futures::future::try_join_all;
-use ledgerline_bucket::Object;
+use ledgerline_bucket::{Object, is_switched_on};
 use ledgerline_format::{DataFile, Error, Result, Seal, Time};
 use tokio::sync::{Mutex, OnceCell};
 
@@ -32,6 +34,26 @@ const MOST_PARTS: u64 = 1 << 20;
 const PARTS_KEPT: usize = 4;
 /// Stores date objects to the second, so two writes within this time may get the same date.
 const TICK: Duration = Duration::from_secs(1);
+/// With this at 1, an adopted file is known by its length and its end alone. It is off because a rewrite
+/// may keep both. Turn it on once a source's files have been copied back or touched. See journal/adopt.md.
+const TRUST_REDATED: &str = "LEDGERLINE_TRUST_REDATED_FILES";
+
+/// Reads only the end of a file that is to be adopted, and gives its seal and those bytes.
+pub async fn seal_end(source: &Source, length: u64) -> Result<(Seal, Bytes)> {
+    let mut end = get_end(source, length).await?;
+    let is_young = source.objects.now().since(end.modified) < TICK * 5;
+    if length > END_BYTES as u64 && is_young && source.objects.bucket().is_remote() {
+        tokio::time::sleep(TICK).await;
+        end = get_end(source, length).await?;
+    }
+    let (checksum, modified) = (crc32c(&end.bytes), end.modified);
+    let (checksums, adopted) = (join(checksum, checksum), Some(Arc::default()));
+    Ok((Seal { checksums, modified, parts: Bytes::new(), adopted }, end.bytes))
+}
+
+async fn get_end(source: &Source, length: u64) -> Result<Object> {
+    source.get(length.saturating_sub(END_BYTES as u64)..length, length).await
+}
 
 /// Reads a whole file, and gives what it will be known by.
 pub async fn seal(source: &Source, length: u64) -> Result<Seal> {
@@ -146,7 +168,8 @@ impl Guard {
 
     /// Whether all that is fetched of the file is held against a checksum.
     pub fn checks_every_byte(&self) -> bool {
-        self.length <= SMALL_FILE_BYTES || self.part_bytes().is_some()
+        let whole = if self.seal.adopted.is_some() { END_BYTES as u64 } else { SMALL_FILE_BYTES };
+        self.length <= whole || self.part_bytes().is_some()
     }
 
     /// None if the file is small, or an earlier release sealed it.
@@ -182,7 +205,8 @@ impl Guard {
     /// Checks the first bytes fetched: the whole of a small file, or else its end.
     pub async fn check_end(&self, source: &Source, bytes: &[u8], modified: Time) -> Result<()> {
         let end = crc32c(&bytes[bytes.len().saturating_sub(END_BYTES)..]);
-        if bytes.len() as u64 == self.length {
+        let is_covered = self.seal.adopted.is_none() || bytes.len() <= END_BYTES;
+        if bytes.len() as u64 == self.length && is_covered {
             return require(source, join(crc32c(bytes), end) == self.seal.checksums);
         }
         require(source, end == self.seal.checksums as u32)?;
@@ -193,16 +217,36 @@ impl Guard {
     async fn check_date(&self, source: &Source, modified: Time) -> Result<()> {
         let mut sound_at = self.sound_at.lock().await;
         if *sound_at != modified {
-            self.check_all(source).await?;
+            match self.seal.adopted {
+                None => self.check_whole(source).await?,
+                Some(_) if is_switched_on(TRUST_REDATED) => {}
+                Some(_) => return Err(redated(source)),
+            }
             *sound_at = modified;
         }
         Ok(())
     }
 
-    /// Checks every byte, whatever its date.
+    /// Checks every byte that was sealed, whatever its date.
     pub async fn check_all(&self, source: &Source) -> Result<()> {
+        if self.seal.adopted.is_none() {
+            return self.check_whole(source).await;
+        }
+        let Object { bytes, modified } = get_end(source, self.length).await?;
+        self.check_end(source, &bytes, modified).await
+    }
+
+    async fn check_whole(&self, source: &Source) -> Result<()> {
         require(source, read_through(source, self.length).await?.checksums == self.seal.checksums)
     }
+}
+
+fn redated(source: &Source) -> Error {
+    let problem = format!(
+        "its date has changed since it was adopted: adopt its source again, or if it was only \
+         copied or touched set {TRUST_REDATED}=1"
+    );
+    Error::corrupt(&source.key, problem)
 }
 
 fn require(source: &Source, is_unchanged: bool) -> Result<()> {

@@ -75,7 +75,7 @@ pub use draft::{EditPlan, StagedEdits};
 pub use dropped::DroppedTable;
 pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;
-pub use import::{ImportOptions, ImportReport};
+pub use import::{ImportOptions, ImportReport, sources};
 pub use input::Rows;
 pub use lake::{Lake, Options};
 pub use ledgerline_cleanup::{

@@ -1,5 +1,6 @@
 //! The commands.
 
+mod adopt;
 mod demo;
 mod dropped;
 mod maintain;
@@ -37,6 +38,8 @@ pub enum Command {
     Append(write::Append),
     /// Add a folder of Parquet files where they lie, and create the table if need be.
     Import(write::Import),
+    /// Take in a Delta table, an Iceberg table or a Hive-style folder where it lies, or catch up with it.
+    Adopt(adopt::Adopt),
     /// Make a new version with the rows of an old one.
     Restore(write::Restore),
     /// Give a table the features that a new one has. Older releases can then no longer use it.
@@ -100,7 +103,7 @@ impl Command {
         match self {
             Sql(sql) => !sql.prompts(),
             Create(_) | Append(_) | Import(_) | Restore(_) | Rename { .. } | Drop { .. } => true,
-            Undrop(_) | Upgrade { .. } | Pin(_) | Unpin { .. } => true,
+            Adopt(_) | Undrop(_) | Upgrade { .. } | Pin(_) | Unpin { .. } => true,
             _ => false,
         }
     }
@@ -136,6 +139,7 @@ impl Command {
             Self::Pin(command) => command.run(context).await,
             Self::Unpin { name } => pins::unpin(context, &name).await,
             Self::Pins => pins::list(context).await,
+            Self::Adopt(command) => command.run(context).await,
             Self::Import(command) => command.run(context).await,
             Self::Status => status::status(context).await,
             Self::Compact(command) => command.run(context).await,

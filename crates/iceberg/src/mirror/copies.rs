@@ -112,7 +112,7 @@ async fn copy_if_needed(view: &TableView, live: &LiveFile) -> Result<Option<(Fil
         form(view, live).await?;
     if let Location::Imported(uri) = &live.file.location {
         // Engines prefer a file's field ids to its names, and an imported file's are another table's.
-        if has_field_ids {
+        if has_field_ids && live.file.adopted().is_none() {
             return Err(unsupported(format!("engines would misread the field ids of {uri}")));
         }
         is_portable &= !has_names_alike(view.definition());

@@ -301,6 +301,9 @@ impl Compactor {
             // Another compactor may have moved doomed rows to a file that is past the horizon.
             groups = self.surveyor.tidy(view, rules, horizon, &reserved, doomed).await?;
         }
+        if self.is_automatic && may_follow_its_source(view).await? {
+            groups.retain(|group| group.iter().any(|live| live.file.adopted().is_none()));
+        }
         let mut jobs = rules.jobs(groups);
         jobs.sort_by_cached_key(|_| objects.env().random());
         Ok(jobs)
@@ -310,6 +313,12 @@ impl Compactor {
 /// Whether a maintainer may compact the table.
 pub fn is_auto_compacted(definition: &Definition) -> bool {
     !definition.turns_off("auto-compact")
+}
+
+/// Once an adopted file has been rewritten, its table can no longer catch up with its source.
+async fn may_follow_its_source(view: &TableView) -> Result<bool> {
+    Ok(view.definition().adoption.is_some()
+        && view.table().head().await?.state.table.is_as_adopted())
 }
 
 /// A row stops being dead once no live file holds it.

@@ -22,7 +22,9 @@ const LOOKS_AT_ONCE: usize = 32;
 /// A file to import.
 #[derive(Clone, Debug)]
 pub struct Found {
+    /// Where it lies.
     pub uri: String,
+    /// Its length.
     pub bytes: u64,
 }
 
@@ -188,9 +190,14 @@ fn refuse_table(uri: &str) -> Result<()> {
 }
 
 pub fn belongs_to(uri: &str, format: &str) -> Error {
+    let way = match format {
+        "Delta Lake" => "adopt that table's folder, or ",
+        "Iceberg" => "adopt the metadata file that its catalog names, or ",
+        _ => "",
+    };
     invalid(format!(
         "{uri} belongs to a table of {format}. Its files may hold deleted rows, and its cleanup \
-         may delete them: read the table with its own library, and append the rows"
+         may delete them: {way}read the table with its own library, and append the rows"
     ))
 }
 

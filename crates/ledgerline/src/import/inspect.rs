@@ -6,7 +6,7 @@ use ledgerline_format::{DataFile, LiveFile, Location};
 use tokio::sync::Semaphore;
 
 use super::find::{Folder, Found, belongs_to};
-use super::paths::partition_columns;
+use super::paths::partitions;
 use crate::arrow::datatypes::SchemaRef;
 use crate::{Error, Lake, Result, TableId, invalid};
 
@@ -19,11 +19,11 @@ const SEALS_AT_ONCE: usize = 16;
 const ICEBERG_SCHEMA: &str = "iceberg.schema";
 
 impl Found {
-    pub fn location(&self) -> Location {
+    pub(super) fn location(&self) -> Location {
         Location::Imported(self.uri.clone())
     }
 
-    pub async fn schema(&self, lake: &Lake) -> Result<SchemaRef> {
+    pub(super) async fn schema(&self, lake: &Lake) -> Result<SchemaRef> {
         file_schema(self.source(lake)?, self.bytes).await.map_err(refuse)
     }
 
@@ -81,22 +81,26 @@ async fn check_footer(
     let seal = Some(seal.await?);
     let (file, schema) =
         describe(shape, source, found.location(), found.bytes, seal).await.map_err(refuse)?;
-    if schema.metadata().contains_key(ICEBERG_SCHEMA) {
-        return Err(belongs_to(&found.uri, "Iceberg"));
-    }
+    refuse_iceberg(&found.uri, &schema)?;
     // Hive writes the names of its folders in lower case.
     let has = |schema: &SchemaRef, column: &str| {
         schema.fields().iter().any(|field| field.name().eq_ignore_ascii_case(column))
     };
-    let columns = partition_columns(&folder.uri, &found.uri, |name| has(shape.schema(), name));
-    match columns.iter().find(|column| !has(&schema, column)) {
-        Some(column) => Err(invalid(format!(
-            "{} has no column {column:?}, whose values are only in the names of folders: read the \
-             files as a Hive-partitioned dataset, and append its rows",
+    let columns = partitions(&folder.uri, &found.uri, |name| has(shape.schema(), name));
+    match columns.iter().find(|(column, _)| !has(&schema, column)) {
+        Some((column, _)) => Err(invalid(format!(
+            "{} has no column {column:?}, whose values are only in the names of folders: adopt \
+             the folder, or read it as a Hive-partitioned dataset and append its rows",
             found.uri
         ))),
         None => Ok(file),
     }
+}
+
+/// Fails if the file with this schema is an Iceberg table's.
+pub fn refuse_iceberg(uri: &str, schema: &SchemaRef) -> Result<()> {
+    let is_theirs = schema.metadata().contains_key(ICEBERG_SCHEMA);
+    if is_theirs { Err(belongs_to(uri, "Iceberg")) } else { Ok(()) }
 }
 
 /// A file that is not committed yet can be bad without the lake being corrupt.

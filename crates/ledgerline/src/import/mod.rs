@@ -6,6 +6,7 @@ mod lag;
 mod outside;
 mod paths;
 mod reach;
+pub mod sources;
 
 use std::sync::Arc;
 

@@ -68,20 +68,20 @@ pub fn holds_no_rows(path: &str) -> bool {
     path.split('/').any(is_hidden) || path.ends_with(".md") || path.ends_with(".txt")
 }
 
-/// The columns that folders such as `day=2027-01-01` give a value to, for a file under `folder`.
+/// The columns and values in folders such as `day=2027-01-01`, innermost first, for a file under `folder`.
 ///
 /// A name with `=` far above the imported folder may mean anything, so it counts only if it `is_column`.
-pub fn partition_columns<'a>(
+pub fn partitions<'a>(
     folder: &str,
     uri: &'a str,
     is_column: impl Fn(&str) -> bool,
-) -> Vec<&'a str> {
+) -> Vec<(&'a str, &'a str)> {
     let (above, within) = uri.split_at(folder.len());
-    let column = |name: &'a str| Some(name.split_once('=')?.0);
+    let column = |name: &'a str| name.split_once('=');
     let mut columns = Vec::from_iter(within.rsplit('/').skip(1).filter_map(column));
     let mut above = above.rsplit_terminator('/');
     columns.extend(above.by_ref().map_while(column));
-    columns.extend(above.filter_map(column).filter(|name| is_column(name)));
+    columns.extend(above.filter_map(column).filter(|(name, _)| is_column(name)));
     columns
 }
 
@@ -93,7 +93,7 @@ mod tests {
     fn a_partition_may_lie_above_the_imported_folder() {
         let folder = "s3://b/env=a/region=b/t/year=1/month=2/";
         let uri = format!("{folder}day=3/batch/a=b.parquet");
-        let columns = partition_columns(folder, &uri, |name| name == "region");
-        assert_eq!(columns, ["day", "month", "year", "region"]);
+        let columns = partitions(folder, &uri, |name| name == "region");
+        assert_eq!(columns, [("day", "3"), ("month", "2"), ("year", "1"), ("region", "b")]);
     }
 }

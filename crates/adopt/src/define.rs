@@ -1,0 +1,201 @@
+//! From a source's columns to a table's definition. No I/O.
+//!
+//! A field keeps the id that it had at the last adoption. A new one takes the source's id if the table
+//! has not got that far, since engines can then read the source's files as they are.
+
+use std::collections::BTreeMap;
+use std::mem::discriminant;
+use std::sync::Arc;
+
+use ledgerline::{Definition, Error, Result, TableOptions};
+use ledgerline_data::{arrow_type, evolve, widens};
+use ledgerline_format::adoption::{Adoption, StoredField};
+use ledgerline_format::feature::ADOPTED_FILES;
+use ledgerline_format::{ColumnId, Field, PartitionField, Type};
+
+use crate::inventory::{Format, Inventory, is_comparable, refuse};
+
+/// A source's id is not taken beyond this, so that the table never runs out of them.
+const HIGHEST_ID: ColumnId = 1 << 20;
+const ANEW: &str = "drop the table, and adopt the source anew";
+
+/// From the inventory's ids to the table's.
+type Ids = BTreeMap<ColumnId, ColumnId>;
+
+/// The definition for an inventory, which follows `earlier`. Gives the inventory's files its ids.
+pub fn definition(
+    inventory: &mut Inventory,
+    earlier: Option<&Definition>,
+    options: &TableOptions,
+) -> Result<Definition> {
+    if !options.partition_by.is_empty() {
+        return Err(Error::InvalidInput("an adopted table has its source's partitions".into()));
+    }
+    evolve::revise(earlier.unwrap_or(&Definition::default()), |next| {
+        next.revision = earlier.map_or(0, |_| next.revision);
+        let ids = take_fields(next, inventory)?;
+        if earlier.is_none() {
+            begin(next, inventory, &ids, options)?;
+        } else if !options.key.is_empty() && key_of(next, &options.key)? != next.key {
+            return Err(Error::InvalidInput(format!("the table has another key: {ANEW}")));
+        }
+        let mut needed = next.key.iter().chain(next.partition_by.iter().map(|it| &it.source));
+        if !needed.all(|id| next.fields.iter().any(|field| field.id == *id)) {
+            return Err(refuse(format!("the loss of a key's or a partition's column: {ANEW}")));
+        }
+        for entry in &mut inventory.files {
+            entry.partitions.retain_mut(|((id, _), _)| ids.get(id).map(|own| *id = *own).is_some());
+        }
+        Ok(())
+    })
+}
+
+/// Whether the next definition would say nothing new.
+pub fn is_same(earlier: &Definition, next: &Definition) -> bool {
+    let adoption =
+        |it: &Definition| Some(Adoption { revision: 0, ..(**it.adoption.as_ref()?).clone() });
+    earlier.fields == next.fields && adoption(earlier) == adoption(next)
+}
+
+/// Sets what a table keeps from its creation on.
+fn begin(
+    next: &mut Definition,
+    inventory: &Inventory,
+    ids: &Ids,
+    options: &TableOptions,
+) -> Result<()> {
+    (next.retention, next.grace) = (options.retention, options.grace);
+    (next.isolation, next.properties) = (options.isolation, options.properties.clone());
+    next.take_up_usual_features();
+    next.reader_features.push(ADOPTED_FILES.to_owned());
+    let comparable = |id: &ColumnId| {
+        let field = next.fields.iter().find(|field| Some(&field.id) == ids.get(id));
+        field.filter(|field| is_comparable(field)).map(|field| field.id)
+    };
+    for (source, transform) in &inventory.partitions {
+        let Some(source) = comparable(source) else { continue };
+        next.partition_by.push(PartitionField {
+            id: next.next_column,
+            source,
+            transform: *transform,
+        });
+        next.next_column += 1;
+    }
+    next.key = match options.key.as_slice() {
+        [] => inventory.key.iter().map(comparable).collect::<Option<_>>().unwrap_or_default(),
+        names => key_of(next, names)?,
+    };
+    Ok(())
+}
+
+fn key_of(definition: &Definition, names: &[String]) -> Result<Vec<ColumnId>> {
+    let id = |name: &String| Ok(ledgerline_data::comparable(&definition.fields, name, "a key")?.id);
+    names.iter().map(id).collect()
+}
+
+/// Gives a definition the inventory's fields, and says how to find them.
+fn take_fields(next: &mut Definition, inventory: &Inventory) -> Result<Ids> {
+    let mut fields = inventory.fields.clone();
+    let theirs = evolve::all_fields(&fields).into_iter().map(|it| it.id).chain([inventory.last_id]);
+    let highest = theirs.filter(|id| *id <= HIGHEST_ID).max().unwrap_or(0);
+    let earlier = next.adoption.clone().unwrap_or_default();
+    let by_column =
+        |stored: &[StoredField]| stored.iter().map(|it| (it.column, it.clone())).collect();
+    let mut numbering = Numbering {
+        unused: next.next_column..=highest,
+        next: next.next_column.max(highest + 1),
+        given: by_column(&inventory.stored),
+        stored: by_column(&earlier.fields),
+        ignores_case: inventory.format == Format::Delta,
+        ids: Ids::new(),
+    };
+    numbering.members(&mut fields, &next.fields)?;
+    evolve::replace_fields(next, fields);
+    next.next_column = numbering.next;
+    next.adoption = Some(Arc::new(Adoption {
+        root: inventory.root.clone(),
+        source: inventory.source.clone(),
+        revision: next.revision,
+        ignores_case: numbering.ignores_case,
+        fields: numbering.stored.into_values().collect(),
+    }));
+    Ok(numbering.ids)
+}
+
+struct Numbering {
+    /// The source's ids that the table has never used.
+    unused: std::ops::RangeInclusive<ColumnId>,
+    next: ColumnId,
+    /// How fields are found in files, by the inventory's ids and by the table's.
+    given: BTreeMap<ColumnId, StoredField>,
+    stored: BTreeMap<ColumnId, StoredField>,
+    ignores_case: bool,
+    ids: Ids,
+}
+
+impl Numbering {
+    fn members(&mut self, fields: &mut [Field], earlier: &[Field]) -> Result<()> {
+        if fields.is_empty() {
+            return Err(refuse("a schema or a struct with no fields"));
+        }
+        let (mut unmatched, mut names) =
+            (Vec::from_iter(earlier), std::collections::BTreeSet::new());
+        for field in fields {
+            if field.name.is_empty() || !names.insert(field.name.clone()) {
+                return Err(refuse(format!("the name {:?}, empty or used twice", field.name)));
+            }
+            let old = unmatched.iter().position(|old| self.is_same(field, old));
+            // The rows of earlier versions have no value in a new field.
+            field.nullable |= old.is_none() && !earlier.is_empty();
+            self.field(field, old.map(|place| unmatched.remove(place)))?;
+        }
+        Ok(())
+    }
+
+    /// Whether the source's field is found in files as the table's `old` one is.
+    fn is_same(&self, field: &Field, old: &Field) -> bool {
+        let Some((new, old)) = self.given.get(&field.id).zip(self.stored.get(&old.id)) else {
+            return false;
+        };
+        let alike =
+            |(a, b): (&String, &String)| a == b || self.ignores_case && a.eq_ignore_ascii_case(b);
+        new.id == old.id && (new.id.is_some() || new.names.iter().zip(&old.names).any(alike))
+    }
+
+    fn field(&mut self, field: &mut Field, old: Option<&Field>) -> Result<()> {
+        let id = match old {
+            Some(old) => check_follows(field, old).map(|()| old.id)?,
+            None if self.unused.contains(&field.id) => field.id,
+            None => {
+                self.next += 1;
+                self.next - 1
+            }
+        };
+        if self.ids.insert(field.id, id).is_some() {
+            return Err(refuse(format!("the id of {:?}, which is used twice", field.name)));
+        }
+        let stored = self.given.get(&field.id).cloned().unwrap_or_default();
+        self.stored.insert(id, StoredField { column: id, ..stored });
+        field.id = id;
+        field.nullable |= old.is_some_and(|old| old.nullable);
+        let old = old.map(|old| evolve::children(&old.kind)).unwrap_or_default();
+        match &mut field.kind {
+            Type::Struct(members) => self.members(members, &old),
+            kind => {
+                let mut parts = evolve::children_mut(kind).into_iter().enumerate();
+                parts.try_for_each(|(place, part)| self.field(part, old.get(place)))
+            }
+        }
+    }
+}
+
+/// Fails unless the table's earlier versions can be read with the field's new type.
+fn check_follows(field: &Field, old: &Field) -> Result<()> {
+    let (from, to) = (arrow_type(&old.kind), arrow_type(&field.kind));
+    let follows = match from.is_nested() {
+        true => discriminant(&old.kind) == discriminant(&field.kind),
+        false => widens(&old.kind, &field.kind) && old.uuid == field.uuid,
+    };
+    let change = || refuse(format!("the change of {:?} from {from} to {to}: {ANEW}", field.name));
+    follows.then_some(()).ok_or_else(change)
+}

@@ -1,0 +1,339 @@
+//! Files that another table format wrote, and that a table has taken in place.
+
+use std::iter::repeat_n;
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, BinaryArray, Decimal128Array, Float64Array, Int64Array, NullArray, StringArray,
+};
+use arrow::datatypes::{DataType, Field as ArrowField, Fields, SchemaRef};
+use arrow::error::ArrowError;
+use ledgerline_format::adoption::{Adopted, Adoption};
+use ledgerline_format::{
+    Bounds, ColumnBounds, ColumnId, DataFile, Definition, Field, Location, Result, Seal, Type,
+    Value,
+};
+
+use crate::conform::{Conform, Origin, cast};
+use crate::evolve::all_fields;
+use crate::footer::Footer;
+use crate::types::{Form, always_fits, is_nested, stored_id};
+use crate::value::{Cell, value_at};
+use crate::{Shape, Source, WriteOptions, arrow_type, invalid, seal, stats};
+
+/// Spark puts this in every footer. Its times are whole microseconds.
+const BY_SPARK: &str = "org.apache.spark.version";
+/// With these it says that its early dates are in the Julian calendar, and its early times in local mean time.
+const LEGACY_CALENDARS: [&str; 2] =
+    ["org.apache.spark.legacyDateTime", "org.apache.spark.legacyINT96"];
+
+/// Whether a file's field is this one of the table's.
+pub(crate) fn is_field(adoption: &Adoption, candidate: &ArrowField, field: &Field) -> bool {
+    let Some(stored) = adoption.field(field.id) else { return false };
+    let is_its_name = |name: &String| {
+        name == candidate.name()
+            || adoption.ignores_case && name.eq_ignore_ascii_case(candidate.name())
+    };
+    match stored.id.and_then(|id| Some((id, stored_id(candidate)?))) {
+        Some((wanted, found)) => wanted == found,
+        None => stored.names.iter().any(is_its_name),
+    }
+}
+
+/// A column in which every row has one value, as bounds hold it. It casts to `kind` with no loss.
+pub(crate) fn repeat(
+    value: Option<&Value>,
+    kind: &Type,
+    rows: usize,
+) -> Result<ArrayRef, ArrowError> {
+    Ok(match (value.map(Cell::from), kind) {
+        (None, _) => Arc::new(NullArray::new(rows)),
+        (Some(Cell::Bytes(bytes)), _) if bytes.len().saturating_mul(rows) > i32::MAX as usize => {
+            return Err(ArrowError::InvalidArgumentError("a partition's value is too long".into()));
+        }
+        (Some(Cell::Bytes(bytes)), _) => {
+            Arc::new(BinaryArray::from_iter_values(repeat_n(bytes, rows)))
+        }
+        (Some(Cell::Float(float)), _) => Arc::new(Float64Array::from_value(float, rows)),
+        (Some(Cell::Whole(whole)), Type::Decimal { .. }) => {
+            Arc::new(Decimal128Array::from_value(whole, rows).with_data_type(arrow_type(kind)))
+        }
+        (Some(Cell::Whole(whole)), Type::Uint64) => {
+            Arc::new(Decimal128Array::from_value(whole, rows).with_precision_and_scale(38, 0)?)
+        }
+        (Some(Cell::Whole(whole)), _) => {
+            let counts: ArrayRef = Arc::new(Int64Array::from_value(whole as i64, rows));
+            let is_short = matches!(arrow_type(kind), DataType::Date32 | DataType::Time32(_));
+            if is_short { cast(&counts, &DataType::Int32)? } else { counts }
+        }
+    })
+}
+
+/// The value of this type that a text spells, as bounds hold it. A time with no zone is in UTC.
+pub fn parse_value(text: &str, kind: &Type) -> Option<Value> {
+    let to = match arrow_type(kind) {
+        DataType::Timestamp(unit, _) => DataType::Timestamp(unit, None),
+        to => to,
+    };
+    let text: ArrayRef = Arc::new(StringArray::from(vec![text]));
+    value_at(&cast(&text, &to).ok()?, 0)
+}
+
+/// The bounds of a column that has one value, or only nulls.
+pub fn exactly(column: ColumnId, value: Option<Value>) -> ColumnBounds {
+    let (nulls, values) = (value.is_none(), value.is_some());
+    let end = value.filter(|it| !matches!(it, Value::Float(float) if float.is_nan()));
+    ColumnBounds { column, min: end.clone(), max: end, nulls, values }
+}
+
+/// What the end of a file says. Nothing else of it has been read.
+#[derive(Debug)]
+pub struct Outline {
+    footer: Footer,
+    location: Location,
+    bytes: u64,
+    seal: Seal,
+}
+
+impl Outline {
+    /// Seals the file at this URI, which is this long, and reads its footer.
+    pub async fn read(source: Source, uri: String, bytes: u64) -> Result<Self> {
+        let (seal, end) = seal::seal_end(&source, bytes).await?;
+        let (location, guard) = (Location::Imported(uri), seal::Guard::new(&seal, bytes));
+        let footer = Footer::ending_in(source, &location, bytes, end, Some(guard)).await?;
+        Ok(Self { footer, location, bytes, seal })
+    }
+
+    /// Its columns, with what its writer noted.
+    pub fn schema(&self) -> &SchemaRef {
+        self.footer.metadata.schema()
+    }
+
+    /// How many rows it holds.
+    pub fn rows(&self) -> u64 {
+        self.footer.group_rows().fold(0, u64::saturating_add)
+    }
+
+    /// Whether a reader would drop the nanoseconds of its 96-bit times. It may have to read those.
+    pub async fn would_be_rounded(&self) -> Result<bool> {
+        Ok(!self.has_note(BY_SPARK) && self.footer.would_be_rounded().await?)
+    }
+
+    /// None if it lacks this column of an adopted table. Otherwise what each row group holds, if it says.
+    pub fn column(&self, table: &Definition, field: &Field) -> Option<Vec<ColumnBounds>> {
+        let nothing = Adopted::default();
+        let origin = Origin::Adopted(table.adoption.as_ref()?, &nothing);
+        origin.find(self.footer.fields(), 0, field)?;
+        Some(self.footer.bounds(origin, field).unwrap_or_default())
+    }
+
+    /// Whether an `earlier` adoption finds each of a table's fields where the table's own does.
+    pub fn reads_alike(&self, table: &Definition, earlier: &Adoption) -> bool {
+        let nothing = Adopted::default();
+        let by = |adoption| pairs(Origin::Adopted(adoption, &nothing), self.footer.fields(), table);
+        table
+            .adoption
+            .as_deref()
+            .is_some_and(|own| own.fields == earlier.fields || by(own) == by(earlier))
+    }
+
+    /// Describes it as a file of an adopted table, if it fits. It gets no values of partition fields.
+    pub fn describe(&self, shape: &Shape, adopted: Adopted) -> Result<DataFile> {
+        let definition = shape.definition();
+        let adoption = definition.adoption.as_ref().ok_or_else(|| invalid("it has no source"))?;
+        let origin = Origin::Adopted(adoption, &adopted);
+        check_fit(origin, self.footer.fields(), definition)?;
+        let groups = |field: &Field| match adopted.constant(field.id) {
+            Some(value) => Some(vec![exactly(field.id, value.clone())]),
+            None => self.footer.bounds(origin, field),
+        };
+        for field in &definition.fields {
+            self.check_values(origin, definition, field, groups)?;
+        }
+        let recorded = stats::recorded(shape, WriteOptions::of(definition)?.bounds_columns);
+        Ok(DataFile {
+            location: self.location.clone(),
+            bytes: self.bytes,
+            rows: self.rows(),
+            revision: definition.revision,
+            bounds: Bounds(
+                recorded.filter_map(|it| stats::summarise(shape, it, groups(it)?)).collect(),
+            ),
+            stored_ids: None,
+            amends: false,
+            seal: Some(Seal { adopted: Some(Arc::new(adopted)), ..self.seal.clone() }),
+            within: None,
+        })
+    }
+
+    /// Fails if the statistics leave room for a value that the table would misread, or a null in its key.
+    fn check_values(
+        &self,
+        origin: Origin<'_>,
+        table: &Definition,
+        field: &Field,
+        groups: impl Fn(&Field) -> Option<Vec<ColumnBounds>>,
+    ) -> Result<()> {
+        let stored =
+            origin.find(self.footer.fields(), 0, field).map(|at| &self.footer.fields()[at]);
+        let all = |test: &dyn Fn(&ColumnBounds) -> bool| {
+            groups(field).is_some_and(|it| it.iter().all(test))
+        };
+        if table.key.contains(&field.id)
+            && stored.is_none_or(|it| it.is_nullable())
+            && !all(&|it| !it.nulls)
+        {
+            return Err(invalid(format!("it may hold nulls in the key's column {:?}", field.name)));
+        }
+        if stored.is_none() || !LEGACY_CALENDARS.iter().any(|key| self.has_note(key)) {
+            return Ok(());
+        }
+        let is_dated = |it: &Field| matches!(it.kind, Type::Date | Type::Timestamp { .. });
+        let modern = parse_value("1900-01-02", &field.kind);
+        let is_modern = |it: &ColumnBounds| !it.values || it.min.is_some() && it.min >= modern;
+        if all_fields(std::slice::from_ref(field)).iter().any(is_dated) && !all(&is_modern) {
+            let name = &field.name;
+            return Err(invalid(format!(
+                "{name:?} may have dates before 1900 in Spark's legacy calendar"
+            )));
+        }
+        Ok(())
+    }
+
+    fn has_note(&self, key: &str) -> bool {
+        let notes = self.footer.metadata.metadata().file_metadata().key_value_metadata();
+        notes.into_iter().flatten().any(|note| note.key == key)
+    }
+}
+
+/// Fails if a table could not read a file with these columns, or would find none of its own there.
+fn check_fit(origin: Origin<'_>, given: &Fields, table: &Definition) -> Result<()> {
+    let pairs = pairs(origin, given, table);
+    let is_found = |(field, given): &Pair| given.is_some() || origin.constant(field).is_some();
+    let goes_by_ids = table.adoption.iter().flat_map(|it| &it.fields).any(|it| it.id.is_some());
+    let is_lost = match goes_by_ids {
+        true => pairs.iter().all(|(_, given)| given.is_none()),
+        false => !pairs.iter().any(is_found),
+    };
+    if is_lost && given.iter().all(|field| stored_id(field).is_none()) {
+        return Err(invalid("it has no field ids, and none of the table's names"));
+    }
+    if table.adoption.as_ref().is_some_and(|it| it.ignores_case)
+        && crate::portable::has_names_alike(given)
+    {
+        return Err(invalid("it has two fields whose names differ only in case"));
+    }
+    pairs.into_iter().try_for_each(|(field, given)| match given.map(ArrowField::data_type) {
+        None if let Some(Some(value)) = origin.constant(field) => check_constant(value, field),
+        None if field.nullable => Ok(()),
+        None => Err(invalid(format!("it has no value in the required column {:?}", field.name))),
+        Some(given) if fits(given, &field.kind) => Ok(()),
+        Some(given) => {
+            let (name, wanted) = (&field.name, arrow_type(&field.kind));
+            Err(invalid(format!("its column {name:?} is {given}, and not {wanted}")))
+        }
+    })
+}
+
+/// The parts of a nested type are judged apart. No row is read, so every possible value must fit.
+fn fits(given: &DataType, kind: &Type) -> bool {
+    match (given, arrow_type(kind)) {
+        (DataType::Null, _) | (DataType::Struct(_), DataType::Struct(_)) => true,
+        // Impala does not mark its text as such.
+        (DataType::Binary, DataType::Utf8) => true,
+        (DataType::Timestamp(from, _), DataType::Timestamp(to, _)) => *from <= to,
+        _ if is_nested(kind) => !parts(given, kind).is_empty(),
+        _ => always_fits(given, kind),
+    }
+}
+
+fn check_constant(value: &Value, field: &Field) -> Result<()> {
+    let one = repeat(Some(value), &field.kind, 1).map_err(invalid)?;
+    let read = Conform { origin: Origin::File, form: Form::Plain }.array(&one, field)?;
+    let misfit = || invalid(format!("its partition's value is none of {:?}", field.name));
+    (value_at(&read, 0).as_ref() == Some(value)).then_some(()).ok_or_else(misfit)
+}
+
+/// Whether an engine finds in an adopted file with these columns just what the table finds. It goes by
+/// the file's field ids if there are any, and otherwise by names as for an import.
+pub(crate) fn engines_agree(table: &Definition, file: &DataFile, given: &Fields) -> bool {
+    let (own, mut stored) = (pairs(Origin::of(file, table), given, table), Vec::new());
+    list_members(given, &mut stored);
+    let is_found = |it: &ArrowField| {
+        own.iter().any(|(_, found)| found.is_some_and(|found| std::ptr::eq(found, it)))
+    };
+    let mut others = stored.into_iter().filter(|it| !is_found(it));
+    if file.adopted().is_none_or(|adopted| !adopted.constants.is_empty()) {
+        return false;
+    } else if given.iter().all(|field| stored_id(field).is_none()) {
+        // A later column could have the name of any other field.
+        let by_names = Origin::Import(file.revision, &table.former_names);
+        return own == pairs(by_names, given, table) && others.next().is_none();
+    }
+    let in_use = Vec::from_iter(all_fields(&table.fields).into_iter().map(|field| field.id));
+    let is_spent = |id: ColumnId| id < table.next_column && !in_use.contains(&id);
+    own.iter().all(|(field, found)| found.is_none_or(|it| stored_id(it) == Some(field.id)))
+        && others.all(|other| stored_id(other).is_some_and(is_spent))
+}
+
+/// Adds these fields, and the members of every struct within them.
+fn list_members<'a>(given: &'a Fields, all: &mut Vec<&'a ArrowField>) {
+    fn within<'a>(kind: &'a DataType, all: &mut Vec<&'a ArrowField>) {
+        match kind {
+            DataType::Struct(members) => list_members(members, all),
+            kind => stored_parts(kind).into_iter().for_each(|it| within(it.data_type(), all)),
+        }
+    }
+    for field in given {
+        all.push(field);
+        within(field.data_type(), all);
+    }
+}
+
+type Pair<'a> = (&'a Field, Option<&'a ArrowField>);
+
+/// Each of a table's fields, as deep as the file has them, with the file's.
+fn pairs<'a>(origin: Origin<'_>, given: &'a Fields, table: &'a Definition) -> Vec<Pair<'a>> {
+    let members = |given: &'a Fields, parent, fields: &'a [Field]| {
+        let find = |field| origin.find(given, parent, field).map(|at| given[at].as_ref());
+        Vec::from_iter(fields.iter().map(|field| (field, find(field))))
+    };
+    let (mut all, mut next) = (members(given, 0, &table.fields), 0);
+    while let Some(&(field, given)) = all.get(next) {
+        next += 1;
+        all.extend(match (given.map(ArrowField::data_type), &field.kind) {
+            (Some(DataType::Struct(given)), Type::Struct(fields)) => {
+                members(given, field.id, fields)
+            }
+            (Some(given), kind) => parts(given, kind),
+            (None, _) => Vec::new(),
+        });
+    }
+    all
+}
+
+/// The element of a list or the key and value of a map, which go by their places.
+fn parts<'a>(given: &'a DataType, kind: &'a Type) -> Vec<Pair<'a>> {
+    match (&stored_parts(given)[..], kind) {
+        ([stored], Type::List(item)) => vec![(item, Some(stored))],
+        ([stored], Type::FixedList(item, length)) if matches!(given, DataType::FixedSizeList(_, its) if its == length) =>
+        {
+            vec![(item, Some(stored))]
+        }
+        ([stored_key, stored_value], Type::Map { key, value }) => {
+            vec![(key, Some(stored_key)), (value, Some(stored_value))]
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn stored_parts(given: &DataType) -> Vec<&ArrowField> {
+    use DataType::{FixedSizeList, LargeList, List, Map, Struct};
+    match given {
+        List(item) | LargeList(item) | FixedSizeList(item, _) => vec![item],
+        Map(entries, _) if let Struct(pair) = entries.data_type() => {
+            pair.iter().map(Arc::as_ref).collect()
+        }
+        _ => Vec::new(),
+    }
+}
