@@ -118,7 +118,8 @@ impl Figures {
         for Struck { fault, at, .. } in records.struck.iter().dedup_by(|a, b| a.fault == b.fault) {
             let over = at + fault.for_s;
             if matches!(fault.blow.victim(), Victim::Store | Victim::Zone) {
-                let later = records.struck.iter().map(|next| next.at).find(|next| *next > over);
+                let others = records.struck.iter().filter(|next| next.fault != *fault);
+                let later = others.map(|next| next.at).find(|next| *next > over);
                 let backlog = streamed(records).filter(|attempt| {
                     let scheduled = attempt.began.scheduled;
                     (at - BACKLOGGED_S..later.unwrap_or(f64::MAX) - BACKLOGGED_S)
