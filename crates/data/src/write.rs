@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use ledgerline_bucket::Objects;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
@@ -24,6 +25,11 @@ const SLICE_BYTES: u64 = 8 << 20;
 pub const GROUP_BYTES: u64 = 16 << 20;
 /// Beyond this, over all partitions, the fullest one moves on early.
 const WAITING_BYTES: u64 = 256 << 20;
+/// What an encoded column of a row group takes in memory, beside its pages.
+const CHUNK_OVERHEAD: u64 = 8 << 10;
+/// Batches of fewer rows take more room than their values, so each few of them are made one.
+const FEW_ROWS: usize = 256;
+const JOINED_AT_ONCE: usize = 8;
 const UPLOADING_BYTES: u64 = 256 << 20;
 const MOST_UPLOADS: usize = 64;
 
@@ -98,19 +104,23 @@ struct Pile<T> {
 #[derive(Debug)]
 struct Piles<T> {
     piles: BTreeMap<Vec<u8>, Pile<T>>,
+    /// With `overhead` for each item.
     bytes: u64,
+    overhead: u64,
 }
 
 impl<T> Piles<T> {
-    const EMPTY: Self = Self { piles: BTreeMap::new(), bytes: 0 };
+    fn new(overhead: u64) -> Self {
+        Self { piles: BTreeMap::new(), bytes: 0, overhead }
+    }
 
     /// Adds to a pile, and takes one out if it has reached `full` or all together are too large.
     fn add(&mut self, key: Vec<u8>, more: Pile<T>, full: u64) -> Option<(Vec<u8>, Pile<T>)> {
         let empty = Pile { partition: more.partition, items: Vec::new(), bytes: 0 };
         let pile = self.piles.entry(key.clone()).or_insert(empty);
+        self.bytes += more.bytes + self.overhead * more.items.len() as u64;
         pile.items.extend(more.items);
         pile.bytes += more.bytes;
-        self.bytes += more.bytes;
         let key = if pile.bytes >= full {
             key
         } else if self.bytes > WAITING_BYTES.max(full) {
@@ -118,7 +128,28 @@ impl<T> Piles<T> {
         } else {
             return None;
         };
-        self.piles.remove_entry(&key).inspect(|(_, pile)| self.bytes -= pile.bytes)
+        let (key, pile) = self.piles.remove_entry(&key)?;
+        self.bytes -= pile.bytes + self.overhead * pile.items.len() as u64;
+        Some((key, pile))
+    }
+}
+
+impl Piles<RecordBatch> {
+    /// Takes a run of tiny batches off the end of a pile, and gives them back with `rows` as one.
+    fn joined(&mut self, key: &[u8], rows: RecordBatch) -> Result<RecordBatch> {
+        let is_tiny = |batch: &RecordBatch| batch.num_rows() < FEW_ROWS;
+        let pile = self.piles.get_mut(key).filter(|_| is_tiny(&rows));
+        let Some(pile) = pile.filter(|it| {
+            it.items.last_chunk::<JOINED_AT_ONCE>().is_some_and(|it| it.iter().all(is_tiny))
+                && weight(&rows) < SLICE_BYTES
+        }) else {
+            return Ok(rows);
+        };
+        let run = pile.items.split_off(pile.items.len() - JOINED_AT_ONCE);
+        let bytes = run.iter().map(weight).sum::<u64>();
+        pile.bytes -= bytes;
+        self.bytes -= bytes;
+        concat_batches(rows.schema_ref(), run.iter().chain([&rows])).map_err(invalid)
     }
 }
 
@@ -149,11 +180,11 @@ impl Writer {
             enclosed_bytes: options.enclosed_bytes,
             encoder: Arc::new(Encoder::new(shape.clone(), options)?),
             filled: (!shape.definition().key.is_empty()).then(BTreeSet::new),
+            groups: Piles::new(CHUNK_OVERHEAD * shape.definition().fields.len() as u64),
             shape,
             splitting: VecDeque::new(),
-            rows: Piles::EMPTY,
+            rows: Piles::new(0),
             encoding: VecDeque::new(),
-            groups: Piles::EMPTY,
             uploading: VecDeque::new(),
             files: Vec::new(),
             order: None,
@@ -232,6 +263,7 @@ impl Writer {
     async fn pile_up(&mut self, shares: Vec<Share>) -> Result<()> {
         self.order.iter().for_each(|order| order.note_rows(&shares));
         for Share { key, bounds, rows, .. } in shares {
+            let rows = self.rows.joined(&key, rows)?;
             let more = Pile { partition: bounds, bytes: weight(&rows), items: vec![rows] };
             if let Some(full) = self.rows.add(key, more, GROUP_BYTES.min(self.target_bytes)) {
                 self.encode(full).await?;
