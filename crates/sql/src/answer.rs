@@ -11,10 +11,10 @@ use ledgerline::{Batches, Result};
 use ledgerline_data::uuids::marked;
 use ledgerline_expr::language::unwound;
 
-use crate::running::{aside, run};
+use crate::running::aside;
 use crate::script::after_writes;
 use crate::stack::with_room;
-use crate::{failed, invalid};
+use crate::{failed, invalid, long_rows};
 
 /// The rows of a query, or a report of a write that has been made.
 ///
@@ -72,8 +72,11 @@ impl Answer {
         let Some(frame) = with_room(|| self.query.as_deref().cloned()) else {
             return stream::iter(self.report.clone().map(Ok)).boxed();
         };
-        let start =
-            aside(async move { run(frame.create_physical_plan().await?, frame.task_ctx().into()) });
+        let start = aside(async move {
+            let (state, plan) = frame.into_parts();
+            let plan = state.optimize(&plan)?;
+            long_rows::start(state, &plan).await
+        });
         let batches = self.guard(stream::once(start).try_flatten());
         if self.follows_writes { batches.map_err(after_writes).boxed() } else { batches }
     }

@@ -20,7 +20,7 @@ use ledgerline_data::memory::Allowance;
 use ledgerline_expr::language::{Ledgerline, session, unwound};
 
 use crate::ambiguity::BareNames;
-use crate::running::{aside, run};
+use crate::running::aside;
 use crate::settle::settle;
 use crate::stack::threads_within;
 use crate::sum::ExactSum;
@@ -28,8 +28,8 @@ use crate::tables::quoted;
 use crate::using::{self, UsingPlanner};
 use crate::values::uncast_values;
 use crate::{
-    Answer, failed, grouping, invalid, named, replaced, shared, sort_keys, sorting, spill, twins,
-    unique, unnested,
+    Answer, failed, grouping, invalid, long_rows, named, replaced, shared, sort_keys, sorting,
+    spill, twins, unique, unnested,
 };
 
 #[derive(Clone)]
@@ -129,10 +129,7 @@ impl Engine {
     /// Runs a plan that was built from a part of an optimized one.
     pub async fn run_optimized(&self, plan: &LogicalPlan) -> Result<SendableRecordBatchStream> {
         let (state, plan) = (self.state(), plan.clone());
-        let start = async move {
-            run(state.query_planner().create_physical_plan(&plan, &state).await?, state.task_ctx())
-        };
-        aside(start).await.map_err(failed)
+        aside(async move { long_rows::start(state, &plan).await }).await.map_err(failed)
     }
 
     /// An expression from an optimized plan, ready to be evaluated.

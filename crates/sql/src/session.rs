@@ -101,7 +101,7 @@ impl Session {
 
     async fn run_in_place(&mut self, statement: Statement) -> Result<Answer> {
         let Statement { kind, wanted, terms } = statement;
-        let before = self.begun;
+        let (wanted, before) = (wanted.within(&self.scope), self.begun);
         self.spoil();
         kind.check_place(matches!(self.scope, Scope::Transaction(_)))?;
         match (kind, before) {

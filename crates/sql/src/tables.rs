@@ -17,6 +17,7 @@ use ledgerline_expr::walk;
 
 use crate::apart::Sources;
 use crate::engine::Engine;
+use crate::information::{Information, Subject};
 use crate::provider::Provider;
 use crate::statement::Kind;
 use crate::statement::plain_name;
@@ -37,6 +38,9 @@ pub struct Wanted {
     times: BTreeMap<ast::Expr, BTreeSet<String>>,
     functions: BTreeSet<String>,
     frames: BTreeMap<String, Frame>,
+    information: BTreeSet<Subject>,
+    /// The snapshot that `information_schema` tells of, if not of the lake as it is.
+    snapshot: Option<Snapshot>,
 }
 
 impl Wanted {
@@ -86,6 +90,12 @@ impl Wanted {
         let read = frames.iter().filter(|(name, _)| self.current.remove(*name));
         self.frames = read.map(|(name, frame)| (name.clone(), frame.clone())).collect();
         Ok(())
+    }
+
+    /// The same, for a statement that runs in this scope.
+    pub fn within(self, scope: &Scope) -> Self {
+        let Scope::Snapshot(snapshot) = scope else { return self };
+        Self { snapshot: Some(snapshot.clone()), ..self }
     }
 
     /// The tables that must be one snapshot, if they are several.
@@ -139,6 +149,10 @@ impl Wanted {
         for (name, Frame(rows)) in &self.frames {
             engine.add_shared(name, rows.clone())?;
         }
+        for subject in &self.information {
+            let rows = Information::new(*subject, lake, self.snapshot.as_ref()).await?;
+            engine.add(&subject.table_name(), rows)?;
+        }
         for (name, version) in &self.versions {
             let view = lake.table(name).await?.view(Target::Version(*version)).await?;
             engine.add(&at_version(name, *version), Provider(view))?;
@@ -159,6 +173,13 @@ impl Wanted {
 
     fn note(&mut self, factor: &mut TableFactor) -> Result<()> {
         let TableFactor::Table { name, alias, args, version, .. } = factor else { return Ok(()) };
+        if let (Some(subject), None, None) = (Subject::named(name)?, &args, &version) {
+            let own_name = plain_name(&ast::ObjectName(name.0.split_off(1)))?;
+            alias.get_or_insert_with(|| alias_of(&own_name));
+            *name = quoted(&subject.table_name()).into();
+            self.information.insert(subject);
+            return Ok(());
+        }
         let table = plain_name(name)?;
         self.functions.extend(args.is_some().then(|| table.clone()));
         let renamed = match version.take() {

@@ -125,6 +125,14 @@ fn query(it: &Query) -> ControlFlow<Error> {
                 unseen.extend([&**left, right]);
             }
             SetExpr::Select(_) | SetExpr::Query(_) | SetExpr::Values(_) => {}
+            SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_)
+                if with.is_some() =>
+            {
+                return ControlFlow::Break(invalid(
+                    "WITH cannot come before a write: put it within, as in INSERT INTO t WITH ... \
+                     SELECT ..., or MERGE INTO t USING (WITH ... SELECT ...) AS s",
+                ));
+            }
             other => require(false, other)?,
         }
     }

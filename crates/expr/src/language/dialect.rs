@@ -32,6 +32,8 @@ impl Dialect for Ledgerline {
         let is_test = |word: &str| ["ISNULL", "NOTNULL"].contains(&&*word.to_uppercase());
         match &parser.peek_token_ref().token {
             Token::StringConcat | Token::Ampersand => Some(Ok(self.prec_value(Precedence::Pipe))),
+            // With the usual precedence, `doc->>'a' || 'b'` would look up the key `ab`.
+            Token::Arrow | Token::LongArrow => Some(Ok(self.prec_value(Precedence::AtTz) + 1)),
             // The parser would take it for the name of the column before it.
             Token::Word(word) if word.quote_style.is_none() && is_test(&word.value) => {
                 Some(Err(ParserError::ParserError(format!("for {word}, write IS [NOT] NULL"))))

@@ -6,7 +6,9 @@ use std::sync::{Arc, LazyLock};
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, DataFusionError, Result, plan_err};
-use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::execution::{
+    FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults,
+};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawDictionaryExpr, RawScalarExpr,
@@ -25,6 +27,7 @@ use ledgerline_data::conform::item_of;
 use ledgerline_data::uuids::BYTES;
 
 use super::casts::timestamp;
+use super::function::Function;
 use super::kernel::Kernel;
 use super::last::LastTouches;
 use super::once::NullIf;
@@ -33,7 +36,7 @@ use super::pushdown::careful;
 use super::quantified::Unsettled;
 use super::unique::TrueKeys;
 use super::unsorted::{HideHeldOrder, HideKeysOfGroups};
-use super::{arithmetic, depth, lists, uuids};
+use super::{arithmetic, depth, json, lists, uuids};
 
 /// Functions, rules and settings, without any table. A process that uses no SQL never makes it.
 pub fn session() -> &'static SessionState {
@@ -55,6 +58,7 @@ pub fn session() -> &'static SessionState {
         planners.insert(0, Arc::new(Hooks));
         let mut functions = SessionStateDefaults::default_scalar_functions();
         functions.push(Unsettled.function().into());
+        functions.extend(json::functions().map(Function::into_udf));
         SessionStateBuilder::new()
             .with_config(config)
             .with_default_features()
@@ -157,6 +161,8 @@ impl ExprPlanner for Hooks {
         }
         Ok(PlannerResult::Planned(match (call.func.name(), &call.args[..]) {
             ("now", _) => cast(call.func.call(call.args), timestamp(TimeUnit::Microsecond, true)),
+            // It gives a view, and all other text here is plain.
+            ("md5", _) => cast(call.func.call(call.args), DataType::Utf8),
             // DataFusion's takes two nulls for booleans, and makes text or floats of integers.
             ("nvl", [_, _]) | ("coalesce", [_, ..]) => coalesce(with_texts_read(call.args, schema)),
             ("nullif", [_, _]) => NullIf(None).of(call.args),
@@ -209,6 +215,12 @@ impl ExprPlanner for Hooks {
         let op = match raw.op {
             BinaryOperator::StringConcat => {
                 return Ok(joined(raw, schema));
+            }
+            BinaryOperator::Arrow | BinaryOperator::LongArrow => {
+                let is_json = raw.op == BinaryOperator::Arrow;
+                let function =
+                    session().udf(if is_json { json::EXTRACT } else { json::EXTRACT_STRING })?;
+                return Ok(PlannerResult::Planned(function.call(vec![raw.left, raw.right])));
             }
             Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship => {
                 uuids::read_sides(&mut raw.left, &mut raw.right, schema)?;

@@ -9,6 +9,10 @@ use ledgerline_format::{Bounds, Value};
 
 /// A guess at the size of a value whose type does not fix it.
 const TEXT_BYTES: usize = 24;
+/// If rows are stored in more than this, any of their texts may be nearly all of it.
+const LONG_ROW_BYTES: usize = 2 << 10;
+/// So much of a file may be no row's.
+const FOOTER_BYTES: u64 = 8 << 10;
 
 /// Sizes let a join hold its smaller side, and bounds tell how much a filter will leave.
 pub fn estimate(shape: &Shape, schema: &Schema, files: &[LiveFile]) -> Statistics {
@@ -21,8 +25,11 @@ pub fn estimate(shape: &Shape, schema: &Schema, files: &[LiveFile]) -> Statistic
     let wanted =
         |first: &Bounds| Bounds(ids.iter().filter_map(|id| first.get(*id).cloned()).collect());
     let bounds = all.next().map(|first| all.fold(wanted(first), |so_far, next| so_far.union(next)));
+    let stored = files.iter().map(|live| live.file.bytes.saturating_sub(FOOTER_BYTES));
+    let row_bytes = stored.fold(0, u64::saturating_add) as usize / rows.max(1);
+    let text_bytes = if row_bytes > LONG_ROW_BYTES { row_bytes } else { TEXT_BYTES };
     let bytes = |field: &Field| {
-        rows.saturating_mul(field.data_type().primitive_width().unwrap_or(TEXT_BYTES))
+        rows.saturating_mul(field.data_type().primitive_width().unwrap_or(text_bytes))
     };
     let column = |field: &Field| {
         let known = shape.column(field.name()).ok().and_then(|it| bounds.as_ref()?.get(it.id));

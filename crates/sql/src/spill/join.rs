@@ -31,6 +31,8 @@ use super::{Plan, Spilled};
 
 /// What a hash table takes for each row, beside the row.
 const ENTRY_BYTES: usize = 32;
+/// DataFusion makes one batch of its left side, and a column of text can hold no more than this.
+const MOST_HELD_BYTES: usize = i32::MAX as usize;
 /// A piece that is still too large after so many splits holds few keys, and no split will help.
 const DEEPEST: u64 = 3;
 /// The sieves of one join take this fraction of the pool.
@@ -162,7 +164,7 @@ impl Run {
         while let Some(batch) = rows.try_next().await? {
             let bytes = counter.count_batch(&batch) + batch.num_rows() * ENTRY_BYTES;
             held.push(batch);
-            if memory.try_grow(bytes).is_err() {
+            if memory.try_grow(bytes).is_err() || memory.size() > MOST_HELD_BYTES {
                 let all = Gathered::Held(held, memory).into_rows().chain(rows).boxed();
                 return self.split_left(all, depth).await.map(Gathered::Split);
             }
