@@ -4,7 +4,7 @@
 
 **Cause.** Arrow's reader and writer do not tell whether a value is quoted.
 
-**Fix.** Our own, in `crates/cli/src/csv.rs`, take the place of those and of the check of quotes. `""` is an empty text, and null in a column of another type. In a file of one column an empty line is a null.
+**Fix.** Our own, in `files/records.rs` and `rows.rs` in `crates/cli/src`, take the place of those and of the check of quotes. `""` is an empty text, and null in a column of another type. In a file of one column an empty line is a null.
 At first it read all of a line before it counted the values, so 50 MB of commas took over 2 GB. It now stops at the first spare one.
 
 **Test.** `test_csv_tells_an_empty_text_from_a_null`, against Polars. `test_a_line_of_csv_is_read_no_further_than_its_first_spare_value`.

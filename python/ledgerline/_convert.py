@@ -73,7 +73,7 @@ def has_parts(rows: object) -> bool:
     """Whether it is an iterable of rows, each of which is a stream by itself."""
     if hasattr(rows, "__arrow_c_stream__"):
         return is_reader(rows)
-    is_whole = isinstance(rows, str | bytes | Mapping) or _is_row_list(rows)
+    is_whole = isinstance(rows, str | bytes | Mapping) or is_row_list(rows)
     return isinstance(rows, Iterable) and not is_whole
 
 
@@ -82,7 +82,7 @@ def is_rereadable(rows: Any) -> bool:
     if isinstance(rows, Mapping):
         return all(isinstance(values, Sized) for values in rows.values())
     if isinstance(rows, list | tuple):
-        return _is_row_list(rows) or all(map(is_rereadable, rows))
+        return is_row_list(rows) or all(map(is_rereadable, rows))
     is_ours = isinstance(getattr(rows, "_source", None), _native.Source)
     return is_ours or any(is_a(rows, *kind.split(".")) for kind in _IN_MEMORY)
 
@@ -141,7 +141,7 @@ def _to_arrow(rows: Any) -> Any:
         given = {name: _column(name, values) for name, values in rows.items()}
         table, given = _with_uuids(pa.table, given)
         return _checked(table, given.values())
-    if _is_row_list(rows):
+    if is_row_list(rows):
         columns = dict.fromkeys(name for row in rows for name in row)
         if not columns:  # Rows that leave out every column are rows all the same.
             return pa.table({"": pa.nulls(len(rows))}).select([]) if rows else pa.table({})
@@ -212,8 +212,7 @@ def _checked(table: Any, columns: Iterable[Any]) -> Any:
     for name, array, values in zip(table.column_names, table.columns, columns, strict=False):
         if is_a(getattr(values, "dtype", None), "pandas", "CategoricalDtype"):
             _to_arrow({name: values.dtype.categories.to_series()})
-        has_objects = str(getattr(values, "dtype", "object")) == "object"
-        if has_objects and isinstance(values, Iterable) and not hasattr(values, "type"):
+        if holds_objects(values):
             _check_values(name, array, list(values))
         has_times = is_a(values, "numpy", "ndarray") and values.dtype.kind in "Mm"
         if has_times and ((array.to_numpy() != values) & array.is_valid().to_numpy()).any():
@@ -290,6 +289,12 @@ def _check_times(name: str, kind: Any, times: list[Any]) -> None:
         raise InvalidInputError(f"the column {name!r} has nanoseconds: give it a type that has too")
 
 
+def holds_objects(column: object) -> bool:
+    """Whether its values are Python's, and so have no type of Arrow's or NumPy's yet."""
+    has_objects = str(getattr(column, "dtype", "object")) == "object"
+    return has_objects and isinstance(column, Iterable) and not hasattr(column, "type")
+
+
 def is_uuid(kind: object) -> bool:
     return getattr(kind, "extension_name", None) == "arrow.uuid"
 
@@ -298,7 +303,7 @@ def is_a(value: object, module: str, kind: str) -> bool:
     return isinstance(value, getattr(sys.modules.get(module), kind, ()))
 
 
-def _is_row_list(rows: object) -> bool:
+def is_row_list(rows: object) -> bool:
     return isinstance(rows, list | tuple) and all(isinstance(row, Mapping) for row in rows)
 
 

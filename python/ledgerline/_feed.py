@@ -5,22 +5,30 @@ from __future__ import annotations
 from collections.abc import Iterator, Mapping, Sized
 from typing import Any
 
-from . import _convert, _left_out, _native, _spent
+from . import _convert, _left_out, _maps, _native, _spent
 from .errors import CommitUnknownError, IndeterminateError
 
 
-def feed(call: _native.Feed, rows: Any, *, needs_all: bool = False, keeps: bool = False) -> Any:
+def feed(
+    call: _native.Feed,
+    rows: Any,
+    table: _native.Table | None = None,
+    *,
+    needs_all: bool = False,
+    keeps: bool = False,
+) -> Any:
     """Gives the call all the rows, and returns its result.
 
     What is left of a reader may be appended. It cannot stand for all of a table, as `needs_all`.
     A call that `keeps` old values is told which names each dict leaves out.
+    The columns of a `table` tell which dicts are maps.
     """
     _spent.let_go()
     # The code that makes one part may overwrite the memory of the last.
     may_change = _convert.has_parts(rows) or not isinstance(rows, Sized)
     try:
         try:
-            for stream in _streams(rows, needs_all, keeps):
+            for stream in _streams(rows, table, needs_all, keeps):
                 call.give(stream, may_change)
         except CommitUnknownError as error:
             # Nothing is sent before the last row. To resolve it would pass for word of this call.
@@ -36,13 +44,16 @@ def feed(call: _native.Feed, rows: Any, *, needs_all: bool = False, keeps: bool 
         call.abandon()
 
 
-def _streams(rows: Any, needs_all: bool, keeps: bool, is_part: bool = False) -> Iterator[object]:
+def _streams(
+    rows: Any, table: _native.Table | None, needs_all: bool, keeps: bool, is_part: bool = False
+) -> Iterator[object]:
     """Whatever is lazy is iterated here, so that its exceptions reach the caller as they are."""
     _spent.claim(rows, needs_all)
     if isinstance(rows, Mapping) and not hasattr(rows, "__arrow_c_stream__"):
         rows = {name: _spent.listed(values) for name, values in rows.items()}
     if not (_convert.is_reader(rows) if is_part else _convert.has_parts(rows)):
+        rows = rows if table is None else _maps.with_entries(rows, table)
         yield _left_out.stream(rows) if keeps else _convert.stream(rows)
         return
     for part in rows:
-        yield from _streams(part, needs_all, keeps, is_part=True)
+        yield from _streams(part, table, needs_all, keeps, is_part=True)

@@ -20,8 +20,7 @@ def stream(rows: Any) -> object:
     notes: defaultdict[int, str] = defaultdict(str)
     if isinstance(rows, Mapping) or _convert.is_a(rows, "pandas", "DataFrame"):
         for name, values in rows.items():
-            has_objects = str(getattr(values, "dtype", "object")) == "object"
-            if has_objects and isinstance(values, Iterable) and not hasattr(values, "type"):
+            if _convert.holds_objects(values):
                 _note_absent(values, f"{name}\0", notes)
     elif isinstance(rows, list | tuple):
         _note_absent(rows, "", notes)

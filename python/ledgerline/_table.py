@@ -122,7 +122,7 @@ class Table(RowWrites[Commit]):
 
     def stage(self, rows: Rows, *, merge_schema: bool = False) -> Staged:
         """Uploads rows without adding them. `commit` them within the table's grace period."""
-        return Staged(*feed(self._handle.stage(merge_schema), rows))
+        return Staged(*feed(self._handle.stage(merge_schema), rows, self._handle))
 
     def restore(self, version: int | TableView, *, labels: _convert.Labels | None = None) -> Commit:
         """Makes a new version with the rows and columns of an old one.
@@ -242,6 +242,9 @@ class Table(RowWrites[Commit]):
 
     def _labelled(self, labels: _convert.Labels | None) -> _native.Table:
         return self._handle.labelled(_convert.labels(labels))
+
+    def _columns(self) -> _native.Table:
+        return self._handle
 
     def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer:
         return self._handle.writer(_convert.token(writer, sequence, epoch))

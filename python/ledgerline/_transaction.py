@@ -150,6 +150,9 @@ class TransactionTable(RowWrites[None]):
     def _view(self) -> TableView:
         return TableView(self._table._lake, self.name, self._transaction.view(self._table._handle))
 
+    def _columns(self) -> _native.Table:
+        return self._table._handle
+
     def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer:
         token = _convert.token(writer, sequence, epoch)
         return self._transaction.writer(self._table._handle, token)

@@ -6,7 +6,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterable
 from typing import Any, Generic, Literal, TypeVar
 
-from . import _convert, _native, _spent
+from . import _convert, _maps, _native, _spent
 from ._convert import Assignments, Rows
 from ._feed import feed
 from ._interrupts import names_commits
@@ -130,6 +130,7 @@ class RowWrites(ABC, Generic[Outcome]):
 
         A bare string is a SQL expression. Any other value must fit its column as in `append`.
         """
+        [values] = _maps.with_entries([values], self._columns())
         arguments = _convert.assignments(values), _convert.optional_condition(where)
         return self._outcome(self._to(writer, sequence, epoch, labels).update(*arguments))
 
@@ -162,7 +163,10 @@ class RowWrites(ABC, Generic[Outcome]):
         return to if labels is None else to.labelled(_convert.labels(labels))
 
     def _write(self, call: _native.Feed, rows: Rows, **how: bool) -> Outcome:
-        return self._outcome(feed(call, rows, **how))
+        return self._outcome(feed(call, rows, self._columns(), **how))
+
+    @abstractmethod
+    def _columns(self) -> _native.Table: ...
 
     @abstractmethod
     def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer: ...

@@ -7,7 +7,7 @@ use ledgerline::{CompactOptions, SubscribeOptions, Target, Time, VacuumOptions};
 use ledgerline_cli::Progress;
 use pyo3::prelude::*;
 
-use crate::capsule::{Capsule, import_schema};
+use crate::capsule::{Capsule, export_schema, import_schema};
 use crate::feed::Feed;
 use crate::read::{Source, View};
 use crate::runtime::{Local, run};
@@ -22,6 +22,13 @@ pub struct Table(pub Local<ledgerline::Table>);
 impl Table {
     fn version(&self, py: Python<'_>) -> PyResult<u64> {
         run(py, self.0.get()?.version())
+    }
+
+    /// The columns as last seen, which is how a write goes by them. It seldom makes a request.
+    fn __arrow_c_schema__<'py>(&self, py: Python<'py>) -> PyResult<Capsule<'py>> {
+        let table = self.0.get()?;
+        let definition = run(py, table.lake().writer().definition(table.id()))?;
+        export_schema(py, ledgerline_data::Shape::new(definition).schema())
     }
 
     fn view(&self, py: Python<'_>, version: Option<u64>, as_of: Option<i64>) -> PyResult<View> {

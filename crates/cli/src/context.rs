@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use ledgerline::{Error, Lake, Options, Table, Via};
+use ledgerline_bucket::Objects;
 
 use crate::failure::Result;
 
@@ -122,6 +123,13 @@ impl Context {
     fn storage_options(&self) -> Result<BTreeMap<String, String>> {
         let options: Result<_, _> = self.storage_option.iter().map(|text| pair(text)).collect();
         Ok(options.map_err(|why| Error::InvalidInput(format!("--storage-option: {why}")))?)
+    }
+
+    /// Any bucket, with the lake's credentials and patience.
+    pub fn bucket(&self, root: &str) -> Result<Objects> {
+        let bucket = ledgerline_bucket::open(root, self.storage_options()?)?;
+        let lakes = self.lake()?.logs().objects();
+        Ok(Objects::new(bucket, lakes.env().clone(), lakes.policy()))
     }
 
     /// The S3 endpoints that the options or the environment name.

@@ -2,16 +2,15 @@
 //!
 //! The Python package shares its [`Progress`] bar and its logging.
 
-mod brackets;
 mod commands;
 mod context;
-mod csv;
 mod export;
 mod failure;
 mod files;
 mod logging;
 mod output;
 mod progress;
+mod rows;
 mod time;
 
 use std::ffi::OsString;

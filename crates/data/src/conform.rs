@@ -9,7 +9,7 @@ use arrow::array::{
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{CastOptions, cast_with_options, nullif, take};
 use arrow::datatypes::{
-    DataType, Decimal128Type, Field as ArrowField, Fields, Float64Type, SchemaRef,
+    DataType, Decimal128Type, Field as ArrowField, Fields, Float32Type, Float64Type, SchemaRef,
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
@@ -185,7 +185,13 @@ impl Conform<'_> {
                 if pairs.null_count() > 0 {
                     return Err(invalid(format!("in {:?}: a map has a null entry", field.name)));
                 }
-                let (keys, values) = halves(&pairs).ok_or_else(|| self.mismatch(array, field))?;
+                // Lists that are all empty may have no type.
+                let halves = if pairs.data_type().is_null() && pairs.is_empty() {
+                    Some((&pairs, &pairs))
+                } else {
+                    halves(&pairs)
+                };
+                let (keys, values) = halves.ok_or_else(|| self.mismatch(array, field))?;
                 let parts = vec![self.array(keys, key)?, self.array(values, value)?];
                 let fields = Fields::from(vec![self.form.field(key), self.form.field(value)]);
                 let pairs = StructArray::try_new(fields, parts, None).map_err(misfit)?;
@@ -273,8 +279,9 @@ impl Conform<'_> {
             _ => return Err(self.mismatch(array, field)),
         };
         let converted = cast(array, &wanted).map_err(misfit)?;
-        let is_exact =
-            (widens(&given, &field.kind) && given != Type::Date) || comes_back(array, &converted);
+        let is_exact = (widens(&given, &field.kind) && given != Type::Date)
+            || comes_back(array, &converted)
+            || reads_the_same(array, &converted);
         if is_exact { Ok(converted) } else { Err(inexact()) }
     }
 
@@ -387,6 +394,18 @@ fn check_finite(given: &ArrayRef, floats: &ArrayRef) -> Result<(), ArrowError> {
 /// Whether a cast has lost nothing.
 fn comes_back(given: &ArrayRef, converted: &ArrayRef) -> bool {
     cast(converted, given.data_type()).is_ok_and(|back| back.as_ref() == given.as_ref())
+}
+
+/// Whether each float that was narrowed still has its value, or else its digits, as 19.99 has.
+fn reads_the_same(given: &ArrayRef, converted: &ArrayRef) -> bool {
+    let floats =
+        given.as_primitive_opt::<Float64Type>().zip(converted.as_primitive_opt::<Float32Type>());
+    let is_same = |(wide, narrow): (f64, f32)| {
+        wide.is_nan() || wide == f64::from(narrow) || format!("{narrow:e}").parse() == Ok(wide)
+    };
+    floats.is_some_and(|(wide, narrow)| {
+        wide.iter().zip(narrow).filter_map(|(a, b)| a.zip(b)).all(is_same)
+    })
 }
 
 /// Arrays from other libraries arrive unchecked, and no reader of Parquet takes text that is not.

@@ -478,7 +478,12 @@ pub async fn describe(
         if matches!(location, Location::Imported(_)) { Origin::User } else { Origin::File };
     let misfit =
         |problem: String| invalid(format!("{} does not fit: {problem}", footer.source.key));
-    let no_rows = RecordBatch::new_empty(footer.metadata.schema().clone());
+    let no_rows = match origin {
+        Origin::User => {
+            crate::foreign::sample(&footer.metadata, shape.schema().fields()).map_err(invalid)?
+        }
+        _ => RecordBatch::new_empty(footer.metadata.schema().clone()),
+    };
     let conform = Conform { origin, form: Form::Plain };
     conform
         .batch(&no_rows, &definition.fields, shape.schema())

@@ -1,11 +1,16 @@
 //! The type for a new column that is given as text: the first that keeps every value.
 
 use arrow::array::{Array, ArrayRef, AsArray, make_array};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 
+use crate::dates::{from_any_format, from_format};
 use crate::text::{Number, clock_and_zone, from_text, map_leaves};
 
-/// Corrects a type that was guessed from what values look like, by trying them all.
+const NUMBERS: [DataType; 3] = [DataType::Int64, DataType::UInt64, DataType::Float64];
+/// Anything shorter is more likely a code, such as 20270105 or 1234-5-6.
+const SHORTEST_DATE: usize = "2027-01-05".len();
+
+/// Finds a column's type by trying all its values.
 #[derive(Debug)]
 pub struct Guess {
     first: DataType,
@@ -21,6 +26,12 @@ struct Leaf {
     has_fraction: bool,
     has_zoned: bool,
     has_local: bool,
+    has_clock: bool,
+    values: usize,
+    /// How many values have digits, and no letters.
+    figures: usize,
+    /// The first value that is neither a number nor in the form of a date.
+    odd: Option<String>,
 }
 
 impl Guess {
@@ -30,7 +41,7 @@ impl Guess {
         map_leaves(first, &mut |kind| {
             let candidates = match kind {
                 DataType::Null => Vec::new(),
-                DataType::Float64 => vec![DataType::Int64, DataType::UInt64, DataType::Float64],
+                DataType::Float64 => NUMBERS.into(),
                 _ => vec![kind.clone()],
             };
             let places = kind.is_numeric().then_some((0, 0));
@@ -38,6 +49,29 @@ impl Guess {
             kind.clone()
         });
         Self { first: first.clone(), leaves }
+    }
+
+    /// Starts from text that may stand for anything that is not nested.
+    pub fn of_text() -> Self {
+        let mut candidates = [&NUMBERS[..], &[DataType::Boolean, DataType::Date32]].concat();
+        // Whole seconds would refuse the fractions of a later file, and cannot be widened.
+        for unit in [TimeUnit::Microsecond, TimeUnit::Nanosecond] {
+            candidates
+                .extend([None, Some("UTC".into())].map(|zone| DataType::Timestamp(unit, zone)));
+        }
+        let leaf = Leaf { candidates, places: Some((0, 0)), ..Leaf::default() };
+        Self { first: DataType::Utf8, leaves: vec![leaf] }
+    }
+
+    /// Takes in what a guess with the same start has made of later values.
+    pub fn merge(&mut self, later: Self) {
+        self.leaves.iter_mut().zip(later.leaves).for_each(|(leaf, later)| leaf.merge(later));
+    }
+
+    /// If a column is text though half of it looks like numbers or dates: a value that is neither.
+    pub fn spoiler(&self) -> Option<&str> {
+        let spoilt = |leaf: &&Leaf| leaf.kind().is_none() && leaf.figures * 2 >= leaf.values;
+        self.leaves.iter().find(spoilt)?.odd.as_deref()
     }
 
     /// Takes in values of the type [`crate::as_text`] of the first guess.
@@ -61,20 +95,64 @@ impl Guess {
 
 impl Leaf {
     fn see(&mut self, array: &ArrayRef) {
+        self.values += array.len() - array.null_count();
         let Some(texts) = array.as_string_opt::<i32>() else { return };
-        if self.candidates.first().is_some_and(DataType::is_temporal) {
-            for (_, zone) in texts.iter().flatten().map(clock_and_zone) {
-                *if zone.is_empty() { &mut self.has_local } else { &mut self.has_zoned } = true;
+        let texts = || texts.iter().flatten();
+        let is_truth =
+            |text: &str| ["true", "false"].iter().any(|it| it.eq_ignore_ascii_case(text));
+        // With points it may be the number of a release.
+        let may_be_date = |text: &str| text.len() >= SHORTEST_DATE && text.as_bytes()[4] != b'.';
+        self.candidates.retain(|kind| match kind {
+            DataType::Boolean => texts().all(is_truth),
+            _ => {
+                (!kind.is_temporal() || texts().all(may_be_date))
+                // Most types fail at once, and need not prepare the other values.
+                && from_text(&array.slice(0, array.len().min(8)), kind).is_ok()
+                && from_text(array, kind).is_ok()
             }
-            if let ([DataType::Timestamp(_, zone)], true) =
-                (&mut self.candidates[..], self.has_zoned)
-            {
-                *zone = Some("UTC".into());
-            }
-        } else if self.places.is_some() || self.candidates.iter().any(DataType::is_numeric) {
-            texts.iter().flatten().for_each(|text| self.see_number(text));
+        });
+        if self.candidates.iter().any(DataType::is_temporal) {
+            texts().for_each(|text| self.see_time(text));
         }
-        self.candidates.retain(|kind| from_text(array, kind).is_ok());
+        for text in texts() {
+            if self.places.is_none() && !self.candidates.iter().any(DataType::is_numeric) {
+                break;
+            }
+            self.see_number(text);
+        }
+        if !self.candidates.is_empty() {
+            self.figures += array.len() - array.null_count();
+            return;
+        }
+        let is_figure =
+            |it: &&str| !it.contains(char::is_alphabetic) && it.contains(char::is_numeric);
+        let is_odd = |it: &&str| Number::of(it).is_none() && from_format(it, "%Y-%m-%d").is_none();
+        self.figures += texts().filter(is_figure).count();
+        self.odd = self.odd.take().or_else(|| texts().find(is_odd).map(|it| format!("{it:.80}")));
+    }
+
+    fn merge(&mut self, later: Self) {
+        self.candidates.retain(|kind| later.candidates.contains(kind));
+        self.widen(later.places);
+        self.has_fraction |= later.has_fraction;
+        self.has_zoned |= later.has_zoned;
+        self.has_local |= later.has_local;
+        self.has_clock |= later.has_clock;
+        self.values += later.values;
+        self.figures += later.figures;
+        self.odd = self.odd.take().or(later.odd);
+    }
+
+    fn widen(&mut self, places: Option<(i64, i64)>) {
+        let both = self.places.zip(places);
+        self.places = both.map(|(most, these)| (most.0.max(these.0), most.1.max(these.1)));
+    }
+
+    fn see_time(&mut self, text: &str) {
+        let respelt = from_any_format(text);
+        let (clock, zone) = clock_and_zone(respelt.as_deref().unwrap_or(text));
+        self.has_clock |= !clock.is_empty();
+        *if zone.is_empty() { &mut self.has_local } else { &mut self.has_zoned } = true;
     }
 
     fn see_number(&mut self, text: &str) {
@@ -84,17 +162,18 @@ impl Leaf {
             || is_whole && text.starts_with('+');
         let number = Number::of(text).filter(|_| !is_code);
         if is_code {
-            self.candidates.clear();
+            self.candidates.retain(|kind| !kind.is_numeric());
         }
         self.has_fraction |= !is_whole;
-        let places = self.places.zip(number.map(|number| number.places()));
-        self.places = places.map(|(most, these)| (most.0.max(these.0), most.1.max(these.1)));
+        self.widen(number.map(|number| number.places()));
     }
 
     fn kind(&self) -> Option<DataType> {
         // Whole numbers never become floats, in which two ids may be one.
         let suits = |kind: &&DataType| match kind {
-            DataType::Timestamp(..) => !(self.has_zoned && self.has_local),
+            DataType::Date32 => !self.has_clock,
+            DataType::Timestamp(_, None) => !self.has_zoned,
+            DataType::Timestamp(_, Some(_)) => !self.has_local,
             _ => !kind.is_numeric() || kind.is_floating() == self.has_fraction,
         };
         let decimal = || {
@@ -102,6 +181,6 @@ impl Leaf {
             (before + after <= DECIMAL128_MAX_PRECISION.into())
                 .then_some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, after as i8))
         };
-        self.candidates.iter().find(suits).cloned().or_else(decimal)
+        self.candidates.iter().find(suits).cloned().or_else(decimal).filter(|_| self.values > 0)
     }
 }

@@ -18,17 +18,28 @@ use parquet::file::metadata::RowGroupMetaData;
 use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
 
+use crate::text::parts_of;
+
 const ROWS_AT_ONCE: usize = 8192;
 
 /// Changes nothing if the file has no such column, or says itself which unit it was written from.
 pub fn int96_as_microseconds(read: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
+    int96_as(read, TimeUnit::Microsecond, &Fields::empty())
+}
+
+/// The same in any unit. Such times do not say whether they are instants, so each takes the zone of
+/// the field of `table` that has its name.
+pub fn int96_as(
+    read: ArrowReaderMetadata,
+    unit: TimeUnit,
+    table: &Fields,
+) -> Result<ArrowReaderMetadata> {
     if rounded_leaves(&read).is_empty() {
         return Ok(read);
     }
     let leaves = read.parquet_schema().columns().iter();
-    let mut are_int96 = leaves.map(|leaf| leaf.physical_type() == Physical::INT96);
-    let fields = read.schema().fields().iter().map(|field| retype(field, &mut are_int96));
-    let schema = Schema::new(Fields::from_iter(fields));
+    let mut units = leaves.map(|leaf| (leaf.physical_type() == Physical::INT96).then_some(unit));
+    let schema = Schema::new(retype_all(read.schema().fields(), table, &mut units));
     let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
     ArrowReaderMetadata::try_new(read.metadata().clone(), options)
 }
@@ -84,16 +95,28 @@ impl Fit {
     }
 }
 
-/// Takes one answer from `are_int96` for each leaf, in the file's order.
-fn retype(field: &FieldRef, are_int96: &mut impl Iterator<Item = bool>) -> FieldRef {
+/// One for each leaf, in the file's order. None for a leaf that stays as it is.
+type Units<'a> = dyn Iterator<Item = Option<TimeUnit>> + 'a;
+
+fn retype_all(fields: &Fields, table: &Fields, units: &mut Units<'_>) -> Fields {
+    let own = |field: &FieldRef| table.find(field.name()).map(|(_, own)| own);
+    fields.iter().map(|field| retype(field, own(field), units)).collect()
+}
+
+fn retype(field: &FieldRef, own: Option<&FieldRef>, units: &mut Units<'_>) -> FieldRef {
+    let own = own.map_or(&DataType::Null, |own| own.data_type());
+    let parts = parts_of(own);
     let kind = match field.data_type() {
-        DataType::Struct(fields) => {
-            DataType::Struct(fields.iter().map(|field| retype(field, are_int96)).collect())
+        DataType::Struct(fields) => DataType::Struct(retype_all(fields, &parts.into(), units)),
+        DataType::List(item) => DataType::List(retype(item, parts.first(), units)),
+        DataType::Map(entries, is_sorted) => {
+            DataType::Map(retype(entries, parts.first(), units), *is_sorted)
         }
-        DataType::List(item) => DataType::List(retype(item, are_int96)),
-        DataType::Map(entries, is_sorted) => DataType::Map(retype(entries, are_int96), *is_sorted),
-        _ if are_int96.next() == Some(true) => DataType::Timestamp(TimeUnit::Microsecond, None),
-        other => other.clone(),
+        other => match (units.next().flatten(), own) {
+            (Some(unit), DataType::Timestamp(_, zone)) => DataType::Timestamp(unit, zone.clone()),
+            (Some(unit), _) => DataType::Timestamp(unit, None),
+            (None, _) => other.clone(),
+        },
     };
     Arc::new(Field::clone(field).with_data_type(kind))
 }

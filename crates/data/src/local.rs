@@ -5,35 +5,35 @@ use std::iter::from_fn;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatchIterator, RecordBatchReader};
+use arrow::datatypes::{Fields, TimeUnit};
 use arrow::error::ArrowError;
 use ledgerline_format::Error;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
-};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaData};
 use parquet::file::reader::{ChunkReader, Length};
 
 use crate::footer::{WRONG_ROWS, arrow_metadata};
-use crate::int96::{Fit, rounded_leaves};
+use crate::int96::{Fit, int96_as, rounded_leaves};
 use crate::nesting::decode_metadata;
 use crate::width::rows_at_once;
 use crate::work::decode;
 
-/// Gives every row that the file's row groups list, or an error.
+/// Gives every row that the file's row groups list, or an error. They are meant for `table`.
 pub fn read_local(
     file: File,
     batch_rows: usize,
-) -> Result<impl RecordBatchReader + Send, ArrowError> {
+    table: &Fields,
+) -> Result<impl RecordBatchReader + Send + use<>, ArrowError> {
     let damaged = |error| match error {
         Error::Corrupt { problem, .. } => ArrowError::ParquetError(problem),
         error => ArrowError::ExternalError(error.into()),
     };
     let open = || {
         let metadata = arrow_metadata(footer(&file)?)?;
-        let metadata = with_nanoseconds_kept(metadata, &file)?;
+        let metadata = with_nanoseconds_kept(metadata, &file, table)?;
         let rows = metadata.metadata().file_metadata().num_rows();
         let (shared, all) = (Arc::new(file.try_clone()?), ProjectionMask::all());
         let mut groups = metadata.metadata().row_groups().iter();
@@ -69,16 +69,15 @@ fn footer(file: &File) -> Result<ParquetMetaData, ParquetError> {
 fn with_nanoseconds_kept(
     read: ArrowReaderMetadata,
     file: &File,
+    table: &Fields,
 ) -> Result<ArrowReaderMetadata, ParquetError> {
     let (file, leaves, mut fit) = (Arc::new(file.try_clone()?), rounded_leaves(&read), Fit::ANY);
     for group in read.metadata().row_groups() {
         fit.see(&file, group, &leaves)?;
     }
     match fit {
-        Fit { microseconds: true, .. } => Ok(read),
-        Fit { nanoseconds: true, .. } => {
-            ArrowReaderMetadata::try_new(read.metadata().clone(), ArrowReaderOptions::new())
-        }
+        Fit { microseconds: true, .. } => int96_as(read, TimeUnit::Microsecond, table),
+        Fit { nanoseconds: true, .. } => int96_as(read, TimeUnit::Nanosecond, table),
         _ => Err(ParquetError::General(
             "its 96-bit times have nanoseconds, and also years that nanoseconds cannot hold".into(),
         )),

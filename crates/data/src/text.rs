@@ -3,20 +3,22 @@
 //! Arrow's parsers round and cut to fit a type. So a text file is read with [`as_text`] types, and
 //! only [`from_text`] turns text into numbers and times.
 
+use std::borrow::Cow;
 use std::fmt::LowerExp;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, PrimitiveArray, StringArray, make_array,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, PrimitiveArray, StringArray, make_array,
 };
 use arrow::datatypes::{
     ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, FieldRef,
-    Float32Type, Float64Type, TimeUnit,
+    Float32Type, Float64Type, Int64Type, TimeUnit, UInt64Type,
 };
 use arrow::error::ArrowError;
 
 use crate::conform::cast;
+use crate::dates::from_any_format;
 use crate::late_times::late_times_in_utc;
 
 type Result<T> = std::result::Result<T, ArrowError>;
@@ -49,27 +51,53 @@ pub fn from_text(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 }
 
 fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
-    let decimals = |precision, scale| -> Result<ArrayRef> {
-        let unscaled = |text: &str| Number::of(text)?.unscaled(precision, scale);
-        let values = each::<Decimal128Type>(texts, to, unscaled)?;
-        Ok(Arc::new(values.with_precision_and_scale(precision, scale)?))
-    };
     match to {
-        DataType::Decimal128(precision, scale) => decimals(*precision, *scale),
+        &DataType::Decimal128(precision, scale) => {
+            let unscaled = |text: &str| Number::of(text)?.unscaled(precision, scale);
+            let values = each::<Decimal128Type>(texts, to, unscaled)?;
+            Ok(Arc::new(values.with_precision_and_scale(precision, scale)?))
+        }
         DataType::Duration(_) => cast(&parse(texts, &DataType::Int64)?, to),
-        DataType::Float32 => Ok(Arc::new(each::<Float32Type>(texts, to, float)?)),
-        DataType::Float64 => Ok(Arc::new(each::<Float64Type>(texts, to, float)?)),
+        DataType::Float32 => {
+            Ok(Arc::new(each::<Float32Type>(texts, to, |it| float(it, f32::DIGITS))?))
+        }
+        DataType::Float64 => {
+            Ok(Arc::new(each::<Float64Type>(texts, to, |it| float(it, f64::DIGITS))?))
+        }
+        DataType::UInt64 => Ok(Arc::new(each::<UInt64Type>(texts, to, whole)?)),
+        DataType::Boolean => {
+            let value = |text| truth(text).ok_or_else(|| misfit(text, to));
+            let values = texts.iter().map(|text| text.map(value).transpose());
+            Ok(Arc::new(values.collect::<Result<BooleanArray>>()?))
+        }
         _ if to.is_binary() => {
             let bytes = |text| hex::decode(text).map_err(|_| misfit(text, to));
             let values = texts.iter().map(|text| text.map(bytes).transpose());
             cast(&(Arc::new(values.collect::<Result<BinaryArray>>()?) as ArrayRef), to)
         }
-        _ if to.is_integer() => cast(&decimals(DECIMAL128_MAX_PRECISION, 0)?, to),
-        _ => match texts.iter().flatten().find(|text| !keeps_time(text, to)) {
-            Some(text) => Err(misfit(text, to)),
-            None => times(texts, to),
-        },
+        _ if to.is_integer() => {
+            cast(&(Arc::new(each::<Int64Type>(texts, to, whole)?) as ArrayRef), to)
+        }
+        _ => {
+            let respelt = |text| from_any_format(text).map_or(Cow::Borrowed(text), Cow::Owned);
+            let texts = StringArray::from_iter(texts.iter().map(|text| text.map(respelt)));
+            let lost = texts.iter().flatten().find(|text| !keeps_time(text, to));
+            lost.map_or_else(|| times(&texts, to), |text| Err(misfit(text, to)))
+        }
     }
+}
+
+/// In the spellings that PostgreSQL takes.
+fn truth(text: &str) -> Option<bool> {
+    let is_among = |words: [&str; 6]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
+    let is_true = is_among(["true", "t", "yes", "y", "on", "1"]);
+    (is_true || is_among(["false", "f", "no", "n", "off", "0"])).then_some(is_true)
+}
+
+fn whole<W: FromStr + TryFrom<i128>>(text: &str) -> Option<W> {
+    let spelt_otherwise =
+        || Number::of(text)?.unscaled(DECIMAL128_MAX_PRECISION, 0)?.try_into().ok();
+    text.parse().ok().or_else(spelt_otherwise)
 }
 
 /// As in SQL, text without an offset is in UTC. Arrow would read it in the column's zone.
@@ -94,41 +122,65 @@ fn misfit(text: &str, to: &DataType) -> ArrowError {
 }
 
 /// A number in decimal notation: its digits, times a power of ten.
-#[derive(Debug, PartialEq)]
-pub struct Number {
+#[derive(Debug)]
+pub struct Number<'a> {
     is_negative: bool,
-    /// With no zero at either end, so none for zero itself.
-    digits: String,
+    /// From before the point and from after it. With no zero at either end, so none for zero itself.
+    parts: [&'a str; 2],
     exponent: i64,
 }
 
-impl Number {
-    pub fn of(text: &str) -> Option<Self> {
-        let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
-        let (plain, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
-        let (whole, fraction) = plain.split_once('.').unwrap_or((plain, ""));
-        let (all, exponent) = ([whole, fraction].concat(), exponent.parse::<i32>().ok()?);
-        if all.is_empty() || !all.bytes().all(|byte| byte.is_ascii_digit()) {
-            return None;
-        }
-        let zeros = all.len() - all.trim_end_matches('0').len();
-        let exponent = i64::from(exponent) + zeros as i64 - fraction.len() as i64;
-        let digits = all.trim_matches('0').to_owned();
-        let exponent = if digits.is_empty() { 0 } else { exponent };
-        Some(Self { is_negative: text.starts_with('-'), digits, exponent })
+impl PartialEq for Number<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        (self.is_negative, self.exponent) == (other.is_negative, other.exponent)
+            && self.digits().eq(other.digits())
+    }
+}
+
+impl<'a> Number<'a> {
+    pub fn of(text: &'a str) -> Option<Self> {
+        let digits =
+            |text: &'a str| text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+        let (whole, rest) = digits(text.strip_prefix(['+', '-']).unwrap_or(text));
+        let (fraction, rest) = rest.strip_prefix('.').map_or(("", rest), digits);
+        let exponent: i32 = match rest {
+            _ if whole.is_empty() && fraction.is_empty() => return None,
+            "" => 0,
+            _ => rest.strip_prefix(['e', 'E'])?.parse().ok()?,
+        };
+        let (whole, fraction) = (whole.trim_start_matches('0'), fraction.trim_end_matches('0'));
+        let parts = match (whole, fraction) {
+            (_, "") => [whole.trim_end_matches('0'), ""],
+            ("", _) => ["", fraction.trim_start_matches('0')],
+            _ => [whole, fraction],
+        };
+        let shift = (whole.len() - parts[0].len()) as i64 - fraction.len() as i64;
+        let exponent = if parts == ["", ""] { 0 } else { i64::from(exponent) + shift };
+        Some(Self { is_negative: text.starts_with('-'), parts, exponent })
+    }
+
+    fn digits(&self) -> impl Iterator<Item = u8> {
+        self.parts[0].bytes().chain(self.parts[1].bytes()).map(|digit| digit - b'0')
+    }
+
+    fn digit_count(&self) -> usize {
+        self.parts[0].len() + self.parts[1].len()
     }
 
     /// How many digits it has before the point, and how many after.
     pub fn places(&self) -> (i64, i64) {
-        ((self.digits.len() as i64 + self.exponent).max(0), (-self.exponent).max(0))
+        ((self.digit_count() as i64 + self.exponent).max(0), (-self.exponent).max(0))
     }
 
     pub(crate) fn unscaled(&self, precision: u8, scale: i8) -> Option<i128> {
-        if self.digits.is_empty() {
-            return Some(0);
+        match self.digit_count() {
+            0 => return Some(0),
+            count if count > DECIMAL128_MAX_PRECISION.into() => return None,
+            _ => {}
         }
         let zeros = u32::try_from(self.exponent + i64::from(scale)).ok()?;
-        let size = self.digits.parse::<i128>().ok()?.checked_mul(10_i128.checked_pow(zeros)?)?;
+        let size = self.digits().fold(0, |size, digit| size * 10 + i128::from(digit));
+        let size = size.checked_mul(10_i128.checked_pow(zeros)?)?;
         (size < 10_i128.pow(precision.into())).then_some(if self.is_negative {
             -size
         } else {
@@ -138,16 +190,20 @@ impl Number {
 }
 
 /// The nearest float, if it gives the text back when printed to as many digits, or in the fewest.
-fn float<F: FromStr + LowerExp>(text: &str) -> Option<F> {
+/// Any number of moderate size does that has no more digits than are `sure`.
+fn float<F: FromStr + LowerExp>(text: &str, sure: u32) -> Option<F> {
     let value = text.parse().ok()?;
     // Infinity and NaN, by name.
     if !text.contains(|letter: char| letter.is_ascii_digit()) {
         return Some(value);
     }
     let given = Number::of(text)?;
+    if given.digit_count() <= sure as usize && given.exponent.abs() <= 30 {
+        return Some(value);
+    }
     let is_given = |printed: String| Number::of(&printed).as_ref() == Some(&given);
     // No float has more digits than this.
-    let places = given.digits.len().clamp(1, 800) - 1;
+    let places = given.digit_count().clamp(1, 800) - 1;
     (is_given(format!("{value:e}")) || is_given(format!("{value:.places$e}"))).then_some(value)
 }
 

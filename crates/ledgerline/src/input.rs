@@ -28,6 +28,10 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// The name of a column of text by which each row of an upsert may list fields that it leaves
+    /// out, though its batch has them. A zero byte ends each name, and another the path of a field.
+    pub const NOTES_COLUMN: &str = crate::draft::omissions::NOTES_COLUMN;
+
     /// Rows that arrive over time. An error in the stream ends the write, with nothing saved.
     pub fn stream(batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static) -> Self {
         batches.boxed().into()

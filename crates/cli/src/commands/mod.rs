@@ -35,7 +35,9 @@ pub enum Command {
     /// Create a table from a file.
     Create(write::Create),
     /// Add the rows of some files, as one commit.
-    Append(write::Append),
+    Append(write::Load),
+    /// Write the rows of some files in place of those with the same keys, as one commit.
+    Upsert(write::Upsert),
     /// Add a folder of Parquet files where they lie, and create the table if need be.
     Import(write::Import),
     /// Take in a Delta table, an Iceberg table or a Hive-style folder where it lies, or catch up with it.
@@ -103,7 +105,7 @@ impl Command {
         match self {
             Sql(sql) => !sql.prompts(),
             Create(_) | Append(_) | Import(_) | Restore(_) | Rename { .. } | Drop { .. } => true,
-            Adopt(_) | Undrop(_) | Upgrade { .. } | Pin(_) | Unpin { .. } => true,
+            Upsert(_) | Adopt(_) | Undrop(_) | Upgrade { .. } | Pin(_) | Unpin { .. } => true,
             _ => false,
         }
     }
@@ -128,7 +130,8 @@ impl Command {
             Self::Unsubscribe { table, name } => tail::unsubscribe(context, &table, &name).await,
             Self::Sql(command) => command.run(context).await,
             Self::Create(command) => command.run(context).await,
-            Self::Append(command) => command.run(context).await,
+            Self::Append(command) => command.append(context).await,
+            Self::Upsert(command) => command.run(context).await,
             Self::Restore(command) => command.run(context).await,
             Self::Rename { table, new_name } => write::rename(context, &table, &new_name).await,
             Self::Upgrade { table } => write::upgrade(context, &table).await,

@@ -11,7 +11,8 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::failure::Result;
-use crate::output::{Format, grid};
+use crate::output::grid;
+use crate::rows::Destination;
 use crate::time;
 
 /// Which version of a table.
@@ -177,11 +178,10 @@ pub struct Scan {
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
     /// Print only how many rows there are.
-    #[arg(long, conflicts_with_all = ["limit", "format"])]
+    #[arg(long, conflicts_with_all = ["limit", "format", "output"])]
     count: bool,
-    /// How to print them.
-    #[arg(long)]
-    format: Option<Format>,
+    #[command(flatten)]
+    to: Destination,
 }
 
 impl Scan {
@@ -193,7 +193,7 @@ impl Scan {
             return context.print(json!({ "version": scan.version(), "rows": rows }), rows);
         }
         let batches = first_rows(scan.stream(), self.limit.unwrap_or(usize::MAX));
-        context.print_rows(scan.schema(), batches, self.format).await
+        self.to.write(context, scan.schema(), batches).await
     }
 }
 

@@ -3,7 +3,9 @@
 use std::io::{self, IsTerminal};
 
 use arrow::array::RecordBatch;
-use futures::{StreamExt, stream};
+use encoding_rs::UTF_8;
+use encoding_rs_rw::DecodingReader;
+use futures::{StreamExt, TryStreamExt, future, stream};
 use ledgerline::{Batches, Error, Rows, Sent};
 use ledgerline_sql::{Frame, Inputs, ScalarValue, Script, Session, is_complete};
 use rustyline::DefaultEditor;
@@ -14,15 +16,14 @@ use super::write::Once;
 use crate::context::{Context, pair};
 use crate::failure::{Failure, Result};
 use crate::files;
-use crate::output::Format;
+use crate::rows::Destination;
 
 #[derive(clap::Args)]
 pub struct Sql {
     /// One or more, with semicolons between. Without any, reads standard input or prompts.
     statement: Option<String>,
-    /// How to print rows.
-    #[arg(long)]
-    format: Option<Format>,
+    #[command(flatten)]
+    to: Destination,
     /// Read the tables as this pin holds them.
     #[arg(long, value_name = "NAME")]
     pin: Option<String>,
@@ -73,21 +74,25 @@ impl Sql {
             Some(pin) => Session::over(lake.pinned(pin, None).await?),
             None => Session::new(lake.clone()),
         };
-        let inputs = self.inputs().await?;
+        self.to.format(context)?;
+        let inputs = self.inputs(context).await?;
         let script = match &self.statement {
             Some(script) => script,
             None if self.prompts() => return self.prompt(context, session, &inputs).await,
-            None => &io::read_to_string(io::stdin())?,
+            None => {
+                &io::read_to_string(DecodingReader::new(io::stdin().lock(), UTF_8.new_decoder()))?
+            }
         };
         self.each(context, &mut session, Script::parse_with(script, &inputs)?).await
     }
 
-    async fn inputs(&self) -> Result<Inputs> {
+    async fn inputs(&self, context: &Context) -> Result<Inputs> {
         let (params, token) = (self.param.iter().cloned().collect(), self.once.token());
         let mut inputs = Inputs { params, token, ..Inputs::default() };
         for (name, path) in &self.table {
-            let schema = files::schema(path.as_ref(), self.dialect)?;
-            let rows = Batches::from(files::rows(vec![path.into()], self.dialect, schema.clone()));
+            let mut file = files::Input::new(context, path.into(), &self.dialect)?;
+            let schema = file.schema().await?;
+            let rows = Batches::from(files::rows(vec![file], schema.clone()));
             let rows = stream::iter([Ok(RecordBatch::new_empty(schema))]).chain(rows);
             inputs.tables.insert(name.clone(), Frame::new(Rows::stream(rows)).await?);
         }
@@ -104,17 +109,20 @@ impl Sql {
             if answer.schema().fields().is_empty() {
                 continue;
             }
-            let failure =
-                match context.print_rows(answer.schema(), answer.stream(), self.format).await {
-                    Ok(()) => continue,
-                    Err(failure @ Failure::Lake(Error::Indeterminate(_))) => return Err(failure),
-                    // A closed pipe counts as success, which it is not with statements left to run.
-                    Err(Failure::Io(error)) if !script.is_done() => io::Error::other(error).into(),
-                    Err(Failure::Io(error)) if error.kind() == io::ErrorKind::BrokenPipe => {
-                        return Err(error.into());
-                    }
-                    Err(failure) => failure,
-                };
+            let printed = match self.to.takes_one_result() && !script.is_done() {
+                true => answer.stream().err_into().try_for_each(|_| future::ok(())).await,
+                false => self.to.write(context, answer.schema(), answer.stream()).await,
+            };
+            let failure = match printed {
+                Ok(()) => continue,
+                Err(failure @ Failure::Lake(Error::Indeterminate(_))) => return Err(failure),
+                // A closed pipe counts as success, which it is not with statements left to run.
+                Err(Failure::Io(error)) if !script.is_done() => io::Error::other(error).into(),
+                Err(Failure::Io(error)) if error.kind() == io::ErrorKind::BrokenPipe => {
+                    return Err(error.into());
+                }
+                Err(failure) => failure,
+            };
             return Err(script.after_writes(&failure).map_or(failure, Failure::from));
         }
         Ok(())

@@ -1,10 +1,10 @@
 //! Printing a table's changes as they are saved.
 
-use ledgerline::{SubscribeOptions, Version};
+use ledgerline::{Error, SubscribeOptions, Version};
 
 use crate::context::Context;
 use crate::failure::Result;
-use crate::output::Format;
+use crate::rows::{Destination, Format};
 
 #[derive(Debug, clap::Args)]
 pub struct Tail {
@@ -26,6 +26,11 @@ pub struct Tail {
 impl Tail {
     pub async fn run(self, context: &Context) -> Result<()> {
         let Self { table, after, name, old_rows, format } = self;
+        if format == Some(Format::Parquet) {
+            return Err(
+                Error::InvalidInput("a Parquet file must end, and `tail` does not".into()).into()
+            );
+        }
         let options = SubscribeOptions { after, name: name.clone(), old_rows };
         let mut subscription = context.table(&table).await?.subscribe(options).await?;
         let (format, mut last_schema) = (format.or(context.json.then_some(Format::Jsonl)), None);
@@ -36,7 +41,8 @@ impl Tail {
                 Some(Format::Csv) if has_header => Some(Format::MoreCsv),
                 format => format,
             };
-            context.print_rows(changes.schema(), changes.stream(), format).await?;
+            let to = Destination { format, output: None };
+            to.write(context, changes.schema(), changes.stream()).await?;
             if name.is_some() {
                 changes.done().await?;
             }

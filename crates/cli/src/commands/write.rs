@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ledgerline::{CommitId, Error, ImportOptions, ImportReport, TableOptions, Token};
+use ledgerline::{
+    CommitId, Error, ImportOptions, ImportReport, Missing, Rows, Table, TableOptions, Token,
+};
 use serde_json::json;
 
 use super::read::When;
@@ -15,7 +17,7 @@ use crate::{Progress, files, time};
 #[derive(Debug, clap::Args)]
 pub struct Create {
     table: String,
-    /// Take the columns and rows of this .parquet, .csv, .tsv, .jsonl or .arrow file.
+    /// Take the columns and rows of this .parquet, .csv, .tsv, .json, .jsonl or .arrow file, here or in a bucket.
     #[arg(long, value_name = "FILE")]
     from: PathBuf,
     #[command(flatten)]
@@ -54,12 +56,13 @@ impl Create {
             properties: self.property.into_iter().collect(),
             ..defaults
         };
-        let (name, schema) = (self.table, files::schema(&self.from, self.dialect)?);
+        let mut file = files::Input::new(context, self.from, &self.dialect)?;
+        let (name, schema) = (self.table, file.schema().await?);
         let lake = context.lake()?;
         let created = if self.empty {
             lake.create_table(&name, &schema, &options).await.map(|_| None)
         } else {
-            let rows = files::rows(vec![self.from], self.dialect, schema.clone());
+            let rows = files::rows(vec![file], schema.clone());
             lake.create_table_as(&name, &schema, &options, rows).await.map(Some)
         };
         match created {
@@ -82,9 +85,9 @@ impl Create {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Append {
+pub struct Load {
     table: String,
-    /// .parquet, .csv, .tsv, .jsonl or .arrow files.
+    /// .parquet, .csv, .tsv, .json, .jsonl or .arrow files, here or in a bucket. Text may be compressed as .gz, .zst or .bz2.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -115,19 +118,44 @@ impl Once {
     }
 }
 
-impl Append {
-    pub async fn run(self, context: &Context) -> Result<()> {
+impl Load {
+    pub async fn append(self, context: &Context) -> Result<()> {
+        let (table, rows) = self.open(context, false).await?;
+        let commit = table.append(rows).await?;
+        context.print_commit(format!("added {} rows to {}", commit.rows_added, self.table), commit)
+    }
+
+    /// A write that `keeps` old values is told what each row leaves out.
+    async fn open(&self, context: &Context, keeps: bool) -> Result<(Table, Rows)> {
         let mut table = context.table(&self.table).await?;
         if let Some(token) = self.once.token() {
             table = table.once(token);
         }
-        let mut schema = table.schema().await?;
-        for path in self.files.iter().filter(|_| self.merge_schema) {
-            schema = files::with_new_columns(&schema, path, self.dialect)?;
+        let inputs = self.files.iter().map(|it| {
+            Ok(files::Input::new(context, it.clone(), &self.dialect)?.noting_omissions(keeps))
+        });
+        let (mut inputs, mut schema) = (inputs.collect::<Result<Vec<_>>>()?, table.schema().await?);
+        for input in inputs.iter_mut().filter(|_| self.merge_schema) {
+            schema = input.with_new_columns(&schema).await?;
         }
-        let rows = files::rows(self.files, self.dialect, schema).merge_schema(self.merge_schema);
-        let commit = table.append(rows).await?;
-        context.print_commit(format!("added {} rows to {}", commit.rows_added, self.table), commit)
+        Ok((table, files::rows(inputs, schema).merge_schema(self.merge_schema)))
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Upsert {
+    #[command(flatten)]
+    load: Load,
+    /// What becomes of the columns that a file leaves out: keep or null.
+    #[arg(long, default_value = "keep", value_name = "WHAT")]
+    missing: Missing,
+}
+
+impl Upsert {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let (table, rows) = self.load.open(context, self.missing == Missing::Keep).await?;
+        let (commit, name) = (table.upsert(rows.missing(self.missing)).await?, self.load.table);
+        context.print_commit(format!("upserted {} rows into {name}", commit.rows_added), commit)
     }
 }
 
@@ -161,7 +189,8 @@ impl Import {
             (None, [place]) => lake.import(&name, place, &options, progress).await?,
             (None, files) => lake.import_files(&name, files, &options, progress).await?,
             (Some(list), _) => {
-                lake.import_files(&name, &files::lines(&list)?, &options, progress).await?
+                lake.import_files(&name, &files::lines(context, list).await?, &options, progress)
+                    .await?
             }
         };
         let ImportReport { files, rows, version, left_out, .. } = &report;

@@ -1,13 +1,13 @@
 //! Reads the files to import, so that none is committed that the table would misread or fail on.
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::{Reader, Shape, Source, describe, file_schema, seal};
+use ledgerline_data::{Reader, Shape, Source, describe, file_schema, foreign, seal};
 use ledgerline_format::{DataFile, LiveFile, Location};
 use tokio::sync::Semaphore;
 
 use super::find::{Folder, Found, belongs_to};
 use super::paths::partitions;
-use crate::arrow::datatypes::SchemaRef;
+use crate::arrow::datatypes::{Schema, SchemaRef};
 use crate::{Error, Lake, Result, TableId, invalid};
 
 /// One commit lists them all, and everyone who follows the log must read it.
@@ -29,6 +29,19 @@ impl Found {
 
     fn source(&self, lake: &Lake) -> Result<Source> {
         lake.source(TableId(0), &self.location())
+    }
+}
+
+impl Folder {
+    /// The columns of a table that takes all its files.
+    pub async fn schema(&self, lake: &Lake) -> Result<Schema> {
+        let footers = Vec::from_iter(self.files.iter().take(MOST_FILES).map(|it| it.schema(lake)));
+        let (mut schemas, mut all) = (stream::iter(footers).buffered(FOOTERS_AT_ONCE), None);
+        while let Some(more) = schemas.try_next().await? {
+            let known = all.as_ref().unwrap_or(more.fields());
+            all = Some(foreign::union(known, more.fields(), foreign::is_wider));
+        }
+        Ok(foreign::for_new_table(&Schema::new(all.unwrap_or_default())))
     }
 }
 

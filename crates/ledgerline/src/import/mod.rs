@@ -68,7 +68,7 @@ impl ImportReport {
 impl Lake {
     /// Adds the Parquet files under a folder or a prefix to a table, in place and as one commit.
     ///
-    /// A missing table is created with the first file's columns. Every file is read through first,
+    /// A missing table is created with the columns of all the files. Every file is read through first,
     /// and `progress` hears how many have been, and of how many. A listing that lags is waited for.
     pub async fn import(
         &self,
@@ -129,7 +129,7 @@ impl Lake {
         options: &ImportOptions,
         progress: &(impl Fn(u64, u64) + Sync),
     ) -> Result<ImportReport> {
-        let schema = folder.files[0].schema(self).await?;
+        let schema = Box::pin(folder.schema(self)).await?;
         let definition = define(&schema, &options.table)?;
         let shape = Shape::new(Arc::new(definition.clone()));
         let add = inspect(self, &shape, folder, &Vec::from_iter(&folder.files), progress).await?;

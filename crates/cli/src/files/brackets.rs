@@ -7,7 +7,7 @@ use std::io::{self, Read};
 /// Far more than a table may hold.
 const DEEPEST: usize = 128;
 
-/// Gives the same bytes, or fails at a value that nests too deep.
+/// Gives the same bytes, or fails at a value that nests too deep or is never closed.
 pub struct CheckedBrackets<R> {
     source: R,
     depth: usize,
@@ -24,6 +24,9 @@ impl<R> CheckedBrackets<R> {
 impl<R: Read> Read for CheckedBrackets<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let length = self.source.read(buffer)?;
+        if length == 0 && self.depth > 0 {
+            return Err(io::Error::other("the file ends within an object or an array"));
+        }
         for byte in &buffer[..length] {
             match (byte, self.is_quoted) {
                 _ if std::mem::take(&mut self.is_escaped) => {}

@@ -1,0 +1,77 @@
+//! The columns of files that other programs wrote.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
+use arrow::error::ArrowError;
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
+
+use crate::conform::item_of;
+use crate::extension::{json_as_text, map_fields};
+use crate::int96::int96_as;
+use crate::{leaf_type, widens};
+
+/// The places of a file's columns, without the unnamed index that pandas saves with a filtered
+/// frame. A table that has such a column keeps getting it.
+pub fn data_columns(file: &Fields, table: &Fields) -> Vec<usize> {
+    let is_index = |name: &str| {
+        let level = name.strip_prefix("__index_level_").and_then(|it| it.strip_suffix("__"));
+        level.is_some_and(|it| it.parse::<u8>().is_ok()) && table.find(name).is_none()
+    };
+    (0..file.len()).filter(|at| !is_index(file[*at].name())).collect()
+}
+
+/// An empty batch with the columns that a Parquet file has for this table, to try against it.
+pub(crate) fn sample(
+    file: &ArrowReaderMetadata,
+    table: &Fields,
+) -> Result<RecordBatch, ArrowError> {
+    let file = int96_as(file.clone(), TimeUnit::Microsecond, table)?;
+    RecordBatch::new_empty(file.schema().clone())
+        .project(&data_columns(file.schema().fields(), table))
+}
+
+/// The columns of a table for files with these. JSON is text, and so is what holds only nulls.
+pub fn for_new_table(files: &Schema) -> Schema {
+    let typed =
+        |it: Field| if it.data_type().is_null() { it.with_data_type(DataType::Utf8) } else { it };
+    let kept = data_columns(files.fields(), &Fields::empty()).into_iter();
+    json_as_text(&Schema::new(Vec::from_iter(kept.map(|at| map_fields(files.field(at), &typed)))))
+}
+
+/// Whether `more` holds every value of `known`.
+pub fn is_wider(known: &DataType, more: &DataType) -> bool {
+    let kinds = leaf_type(known).zip(leaf_type(more));
+    known.is_null() || kinds.is_some_and(|(known, more)| known != more && widens(&known, &more))
+}
+
+/// The `known` fields, and after them those that only `more` has, at any depth. One that both have
+/// takes the second's type if the first `yields` to it. One that either lacks may be null.
+pub fn union(known: &Fields, more: &Fields, yields: fn(&DataType, &DataType) -> bool) -> Fields {
+    if known == more {
+        return known.clone();
+    }
+    let optional = |it: &FieldRef| Field::clone(it).with_nullable(true);
+    let own = known.iter().map(|it| match more.find(it.name()) {
+        Some((_, more)) => united(it, more, yields),
+        None => optional(it),
+    });
+    own.chain(more.iter().filter(|it| known.find(it.name()).is_none()).map(optional)).collect()
+}
+
+fn united(known: &Field, more: &Field, yields: fn(&DataType, &DataType) -> bool) -> Field {
+    let retyped = |kind| known.clone().with_data_type(kind);
+    let field = match (known.data_type(), more.data_type()) {
+        (own, other) if own == other => known.clone(),
+        (DataType::Struct(own), DataType::Struct(other)) => {
+            retyped(DataType::Struct(union(own, other, yields)))
+        }
+        (DataType::List(own) | DataType::LargeList(own), other)
+            if let Some(other) = item_of(other) =>
+        {
+            retyped(DataType::List(united(own, &other, yields).into()))
+        }
+        (own, other) if yields(own, other) => more.clone(),
+        _ => known.clone(),
+    };
+    field.with_nullable(known.is_nullable() || more.is_nullable())
+}
