@@ -106,6 +106,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [simulation.md](simulation.md): the shipped code under seeded faults, and what that found.
 - [fuzzing.md](fuzzing.md): damaging objects behind their checksums.
 - [bad-input.md](bad-input.md): a newcomer's mistakes, which no check of the log would make, and what they found.
+- [ordinary-input.md](ordinary-input.md): files and values as people have them, and which of their forms are read or refused.
 - [black-box-check.md](black-box-check.md): checking the promises from outside, while cleanup destroys the evidence.
 - [meddling.md](meddling.md): wrong clocks, repeated requests, passing refusals and impostors, from a proxy that knows no protocol.
 - [benchmark.md](benchmark.md): a runner that neither measures itself nor flatters the system.
