@@ -26,10 +26,12 @@ pub const GROUP_BYTES: u64 = 16 << 20;
 /// Beyond this, over all partitions, the fullest one moves on early.
 const WAITING_BYTES: u64 = 256 << 20;
 /// What an encoded column of a row group takes in memory, beside its pages.
-const CHUNK_OVERHEAD: u64 = 8 << 10;
+const CHUNK_OVERHEAD: u64 = 16 << 10;
 /// Batches of fewer rows take more room than their values, so each few of them are made one.
 const FEW_ROWS: usize = 256;
 const JOINED_AT_ONCE: usize = 8;
+/// Of slices that are being split: their columns, times the partitions that each may have.
+const SPLITTING_ARRAYS: usize = 64 << 10;
 const UPLOADING_BYTES: u64 = 256 << 20;
 const MOST_UPLOADS: usize = 64;
 
@@ -222,7 +224,10 @@ impl Writer {
             }
             let split = compute(weight(&slice), move || partition::split(&shape, slice));
             self.splitting.push_back(Task::spawn(split));
-            if self.splitting.len() > parallelism() / 2 {
+            let arrays = (self.rows.piles.len() * batch.num_columns()).max(1);
+            while self.splitting.len() > (parallelism() / 2).min(SPLITTING_ARRAYS / arrays)
+                || self.splitting.front().is_some_and(Task::is_finished)
+            {
                 self.collect_shares().await?;
             }
         }

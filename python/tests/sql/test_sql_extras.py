@@ -69,7 +69,7 @@ def test_with_before_a_write_is_refused_with_the_form_that_works(lake):
         "DELETE FROM t",
         "UPDATE t SET id = 2",
     ):
-        with pytest.raises(ll.InvalidInputError, match="WITH cannot come before a write"):
+        with pytest.raises(ll.InvalidInputError, match="WITH before a write"):
             lake.sql(f"{named} {write}")
     lake.sql(merge.format(f"({named} SELECT * FROM s) AS s"))
     lake.sql(f"INSERT INTO t {named} SELECT * FROM s")

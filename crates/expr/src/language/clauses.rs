@@ -129,8 +129,8 @@ fn query(it: &Query) -> ControlFlow<Error> {
                 if with.is_some() =>
             {
                 return ControlFlow::Break(invalid(
-                    "WITH cannot come before a write: put it within, as in INSERT INTO t WITH ... \
-                     SELECT ..., or MERGE INTO t USING (WITH ... SELECT ...) AS s",
+                    "WITH before a write is not supported: put it within, as in INSERT INTO t WITH \
+                     ... SELECT ..., or MERGE INTO t USING (WITH ... SELECT ...) AS s",
                 ));
             }
             other => require(false, other)?,
