@@ -2,6 +2,7 @@
 
 mod access;
 mod descriptors;
+mod huge_pages;
 mod listen;
 mod monitor;
 mod protocol;
@@ -10,6 +11,7 @@ mod token;
 
 pub use access::{Access, bearer};
 pub use descriptors::make_room_for_connections;
+pub use huge_pages::prefer_huge_pages;
 pub use listen::{Listen, Server, terminated};
 pub use monitor::{encode_metric, health, health_by, metrics, register_problems, with_causes};
 pub use threads::{end_threads, on_own_threads};

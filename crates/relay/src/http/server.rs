@@ -46,6 +46,7 @@ pub struct Args {
 /// Runs a relay until `stop` is done, then leaves the roster and finishes what it has begun.
 pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>) -> Result<()> {
     ledgerline_serve::make_room_for_connections();
+    ledgerline_serve::prefer_huge_pages();
     let server = args.listen.bind(true).await?;
     let address = args.advertise.unwrap_or_else(|| server.url());
     ledgerline_bucket::refuse_credentials(&address)?;
