@@ -138,6 +138,11 @@ impl Places {
         state.limit >= MOST && state.has_room(Priority::Low)
     }
 
+    /// How many requests are under way.
+    pub fn in_use(&self) -> u32 {
+        self.0.lock().in_use
+    }
+
     /// How long a request that has been throttled first waits. It carries over from one request to the
     /// next, since a handle that sends one at a time has no other way to send less. A busy one has.
     pub fn pause(&self) -> Duration {

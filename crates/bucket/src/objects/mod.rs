@@ -217,13 +217,14 @@ impl Objects {
         hedging: Hedging,
     ) -> Result<Option<Object>> {
         let bytes = range.as_ref().map_or(0, |range| range.end.saturating_sub(range.start));
-        // With readers waiting their turn, a copy gains one read less than it costs the others.
-        let hedging = if self.limiter.is_full() { Hedging::Idle } else { hedging };
+        let hedging = self.affordable(hedging);
         let attempt = || {
             let (bucket, key, range) = (self.bucket.clone(), key.to_owned(), range.clone());
             async move { bucket.get(&key, range).await }
         };
-        let found = self.race(key, self.plan(&self.reads, key, hedging, bytes), attempt).await?;
+        // Boxed, since a look at a log holds a dozen of these futures, and is moved a dozen times.
+        let found =
+            Box::pin(self.race(key, self.plan(&self.reads, key, hedging, bytes), attempt)).await?;
         Ok(found.inspect(|object| {
             self.note_found(key);
             self.hear_of(object.modified);

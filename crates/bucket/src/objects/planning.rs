@@ -24,6 +24,9 @@ pub(super) const SMALL_BYTES: u64 = 256 << 10;
 const MEDIUM_BYTES: u64 = 8 << 20;
 /// Where a MiB takes longer, the link is the limit, and copies that go at once only share it.
 const QUICK_MIB: Duration = Duration::from_millis(40);
+/// With so many gets under way, which is over a thousand a second, a second copy waits until the first
+/// proves slow. With three times as many, it waits until that is unusually slow.
+const MANY_GETS: u32 = 32;
 
 /// A handle's reads, or its writes.
 #[derive(Clone, Debug)]
@@ -43,6 +46,17 @@ impl Lane {
 }
 
 impl Objects {
+    /// What a get can have of the hedging that it asks for.
+    pub(super) fn affordable(&self, hedging: Hedging) -> Hedging {
+        match (hedging, self.reads.places.in_use() / MANY_GETS) {
+            // With readers waiting their turn, a copy gains one read less than it costs the others.
+            _ if self.limiter.is_full() => Hedging::Idle,
+            (Hedging::Copies(2) | Hedging::Prompt, 3..) => Hedging::Normal,
+            (Hedging::Copies(2), 1..) => Hedging::Prompt,
+            _ => hedging,
+        }
+    }
+
     pub(super) fn plan(&self, lane: &Lane, key: &str, hedging: Hedging, bytes: u64) -> Plan {
         let (usual, per_mib) = (lane.latency.usual(), lane.per_mib.usual());
         let mibs = bytes as f64 / f64::from(1 << 20);

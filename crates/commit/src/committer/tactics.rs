@@ -18,6 +18,8 @@ const NOTE_AFTER: Duration = Duration::from_millis(500);
 const MOST_KEPT: usize = 1024;
 /// A log is seldom still by chance for the time of so many of its positions.
 const MISSED: u64 = 8;
+/// After so many claims with no gap, any committer listens for its rivals.
+const LONGEST_STREAK: u32 = 12;
 const LATELY: Duration = Duration::from_secs(10);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -87,6 +89,8 @@ pub struct Tactics {
     wins: u64,
     /// Claims in a row that began as the one before ended.
     back_to_back: u32,
+    /// How many of those may have shut a rival out. A process that writes to many logs asks for more.
+    long_streak: u32,
     /// A running mean of the number of records in its segments.
     load: f64,
     /// What its last claim was worth.
@@ -115,6 +119,7 @@ impl Tactics {
             losses: 0,
             wins: 0,
             back_to_back: 0,
+            long_streak: 2,
             load: 1.0,
             hedging: Hedging::Prompt,
             not_before: now,
@@ -134,7 +139,7 @@ impl Tactics {
 
     /// Whether it claims so steadily that a rival would never find a free position.
     pub fn is_unbeatable(&self) -> bool {
-        self.back_to_back >= 2 && self.moved.elapsed() < self.write_time()
+        self.back_to_back >= self.long_streak && self.moved.elapsed() < self.write_time()
     }
 
     /// How long ago the tip was last known to be the end of the log.
@@ -260,6 +265,7 @@ impl Tactics {
         let is_soon = self.moved.elapsed() < self.write_time() / 4;
         let follows_at_once = is_soon && self.has_written(segment.parent);
         self.back_to_back = if follows_at_once { self.back_to_back + 1 } else { 0 };
+        self.long_streak = (excess as u32 * 2).min(LONGEST_STREAK);
         self.load = 0.8 * self.load + 0.2 * segment.records.len() as f64;
         let is_pressed = !self.has_won() || self.moved.elapsed() < self.write_time() * 2;
         let stakes = Stakes { load: self.load, is_hub: self.orders.is_hub, is_pressed };
