@@ -39,7 +39,7 @@ struct Rest {
     row: usize,
     tables: Arc<[TableId]>,
     /// Without its new files.
-    change: Change,
+    change: Arc<Change>,
 }
 
 impl CommitColumns {
@@ -50,20 +50,24 @@ impl CommitColumns {
         let (mut commits, mut start) = (Vec::with_capacity(self.ends.as_slice().len()), 0);
         for (row, end) in self.ends.as_slice().iter().enumerate() {
             let end = usize::try_from(*end).ok().filter(|end| *end >= start)?;
-            let rest = rest.next_if(|rest| rest.row == row);
-            let (tables, mut change) = rest.map(|it| (it.tables, it.change)).unwrap_or_default();
+            // A change takes over a kilobyte, so it is filled in where it will stay.
+            let (tables, mut shared) = match rest.peek().is_some_and(|rest| rest.row == row) {
+                true => rest.next().map(|it| (it.tables, it.change))?,
+                false => Default::default(),
+            };
+            let change = Arc::get_mut(&mut shared)?;
             let author = self.by.get(row).and_then(|at| self.authors.get(at as usize));
             change.by = author.cloned().flatten();
             change.add.reserve_exact((end - start).min(self.files.ids().len()));
             for file in std::mem::replace(&mut start, end)..end {
                 change.add.push(self.files.file(file)?.file);
             }
-            commits.push(self.commit(row, tables, change)?);
+            commits.push(self.commit(row, tables, shared)?);
         }
         Some(commits)
     }
 
-    fn commit(&self, row: usize, tables: Arc<[TableId]>, change: Change) -> Option<Commit> {
+    fn commit(&self, row: usize, tables: Arc<[TableId]>, change: Arc<Change>) -> Option<Commit> {
         let time = |column: &Numbers| Some(Time(column.get(row)?.cast_signed()));
         Some(Commit {
             mark: Mark {
@@ -77,7 +81,7 @@ impl CommitColumns {
                 sequence: self.sequences.get(row)?,
             },
             tables,
-            change: Arc::new(change),
+            change,
             first_file: self.first_files.get(row)?,
             first_row: self.first_rows.get(row)?,
         })
@@ -104,7 +108,7 @@ impl CommitColumns {
         self.ends.set(row, self.files.ids().len() as u64);
         if !tables.is_empty() || !only_appends(change) {
             let change = Change { add: Default::default(), by: None, ..Change::clone(change) };
-            self.rest.push(Rest { row, tables: tables.clone(), change });
+            self.rest.push(Rest { row, tables: tables.clone(), change: change.into() });
         }
     }
 }

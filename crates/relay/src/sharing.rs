@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::Shared;
+use futures::future::{BoxFuture, Shared};
 use ledgerline_bucket::Cause;
 use ledgerline_format::{Error, Result};
 use parking_lot::Mutex;
@@ -17,6 +17,8 @@ use tokio::time::{Instant, sleep_until};
 /// With many keys at work, each one's pieces are further apart, so that their rate follows the clock.
 const GAP_FOR_EACH_KEY: Duration = Duration::from_micros(1500);
 const WIDEST_GAP: Duration = Duration::from_millis(40);
+
+type Work<T> = BoxFuture<'static, Result<T>>;
 
 /// The work under way or waiting, by key.
 #[derive(Debug)]
@@ -49,12 +51,17 @@ impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> Sharing<
     }
 
     /// The result of `work`, or of the same work of an earlier caller. Also says whether it was `work`'s.
-    pub async fn run(
+    pub fn run(
         &self,
         key: K,
         until: Until,
         work: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<(T, bool)> {
+    ) -> impl Future<Output = Result<(T, bool)>> {
+        // Or the caller's future and the task would each hold it twice.
+        self.join_or_start(key, until, work.boxed())
+    }
+
+    async fn join_or_start(&self, key: K, until: Until, work: Work<T>) -> Result<(T, bool)> {
         let (result, is_own) = {
             let mut lanes = self.lanes.lock();
             let lane = lanes.entry(key.clone()).or_insert_with(|| Lane {
@@ -76,7 +83,7 @@ impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> Sharing<
         key: K,
         lane: &mut Lane<T>,
         until: Until,
-        work: impl Future<Output = Result<T>> + Send + 'static,
+        work: Work<T>,
     ) -> Shared<oneshot::Receiver<Result<T>>> {
         let (lanes, turns, last) = (self.lanes.clone(), lane.turns.clone(), lane.began);
         let (tell, result) = oneshot::channel();

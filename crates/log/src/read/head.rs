@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{FuturesOrdered, StreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
@@ -164,9 +164,9 @@ impl Log {
             _ if need == Need::Summary && from.as_ref().is_none_or(is_far) => {
                 self.open_to(Floors::default(), need, restarts).await?
             }
-            Some((head, staleness)) => self.catch_up(head, staleness, restarts).await?,
+            Some((head, staleness)) => Box::pin(self.catch_up(head, staleness, restarts)).await?,
             None => match self.open_once(Floors::default(), restarts).await? {
-                (head, Some(age)) => self.catch_up(head, age, restarts).await?,
+                (head, Some(age)) => Box::pin(self.catch_up(head, age, restarts)).await?,
                 (head, None) => head,
             },
         };
@@ -231,7 +231,7 @@ impl Log {
         // A log has seldom moved if it was long still when it was last read, or if this process writes it.
         let unread = if self.wrote(&head) { Duration::ZERO } else { staleness.saturating_mul(2) };
         let is_still = now.since(head.state.time) > LIVELY.saturating_add(unread);
-        let read = async {
+        let read = Box::pin(async {
             let mut head = head;
             if is_still {
                 let next = self.probe(head.state.position + 1, 1).await?;
@@ -256,9 +256,9 @@ impl Log {
             let (head, ended) = self.extend(head, probed)?;
             let head = if ended { head } else { self.walk_by(head, hint).await? };
             self.require_hinted(&head, hint).await.map(|()| head)
-        };
+        });
         let read = async {
-            let (head, bookmark) = futures::try_join!(Box::pin(read), self.bookmark())?;
+            let (head, bookmark) = futures::try_join!(read, self.bookmark())?;
             self.lead_through_bookmark(&head, bookmark).await.map(|()| head)
         };
         match read.await {
@@ -411,25 +411,32 @@ impl Log {
     }
 
     /// Goes on to the head, by way of the hint's checkpoint if that is well ahead.
-    async fn walk_by(&self, mut head: Head, hint: Option<Hint>) -> Result<Head> {
-        let Some(hint) = hint else { return self.walk(head, 8).await };
-        head.floors.note_reported(hint.floors);
-        let (at, width) = (hint.checkpoint, self.width_after(hint).max(8));
-        if at.position > head.short_cuts_from()
-            && let Some((start, probed)) = self.start_at(at, width, head.floors).await?
-        {
-            let (head, ended) = self.extend(start, probed)?;
-            return if ended { Ok(head) } else { self.walk(head, 16).await };
-        }
-        let width = at.position.saturating_add(width).saturating_sub(head.state.position);
-        self.walk(head, width.clamp(8, WIDEST)).await
+    fn walk_by(&self, mut head: Head, hint: Option<Hint>) -> BoxFuture<'_, Result<Head>> {
+        Box::pin(async move {
+            let Some(hint) = hint else { return self.walk(head, 8).await };
+            head.floors.note_reported(hint.floors);
+            let (at, width) = (hint.checkpoint, self.width_after(hint).max(8));
+            if at.position > head.short_cuts_from()
+                && let Some((start, probed)) = self.start_at(at, width, head.floors).await?
+            {
+                let (head, ended) = self.extend(start, probed)?;
+                return if ended { Ok(head) } else { self.walk(head, 16).await };
+            }
+            let width = at.position.saturating_add(width).saturating_sub(head.state.position);
+            self.walk(head, width.clamp(8, WIDEST)).await
+        })
     }
 
     /// Reads on to an empty position, or to one that was empty a while ago.
     ///
     /// A slow reader may never catch a busy log, but needs only what was there when it began. It
     /// stops at `goal` exactly, so that the floor read also shows that `goal` had not been trimmed.
-    async fn walk(&self, mut head: Head, mut width: u64) -> Result<Head> {
+    fn walk(&self, head: Head, width: u64) -> BoxFuture<'_, Result<Head>> {
+        // Boxed, since most reads find the end without it.
+        Box::pin(self.walk_on(head, width))
+    }
+
+    async fn walk_on(&self, mut head: Head, mut width: u64) -> Result<Head> {
         let (mut walked, mut goal, mut short_cut) = (0, Position::MAX, None::<Checkpoint>);
         loop {
             let mut start = None;
