@@ -93,7 +93,12 @@ impl Relays {
             () = is_suspect => None,
         };
         // That takes calls, and perhaps a connection, which a relay that is slow can do without.
-        if matches!(call, Call::Submit { .. }) && began.elapsed() < PING_AFTER {
+        let in_good_time = match call {
+            Call::Submit { .. } => Some(PING_AFTER),
+            Call::Read(read) => read.hold().map(|hold| hold + PING_AFTER),
+            _ => None,
+        };
+        if in_good_time.is_some_and(|span| began.elapsed() < span) {
             self.keep_informed();
         }
         reply

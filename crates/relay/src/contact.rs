@@ -61,6 +61,15 @@ impl Contact {
         self.heard.lock().pinged
     }
 
+    /// Whether a call that was sent at `start` is reason enough for an early ping.
+    pub fn is_in_doubt_since(&self, start: Instant) -> bool {
+        let is_recent =
+            |(ended, health): (Instant, Health)| ended.elapsed() < health.interval + NEWS_LIFE;
+        !self.has_replied_since(start)
+            && !self.has_queue()
+            && !self.last_ping().is_some_and(is_recent)
+    }
+
     pub fn note_ping_time(&self, taken: Duration) {
         if taken > self.slowest_ping() {
             self.heard.lock().slowest_ping = Some((Instant::now(), taken));

@@ -6,11 +6,12 @@
 //! before it has lost any time there, and the relay that it turns to knows not to pass its requests back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Member, Network, Relays};
@@ -21,6 +22,8 @@ const INFORMANTS: usize = 2;
 const CHOOSE_EVERY: Duration = Duration::from_secs(1);
 /// It stops asking once it has made no commit for about this long.
 const LISTEN_FOR: Duration = Duration::from_secs(60);
+/// A relay that lives answers a ping sooner than this, unless it is far away.
+const LISTEN_AFTER: Duration = Duration::from_millis(30);
 
 /// The relays that one of them takes to be well, by their [ids](Member::id).
 ///
@@ -59,6 +62,31 @@ impl Relays {
         calls
             .iter()
             .any(|(other, call)| other != relay && !call.is_finished() && !self.is_suspect(other))
+    }
+
+    /// Pings a relay. If the answer is slow, listens to another meanwhile.
+    /// A reader may make one call in a minute, which is too few to keep informed for.
+    pub(super) async fn ping_and_listen(self: &Arc<Self>, relay: &Member) {
+        let listen = async {
+            sleep(LISTEN_AFTER).await;
+            let mut others = self.listed();
+            others.retain(|other| other != relay && !self.is_suspect(other));
+            let choice = (self.objects.env().random() as usize).checked_rem(others.len());
+            let (informant, mut last) = (&others[choice?], self.well());
+            while !self.would_be_told_of(relay) {
+                let news = self.network.news(informant, &last).await?;
+                self.hear(informant, &last, &news);
+                last = news;
+            }
+            None::<Infallible>
+        };
+        tokio::select! {
+            biased;
+            health = self.network.health(relay) => {
+                health.inspect(|health| self.contact(relay).note_ping(*health));
+            }
+            Some(never) = listen => match never {},
+        }
     }
 
     /// Follows a change in what a relay thinks of its peers.

@@ -1,6 +1,7 @@
 //! The caller's end of a read. Whatever a relay cannot do, the caller does in the bucket.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -15,7 +16,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Description, Limit, Lookup, PieceSource, Remote, Report, Target};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::feeds::LONGEST_HOLD;
 use super::{Challenge, Findings, Found, LARGEST_RANGE, Query, Read};
@@ -161,6 +162,7 @@ impl Reader {
                 biased;
                 reply = self.relays.call(&relay, &call, &delivery) => reply,
                 () = self.find_cut_off(&relay) => return None,
+                never = self.doubt(&relay, &query) => match never {},
             };
             if reply.is_some() {
                 self.state.lock().reaches = Some(true);
@@ -252,13 +254,28 @@ impl Reader {
             };
             let is_silent = tokio::select! {
                 biased;
-                _ = self.relays.network.health(relay) => false,
+                () = self.relays.ping_and_listen(relay) => false,
                 () = overdue => true,
             };
             if is_silent && is_unsure() {
                 let mut state = self.state.lock();
                 (state.reaches, state.searched) = (Some(false), None);
                 return;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Finds out early if a relay that keeps a read waiting has been given up by its peers.
+    async fn doubt(&self, relay: &Member, query: &Query) -> Infallible {
+        let (sent, is_reached) = (Instant::now(), self.state.lock().reaches == Some(true));
+        if is_reached && !matches!(query, Query::Commits { .. }) {
+            sleep(FIRST_PING_AFTER).await;
+            if !self.relays.would_be_told_of(relay)
+                && self.relays.listed().len() > 1
+                && self.relays.contact(relay).is_in_doubt_since(sent)
+            {
+                Box::pin(self.relays.ping_and_listen(relay)).await;
             }
         }
         std::future::pending().await
