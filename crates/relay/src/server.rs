@@ -46,6 +46,10 @@ fn refusal(error: Error) -> Reply {
     }
 }
 
+fn encoded_refusal(error: Error) -> Bytes {
+    codec::encode(&refusal(error))
+}
+
 /// A call that has been taken in.
 pub(crate) struct Admitted(Box<Call>, Place, Entry);
 
@@ -93,25 +97,42 @@ impl Relay {
         }
     }
 
-    /// The first half of [`Self::serve`], which asks nothing of the threads that commit.
+    /// The first half of [`Self::serve`], which asks nothing of the threads that commit. The error is
+    /// the reply, if the call is refused or needs no work.
     pub(crate) async fn admit(&self, packed: &[u8]) -> Result<Admitted, Reply> {
         self.membership.note_reached();
         let (call, place) = self.intake.admit(packed).await.map_err(refusal)?;
+        self.answer_from_memory(&call).map_or(Ok(()), Err)?;
         let entry = self.enter(call.priority(), packed).map_err(Reply::Full)?;
         Ok(Admitted(Box::new(call), place, entry))
     }
 
-    /// The same for a reader's call, which is never urgent. The error is when to come back.
+    /// The same for a reader's call, which is never urgent.
     #[cfg(feature = "http")]
-    pub(crate) fn admit_reader(&self, packed: &[u8]) -> Result<Entry, Duration> {
+    pub(crate) fn admit_reader(&self, packed: &[u8]) -> Result<Entry, Box<Reply>> {
         let call = codec::decode_within::<Call>(packed, LARGEST_READERS_CALL as u64);
+        if let Ok((Call::Read(read), _)) = &call {
+            self.reads.guess_from_memory(read).map_or(Ok(()), Err)?;
+        }
         let priority = call.map_or(Priority::Read, |(call, _)| call.priority());
-        self.enter(priority.max(Priority::Commit), packed)
+        Ok(self.enter(priority.max(Priority::Commit), packed).map_err(Reply::Full)?)
     }
 
     fn enter(&self, priority: Priority, call: &[u8]) -> Result<Entry, Duration> {
         let checksum = codec::checksum(call).unwrap_or(0);
         self.admission.enter(priority, checksum)
+    }
+
+    /// To hand such a call to another thread would cost more than its answer does.
+    fn answer_from_memory(&self, call: &Call) -> Option<Reply> {
+        let is_open = |log: &LogId| self.writer.logs().log(*log).cached().is_some();
+        match call {
+            Call::Ping if self.is_ready() => {}
+            Call::Announce(log) if is_open(log) => {}
+            Call::FirstAnnounce(log) if is_open(log) => self.reads.forecast.note_writer(),
+            _ => return None,
+        }
+        Some(Reply::Ready)
     }
 
     /// The second half.
@@ -120,18 +141,20 @@ impl Relay {
         // Thousands of commits wait at once, so whatever they do not need is boxed.
         let reply = match *call {
             Call::Submit { log, request, forwarded } => {
-                self.submit(log, request, forwarded, place).await
+                self.submit(log, request, forwarded, place).await.map(|it| codec::encode(&it))
             }
             _ => Box::pin(self.answer(*call, place)).await,
         };
-        codec::encode(&reply.unwrap_or_else(refusal))
+        reply.unwrap_or_else(encoded_refusal)
     }
 
     /// Answers a call from someone who has shown only that they have read the roster.
     pub async fn serve_reader(&self, call: &[u8]) -> Bytes {
         codec::encode(&match codec::decode_within(call, LARGEST_READERS_CALL as u64) {
-            Ok((Call::Close(log, time), _)) => self.close(log, time).await,
-            Ok((Call::Read(read), _)) => self.reads.answer(read).await.unwrap_or_else(refusal),
+            Ok((Call::Close(log, time), _)) => Box::pin(self.close(log, time)).await,
+            Ok((Call::Read(read), _)) => {
+                return self.reads.answer(read).await.unwrap_or_else(encoded_refusal);
+            }
             Ok((Call::MaintainerRefused, _)) => self.refusals.note(),
             _ => Reply::Failed("a reader may only have a time closed, or read".to_owned()),
         })
@@ -146,35 +169,35 @@ impl Relay {
         codec::encode(&Reply::Busy)
     }
 
-    async fn answer(&self, call: Call, place: Place) -> Result<Reply> {
-        let (log, request, forwarded) = match call {
-            Call::Ping if self.is_healthy().await => return Ok(Reply::Ready),
+    async fn answer(&self, call: Call, place: Place) -> Result<Bytes> {
+        let reply = match call {
+            Call::Ping if self.is_healthy().await => Reply::Ready,
             Call::Ping => {
                 return Err(Error::Unavailable("the relay cannot reach the bucket".to_owned()));
             }
-            Call::News(known) => return Ok(Reply::News(self.news(&known).await)),
-            Call::Busiest => return Ok(Reply::Logs(self.traffic.busiest())),
+            Call::News(known) => Reply::News(self.news(&known).await),
+            Call::Busiest => Reply::Logs(self.traffic.busiest()),
             Call::Joined => {
                 self.relays.reread_roster();
-                return Ok(Reply::Logs(self.traffic.busiest()));
+                Reply::Logs(self.traffic.busiest())
             }
             Call::Announce(log) | Call::FirstAnnounce(log) => {
                 if let Call::FirstAnnounce(_) = call {
                     self.reads.forecast.note_writer();
                 }
                 self.reads.open_soon(log);
-                return Ok(Reply::Ready);
+                Reply::Ready
             }
-            Call::Describe(table) => {
-                return self.reads.describe(table).await.map(Reply::Description);
-            }
-            Call::Close(log, time) => return Ok(self.close(log, time).await),
+            Call::Describe(table) => Reply::Description(self.reads.describe(table).await?),
+            Call::Close(log, time) => self.close(log, time).await,
             Call::Read(read) => return self.reads.answer(read).await,
-            Call::MaintainerRefused => return Ok(self.refusals.note()),
-            Call::Inquire(inquiry) => return self.reads.rule(inquiry).await.map(Reply::Rulings),
-            Call::Submit { log, request, forwarded } => (log, request, forwarded),
+            Call::Inquire(inquiry) => Reply::Rulings(self.reads.rule(inquiry).await?),
+            Call::Submit { log, request, forwarded } => {
+                self.submit(log, request, forwarded, place).await?
+            }
+            Call::MaintainerRefused => self.refusals.note(),
         };
-        self.submit(log, request, forwarded, place).await
+        Ok(codec::encode(&reply))
     }
 
     async fn submit(

@@ -27,6 +27,8 @@ const ALL_LARGE_CALLS: usize = 256 << 20;
 /// The same for calls that wait for their passes to be checked. Anyone can send those.
 const ALL_UNCHECKED_CALLS: usize = 64 << 20;
 const CALLS_AT_ONCE: usize = 32_768;
+/// To seal and send a longer answer takes several times what a whole commit does.
+const LONG_ANSWER: usize = 64 << 10;
 
 pub struct Service {
     pub relay: Relay,
@@ -37,6 +39,7 @@ pub struct Service {
     pub vitals: Vitals,
     identity: Identity,
     calls: Semaphore,
+    long_answers: Semaphore,
     room: Room,
     unchecked_room: Room,
     /// The threads that commit, and make every request to the bucket.
@@ -55,6 +58,7 @@ impl Service {
             vitals: Vitals::default(),
             identity,
             calls: Semaphore::new(CALLS_AT_ONCE),
+            long_answers: Semaphore::new(Handle::current().metrics().num_workers()),
             room: Room::new(ORDINARY_CALL as u64, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
             unchecked_room: Room::new(ORDINARY_CALL as u64, ALL_UNCHECKED_CALLS, 0),
             workers: Handle::current(),
@@ -152,6 +156,17 @@ impl Caller {
         }
     }
 
+    /// Sends an answer. Long ones take turns, a few in each round of the scheduler, so that commits pass
+    /// between those of a hundred subscribers.
+    pub(super) async fn send_in_turn(&self, answer: &[u8], send: impl FnOnce(&[u8])) {
+        if answer.len() <= LONG_ANSWER {
+            return send(answer);
+        }
+        let _turn = self.service.long_answers.acquire().await;
+        send(answer);
+        tokio::task::yield_now().await;
+    }
+
     async fn ping(&self) -> Bytes {
         let queue = self.service.relay.queue();
         codec::encode(&match self.service.is_healthy().await {
@@ -175,7 +190,7 @@ impl Caller {
     async fn readers_call(&self, call: Bytes) -> Option<Bytes> {
         let entry = match self.service.relay.admit_reader(&call) {
             Ok(entry) => entry,
-            Err(absence) => return Some(self.decline(Reply::Full(absence))),
+            Err(reply) => return Some(self.decline(*reply)),
         };
         let reply = self.work(|service| async move {
             entry.take_turn().await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_format::{FileName, Position, Result, TableId};
+use ledgerline_format::{FileName, Position, RequestId, Result, TableId, Version};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -26,6 +26,8 @@ pub(super) enum Key {
     Past(TableId, FileName),
     /// A segment, a pack or a data file, by its key. A segment counts only as its files' checksums allow.
     Rows(String),
+    /// A reply to subscribers, by its last commit and how many it has.
+    Commits(TableId, RequestId, Version, usize),
     /// A range of a uniquely named file.
     File(TableId, FileName, Option<(u64, u64)>),
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{
@@ -14,6 +15,8 @@ use ledgerline_log::Carried;
 use tokio::time::timeout;
 
 use super::cache::{Cache, Key};
+use super::{Findings, Found};
+use crate::Reply;
 
 /// A longer file is left to each subscriber.
 const SMALL_BYTES: u64 = 1 << 20;
@@ -24,26 +27,37 @@ const ENTRY_BYTES: u64 = 512;
 /// A reply then goes without the files that have yet to come.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Encloser {
     objects: Objects,
     /// Its own, or the rows of a busy table would drive out all that other readers need.
-    cache: Cache,
+    cache: Arc<Cache>,
 }
 
 impl Encloser {
     pub fn new(objects: Objects) -> Self {
-        Self { objects, cache: Cache::new() }
+        Self { objects, cache: Cache::new().into() }
     }
 
-    /// As many of these commits as one reply takes. None if the first alone is too long.
-    pub async fn first_of<'a>(
+    /// A reply with as many of these commits as it takes. None if the first alone is too long.
+    ///
+    /// Subscribers that keep up all ask for the same commits, so it is encoded once for them all.
+    pub async fn reply_with<'a>(
         &self,
         table: TableId,
         commits: impl Iterator<Item = &'a Commit>,
         carried: &Arc<Carried>,
-    ) -> Option<Vec<Commit>> {
-        let mut taken = fitting(commits)?;
+    ) -> Option<Bytes> {
+        let taken = fitting(commits)?;
+        let key = taken
+            .last()
+            .map(|last| Key::Commits(table, last.request, last.mark.version, taken.len()));
+        let reply = self.clone().encode(table, taken, carried.clone());
+        let Some(key) = key else { return Some(reply.await) };
+        self.cache.get(key, reply.map(Ok)).await.ok()
+    }
+
+    async fn encode(self, table: TableId, mut taken: Vec<Commit>, carried: Arc<Carried>) -> Bytes {
         let enclosing = taken.iter_mut().filter(|commit| enclosable_bytes(&commit.change) > 0);
         let mut by_object = BTreeMap::<String, Vec<&mut DataFile>>::new();
         for file in enclosing.flat_map(|commit| Arc::make_mut(&mut commit.change).add.iter_mut()) {
@@ -53,9 +67,9 @@ impl Encloser {
                 by_object.entry(key).or_default().push(file);
             }
         }
-        let enclosed = by_object.into_iter().map(|(key, files)| self.enclose(key, files, carried));
+        let enclosed = by_object.into_iter().map(|(key, files)| self.enclose(key, files, &carried));
         let _ = timeout(PATIENCE, join_all(Vec::from_iter(enclosed))).await;
-        Some(taken)
+        codec::encode(&Reply::Findings(Findings { found: Found::Commits(Some(taken)), echo: None }))
     }
 
     /// Whoever gets a file that this fails to enclose reads it from the bucket, and meets any error.

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_bucket::Cause;
-use ledgerline_format::{Commit, Error, Mark, Result, TableId};
+use ledgerline_format::{Error, Mark, Result, TableId};
 use ledgerline_log::{Carried, Head};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -49,14 +50,14 @@ impl Feeds {
 }
 
 impl Reads {
-    /// The first commits after this one, with their small files, or none if `hold` brings none.
+    /// A reply with the first commits after this one and their small files, or with none if `hold` brings none.
     /// `None` leaves it to the caller to find them, or to find out why they cannot be had.
     pub(super) async fn commits(
         self: &Arc<Self>,
         table: TableId,
         after: Mark,
         hold: Duration,
-    ) -> Result<Option<Vec<Commit>>> {
+    ) -> Result<Option<Bytes>> {
         let Feed { mut heads, carried, .. } = self.feed(table).await?;
         let is_news = |head: &Arc<Head>| {
             head.state.table.mark.version > after.version || head.check_followable(after).is_err()
@@ -74,7 +75,7 @@ impl Reads {
         let Some(commits) = head.tail.after(after.version).filter(|_| is_sound) else {
             return Ok(None);
         };
-        Ok(self.feeds.encloser.first_of(table, commits.iter(), &carried).await)
+        Ok(self.feeds.encloser.reply_with(table, commits.iter(), &carried).await)
     }
 
     async fn feed(self: &Arc<Self>, table: TableId) -> Result<Feed> {

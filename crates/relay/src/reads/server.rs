@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::TryFutureExt;
+use futures::future::{BoxFuture, ok, try_join};
 use ledgerline_bucket::{Cause, Hedging};
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Content, Error, FileName, LogId, Result, TableId};
+use ledgerline_format::{Content, Error, FileName, LogId, Result, TableId, codec};
 use ledgerline_log::{Description, Head, Log, Logs};
 use tokio::sync::Semaphore;
 
@@ -48,6 +49,27 @@ pub(crate) struct Reads {
     places: Semaphore,
 }
 
+/// What a query has found.
+enum Prepared {
+    Own(Found),
+    /// An encoded reply with no echo, which many callers get.
+    Shared(Bytes),
+}
+
+impl Prepared {
+    fn with_echo(self, echo: Option<[u8; 32]>) -> Result<Bytes> {
+        let found = match self {
+            Self::Own(found) => found,
+            Self::Shared(reply) if echo.is_none() => return Ok(reply),
+            Self::Shared(reply) => match codec::decode(&reply) {
+                Ok(Reply::Findings(findings)) => findings.found,
+                _ => return Err(Error::Unsupported("the reply cannot take an echo".to_owned())),
+            },
+        };
+        Ok(codec::encode(&Reply::Findings(Findings { found, echo })))
+    }
+}
+
 impl Reads {
     pub fn new(logs: Logs, relays: Arc<Relays>) -> Arc<Self> {
         Arc::new(Self {
@@ -84,27 +106,49 @@ impl Reads {
         }
     }
 
-    pub async fn answer(self: &Arc<Self>, read: Read) -> Result<Reply> {
+    /// The answer to a read that asks only for a guess, if that needs no request.
+    #[cfg(feature = "http")]
+    pub fn guess_from_memory(&self, read: &Read) -> Option<Reply> {
+        (read.query.is_guess() && read.challenge.is_none()).then_some(())?;
+        self.nonces.age(&read.nonces)?;
+        let found = match &read.query {
+            Query::Name(name) => {
+                let lake = Some(self.logs.lake()).filter(|lake| lake.staleness() <= NAMES_LIFE)?;
+                Found::Table(Some(lake.cached()?.state.catalog.table(name).ok()?))
+            }
+            Query::Forecast => Found::WillWrite(self.forecast.note_newcomer()),
+            _ => return None,
+        };
+        Some(Reply::Findings(Findings { found, echo: None }))
+    }
+
+    /// The encoded reply.
+    pub async fn answer(self: &Arc<Self>, read: Read) -> Result<Bytes> {
         let Some(age) = self.nonces.age(&read.nonces) else {
             let lapsed = || Reply::Failed("the roster's nonces have run out".to_owned());
-            return Ok(if self.nonces.have_lapsed() { lapsed() } else { Reply::Stranger });
+            let reply = if self.nonces.have_lapsed() { lapsed() } else { Reply::Stranger };
+            return Ok(codec::encode(&reply));
         };
         let is_limited = !read.is_for_writer();
         let places = if read.hold().is_some() { &self.feeds.places } else { &self.places };
         let place = is_limited.then(|| places.try_acquire().ok()).flatten();
         if is_limited && (place.is_none() || self.has_no_room_to_open(&read.query)) {
-            return Ok(Reply::Full(self.logs.objects().env().jitter(ABSENCE)));
+            return Ok(codec::encode(&Reply::Full(self.logs.objects().env().jitter(ABSENCE))));
         }
         let is_met = |challenge: Challenge| {
             let is_mine = challenge == Challenge::of(self.logs.objects());
             challenge.location.is_some() && is_mine && age < RECENT
         };
         let echo = async {
-            if read.challenge.is_none_or(is_met) { Ok(None) } else { self.echo().await.map(Some) }
+            if read.challenge.is_none_or(is_met) {
+                Ok(None)
+            } else {
+                Box::pin(self.echo()).await.map(Some)
+            }
         };
         let cause = if is_limited { Cause::Readers } else { Cause::Own };
-        let (found, echo) = cause.scope(try_join(Box::pin(self.find(read.query)), echo)).await?;
-        Ok(Reply::Findings(Findings { found, echo }))
+        let (found, echo) = cause.scope(try_join(self.find(read.query), echo)).await?;
+        found.with_echo(echo)
     }
 
     fn has_no_room_to_open(&self, query: &Query) -> bool {
@@ -112,21 +156,33 @@ impl Reads {
             if self.looks.is_full() && !self.logs.has_read(*table))
     }
 
-    async fn find(self: &Arc<Self>, query: Query) -> Result<Found> {
+    /// Each kind of query is boxed by itself, or the commonest would take the memory of the largest.
+    fn find<'a>(self: &'a Arc<Self>, query: Query) -> BoxFuture<'a, Result<Prepared>> {
+        fn own<'a, T: 'a>(
+            work: impl Future<Output = Result<T>> + Send + 'a,
+            found: fn(T) -> Found,
+        ) -> BoxFuture<'a, Result<Prepared>> {
+            Box::pin(work.map_ok(move |it| Prepared::Own(found(it))))
+        }
         match query {
-            Query::Name(name) => self.guess(&name).await.map(Found::Table),
-            Query::Forecast => Ok(Found::WillWrite(self.forecast.note_newcomer())),
-            Query::Description(table) => self.describe(table).await.map(Found::Description),
-            Query::Head { table, target } => self.report(table, target).await.map(Found::Head),
+            Query::Name(name) => own(async move { self.guess(&name).await }, Found::Table),
+            Query::Forecast => own(ok(self.forecast.note_newcomer()), Found::WillWrite),
+            Query::Description(table) => own(self.describe(table), Found::Description),
+            Query::Head { table, target } => own(self.report(table, target), Found::Head),
             Query::Past { table, limit, later } => {
-                self.past(table, limit, later).await.map(Content).map(Found::Past)
+                own(self.past(table, limit, later), |it| Found::Past(Content(it)))
             }
-            Query::Excerpt(lookup) => self.excerpt(&lookup).await.map(Box::new).map(Found::Excerpt),
+            Query::Excerpt(lookup) => {
+                own(async move { self.excerpt(&lookup).await.map(Box::new) }, Found::Excerpt)
+            }
             Query::Commits { table, after, hold } => {
-                self.commits(table, after, hold).await.map(Found::Commits)
+                let none = Prepared::Own(Found::Commits(None));
+                Box::pin(
+                    self.commits(table, after, hold).map_ok(|it| it.map_or(none, Prepared::Shared)),
+                )
             }
             Query::File { table, name, range } => {
-                self.file(table, name, range).await.map(|bytes| Found::File(Content(bytes)))
+                own(self.file(table, name, range), |it| Found::File(Content(it)))
             }
         }
     }

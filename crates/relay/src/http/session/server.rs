@@ -163,7 +163,11 @@ impl Session {
             Err(answer) => answer,
         };
         match answer {
-            Some(answer) => self.send(Kind::Answer, number, &answer, endpoint == Endpoint::Ping),
+            Some(answer) => {
+                let send =
+                    |it: &[u8]| self.send(Kind::Answer, number, it, endpoint == Endpoint::Ping);
+                self.caller.send_in_turn(&answer, send).await;
+            }
             None => self.send(Kind::Failure, number, &[], false),
         }
         number
