@@ -1,6 +1,7 @@
 //! A relay's own limit. Callers commit as fast as they are answered, and their files do not exist.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -36,6 +37,9 @@ pub struct Args {
     /// How many relays share the tables.
     #[arg(long, default_value_t = 1)]
     relays: usize,
+    /// How many threads each relay commits on. [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
     /// How many commits are under way at once.
     #[arg(long, default_value_t = 4000)]
     callers: usize,
@@ -66,7 +70,7 @@ pub struct Saved {
 }
 
 pub async fn flood(args: Args, settings: &[String]) -> Result<()> {
-    let Args { tables, parts, relays, callers, processes, seconds } = args;
+    let Args { tables, parts, relays, threads, callers, processes, seconds } = args;
     ensure!(
         (1..=tables).contains(&parts) && (1..=callers).contains(&processes),
         "give each process a caller, and each part a table"
@@ -75,7 +79,7 @@ pub async fn flood(args: Args, settings: &[String]) -> Result<()> {
     preload(&site.workload, site.store.connect()?).await?;
     let before = versions(&site, tables).await?;
     site.slow_down().await?;
-    let relay = Relays::start(&site, relays).await?;
+    let relay = Relays::with_threads(&site, relays, threads).await?;
 
     let from = wall_clock() + WARM_UP_S;
     let job =
@@ -96,6 +100,7 @@ pub async fn flood(args: Args, settings: &[String]) -> Result<()> {
     let count = (measured().count() / parts) as f64;
     let figures = json!({
         "tables": tables,
+        "relays": relays,
         "per_s": (count / seconds) as u64,
         "per_s_of_a_core": (count / cpu) as u64,
         "relay_cores": (cpu / seconds * 100.0).round() / 100.0,

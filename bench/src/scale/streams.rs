@@ -3,6 +3,7 @@
 //! The writers share one process and nothing else. Their files do not exist.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -39,10 +40,19 @@ pub struct Relays {
 
 impl Relays {
     pub async fn start(site: &Site, count: usize) -> Result<Self> {
+        Self::with_threads(site, count, None).await
+    }
+
+    pub async fn with_threads(
+        site: &Site,
+        count: usize,
+        threads: Option<NonZeroUsize>,
+    ) -> Result<Self> {
         let mut running = Vec::new();
         for _ in 0..count {
             let listen = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
             let mut command = site.command(&Job::Relay(listen.clone()))?;
+            command.envs(threads.map(|threads| ("TOKIO_WORKER_THREADS", threads.to_string())));
             running.push((listen, command.stdout(std::process::Stdio::null()).spawn()?));
         }
         let lake = open(site.store.connect()?);
