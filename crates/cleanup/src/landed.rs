@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
     Bookmark, Checkpoint, Error, Late, Link, Mark, Position, Receipt, Record, Result, Ruling,
-    TableId, Time, Verdict, Version, layout,
+    TableId, Time, Verdict, Version, feature, layout,
 };
 use ledgerline_log::{Head, Log, Target};
 
@@ -31,7 +31,11 @@ impl Sweep<'_> {
                 true => last.version,
                 false => self.logs.view(table, Target::AsOf(then)).await?.mark.version,
             };
-            if dated <= fenced || dated == last.version && self.was_decided_by(last, then).await? {
+            if dated <= fenced
+                || dated == last.version
+                    && self.was_decided_by(last, then).await?
+                    && !Box::pin(self.may_have_been_passed_after(head, then)).await?
+            {
                 return Ok(dated);
             }
             self.landed_by(head, dated, then).await
@@ -57,6 +61,16 @@ impl Sweep<'_> {
             Some(it) => Ok(!self.was_late(&self.logs.lake(), it.link(), then).await?),
             None => Ok(false),
         }
+    }
+
+    /// Whether a write may have gone ahead of the last commit, and landed only after `then` (R21).
+    async fn may_have_been_passed_after(&self, head: &Head, then: Time) -> Result<bool> {
+        let (table, mut commits) = (&head.state.table, head.tail.commits().iter());
+        let lone = commits.rfind(|commit| commit.tables.is_empty()).map(|it| it.mark.version);
+        let lone = lone.unwrap_or(head.tail.start()).min(table.mark.version.saturating_sub(1));
+        Ok(table.definition.as_ref().is_some_and(|it| it.has_feature(feature::OPEN_PARTS))
+            && lone > head.state.fence.oldest
+            && self.landed_by(head, lone, then).await? < lone)
     }
 
     /// Whether a segment may have landed after `then`, though its own dates say otherwise.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use ledgerline_format::{
     Action, Answer, Basis, Change, CommitId, Definition, Ending, Error, LogId, Mark, Naming,
-    Operation, Proposal, Refusal, Request, Result, Ruling, TableId, Ticket, Time, TxnId, Verdict,
-    Write, check_limits, check_write,
+    Operation, Proposal, Refusal, Request, Result, Ruling, TableId, Ticket, TxnId, Verdict, Write,
+    check_limits, check_write,
 };
 use ledgerline_log::check_name;
 use ledgerline_manifest::detach_large_sets;
@@ -169,7 +169,7 @@ impl Writer {
     pub async fn name_without_parts(&self, naming: Naming, name: &str) -> Result<()> {
         let txn = self.new_txn();
         let since = self.logs().lake().refresh().await?.state.position;
-        let ticket = Ticket { since, ahead: Vec::new(), time: Time::default(), untimed: 0 };
+        let ticket = Ticket { since, ..Ticket::default() };
         let proposal = Proposal::new(txn, Arc::default(), &[ticket], Some(naming.clone()));
         let answer =
             timeout(self.options().timeout, self.ask(LogId::Lake, Request::Propose(proposal)));

@@ -66,6 +66,7 @@
 //! A transaction writes a *part* in each of its tables, and then gets one *verdict* in the lake log.
 //! A part, and whatever follows it in its table, has no answer until that verdict is known. Verdicts
 //! never change, so the machine uses one as soon as it is told, and *notes* it in its next segment.
+//! An *open* part lets other writes go ahead of it, and has no answer until a segment has closed it.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -292,6 +293,15 @@ impl Machine {
     /// Whether it knows verdicts that the tip has yet to note.
     pub fn has_notes(&self) -> bool {
         self.tip.as_ref().is_some_and(|tip| self.notes_for(&tip.state).next().is_some())
+    }
+
+    /// Whether a segment with this time would close a part of the tip (R21).
+    pub fn would_close(&self, now: impl Fn() -> Time) -> bool {
+        let first = self.tip.as_ref().and_then(|tip| tip.state.open_parts().last());
+        first.is_some_and(|(entry, opening)| {
+            opening.until <= now()
+                || entry.undecided().is_some_and(|it| self.verdict_on(it).is_some())
+        })
     }
 
     // Requests and their answers (invariant 3).

@@ -4,6 +4,7 @@
 //! nothing: any number may work on one transaction, and any may die at any step. If one *attempt* is
 //! aborted, because it was slow or crossed another transaction, the next has the same request id.
 
+mod openings;
 mod turns;
 
 use std::pin::pin;
@@ -12,11 +13,12 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
-    Answer, Ending, Error, LogId, Naming, Part, Position, Proposal, Request, Result, Ticket,
-    Transaction, TxnId, Undecided, Verdict, Write,
+    Answer, Ending, Error, LONGEST_OPENING, LogId, Naming, Opening, Part, Position, Proposal,
+    Request, Result, Ticket, Time, Transaction, TxnId, Undecided, Verdict, Write,
 };
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+pub(crate) use self::openings::{CloseByRecord, Openings};
 pub(crate) use self::turns::Turns;
 use crate::{Delivery, Inspection, Writer, write_time};
 
@@ -37,6 +39,8 @@ struct Job<'a, 'b> {
     delivery: &'a Delivery,
     /// Whether to ask for brief tickets first. They pay only where many transactions meet.
     is_brief: bool,
+    /// Whether its parts may be open. An inspection needs them to have their places.
+    may_open: bool,
 }
 
 impl Writer {
@@ -69,7 +73,8 @@ impl Writer {
         inspection: Option<Inspection<'_>>,
         delivery: &Delivery,
     ) -> Result<Ending> {
-        let (mut attempt, job) = (0, Job { txn, inspection, delivery, is_brief: false });
+        let (mut attempt, job) =
+            (0, Job { txn, inspection, delivery, is_brief: false, may_open: false });
         loop {
             if inspection.is_none()
                 && let Some(ending) = self.offer(job).await?
@@ -88,7 +93,8 @@ impl Writer {
     /// abort it is offered to the lake log's relay, which makes an attempt before it offers it on.
     async fn coordinate(&self, txn: &Transaction) -> Result<Ending> {
         let (mut attempt, delivery) = (0, &Delivery::default());
-        let job = Job { txn, inspection: None, delivery, is_brief: true };
+        let may_open = self.options().is_server && txn.naming.is_none();
+        let job = Job { txn, inspection: None, delivery, is_brief: true, may_open };
         loop {
             let (mut ending, was_placed) = self.try_once(job, &mut attempt).await?;
             if ending.is_none() && was_placed && self.options().is_server {
@@ -130,13 +136,17 @@ impl Writer {
         // It may well cross others again, and whole lists show all the cycles at once.
         job.is_brief &= attempt == 0 || !self.0.turns.are_few();
         let tables: Arc<[_]> = job.txn.writes.iter().map(|(table, ..)| *table).collect();
-        let part = Part { attempt, since: self.since(id).await?, tables: tables.clone() };
+        let (since, open) = (self.since(id).await?, job.may_open.then(|| self.opening()).flatten());
+        let part = Part { attempt, since, tables: tables.clone(), open };
         let (began, sending) = (Instant::now(), self.0.turns.send(id, tables.clone()));
         let mut answers = self.place(job, &part, &sending.follows).await?;
         drop(sending);
         let was_placed = answers.iter().any(|answer| matches!(answer, Answer::Placed(_)));
         // The transactions ahead of this one will take about as long to place their parts as it did.
         let patience = (Instant::now(), PATIENCE.max(began.elapsed() * 3).min(PATIENCE * 8));
+        if job.may_open {
+            self.0.openings.note(began.elapsed());
+        }
 
         let (verdict, may_commit) = loop {
             let tickets: Vec<Ticket> = answers.iter().filter_map(ticket).collect();
@@ -156,7 +166,12 @@ impl Writer {
             } else if may_commit != Ok(true) {
                 break (self.abort(proposal.subject).await?, may_commit);
             }
-            match self.propose(proposal, patience, job.delivery).await? {
+            let until = tickets.iter().filter_map(|ticket| ticket.open_until).max();
+            // The verdict is dated after the openings, so it should land as they end, and no sooner.
+            self.wait_for(until.map(|until| until - self.objects().usual_write() / 3)).await;
+            let answer = self.propose(proposal, patience, job.delivery).await?;
+            self.wait_for(until).await;
+            match answer {
                 Answer::Unvouched => job.is_brief = false,
                 answer => break (verdict(answer), may_commit),
             }
@@ -199,6 +214,22 @@ impl Writer {
             tokio::spawn(async move { lake.recent(FRESH_ENOUGH).await.map(drop) });
         }
         Ok(head.state.since_for(txn))
+    }
+
+    /// What to offer an attempt's tables (R21). Room makes verdicts' times later, so there is no
+    /// offer while those are ahead of the clock.
+    fn opening(&self) -> Option<Opening> {
+        let (now, lake) = (self.objects().now(), self.logs().lake().cached()?);
+        let is_ahead = lake.state.last_verdict_time() > now + write_time(self.objects());
+        self.0.openings.offer(now, self.options().opening).filter(|_| !is_ahead)
+    }
+
+    /// Waits for the end of an opening, but no longer than one can last.
+    async fn wait_for(&self, time: Option<Time>) {
+        let left = time.map(|time| time.since(self.objects().now()).min(LONGEST_OPENING));
+        if let Some(left) = left.filter(|left| !left.is_zero()) {
+            sleep(left).await;
+        }
     }
 
     /// Sends all its parts at once. One that is in its log already only gets a new ticket.

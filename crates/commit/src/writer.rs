@@ -17,7 +17,7 @@ use tokio_util::task::TaskTracker;
 use crate::committer::Output;
 use crate::overdue::Overdue;
 use crate::send::Clients;
-use crate::transaction::Turns;
+use crate::transaction::{CloseByRecord, Openings, Turns};
 use crate::worker::Workers;
 use crate::{Delivery, Route};
 
@@ -36,6 +36,9 @@ pub struct Options {
     pub is_server: bool,
     /// How long a pack is. It also sets how much a segment carries before any is written.
     pub pack_bytes: u64,
+    /// For how long a server keeps transactions' parts open (R21). By default that follows their rate and
+    /// their speed, which journal/open-parts.md shows to be better. A test fixes it to open them at any rate.
+    pub opening: Option<Duration>,
     /// Who history says made this process's own commits.
     pub author: Option<Author>,
 }
@@ -43,7 +46,14 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         let (timeout, pack_bytes) = (Duration::from_secs(60), 512 << 10);
-        Self { timeout, checkpoint_every: 32, is_server: false, author: None, pack_bytes }
+        Self {
+            timeout,
+            checkpoint_every: 32,
+            is_server: false,
+            author: None,
+            opening: None,
+            pack_bytes,
+        }
     }
 }
 
@@ -72,6 +82,7 @@ pub struct Writer(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub clients: Clients,
     pub turns: Turns,
+    pub openings: Openings,
     pub workers: Workers,
     pub output: Output,
     /// Whether the bucket refused the last write that it made only in order to read.
@@ -92,9 +103,10 @@ impl Writer {
     /// Does no I/O.
     pub fn new(logs: Logs, route: Arc<dyn Route>, options: Options) -> Self {
         route.remote().into_iter().for_each(|remote| logs.read_through(remote));
-        Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             clients: Clients::default(),
             turns: Turns::default(),
+            openings: Openings::default(),
             workers: Workers::default(),
             output: Output::default(),
             was_denied: AtomicBool::default(),
@@ -108,7 +120,9 @@ impl Writer {
             tasks: TaskTracker::new(),
             overdue: Overdue::new(),
             closing: CancellationToken::new(),
-        }))
+        });
+        shared.logs.close_through(Box::new(CloseByRecord(Arc::downgrade(&shared))));
+        Self(shared)
     }
 
     /// The logs, for reading.

@@ -11,13 +11,14 @@ use crate::define::column;
 use crate::invalid;
 
 /// The properties that Ledgerline acts on.
-const KNOWN: [&str; 9] = [
+const KNOWN: [&str; 10] = [
     "auto-compact",
     "bounds-columns",
     "carry-files",
     COMPATIBLE_WITH,
     "compression",
     "key-index",
+    "open-parts",
     "sort-by",
     HOLD,
     "target-bytes",
@@ -45,7 +46,7 @@ pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()>
     for (name, value) in next.properties.iter().filter(|(name, it)| before.get(*name) != Some(it)) {
         check_property_name(name)?;
         let wanted = match name.as_str() {
-            "auto-compact" | "carry-files" | "key-index"
+            "auto-compact" | "carry-files" | "key-index" | "open-parts"
                 if value.to_lowercase().parse::<bool>().is_err() =>
             {
                 "true or false"

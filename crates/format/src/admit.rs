@@ -74,9 +74,12 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
         },
         Request::Write(write) => match check(state, tail, write) {
             Ok(()) => {
-                let Write { id, mut action, part, after, .. } = write.clone();
+                let Write { id, mut action, mut part, after, .. } = write.clone();
                 if let Action::Change(change) = &mut action {
                     *change = change.accepted(&state.table, write.basis.is_some());
+                }
+                if let Some(part) = &mut part {
+                    part.open = state.opening_for(tail, write, &action);
                 }
                 let time = (after >= state.time).then(|| after.next());
                 Admission::Append(Record::Accepted { id, action, part, time })
@@ -197,7 +200,7 @@ fn check_queue(
         let conflict = conflict::check(dependent, read, theirs).map_err(|Unfetched| {
             Obstacle::Fetch(mine.into_iter().chain([theirs]).cloned().collect())
         })?;
-        let redefines = theirs.definition.is_some() || theirs.operation == Operation::Drop;
+        let redefines = theirs.redefines();
         if conflict.is_some() || redefines || mine.is_some_and(|mine| may_repeat(mine, theirs)) {
             return Err(Obstacle::Blocked(entry.undecided()));
         }

@@ -26,11 +26,17 @@ pub const UNDROP: &str = "undrop";
 /// A reader feature: some imported files are read as the definition's `adoption` says.
 pub const ADOPTED_FILES: &str = "adopted-files";
 
+/// A reader feature: writes may go ahead of a transaction's part (R21).
+///
+/// As a property with the value `false`, it stops them. That costs a busy table's appends the wait for
+/// its transactions, and suits one that must be read with no right to write while all writers are down.
+pub const OPEN_PARTS: &str = "open-parts";
+
 /// The features that this release knows.
 const KNOWN: &[&str] =
-    &[UUID, OFFSETS, CARRIED_FILES, OWN_KILLS, SUBSCRIBERS, UNDROP, ADOPTED_FILES];
+    &[UUID, OFFSETS, CARRIED_FILES, OWN_KILLS, SUBSCRIBERS, UNDROP, ADOPTED_FILES, OPEN_PARTS];
 /// The reader features that a new table has, and that an upgrade gives an older one.
-const USUAL: &[&str] = &[CARRIED_FILES, OWN_KILLS, SUBSCRIBERS, UNDROP];
+const USUAL: &[&str] = &[CARRIED_FILES, OWN_KILLS, SUBSCRIBERS, UNDROP, OPEN_PARTS];
 
 /// A table that has this property, whose one value is `0.1`, takes up no feature.
 pub const COMPATIBLE_WITH: &str = "compatible-with";

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::subscriber::SubscriberEdit;
 use crate::{
-    Change, Checkpoint, Definition, FileName, Manifest, Mark, NamedPin, NamespaceEdit, Position,
-    Proposal, RequestId, Reservation, TableId, Time, Verdict, Version,
+    Change, Checkpoint, Definition, FileName, Manifest, Mark, NamedPin, NamespaceEdit, Opening,
+    Position, Proposal, RequestId, Reservation, TableId, Time, Verdict, Version,
 };
 
 /// The number of an inbox lane.
@@ -124,6 +124,9 @@ pub struct Part {
     pub since: Position,
     /// All the transaction's tables.
     pub tables: Arc<[TableId]>,
+    /// Present while other writes may go ahead of it (R21).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub open: Option<Opening>,
 }
 
 /// What a request does. Only a change takes a version.

@@ -10,6 +10,7 @@ use crate::{
 /// Any request may be sent any number of times, to any committers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "nearly all are writes")]
 pub enum Request {
     /// Put this in the log.
     Write(Write),
@@ -135,7 +136,7 @@ pub struct Undecided {
 }
 
 /// Proof that a part is saved, with what its verdict must respect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
     /// The saved part's [`Part::since`], which another copy may have chosen.
     pub since: Position,
@@ -143,8 +144,12 @@ pub struct Ticket {
     pub ahead: Vec<Undecided>,
     /// The latest time known among the commits ahead of it (R8), or its own if later (R9).
     pub time: Time,
-    /// How many of those have no time yet.
+    /// How many of those have no time yet, with those that may yet come (R21). A brief ticket counts
+    /// only from the last undecided part.
     pub untimed: u32,
+    /// If it is open: until when. Its coordinator waits for that, so that no commit is dated ahead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub open_until: Option<Time>,
 }
 
 /// A committer's reply.

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, FileName, Lane, Lock, Mark,
-    Part, Position, Question, Record, Refusal, Request, RequestId, Result, Ruling, Segment, Swept,
-    Table, Ticket, Time, TxnId, Undecided, Verdict, pairs,
+    Opening, Part, Position, Question, Record, Refusal, Request, RequestId, Result, Ruling,
+    Segment, Swept, Table, Ticket, Time, TxnId, Undecided, Verdict, pairs,
 };
 
 /// How long past the fence a log remembers an [`Outcome::Recorded`], which no history shows.
@@ -50,7 +50,7 @@ pub struct State {
     pub fenced_at: Time,
     /// How far cleanup has finished. Its `pins` stay empty.
     pub swept: Swept,
-    /// The first undecided part and all that was accepted after it.
+    /// The first part that is undecided or open, and all that comes after it.
     pub queue: Vector<Entry>,
     /// In a table's log: the table, as of the last commit ahead of the queue.
     pub table: Table,
@@ -140,6 +140,8 @@ impl State {
     /// Replays the next segment, and hands over the commits that it completes.
     pub fn apply(&mut self, segment: &Segment, commits: &mut impl Extend<Commit>) {
         self.begin(segment);
+        // A reader may have applied the verdict of a part that this segment closes.
+        self.drain(commits);
         for record in &segment.records {
             self.record(record, commits);
         }
@@ -159,6 +161,7 @@ impl State {
         self.holder = segment.holds.then_some(segment.by);
         self.cursors.extend(segment.cursors.iter().copied());
         self.catalog.age(segment.position, segment.time);
+        self.close_due();
     }
 
     /// Replays one record.
@@ -175,13 +178,16 @@ impl State {
                     return self.remember(*id, outcome);
                 }
                 self.remember(*id, Outcome::Queued(attempt.unwrap_or(0)));
-                self.queue.push_back(entry);
+                self.enqueue(entry);
                 self.drain(commits);
             }
             Record::Refused { id, refusal } => {
                 self.remember(*id, Outcome::Refused(refusal.clone()));
             }
-            Record::Note(verdict) => self.note(verdict, commits),
+            Record::Note(verdict) => {
+                self.close_noted(verdict);
+                self.note(verdict, commits);
+            }
             Record::Proposal(proposal) => self.catalog.wait(proposal.clone()),
             Record::Verdict(verdict, _) => self.catalog.decide(verdict),
         }
@@ -194,8 +200,8 @@ impl State {
             self.queue.iter().position(|e| e.undecided().is_some_and(|p| verdict.decides(p)));
         if let Some(entry) = place.and_then(|place| self.queue.get_mut(place)) {
             entry.verdict = Some(verdict.clone());
-            self.drain(commits);
         }
+        self.drain(commits);
     }
 
     /// In the lake log: a [`Part::since`] for this attempt. Another coordinator may have got its verdict
@@ -321,18 +327,26 @@ impl State {
         // Most who ask have yet to be admitted, and the queue may be long.
         self.is_queued(txn.request).then_some(())?;
         let time = self.time.max(self.table.mark.time);
-        let mut ticket = Ticket { since: 0, ahead: Vec::new(), time, untimed: 0 };
+        let mut ticket = Ticket { time, ..Ticket::default() };
+        let mut vouched = 0;
         for entry in &self.queue {
             ticket.time = ticket.time.max(entry.time);
+            if let Some(Opening { until, room }) = entry.opening() {
+                ticket.time = ticket.time.max(until);
+                ticket.untimed = ticket.untimed.saturating_add(room);
+                ticket.open_until = Some(until);
+            }
             if entry.txn() == Some(txn) {
                 ticket.since = entry.part.as_ref()?.since;
                 if let ([_, .., last], true) = (ticket.ahead.as_slice(), is_brief) {
                     ticket.ahead = vec![*last, Undecided { txn, since: ticket.since }];
+                    ticket.untimed -= vouched;
                 }
                 return Some(ticket);
             }
             ticket.ahead.extend(entry.undecided());
-            ticket.untimed += 1;
+            ticket.untimed = ticket.untimed.saturating_add(1);
+            vouched = entry.undecided().map_or(vouched, |_| ticket.untimed);
         }
         None
     }
@@ -344,9 +358,13 @@ impl State {
         }
     }
 
-    /// Completes entries up to the first undecided part.
+    /// Completes entries up to the first part that is undecided or open.
     fn drain(&mut self, commits: &mut impl Extend<Commit>) {
-        while self.queue.front().is_some_and(|entry| entry.undecided().is_none()) {
+        while self
+            .queue
+            .front()
+            .is_some_and(|it| it.undecided().is_none() && it.opening().is_none())
+        {
             let Some(entry) = self.queue.pop_front() else { return };
             let id = entry.id;
             let outcome = self.complete(entry, commits);

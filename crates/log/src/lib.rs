@@ -29,7 +29,7 @@ pub use log::{Base, Log};
 pub use logs::Logs;
 pub use places::{Output, Place};
 pub use read::{
-    Cut, Description, Floors, Head, Limit, Lookup, Need, Observed, Reach, Replay, Run, Target,
-    View, check_name, trimmed,
+    Closer, Cut, Description, Floors, Head, Limit, Lookup, Need, Observed, Reach, Replay, Run,
+    Target, View, check_name, trimmed,
 };
 pub use remote::{Remote, Report};

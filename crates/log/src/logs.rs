@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::guard::WIDE_LOOKS;
 use crate::read::{Head, Observed};
-use crate::{Log, Remote};
+use crate::{Closer, Log, Remote};
 
 /// A log that nothing has used for this long is forgotten.
 const IDLE: Duration = Duration::from_secs(600);
@@ -30,6 +30,7 @@ pub(crate) struct Shared {
     /// The labels read by a process that has not read the lake log.
     pub labels: Mutex<BTreeMap<String, TableId>>,
     pub remote: OnceLock<Arc<dyn Remote>>,
+    pub closer: OnceLock<Box<dyn Closer>>,
     wide_looks: Arc<Semaphore>,
     open: Mutex<Open>,
 }
@@ -54,6 +55,7 @@ impl Logs {
             observed,
             labels: Mutex::default(),
             remote: OnceLock::new(),
+            closer: OnceLock::new(),
             wide_looks: Arc::new(Semaphore::new(WIDE_LOOKS)),
             open: Mutex::new(Open { logs: BTreeMap::new(), pruned: Instant::now() }),
         }))

@@ -212,7 +212,15 @@ impl Ledger {
         })
     }
 
-    /// Notes a verdict, in the log or in a copy of it.
+    /// Applies a verdict to a reader's copy, which closes no part.
+    pub fn overlaid(&self, verdict: &Verdict, rules: Rules) -> Self {
+        if rules.lacks(Rule::OnlyTheLogCloses) {
+            return self.note(verdict);
+        }
+        self.step(&("overlay", verdict), |next| next.state.note(verdict, &mut next.commits))
+    }
+
+    /// Notes a verdict in the log.
     pub fn note(&self, verdict: &Verdict) -> Self {
         self.step(&("note", verdict), |next| next.record(&Record::Note(verdict.clone())))
     }

@@ -234,6 +234,16 @@ rules! {
         /// A receipt for a position that a floor covers shows no loss.
         FloorExplainsReceipts,
     }
+    R21 {
+        /// Only its log closes an open part, and no verdict that a reader applies.
+        OnlyTheLogCloses,
+        /// A reader goes on until no part is open that it knows to be committed.
+        ReadUntilPlaced,
+        /// A verdict is dated after the end of each opening.
+        TimeAfterOpening,
+        /// It leaves room for the writes that may yet go ahead of its parts.
+        RoomForPassing,
+    }
     P3 {
         /// A late write checks each stretch that it missed.
         CheckEveryStretch,

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use ledgerline_format::{
-    Action, Attached, Basis, Bounds, Change, ClientId, DataFile, Features, Filter, IdSet, Location,
-    Operation, Part, Position, Request, RequestId, Reservation, Segment, Time, Token, Write,
+    Action, Attached, Basis, Bounds, Change, ClientId, DataFile, Definition, Features, Filter,
+    IdSet, Location, Operation, Part, Position, Request, RequestId, Reservation, Segment, Time,
+    Token, Write,
 };
 
 use crate::ledger::Ledger;
@@ -115,12 +116,22 @@ pub fn bookkeeping(id: RequestId, action: Action) -> Request {
 }
 
 pub fn part(attempt: u32, since: Position) -> Part {
-    Part { attempt, since, tables: Arc::default() }
+    Part { attempt, since, tables: Arc::default(), open: None }
 }
 
 /// A table at version 0, whose committers' clocks stand at `time`.
 pub fn new_table(time: Time) -> Ledger {
     Ledger::empty(time).submit(&[&Work::Create.request(id(100, 1, 0), None)], Rules::ALL)
+}
+
+/// A table that has every feature, and is busy enough to open parts.
+pub fn busy_table(time: Time) -> Ledger {
+    let mut definition = Definition::default();
+    definition.take_up_usual_features();
+    let (operation, definition) = (Operation::Create, Some(Arc::new(definition)));
+    let create = Action::Change(Change { operation, definition, ..Change::default() }.into());
+    let [first, second] = [101, 102].map(|client| Work::Append.request(id(client, 1, 0), None));
+    Ledger::empty(time).submit(&[&bookkeeping(id(100, 1, 0), create), &first, &second], Rules::ALL)
 }
 
 pub fn data_file(location: Location) -> DataFile {

@@ -12,17 +12,20 @@
 //! requests a second), kill (a second at which the busiest leader dies), every (prints the rate
 //! saved in each span of so many seconds), insist (1 is `Via::Relay`), hedge, narrow, near (1 adds
 //! no latency), kb (the length of each commit's file), carry (0 uploads it first), pack_kb, bursts
-//! (the share of the writers who also fire together every tenth second), seed.
+//! (the share of the writers who also fire together every tenth second), zipf (the exponent of the
+//! benchmark's law for tables), most_tables (of a transaction, under that law), seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
 mod common;
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::stream::{self, StreamExt};
 use ledgerline_bucket::testing::Profile;
 use ledgerline_bucket::{Env, Hedging};
 use ledgerline_format::TableId;
@@ -39,8 +42,31 @@ fn pick(env: &Env, tables: &[TableId]) -> TableId {
     tables[rank.min(tables.len() - 1)]
 }
 
+/// The tables of one commit, as the benchmark chooses them.
+fn choose_by_law(env: &Env, tables: &[TableId]) -> Vec<TableId> {
+    static SUMS: LazyLock<Vec<f64>> = LazyLock::new(|| {
+        let (exponent, mut sum) = (setting("zipf", 0.0), 0.0);
+        Vec::from_iter((1..=setting("tables", 1.0) as u32).map(|rank| {
+            sum += f64::from(rank).powf(-exponent);
+            sum
+        }))
+    });
+    let several = 2 + env.random() as usize % (setting("most_tables", 2.0) as usize - 1);
+    let count = if uniform(env) < setting("multi", 0.0) { several } else { 1 };
+    let mut chosen = Vec::new();
+    while chosen.len() < count.min(tables.len()) {
+        let point = uniform(env) * SUMS[SUMS.len() - 1];
+        let table = tables[SUMS.partition_point(|sum| *sum < point)];
+        chosen.extend((!chosen.contains(&table)).then_some(table));
+    }
+    chosen
+}
+
 /// The tables of one commit.
 fn choose(env: &Env, tables: &[TableId], home: Option<TableId>) -> Vec<TableId> {
+    if setting("zipf", 0.0) > 0.0 {
+        return choose_by_law(env, tables);
+    }
     let mut chosen = vec![home.filter(|_| uniform(env) < 0.7).unwrap_or_else(|| pick(env, tables))];
     if uniform(env) < setting("multi", 0.0) {
         chosen.push(pick(env, tables));
@@ -59,6 +85,8 @@ struct Wait {
     class: &'static str,
     due: f64,
     ms: f64,
+    /// Whether its writer had written to its tables before.
+    is_warm: bool,
 }
 
 impl Wait {
@@ -84,7 +112,7 @@ async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) ->
     let home = (setting("wide", 0.0) > 0.0).then(|| pick(&env, &tables));
     let (end, is_burst) = (setting("seconds", 60.0), setting("burst", 0.0) > 0.0);
     let (mut due, mut waits) = (if is_burst { 0.0 } else { gap * uniform(&env) }, Vec::new());
-    let outage = setting("outage", 0.0);
+    let (outage, mut written) = (setting("outage", 0.0), BTreeSet::new());
     if setting("uploads", 0.0) > 0.0 {
         tokio::spawn(upload(me.clone(), Duration::from_secs_f64(gap)));
     }
@@ -116,7 +144,9 @@ async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) ->
         let edits = join_all(edits.into_iter().map(|edit| with_rows(&me, edit))).await;
         let is_saved = due_at.elapsed().as_secs() < 30 && me.writer.commit(edits).await.is_ok();
         let ms = if is_saved { due_at.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY };
-        waits.push(Wait { class, due, ms });
+        let is_warm = chosen.iter().all(|table| written.contains(table));
+        written.extend(chosen);
+        waits.push(Wait { class, due, ms, is_warm });
         let next = due + if is_burst { gap } else { gap * (0.75 + 0.5 * uniform(&env)) };
         let (burst, share) = ((due / 10.0).floor() * 10.0 + 10.0, setting("bursts", 0.0));
         due = if share > 0.0 && burst < next && uniform(&env) < share { burst } else { next };
@@ -141,7 +171,8 @@ async fn main() {
     let create = async |name: String| {
         founder.writer.create_table(&name, definition.clone()).await.unwrap().id.table
     };
-    let tables: Arc<[_]> = join_all(names.map(create)).await.into();
+    let tables: Arc<[_]> =
+        stream::iter(names).map(create).buffered(100).collect::<Vec<_>>().await.into();
     founder.writer.close().await;
     for number in 0..setting("relays", 0.0) as usize {
         world.start_relay(&format!("r{number}")).await;
@@ -182,7 +213,9 @@ async fn main() {
     let waits = join_all(writers.into_iter().map(|(_, writer)| writer)).await;
     let waits = Vec::from_iter(waits.into_iter().flat_map(Result::unwrap));
     report_progress(&waits);
-    print_waits(waits.iter().flat_map(|wait| [(wait.class, wait.ms), ("all", wait.ms)]));
+    let all = waits.iter().flat_map(|wait| [(wait.class, wait.ms), ("all", wait.ms)]);
+    let appends = waits.iter().filter(|wait| matches!(wait.class, "hot" | "other"));
+    print_waits(all.chain(appends.filter(|wait| wait.is_warm).map(|wait| ("warm", wait.ms))));
     let (counts, commits) = (world.take_counts(), waits.len() as f64);
     let (puts, gets) =
         ((counts.creates + counts.puts) as f64 / commits, counts.gets as f64 / commits);

@@ -26,6 +26,8 @@ pub const FIRST_CLOCK_SEED: u64 = 1 << 41;
 pub const FIRST_AIMED_SEED: u64 = 1 << 42;
 /// The seeds from this one to twice it have long queues of transactions.
 pub const FIRST_CHAINED_SEED: u64 = 1 << 50;
+/// The 2^32 seeds from here on have so many appends and transactions that parts are opened.
+pub const FIRST_OPEN_SEED: u64 = 1 << 52;
 /// Added to a seed of any kind, it gives the tables files within segments and packs.
 pub const CARRYING: u64 = 1 << 56;
 
@@ -54,6 +56,8 @@ const AIMS: [Aim; 3] = [Aim::Overtaking, Aim::HiddenPause, Aim::Copying];
 pub enum Work {
     Engine,
     Append,
+    /// A transaction of appends alone.
+    Appends,
     Stream,
     Sink,
     Upsert,
@@ -123,6 +127,8 @@ pub struct Plan {
     pub crowds: u64,
     pub subscribers: u64,
     pub relays: u64,
+    /// If so, the tables have every feature, and the relays offer an opening of this length to all.
+    pub opening: Option<Duration>,
     pub cleaners: u64,
     /// Whether each burst ends with every process killed, and only the lake log is cleaned.
     /// Tables then lie untouched, with parts that nobody has noted, while the lake log moves on.
@@ -251,6 +257,9 @@ impl Plan {
             false if seed >> 32 == FIRST_UNDROP_SEED >> 32 => {
                 Self::draw(dice, 0).with_undrops(dice)
             }
+            false if seed >> 32 == FIRST_OPEN_SEED >> 32 => {
+                Self::draw(dice, dice.one_of([0, FIRST_KEYED_SEED])).with_open_parts(dice)
+            }
             false => Self::draw(dice, seed),
         };
         (plan.hazards.dates_replies, plan.hazards.has_one_address) = (seed & 1 > 0, seed & 2 > 0);
@@ -325,6 +334,7 @@ impl Plan {
             crowds: 0,
             subscribers: 0,
             relays,
+            opening: None,
             neglects_tables: age.is_some() && dice.chance(0.35),
             cleaners: dice.one_of([0, 1, 1, 2, 2]),
             work: work.chain([Work::Append]).collect(),
@@ -470,6 +480,24 @@ impl Plan {
         self.hazards.longest = self.hazards.longest.min(seconds(40));
         self.hazards.bucket.late_by = self.hazards.bucket.late_by.min(seconds(40));
         self
+    }
+
+    /// Keeps the seed's other work, which must pass the open parts or close them.
+    fn with_open_parts(mut self, dice: &Dice) -> Self {
+        let mut work = std::mem::take(&mut self.work);
+        work.extend([Work::Append, Work::Append, Work::Appends].repeat(dice.one_of([4, 30])));
+        let compactors = dice.some(std::mem::take(&mut self.compactors), 1);
+        let (opening, subscribers) = (Some(millis(dice.one_of([80, 200, 450]))), dice.within(0..2));
+        let mut plan = Self { work, compactors, opening, subscribers, ..self.chained(dice) };
+        // A relay must live a while to open any.
+        let (hazards, share) = (&mut plan.hazards, dice.one_of([0.03, 0.2, 1.0]));
+        for rate in
+            [&mut hazards.crashes, &mut hazards.freezes, &mut hazards.stalls, &mut hazards.expiries]
+        {
+            *rate *= share;
+        }
+        plan.hazards.skew = plan.hazards.skew.min(millis(dice.one_of([0, 300, 5000])));
+        plan
     }
 
     /// Adds a burst that takes one table past its 64th checkpoint, where a stretch of write sets ends.

@@ -7,7 +7,7 @@ use std::thread;
 use ledgerline_kit::on_each_seed;
 use ledgerline_sim::{
     CARRYING, FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_CROWD_SEED,
-    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_SINK_SEED, FIRST_STATEMENT_SEED,
+    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_OPEN_SEED, FIRST_SINK_SEED, FIRST_STATEMENT_SEED,
     FIRST_SUBSCRIBER_SEED, FIRST_UNDROP_SEED, FIRST_WIDE_SEED, Report, run,
 };
 
@@ -73,6 +73,11 @@ fn so_too_in_the_races_that_chance_seldom_brings_about() {
 #[test]
 fn so_too_with_long_queues_of_transactions() {
     check(FIRST_CHAINED_SEED..FIRST_CHAINED_SEED + 12, "log: brief proposal that had to wait");
+}
+
+#[test]
+fn so_too_with_writes_that_pass_open_parts() {
+    check(FIRST_OPEN_SEED..FIRST_OPEN_SEED + 24, "open part: a later write went ahead");
 }
 
 #[test]

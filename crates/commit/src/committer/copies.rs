@@ -47,6 +47,8 @@ pub(super) struct Stakes {
     pub is_hub: bool,
     /// Whether they have waited for the log to be opened, or it is so busy that others may wait for them.
     pub is_pressed: bool,
+    /// Whether the segment closes a part, whose transaction and readers wait for it.
+    pub closes: bool,
 }
 
 impl Stakes {
@@ -54,6 +56,7 @@ impl Stakes {
     pub fn hedging(self, segment: &Segment, excess: f64) -> Hedging {
         let has = |is_it: fn(&Record) -> bool| segment.records.iter().any(is_it);
         let least = match () {
+            () if self.closes => 4.0,
             () if !has(|it| !matches!(it, Record::Note(_))) => return Hedging::Idle,
             () if !self.is_hub => 1.0,
             // Whole tables wait behind a transaction, in each of the logs that it passes through.

@@ -328,7 +328,8 @@ impl Committer {
         }
         let (writer, receipts) = (self.writer.clone(), self.receipts.clone());
         writer.0.output.note(&segment);
-        let hedging = self.tactics.claiming(&segment, writer.0.output.excess());
+        let closes = self.machine.would_close(|| segment.time);
+        let hedging = self.tactics.claiming(&segment, closes, writer.0.output.excess());
         self.log.note_claim(&segment);
         self.packer.claiming(requests);
         let hedging = self.packer.hedging(&segment, hedging);

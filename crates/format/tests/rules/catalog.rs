@@ -18,7 +18,7 @@ fn proposal(client: u64, ahead: &[u64]) -> Proposal {
 }
 
 fn ticket() -> Ticket {
-    Ticket { since: 0, ahead: Vec::new(), time: Time(0), untimed: 0 }
+    Ticket::default()
 }
 
 fn propose(lake: &mut Log, client: u64, ahead: &[u64]) -> Option<Ruling> {

@@ -133,7 +133,11 @@ pub fn write(id: RequestId, change: Change) -> Request {
 }
 
 pub fn part(txn: TxnId, change: Change) -> Request {
-    write_as(txn.request, change, Some(Part { attempt: txn.attempt, since: 0, tables: [].into() }))
+    write_as(
+        txn.request,
+        change,
+        Some(Part { attempt: txn.attempt, since: 0, tables: [].into(), open: None }),
+    )
 }
 
 fn write_as(id: RequestId, change: Change, part: Option<Part>) -> Request {

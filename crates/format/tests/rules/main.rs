@@ -10,6 +10,7 @@ mod left_out;
 mod log;
 mod offsets;
 mod once;
+mod openings;
 mod order;
 mod parts;
 mod replay;

@@ -55,9 +55,9 @@ fn a_brief_ticket_names_the_last_undecided_part_ahead_and_its_own() {
         (Vec::from_iter(ticket.ahead.iter().map(|it| it.txn.request.client.0)), ticket.untimed)
     };
     let tickets = [1, 2, 3, 4].map(|client| named(&mut log, client));
-    assert_eq!(tickets, [(vec![], 0), (vec![1], 1), (vec![2, 3], 2), (vec![3, 4], 3)]);
+    assert_eq!(tickets, [(vec![], 0), (vec![1], 1), (vec![2, 3], 0), (vec![3, 4], 0)]);
     log.note(aborted(txn(4, 0)));
-    assert_eq!(named(&mut log, 5), (vec![3, 5], 4));
+    assert_eq!(named(&mut log, 5), (vec![3, 5], 1));
 }
 
 #[test]

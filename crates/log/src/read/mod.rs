@@ -1,4 +1,4 @@
-//! Reading logs. Nothing here writes, lists or waits for a writer.
+//! Reading logs. Nothing here writes or lists, and only `unplaced` waits for a writer.
 
 mod cut;
 mod digests;
@@ -13,6 +13,7 @@ mod pinned;
 mod replay;
 mod snapshot;
 mod together;
+mod unplaced;
 mod verdicts;
 mod view;
 
@@ -29,6 +30,7 @@ pub use locate::Limit;
 pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};
+pub use unplaced::Closer;
 pub(crate) use verdicts::noted;
 pub use view::{Reach, Target, View};
 

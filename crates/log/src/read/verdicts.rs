@@ -39,7 +39,10 @@ impl Logs {
         Box::pin(async move {
             let parts: Vec<_> = head.state.undecided().collect();
             let (verdicts, later) = self.latest_verdicts(log, &parts, Wanted::All).await?;
-            Ok(noted(log, later.unwrap_or(head), &verdicts))
+            match self.apply_verdicts(log, later.unwrap_or(head), &verdicts).await? {
+                (head, true) => Ok(head),
+                (head, false) => self.with_latest_verdicts(log, head).await,
+            }
         })
     }
 
@@ -81,12 +84,33 @@ impl Logs {
     pub(crate) async fn with_verdicts(
         &self,
         log: &Log,
-        head: Arc<Head>,
+        mut head: Arc<Head>,
         lake: &Head,
     ) -> Result<Arc<Head>> {
-        let parts: Vec<_> = head.state.undecided().collect();
-        let (verdicts, later) = self.verdicts(log, &parts, lake).await?;
-        Ok(noted(log, later.unwrap_or(head), &verdicts))
+        loop {
+            let parts: Vec<_> = head.state.undecided().collect();
+            let (verdicts, later) = self.verdicts(log, &parts, lake).await?;
+            head = match self.apply_verdicts(log, later.unwrap_or(head), &verdicts).await? {
+                (head, true) => return Ok(head),
+                (head, false) => head,
+            };
+        }
+    }
+
+    /// Also says whether all that was known to be committed has its version. If it had to read on, the
+    /// later head may lack verdicts that had been applied to this one.
+    async fn apply_verdicts(
+        &self,
+        log: &Log,
+        head: Arc<Head>,
+        verdicts: &[Verdict],
+    ) -> Result<(Arc<Head>, bool)> {
+        let Some((txn, _)) = head.state.unplaced(verdicts) else {
+            return Ok((noted(log, head, verdicts), true));
+        };
+        let head = noted(log, Box::pin(self.placed(log, head, verdicts)).await?, verdicts);
+        let is_whole = head.state.queue.iter().all(|entry| entry.txn() != Some(txn));
+        Ok((head, is_whole))
     }
 
     /// The verdicts that `lake` gives these parts of `log`.

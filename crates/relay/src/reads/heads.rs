@@ -24,6 +24,7 @@ impl Reads {
             true => self.verdicts_by(lakes_end.await?, &log, head).await?,
             false => (head, Vec::new()),
         };
+        let head = Box::pin(self.logs.placed(&log, head, &verdicts)).await?;
         let (end, told) = (head.end(), head.clone());
         if !target.is_some_and(|target| head.is_recent(target.into())) {
             let state = async move { Ok(Report::outline(&told)) };

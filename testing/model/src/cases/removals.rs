@@ -54,6 +54,10 @@ impl Rule {
             Self::VerdictChecksNames | Self::DropIsFinal => ("transactions/names", Conflicts),
             Self::FirstVerdictWins => ("transactions/cycle", Saved),
             Self::OnlyCommitVouches => ("transactions/brief", AllOrNone),
+            Self::OnlyTheLogCloses => ("transactions/open", Saved),
+            Self::ReadUntilPlaced => ("transactions/open", Fresh),
+            Self::TimeAfterOpening => ("transactions/open", AllOrNone),
+            Self::RoomForPassing => ("transactions/open-chain", AllOrNone),
             Self::BreakCycles => ("transactions/cycle", Progress),
             Self::AllPartsSaved
             | Self::VerdictsInOrder

@@ -30,9 +30,11 @@ const TWO_TABLES: Cast = Cast {
     generations: 0,
     has_reader: true,
     is_brief: false,
+    opens: false,
 };
 const ONE_PART: Job = transaction(&[(0, Append)]);
 const BRIEF: Cast = Cast { is_brief: true, has_reader: false, ..TWO_TABLES };
+const OPEN: Cast = Cast { opens: true, ..TWO_TABLES };
 const BOTH_ENDINGS: &[&str] = &["a brief proposal commits", "a brief proposal is not vouched for"];
 
 pub const CASES: &[Case] = &[
@@ -112,6 +114,56 @@ pub const CASES: &[Case] = &[
             ..BRIEF
         }),
         branches: BOTH_ENDINGS,
+    },
+    Case {
+        name: "transactions/open",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND, commit(&[(1, Delete(1))])],
+            ..OPEN
+        }),
+        branches: &["a write passes a part", "a write passes a committed part", "a reader waits"],
+    },
+    Case {
+        name: "transactions/open-chain",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            tables: &[Some("a")],
+            jobs: &[ONE_PART, ONE_PART, APPEND, APPEND],
+            has_reader: false,
+            ..OPEN
+        }),
+        branches: &["a write passes a part"],
+    },
+    Case {
+        name: "transactions/open-brief",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            tables: &[Some("a")],
+            jobs: &[ONE_PART, ONE_PART, ONE_PART, APPEND],
+            opens: true,
+            ..BRIEF
+        }),
+        branches: &["a write passes a part", "a brief proposal commits"],
+    },
+    Case {
+        name: "transactions/open-cycle",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, transaction(&[(0, Delete(1)), (1, Append)]), APPEND],
+            ..OPEN
+        }),
+        branches: &["a cycle is broken", "a write passes a part", "a reader waits"],
+    },
+    Case {
+        name: "transactions/open-forgetting",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND],
+            generations: 2,
+            ..OPEN
+        }),
+        branches: &["a write passes a part", "a commit verdict is trimmed under a reader"],
     },
     Case {
         name: "transactions/brief-cycle",

@@ -1,4 +1,4 @@
-//! Transactions across tables: parts, verdicts, names, times and snapshots (R4 to R8).
+//! Transactions across tables: parts, verdicts, names, times and snapshots (R4 to R8, and R21).
 //!
 //! Drivers keep no state but their tickets. Any part or proposal that could have been sent may
 //! arrive at any later time, which covers crashes, pauses, hedged copies and a second coordinator.
@@ -9,8 +9,8 @@ mod reader;
 use std::collections::BTreeMap;
 
 use ledgerline_format::{
-    Answer, Naming, Position, Proposal, Request, RequestId, Ruling, TableId, Ticket, Time, TxnId,
-    Undecided, Verdict, Write,
+    Answer, Naming, Opening, Position, Proposal, Request, RequestId, Ruling, TableId, Ticket, Time,
+    TxnId, Undecided, Verdict, Write,
 };
 
 use self::reader::Reader;
@@ -21,6 +21,10 @@ use crate::work::{self, Work};
 
 /// Table 0's committers run this far ahead of all the others.
 const FAST_CLOCK: Time = Time(1000);
+
+/// The first job's opening ends at the second of these times, and any other's at the last.
+const TICKS: [Time; 3] = [Time(1999), Time(2000), Time(3000)];
+const LEAP: Time = Time(9000);
 
 /// A transaction, or a commit to one table.
 #[derive(Clone, Copy)]
@@ -46,6 +50,8 @@ pub struct Cast {
     pub has_reader: bool,
     /// Whether coordinators ask for brief tickets first.
     pub is_brief: bool,
+    /// Whether they offer openings. The tables' clocks then move, and the lake's may leap ahead.
+    pub opens: bool,
 }
 
 pub struct Transactions {
@@ -79,6 +85,8 @@ pub enum Step {
     TimeOut { job: usize, attempt: u32, table: usize },
     GiveUp { job: usize, attempt: u32 },
     Note { job: usize, attempt: u32, table: usize },
+    Tick { table: usize, to: Time },
+    Leap,
     NextGeneration,
     TrimLake(Position),
     Read(reader::Step),
@@ -217,12 +225,27 @@ impl Transactions {
         let job = self.cast.jobs[job_of(txn.request)];
         let Some((_, work)) = job.parts.iter().find(|(at, _)| *at == table) else { return };
         let is_brief = self.cast.is_brief && !is_again;
-        let part = job.is_transaction.then(|| work::part(txn.attempt, self.since(world, txn)));
+        let mut part = job.is_transaction.then(|| work::part(txn.attempt, self.since(world, txn)));
+        if let Some(part) = part.as_mut().filter(|_| self.cast.opens) {
+            part.open = Some(Opening { until: TICKS[1 + job_of(txn.request).min(1)], room: 0 });
+        }
         let request = Request::Write(Write { is_brief, ..work.write(txn.request, part) });
-        world.tables[table] = world.tables[table].submit(&[&request], self.rules);
+        let next = world.tables[table].submit(&[&request], self.rules);
+        if !job.is_transaction && next != world.tables[table] {
+            let is_committed = next.state.unplaced(&world.lake.verdicts).is_some();
+            remarks.reach_if(next.state.open_parts().next().is_some(), "a write passes a part");
+            remarks.reach_if(is_committed, "a write passes a committed part");
+        }
+        world.tables[table] = next;
         let held = if is_again { &mut world.whole_tickets } else { &mut world.tickets };
         match world.tables[table].state.answer(&request) {
-            Some(Answer::Placed(ticket)) if !held.contains_key(&(txn, table)) => {
+            Some(Answer::Placed(mut ticket)) if !held.contains_key(&(txn, table)) => {
+                let state = &world.tables[table].state;
+                if self.rules.lacks(Rule::TimeAfterOpening) {
+                    ticket.time = state.time.max(state.table.mark.time);
+                } else if self.rules.lacks(Rule::RoomForPassing) {
+                    ticket.untimed = ticket.untimed.min(state.queue.len() as u32 - 1);
+                }
                 let is_late = world.lake.verdicts.iter().any(|verdict| verdict.txn == txn);
                 remarks.reach_if(is_late, "a part arrives after its verdict");
                 held.insert((txn, table), Digested::new(ticket));
@@ -319,7 +342,8 @@ impl Protocol for Transactions {
         let mut tables = Vec::new();
         for (table, name) in self.cast.tables.iter().enumerate() {
             let clock = if table == 0 { FAST_CLOCK } else { Time(0) };
-            tables.push(name.map_or_else(|| Ledger::empty(clock), |_| work::new_table(clock)));
+            let new = if self.cast.opens { work::busy_table } else { work::new_table };
+            tables.push(name.map_or_else(|| Ledger::empty(clock), |_| new(clock)));
             if name.is_some() {
                 let naming = Some(Box::new(naming(table, (None, *name))));
                 let ruling = Ruling::Commit { time: Time(0), naming };
@@ -335,6 +359,13 @@ impl Protocol for Transactions {
         let mut steps = Vec::from_iter(world.reader.next_step().map(Step::Read));
         for job in 0..self.cast.jobs.len() {
             self.steps_of_job(world, job, &mut steps);
+        }
+        if self.cast.opens {
+            steps.extend(world.tables.iter().enumerate().filter_map(|(table, log)| {
+                let to = TICKS.into_iter().find(|tick| *tick > log.state.time)?;
+                log.state.open_parts().next().map(|_| Step::Tick { table, to })
+            }));
+            steps.extend((world.lake.state.time < LEAP).then_some(Step::Leap));
         }
         if world.generations < self.cast.generations {
             steps.push(Step::NextGeneration);
@@ -379,6 +410,8 @@ impl Protocol for Transactions {
                     self.note(world, part, table, remarks);
                 }
             }
+            Step::Tick { table, to } => world.tables[table] = world.tables[table].dated(to),
+            Step::Leap => world.lake = world.lake.dated(LEAP),
             Step::NextGeneration => {
                 world.generations += 1;
                 world.lake = world.lake.age(self.rules);

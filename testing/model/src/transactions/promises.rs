@@ -4,7 +4,7 @@ use ledgerline_format::{Answer, Commit, Proposal, Ruling, TableId, Time, Undecid
 
 use super::{Lookup, Transactions, World, is_commit, job_of, look_up};
 use crate::ledger::Ledger;
-use crate::rules::Rule;
+use crate::rules::{Rule, Rules};
 use crate::search::{Promise, Remarks};
 use crate::work::Work;
 
@@ -13,11 +13,11 @@ pub type Jobs = u8;
 
 impl World {
     /// A table with every verdict so far applied, whether or not it is noted or trimmed.
-    pub(super) fn settled(&self, table: usize) -> Ledger {
+    pub(super) fn settled(&self, table: usize, rules: Rules) -> Ledger {
         let table = &self.tables[table];
         table.state.undecided().fold(table.clone(), |table, part| {
             match look_up(&self.lake, 0, part) {
-                Lookup::Found(verdict) => table.note(&verdict),
+                Lookup::Found(verdict) => table.overlaid(&verdict, rules),
                 Lookup::Pending | Lookup::Lost => table,
             }
         })
@@ -65,10 +65,14 @@ impl Transactions {
     }
 
     pub(super) fn check_logs(&self, before: &World, world: &World, remarks: &mut Remarks) {
-        let tables: Vec<Ledger> = (0..world.tables.len()).map(|at| world.settled(at)).collect();
+        let tables: Vec<Ledger> =
+            (0..world.tables.len()).map(|at| world.settled(at, self.rules)).collect();
         for (at, table) in tables.iter().enumerate() {
             let commits = &table.commits;
-            remarks.require(Promise::Saved, is_prefix(&before.settled(at).commits, commits));
+            remarks.require(
+                Promise::Saved,
+                is_prefix(&before.settled(at, self.rules).commits, commits),
+            );
             remarks.require(Promise::Exact, commits.is_sorted_by(|a, b| a.mark.time < b.mark.time));
             self.check_conflicts(at, commits, remarks);
         }

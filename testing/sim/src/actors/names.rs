@@ -111,7 +111,11 @@ impl Client {
         let (retention, grace) = (settings.retention, settings.grace);
         let mut new = Definition { next_column: 2, retention, grace, ..Definition::default() };
         let plan = &self.world.plan;
-        if plan.enclosed_files.is_some() || plan.subscribers > 0 || !plan.undroppers.is_empty() {
+        if plan.enclosed_files.is_some()
+            || plan.subscribers > 0
+            || !plan.undroppers.is_empty()
+            || plan.opening.is_some()
+        {
             new.take_up_usual_features();
         }
         new

@@ -90,7 +90,7 @@ impl Client {
         let dice = &self.world.dice;
         let tables = match work {
             Work::Transfer => dice.some(self.banks(), dice.within(2..4)),
-            Work::Transaction => self.some_tables(dice.within(2..4)),
+            Work::Transaction | Work::Appends => self.some_tables(dice.within(2..4)),
             _ => self.some_tables(1),
         };
         let mut drafts = Vec::new();
@@ -101,7 +101,9 @@ impl Client {
             }
             return Ok(drafts);
         }
-        if work == Work::Append || work == Work::Transaction && dice.chance(0.3) {
+        if matches!(work, Work::Append | Work::Appends)
+            || work == Work::Transaction && dice.chance(0.3)
+        {
             for table in tables {
                 drafts.push(self.append(table).await?);
             }

@@ -51,6 +51,10 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
         let has_lapsed = ruling.is_some() && !truth.verdicts.has(*txn);
         world.add("log: part that lapsed with no verdict", u64::from(has_lapsed));
     }
+    for table in truth.tables.values() {
+        let passed = table.commits.windows(2).filter(|pair| pair[0].position > pair[1].position);
+        world.add("open part: a later write went ahead", passed.count() as u64);
+    }
     for (table, commit) in truth.commits() {
         let Some(basis) = commit.intent.as_ref().and_then(|intent| intent.basis) else { continue };
         let missed = checkpoints(&truth.tables[&table].segments)
@@ -119,6 +123,7 @@ fn record(record: &Record) -> Option<&'static str> {
         Record::Accepted { action: Action::Checkpoint(checkpoint), .. } => {
             return (checkpoint.number % STRETCH == 0).then_some("write set: a stretch ended");
         }
+        Record::Accepted { part: Some(part), .. } if part.open.is_some() => "open part: saved",
         Record::Accepted { .. } | Record::Note(_) => return None,
         Record::Refused { refusal: why, .. } => return refusal(why),
         Record::Proposal(it) if it.is_brief() => "log: brief proposal that had to wait",

@@ -7,6 +7,7 @@ mod kept;
 mod namespaces;
 mod order;
 mod past;
+mod places;
 mod reads;
 mod reservations;
 mod statements;

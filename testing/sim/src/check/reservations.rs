@@ -1,13 +1,14 @@
 //! Reservations are advice, so no promise rests on them. But they must keep compactors apart, and
 //! a dead compactor's must not keep its files from the others.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_format::{
-    Action, IdSet, Record, Refusal, Reservation, Ruling, TableId, Time, TxnId, layout,
+    Action, IdSet, Record, Refusal, Reservation, Ruling, TableId, Time, layout,
 };
 
+use super::places::{Places, txn_of};
 use super::{Evidence, Finding, require};
 use crate::history::Reserving;
 use crate::world::{Past, World};
@@ -77,12 +78,23 @@ fn is_borne_out(evidence: &Evidence, call: &Reserving, decisions: &[Decision]) -
 
 fn decisions<'a>(evidence: &'a Evidence, table: TableId, past: &Past) -> Vec<Decision<'a>> {
     let (mut decisions, mut held) = (Vec::new(), Held::default());
-    // What each change removes, and the part that it is until that has a note.
-    let mut queue = VecDeque::<(Option<&IdSet>, Option<TxnId>)>::new();
+    // Whether each noted part commits, and how many records have left the queue.
+    let (mut places, mut notes, mut done) = (Places::default(), BTreeMap::new(), 0);
     for segment in &evidence.truth.tables[&table].segments {
         let written = past.lives[&layout::segment(table.into(), segment.position)].written;
         let time = segment.time;
+        places.begin(segment);
         for record in &segment.records {
+            for (_, earlier, _) in places.from(done).take_while(|(.., is_open)| !is_open) {
+                let fate = txn_of(earlier).map_or(Some(&true), |txn| notes.get(&txn));
+                let Some(commits) = fate else { break };
+                if let (Record::Accepted { action: Action::Change(it), .. }, true) =
+                    (earlier, commits)
+                {
+                    held.0.retain(|_, (files, _)| files.is_disjoint(&it.remove));
+                }
+                done += 1;
+            }
             match record {
                 Record::Accepted { action: Action::Reserve(it), .. } => {
                     decisions.push(Decision {
@@ -96,20 +108,12 @@ fn decisions<'a>(evidence: &'a Evidence, table: TableId, past: &Past) -> Vec<Dec
                 Record::Refused { refusal: Refusal::Taken, .. } => {
                     decisions.push(Decision { granted: None, held: held.clone(), time, written });
                 }
-                Record::Accepted { id, action, part, .. } => queue.push_back((
-                    if let Action::Change(change) = action { Some(&change.remove) } else { None },
-                    part.as_ref().map(|part| TxnId { request: *id, attempt: part.attempt }),
-                )),
                 Record::Note(note) => {
-                    let commits = matches!(note.ruling, Ruling::Commit { .. });
-                    let noted = queue.iter_mut().filter(|(_, txn)| *txn == Some(note.txn));
-                    noted.for_each(|entry| *entry = (entry.0.filter(|_| commits), None));
+                    notes.insert(note.txn, matches!(note.ruling, Ruling::Commit { .. }));
                 }
                 _ => {}
             }
-            while let Some((removed, _)) = queue.pop_front_if(|(_, txn)| txn.is_none()) {
-                held.0.retain(|_, (files, _)| removed.is_none_or(|it| files.is_disjoint(it)));
-            }
+            places.add(segment, record);
         }
     }
     decisions
