@@ -22,7 +22,8 @@ The gains have not been timed on an optimised build. JSON is still read, and Par
 ## Many partitions in one write
 
 A backfill of 473 MiB over 1,095 partitions grew its process by 1,785 MiB. Each frame left a batch of nine rows in every partition. Their overhead filled the writer's room, so it made thousands of tiny row groups, whose own overhead nothing counted.
-Joining tiny batches, and counting 8 KiB for each column of a waiting row group, left 1,129 MiB in a debug build. Such a column now counts for 16 KiB, and fewer slices are split at once where there are many partitions.
+Joining tiny batches, and counting 8 KiB for each column of a waiting row group, left 1,129 MiB in a debug build. Such a column now counts for 16 KiB, and fewer slices are split at once where there are many partitions, which left 1,066.
+Cutting the room for waiting rows and row groups from 256 MiB each to 192 left 723. Each figure is of one run. The price is more and smaller files from such a write, which was not counted.
 
 ## Long texts
 

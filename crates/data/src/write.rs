@@ -24,7 +24,7 @@ const SLICE_ROWS: usize = 64 << 10;
 const SLICE_BYTES: u64 = 8 << 20;
 pub const GROUP_BYTES: u64 = 16 << 20;
 /// Beyond this, over all partitions, the fullest one moves on early.
-const WAITING_BYTES: u64 = 256 << 20;
+const WAITING_BYTES: u64 = 192 << 20;
 /// What an encoded column of a row group takes in memory, beside its pages.
 const CHUNK_OVERHEAD: u64 = 16 << 10;
 /// Batches of fewer rows take more room than their values, so each few of them are made one.
