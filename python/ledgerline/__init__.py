@@ -7,6 +7,7 @@ from ._read import Changes, Result, Scan, Snapshot, TableView
 from ._records import Commit, DroppedTable, HistoryEntry, Pin, Settings, Staged, WriterState
 from ._reports import (
     AdoptReport,
+    BackupReport,
     CompactReport,
     ImportReport,
     RepairReport,
@@ -36,6 +37,7 @@ __version__ = _native.VERSION
 __all__ = [
     "AdoptReport",
     "AlreadyExistsError",
+    "BackupReport",
     "Changes",
     "Commit",
     "CommitUnknownError",

@@ -14,7 +14,14 @@ from . import _convert, _native, _sql
 from ._interrupts import names_commits
 from ._read import Result, Snapshot
 from ._records import Commit, DroppedTable, Isolation, Pin
-from ._reports import AdoptReport, ImportReport, RepairReport, VacuumReport, VerifyReport
+from ._reports import (
+    AdoptReport,
+    BackupReport,
+    ImportReport,
+    RepairReport,
+    VacuumReport,
+    VerifyReport,
+)
 from ._table import Table
 from ._transaction import Transaction
 from .errors import InvalidInputError
@@ -59,7 +66,7 @@ def open(
         memory_limit: The memory that its SQL and its cache go by, if that is less than the process
             may have. Sorts, groups and joins spill beyond half of it.
     """
-    options = {key: str(value) for key, value in (storage_options or {}).items()}
+    options = _as_text(storage_options or {})
     if isinstance(allow_imports, str | os.PathLike):
         allow_imports = [allow_imports]
     places = None if allow_imports is None else [os.fspath(place) for place in allow_imports]
@@ -71,6 +78,10 @@ def open(
         # A copy in another process must not start a second lake if this one's volume has gone.
         lake._create = False
     return lake
+
+
+def _as_text(storage_options: Mapping[str, str | bool]) -> dict[str, str]:
+    return {key: str(value) for key, value in storage_options.items()}
 
 
 @names_commits
@@ -298,6 +309,26 @@ class Lake:
     def verify(self) -> VerifyReport:
         """Checks the lake's own log, and runs `Table.verify` on every table."""
         return VerifyReport(**json.loads(self._handle.verify()))
+
+    def backup(
+        self,
+        uri: str | os.PathLike[str],
+        *,
+        storage_options: Mapping[str, str | bool] | None = None,
+        requests_per_second: int | None = None,
+        bytes_per_second: int | None = None,
+    ) -> BackupReport:
+        """Makes a consistent copy of the lake as it runs, or brings an earlier one up to date.
+
+        The copy opens as a lake, and stays whole if this is interrupted. Once it is written to, it
+        is a backup no longer. `storage_options` are by default this lake's own. The rates are by
+        default 2,000 requests and 100 MB a second.
+        """
+        given, *rest = self._options
+        options = given if storage_options is None else _as_text(storage_options)
+        place = _native.Lake(os.fspath(uri), False, options, *rest)
+        report = json.loads(self._handle.backup(place, requests_per_second, bytes_per_second))
+        return BackupReport(**report | {"time": _convert.time(report["time"])})
 
     def repair(self, *, accept_dates: bool = False) -> RepairReport:
         """Has the lake go on without the last segments that its logs have lost for good.

@@ -1,6 +1,22 @@
 """What upkeep did."""
 
 from dataclasses import dataclass
+from datetime import datetime
+
+
+@dataclass(frozen=True, slots=True)
+class BackupReport:
+    """What a backup copied."""
+
+    time: datetime
+    """The backup has every commit that was saved before this time."""
+    tables: int
+    objects: int
+    bytes: int
+    bytes_deleted: int
+    """What was deleted from the backup, as it had been from the lake."""
+    outside: list[str]
+    """The tables that have had imported or adopted files. Those files are not copied."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline::{ImportOptions, Options, TableId, TableOptions, Time, VacuumOptions};
+use ledgerline::{
+    BackupOptions, ImportOptions, Options, TableId, TableOptions, Time, VacuumOptions,
+};
 use ledgerline_adopt::{AdoptOptions, adopt};
 use ledgerline_cli::Progress;
 use ledgerline_sql::Session;
@@ -230,6 +232,23 @@ impl Lake {
 
     fn verify(&self, py: Python<'_>) -> PyResult<String> {
         json(run(py, self.lake.get()?.verify(Progress::new("verifying").callback()))?)
+    }
+
+    fn backup(
+        &self,
+        py: Python<'_>,
+        place: &Self,
+        requests_per_second: Option<u64>,
+        bytes_per_second: Option<u64>,
+    ) -> PyResult<String> {
+        let usual = BackupOptions::default();
+        let options = BackupOptions {
+            requests_per_second: requests_per_second.unwrap_or(usual.requests_per_second),
+            bytes_per_second: bytes_per_second.unwrap_or(usual.bytes_per_second),
+        };
+        let (lake, place) = (self.lake.get()?, place.lake.get()?);
+        let progress = Progress::new("backing up").callback();
+        json(run(py, async { lake.backup_to(place, options)?.run(&progress).await })?)
     }
 
     fn repair(&self, py: Python<'_>, accept_dates: bool) -> PyResult<String> {

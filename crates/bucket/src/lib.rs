@@ -18,6 +18,7 @@ mod limiter;
 mod memory;
 mod objects;
 mod open;
+mod pace;
 mod places;
 mod progress;
 mod race;
@@ -43,6 +44,7 @@ pub use limiter::{CacheShare, ReadLimiter};
 pub use memory::Memory;
 pub use objects::{Claim, Hedging, Objects, Policy};
 pub use open::{is_switched_on, open, refuse_credentials};
+pub use pace::Pace;
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
 ///

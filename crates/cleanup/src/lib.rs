@@ -8,6 +8,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod agreement;
+mod backup;
 mod cache;
 mod damaged;
 mod dropped;
@@ -38,6 +39,7 @@ use std::ops::AddAssign;
 use serde::Serialize;
 
 pub use agreement::{verify_agreement, verify_known};
+pub use backup::{clean_backup, purge_from_backup, table_folders};
 pub use damaged::drop_table;
 pub use lake::{vacuum_lake, vacuum_lake_log};
 pub use pins::{pin, pin_named, pins, unpin, view_of_pin};

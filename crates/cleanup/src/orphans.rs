@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{DataFile, Result, Time};
 
@@ -46,6 +48,31 @@ impl Sweep<'_> {
         self.delete_listed(Kind::Orphan, Listing::stamped(log, Area::Data, stamps), is_garbage)
             .await?;
         self.delete_uploads(round, unused.before, |key| unused.is_referenced(key)).await
+    }
+
+    /// The same for the newer files too, if they were committed. That takes a read of the whole log.
+    pub async fn delete_every_unused(&mut self, round: &Round, oldest: &Oldest) -> Result<()> {
+        let (log, state) = (self.log.id(), &round.head.state);
+        let mut unused = Unused { before: state.fence.stamp, ..self.unused(round, oldest).await? };
+        let hashed = |file: &DataFile| file.location.key(round.table).map(|key| hash(&key));
+        unused.referenced.extend(queued(state).flat_map(|change| &change.add).filter_map(hashed));
+        let first = if round.retained.is_some() { round.fence.oldest + 1 } else { 0 };
+        let mut later = pin!(self.log.commits(&round.head, first..=state.table.mark.version));
+        while let Some(commits) = later.try_next().await? {
+            unused
+                .referenced
+                .extend(commits.iter().flat_map(|it| &it.change.add).filter_map(hashed));
+        }
+        unused.referenced.sort_unstable();
+        let is_garbage = |key: &str, _| {
+            let name =
+                layout::file_name(log, Area::Data, key).filter(|_| !unused.is_referenced(key));
+            name.is_some_and(|name| name.stamp < unused.before || state.table.has_committed(name))
+        };
+        self.delete_listed(Kind::Data, Listing::all(log, "data/"), is_garbage).await?;
+        let before =
+            round.retained.as_ref().map(|it| it.root.state.fence.stamp).unwrap_or_default();
+        self.delete_uploads(round, before, |key| unused.is_referenced(key)).await
     }
 
     /// Reads the whole of the oldest retained version, and of every pin.

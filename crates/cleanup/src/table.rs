@@ -228,15 +228,25 @@ impl Sweep<'_> {
         if head.state.swept.oldest > fence.oldest || floor > fence.checkpoint {
             return Err(outrun());
         }
+        let pins = self.older_pins(&head, fence, &released).await?;
+        let retained = self.retained(retained).await?;
+        Ok(Some(Round { table, fence, head, retained, pins, released }))
+    }
+
+    /// The pins, but for the `released`, that need something older than a fence.
+    pub async fn older_pins(
+        &self,
+        head: &Head,
+        fence: Fence,
+        released: &[Pin],
+    ) -> Result<Vec<View>> {
         let pins = head.state.table.pins.values().chain(head.state.table.released.values());
         let pins = pins.filter(|pin| {
             (pin.mark.version < fence.oldest || pin.base < fence.checkpoint)
                 && !released.contains(pin)
         });
         let pins = Vec::from_iter(pins.map(|pin| self.logs.pinned(&self.log, pin)));
-        let pins = stream::iter(pins).buffered(PINS_AT_ONCE).try_collect().await?;
-        let retained = self.retained(retained).await?;
-        Ok(Some(Round { table, fence, head, retained, pins, released }))
+        stream::iter(pins).buffered(PINS_AT_ONCE).try_collect().await
     }
 
     /// Deletes all that is found through the old part of the log, which may then be trimmed.

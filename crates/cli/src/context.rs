@@ -79,7 +79,7 @@ impl Context {
         let defaults = Options::default();
         let options = Options {
             create: self.create || defaults.create,
-            storage_options: self.storage_options()?,
+            storage_options: storage_options(&self.storage_option)?,
             allow_imports: self.allow_imports.clone(),
             via: self.via,
             timeout: self.timeout.unwrap_or(defaults.timeout),
@@ -119,15 +119,17 @@ impl Context {
         }
     }
 
-    /// Not parsed by clap, which would repeat a mistyped secret in its error.
-    fn storage_options(&self) -> Result<BTreeMap<String, String>> {
-        let options: Result<_, _> = self.storage_option.iter().map(|text| pair(text)).collect();
-        Ok(options.map_err(|why| Error::InvalidInput(format!("--storage-option: {why}")))?)
+    /// A handle on another place, with these storage options or else with the lake's.
+    pub fn elsewhere(&self, uri: &str, given: &[String]) -> Result<Lake> {
+        let given = if given.is_empty() { &self.storage_option } else { given };
+        let (storage_options, defaults) = (storage_options(given)?, Options::default());
+        let timeout = self.timeout.unwrap_or(defaults.timeout);
+        Ok(Lake::open(uri, Options { storage_options, timeout, ..defaults })?)
     }
 
     /// Any bucket, with the lake's credentials and patience.
     pub fn bucket(&self, root: &str) -> Result<Objects> {
-        let bucket = ledgerline_bucket::open(root, self.storage_options()?)?;
+        let bucket = ledgerline_bucket::open(root, storage_options(&self.storage_option)?)?;
         let lakes = self.lake()?.logs().objects();
         Ok(Objects::new(bucket, lakes.env().clone(), lakes.policy()))
     }
@@ -152,6 +154,12 @@ impl Context {
             let _ = tokio::time::timeout(PATIENCE_AT_EXIT, lake.close()).await;
         }
     }
+}
+
+/// Not parsed by clap, which would repeat a mistyped secret in its error.
+fn storage_options(given: &[String]) -> Result<BTreeMap<String, String>> {
+    let options: Result<_, _> = given.iter().map(|text| pair(text)).collect();
+    Ok(options.map_err(|why| Error::InvalidInput(format!("--storage-option: {why}")))?)
 }
 
 pub fn pair(text: &str) -> Result<(String, String), &'static str> {

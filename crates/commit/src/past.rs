@@ -97,6 +97,7 @@ impl Writer {
             let is_no_lake = self.logs().lake().cached().is_some_and(|it| it.state.position == 0);
             if open.is_empty()
                 || is_no_lake && views.is_empty()
+                || self.objects().is_backup()
                 || is_to_come(time, self.objects().now_or_later())
             {
                 return found;
@@ -122,6 +123,10 @@ impl Writer {
 
     /// False if the time has yet to come.
     async fn close_all(&self, logs: BTreeSet<LogId>, time: Time) -> Result<bool> {
+        // A record would end it. Only its original can close its times.
+        if self.objects().is_backup() {
+            return Ok(true);
+        }
         // A denial may pass. But one that has lasted once is not waited out again.
         let written = if self.0.was_denied.load(Relaxed) && self.objects().refuses_a_write().await {
             Err(Error::Denied("the bucket refuses its writes".to_owned()))

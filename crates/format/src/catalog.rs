@@ -286,7 +286,8 @@ impl Catalog {
     }
 
     /// Whether it has a proposal that can still get its turn.
-    pub(crate) fn is_waiting(&self, txn: TxnId) -> bool {
+    /// Whether its proposal is logged, and waits for a verdict.
+    pub fn is_waiting(&self, txn: TxnId) -> bool {
         self.waiting.get(&txn).is_some_and(|proposal| !self.is_unvouched(proposal))
     }
 

@@ -10,6 +10,7 @@
 
 mod admit;
 pub mod adoption;
+pub mod backup;
 mod bounds;
 mod by_key;
 mod carry;

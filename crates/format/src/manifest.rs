@@ -134,7 +134,8 @@ pub struct Layers {
 }
 
 impl Layers {
-    fn is_empty(&self) -> bool {
+    /// Whether it has no layer and no id.
+    pub fn is_empty(&self) -> bool {
         self.layers.is_empty() && self.top.added.is_empty()
     }
 }

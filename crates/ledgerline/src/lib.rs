@@ -29,6 +29,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod alter;
+mod backup;
 mod by_key;
 mod cached;
 mod changes;
@@ -64,6 +65,7 @@ mod view;
 mod writers;
 
 pub use arrow;
+pub use backup::{Backup, BackupOptions, BackupReport};
 pub use cached::parse_size;
 pub use changes::{ChangeSplit, Changes};
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};

@@ -165,7 +165,7 @@ impl Log {
         let from = abridged.into_iter().chain(whole).max_by_key(|(head, _)| head.state.position);
         let from = from.map(|(head, staleness)| (Head::clone(&head), staleness));
         // Boxed because nearly every future holds this one, some several times over.
-        let head = Box::pin(self.read_confirmed(from, need)).await?;
+        let head = Box::pin(self.read_with_staged(from, need)).await?;
         if head.state.position == 0 {
             self.objects.require_lake().await?;
         }
@@ -178,6 +178,21 @@ impl Log {
         let head = self.publish(Arc::new(head));
         self.refreshed_for.store(calls, Ordering::SeqCst);
         Ok(head)
+    }
+
+    /// The read by which a process finds that it has a backup may have missed staged segments.
+    async fn read_with_staged(
+        &self,
+        mut from: Option<(Head, Duration)>,
+        need: Need,
+    ) -> Result<Head> {
+        loop {
+            let was_backup = self.objects.is_backup();
+            let head = self.read_confirmed(from.take(), need).await;
+            if was_backup || !self.objects.is_backup() {
+                return head;
+            }
+        }
     }
 
     /// The commits of a busy log's summary take megabytes, and are soon far behind.

@@ -20,6 +20,9 @@ impl Objects {
     /// After any error, a refusal too, the object may have landed or may yet.
     pub async fn claim(&self, key: &str, bytes: Bytes, hedging: Hedging) -> Result<Claim> {
         self.permit_write().await?;
+        if self.is_backup() {
+            self.end_backup_for(key).await?;
+        }
         let mut plan = self.plan(&self.writes, key, hedging, bytes.len() as u64);
         // Nobody may wait for this segment, but the next cannot go before it.
         if hedging == Hedging::Idle && !self.is_low_priority {

@@ -1,5 +1,6 @@
 //! A bucket as the rest of the code uses it: patient, hedged, and with the store's clock.
 
+mod backups;
 mod claiming;
 mod planning;
 mod prepare;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::backups::Backups;
 use self::planning::Lane;
 use self::presence::Presence;
 use self::waiting::Failures;
@@ -99,6 +101,7 @@ pub struct Objects {
     witnesses: Arc<Mutex<Witnesses>>,
     /// None if the bucket is taken for a lake as it is.
     presence: Option<Arc<Presence>>,
+    backups: Arc<Backups>,
 }
 
 impl Objects {
@@ -124,6 +127,7 @@ impl Objects {
             last_stamp: Arc::default(),
             witnesses: Arc::default(),
             presence: None,
+            backups: Arc::default(),
         }
     }
 
@@ -211,6 +215,23 @@ impl Objects {
 
     /// Reads an object, or a range of it.
     pub async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        hedging: Hedging,
+    ) -> Result<Option<Object>> {
+        let was_backup = self.is_backup();
+        let found = self.fetch(key, range.clone(), hedging).await?;
+        if found.is_none() && (was_backup || self.is_backup()) {
+            return self.get_unplaced(key, range).await;
+        } else if self.tells_of_backup(key, found.as_ref()) {
+            self.whole_round().await?;
+        }
+        Ok(found)
+    }
+
+    /// The same, of what lies at that very key.
+    async fn fetch(
         &self,
         key: &str,
         range: Option<Range<u64>>,

@@ -1,6 +1,7 @@
 //! The commands.
 
 mod adopt;
+mod backup;
 mod demo;
 mod dropped;
 mod maintain;
@@ -70,6 +71,8 @@ pub enum Command {
     Maintain(maintain::Maintain),
     /// Delete what no retained version, pin or write under way needs.
     Vacuum(upkeep::Vacuum),
+    /// Make a consistent copy of the lake as it runs, or bring one up to date.
+    Backup(backup::Backup),
     /// Go on after the bucket has lost the last segments of a log. Stop all other processes first.
     Repair(upkeep::Repair),
     /// Check logs, checkpoints and data files against each other.
@@ -148,6 +151,7 @@ impl Command {
             Self::Compact(command) => command.run(context).await,
             Self::Maintain(command) => command.run(context).await,
             Self::Vacuum(command) => command.run(context).await,
+            Self::Backup(command) => command.run(context).await,
             Self::Repair(command) => command.run(context).await,
             Self::Verify { table } => upkeep::verify(context, table).await,
             Self::Relay(args) => {

@@ -1,0 +1,98 @@
+//! The records by which a backup moves all its logs on at once. `spec/backup.md` has the rules.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Bookmark, Floor, Hint, LogId, Position, TableId, codec, layout};
+
+/// The folder of the objects that wait for their round, with a trailing slash.
+pub const STAGED: &str = "backup/staged/";
+
+/// A round's record. They count from 0.
+pub fn round_key(number: u64) -> String {
+    format!("backup/rounds/{number}")
+}
+
+/// Where a segment waits until its round is saved.
+pub fn staged_key(log: LogId, position: Position) -> String {
+    format!("{STAGED}{}", layout::segment(log, position))
+}
+
+/// A copier's note of how far it has staged a log.
+pub fn progress_key(log: LogId) -> String {
+    format!("{STAGED}{}/progress", layout::home(log))
+}
+
+/// One record in the life of a backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Round {
+    /// Random, so that its writer knows it after a lost reply.
+    pub id: u64,
+    /// What it makes of the backup.
+    pub phase: Phase,
+    /// A few of the original's tables, by which that is told from another lake.
+    pub witnesses: Vec<TableId>,
+    /// The logs that it moves on, in order. It is rewritten with none once they are all done.
+    pub steps: Vec<Step>,
+}
+
+/// Where a backup stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Its first copy is not whole yet.
+    Begun,
+    /// It is whole.
+    Saved,
+    /// It has been written to, and is a lake of its own for good.
+    Ended,
+}
+
+/// What a round adds to one log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Step {
+    /// The log.
+    pub log: LogId,
+    /// Present if the original had trimmed what came after the backup's last segment.
+    pub floor: Option<Floor>,
+    /// The segments after this position are staged.
+    pub after: Position,
+    /// The last of them.
+    pub end: Bookmark,
+    /// Present if they have a checkpoint.
+    pub hint: Option<Hint>,
+    /// What they call for.
+    pub cleaning: Cleaning,
+}
+
+/// How much of a backup's log to look through for what its original has deleted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cleaning {
+    /// None of it.
+    #[default]
+    Nothing,
+    /// The commits that have expired.
+    Expired,
+    /// Those, and every old file.
+    Old,
+    /// Every file and every commit, since the log no longer tells which files went.
+    All,
+}
+
+/// A [`Bookmark`] that also tells its reader to look for rounds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Flagged {
+    position: Position,
+    segment: u64,
+    /// Whether a copier wrote it.
+    #[serde(default)]
+    pub backup: bool,
+}
+
+impl From<Bookmark> for Flagged {
+    fn from(Bookmark { position, segment }: Bookmark) -> Self {
+        Self { position, segment, backup: true }
+    }
+}
+
+codec::kinds!(b'k' => Round, b'M' => Flagged);

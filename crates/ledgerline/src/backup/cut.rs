@@ -1,0 +1,84 @@
+//! Where a table's log ends in a round. No I/O.
+
+use ledgerline_format::{
+    Action, Answer, Entry, Position, Record, Ruling, Segment, State, TxnId, Undecided,
+};
+
+use crate::Time;
+
+/// The instant that a round copies: a head of the lake log, which was read before any table's.
+#[derive(Debug)]
+pub struct Cut {
+    pub lake: State,
+    /// How far the lake log's fence lets that be trimmed.
+    pub trimmed: Position,
+    /// The time of the newest segment that had been seen in any log when that head was read.
+    pub time: Time,
+    /// The same of commits too, which may be dated after their segments.
+    pub newest: Time,
+}
+
+/// What a cut makes of a table's segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It is in the round, and so are all before it.
+    Taken,
+    /// It is too late, unless one after it is taken.
+    Late,
+    /// It rests on a later part of the lake log, so it and all after it are left out.
+    Beyond,
+}
+
+impl Cut {
+    /// Only the order of writes rests on the times here. That transactions are whole does not.
+    pub fn judge(&self, segment: &Segment) -> Fate {
+        let is_late = |record: &Record| matches!(record, Record::Accepted { time, .. } if *time > Some(self.newest));
+        let records = || segment.records.iter();
+        if records().any(|record| lake_position(record) > self.lake.position) {
+            Fate::Beyond
+        } else if records().any(|record| self.relies_on(record)) {
+            Fate::Taken
+        } else if segment.time > self.time || records().any(is_late) {
+            Fate::Late
+        } else {
+            Fate::Taken
+        }
+    }
+
+    /// Such a record was saved before the lake's head was, and so before any that is beyond.
+    fn relies_on(&self, record: &Record) -> bool {
+        match record {
+            Record::Accepted { id, part: Some(part), .. } => {
+                let txn = TxnId { request: *id, attempt: part.attempt };
+                let catalog = &self.lake.catalog;
+                catalog.is_waiting(txn)
+                    || catalog.answer(Undecided { txn, since: part.since }).is_some()
+            }
+            Record::Note(verdict) => verdict.position <= self.trimmed,
+            _ => false,
+        }
+    }
+
+    /// Whether an entry of a table's queue may become a commit with no word from its writer.
+    pub fn may_commit(&self, entry: &Entry) -> bool {
+        let commits = |ruling: &Ruling| matches!(ruling, Ruling::Commit { .. });
+        let Some(part) = entry.undecided() else {
+            return entry.verdict.as_ref().is_none_or(|verdict| commits(&verdict.ruling));
+        };
+        match self.lake.catalog.answer(part) {
+            Some(Answer::Decided(verdict)) => commits(&verdict.ruling),
+            Some(_) => true,
+            None => self.lake.catalog.is_waiting(part.txn),
+        }
+    }
+}
+
+/// How far the lake log had got, by a record's own word.
+fn lake_position(record: &Record) -> Position {
+    match record {
+        Record::Accepted { part: Some(part), .. } => part.since,
+        Record::Accepted { action: Action::Pin(pin), .. } => pin.mark.lake,
+        Record::Note(verdict) => verdict.position,
+        _ => 0,
+    }
+}

@@ -1,0 +1,144 @@
+//! A consistent copy of a running lake. `spec/backup.md` has the rules, and why they hold.
+//!
+//! The copier only reads the original. It copies files to their own keys, where nothing refers to them
+//! yet, and *stages* segments elsewhere. One put then saves the *round*, for all logs at once.
+
+mod cut;
+mod log;
+mod round;
+mod transfer;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use serde::Serialize;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::round::Copier;
+use self::transfer::Transfer;
+use crate::{Error, Lake, Result, Time, invalid};
+
+const PROGRESS_EVERY: Duration = Duration::from_millis(250);
+/// A follower rests for at least this long, and in a lake of many tables for so long for each.
+const REST: Duration = Duration::from_secs(2);
+const REST_A_TABLE: Duration = Duration::from_millis(5);
+const AFTER_FAILURE: Duration = Duration::from_secs(5);
+
+/// How much of the buckets' time a backup may take.
+#[derive(Clone, Copy, Debug)]
+pub struct BackupOptions {
+    /// About how many requests it makes a second, of both buckets together.
+    pub requests_per_second: u64,
+    /// About how many bytes it copies a second.
+    pub bytes_per_second: u64,
+}
+
+impl Default for BackupOptions {
+    fn default() -> Self {
+        Self { requests_per_second: 2000, bytes_per_second: 100_000_000 }
+    }
+}
+
+/// What one round of a backup did.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct BackupReport {
+    /// The backup has every commit that was saved before this time.
+    pub time: Time,
+    /// The tables that it has.
+    pub tables: u64,
+    /// The objects that were copied.
+    pub objects: u64,
+    /// Their length.
+    pub bytes: u64,
+    /// The length of those that were deleted from it, as they had been from the original.
+    pub bytes_deleted: u64,
+    /// The tables that have imported or adopted files, which lie outside the lake and are not copied.
+    pub outside: Vec<String>,
+}
+
+/// Keeps a backup of one lake. It remembers how far it has got, so later rounds cost less.
+#[derive(Debug)]
+pub struct Backup {
+    lake: Lake,
+    transfer: Arc<Transfer>,
+    /// None at first, and after a round that did not end well.
+    copier: Option<Copier>,
+}
+
+impl Lake {
+    /// A backup of this lake at the place of another handle. That must have no lake yet, or an earlier
+    /// backup of this one. Makes no request.
+    pub fn backup_to(&self, place: &Self, options: BackupOptions) -> Result<Backup> {
+        let (from, to) = (self.address(), place.address());
+        let overlaps = from.starts_with(to) || to.starts_with(from);
+        if overlaps && !from.is_empty() && !to.is_empty() || to.starts_with("memory://") {
+            return Err(invalid(
+                "a backup needs a place of its own, in a bucket or a folder apart from its lake",
+            ));
+        }
+        if options.requests_per_second == 0 || options.bytes_per_second == 0 {
+            return Err(invalid("a backup's rates must be above zero"));
+        }
+        let transfer = Transfer::new(self.logs().objects(), place.logs().objects(), options);
+        Ok(Backup { lake: self.clone(), transfer: Arc::new(transfer), copier: None })
+    }
+}
+
+impl Backup {
+    /// Brings the backup up to date. If this fails or is dropped, the last whole one still stands.
+    ///
+    /// `progress` hears how many steps are done, of those that have been found so far.
+    pub fn run<'a>(
+        &'a mut self,
+        progress: &'a (dyn Fn(u64, u64) + Sync),
+    ) -> BoxFuture<'a, Result<BackupReport>> {
+        Box::pin(async move {
+            let (transfer, time) = (&self.transfer, self.lake.logs().objects().now_or_earlier());
+            self.lake.ready().await?;
+            transfer.take_counts();
+            let mut copier = self.copier.take().unwrap_or_else(|| Copier::new(transfer.clone()));
+            let report = {
+                let mut round = pin!(copier.catch_up());
+                loop {
+                    let ended = timeout(PROGRESS_EVERY, &mut round).await;
+                    let (done, found) = transfer.steps();
+                    progress(done, found);
+                    if let Ok(report) = ended {
+                        break report?;
+                    }
+                }
+            };
+            self.copier = Some(copier);
+            let BackupReport { tables, outside, .. } = report;
+            Ok(BackupReport { time, tables, outside, ..transfer.take_counts() })
+        })
+    }
+
+    /// Runs again and again, and tells `saved` of each round, until that or a round fails.
+    /// It outlasts an outage of either bucket.
+    pub async fn follow<E: From<Error>>(
+        &mut self,
+        progress: &(dyn Fn(u64, u64) + Sync),
+        mut saved: impl FnMut(&BackupReport) -> Result<(), E>,
+    ) -> E {
+        loop {
+            let began = Instant::now();
+            let rest = match self.run(progress).await {
+                Ok(report) => match saved(&report) {
+                    Ok(()) => {
+                        REST.max(REST_A_TABLE.mul_f64(report.tables as f64).min(began.elapsed()))
+                    }
+                    Err(error) => return error,
+                },
+                Err(error @ Error::Unavailable(_)) => {
+                    tracing::warn!(%error, "the backup is held up");
+                    AFTER_FAILURE
+                }
+                Err(error) => return error.into(),
+            };
+            sleep(rest).await;
+        }
+    }
+}

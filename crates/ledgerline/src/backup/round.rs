@@ -1,0 +1,324 @@
+//! A round of a backup: stage every log up to one instant, save that with one put, and tidy up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_bucket::{Claim, Hedging, Objects};
+use ledgerline_cleanup::{clean_backup, purge_from_backup, table_folders};
+use ledgerline_format::backup::{Cleaning, Flagged, Phase, Round, STAGED, Step, round_key};
+use ledgerline_format::{Bookmark, Catalog, Floor, LogId, codec, layout};
+use ledgerline_log::Floors;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use super::BackupReport;
+use super::cut::Cut;
+use super::log::{LogCopy, is_overtaken, overtaken};
+use super::transfer::{Transfer, all, each};
+use crate::{Error, Result, TableId, Time, invalid};
+
+const WITNESSES: usize = 8;
+const MOST_CUTS: usize = 16;
+/// About what it takes to clean a log that has little to delete.
+const REQUESTS_TO_CLEAN: u64 = 40;
+/// Some stores take one write of a key a second.
+const APART: Duration = Duration::from_secs(1);
+/// How often to look for the folders of tables that came and went between two rounds.
+const LIST_EVERY: Duration = Duration::from_hours(24);
+
+/// What a copier remembers from one round to the next.
+#[derive(Debug)]
+pub struct Copier {
+    transfer: Arc<Transfer>,
+    /// The round that `logs` go on from.
+    base: Option<u64>,
+    logs: BTreeMap<LogId, LogCopy>,
+    listed: Option<Instant>,
+}
+
+impl Copier {
+    pub fn new(transfer: Arc<Transfer>) -> Self {
+        Self { transfer, base: None, logs: BTreeMap::new(), listed: None }
+    }
+
+    fn copy(&self) -> &Objects {
+        self.transfer.copy.objects()
+    }
+
+    /// Ends once the backup has all that was saved before the call, by its own round or a rival's.
+    pub async fn catch_up(&mut self) -> Result<BackupReport> {
+        let mut first = None;
+        loop {
+            let (number, last) = self.last_round().await?;
+            let is_fresh = self.base != Some(number);
+            if is_fresh {
+                self.check_same_lake(&last).await?;
+                self.finish(number, &last).await?;
+                self.logs.clear();
+            }
+            // The later of those two rounds began after the earlier was saved.
+            if number >= *first.get_or_insert(number) + 2 {
+                let lake = self.transfer.copy.logs().lake().refresh().await?;
+                self.open(tables(&lake.state.catalog).map(LogId::from).collect(), false).await?;
+                self.base = None;
+                return Ok(self.report(&lake.state.catalog));
+            }
+            let saved = match self.stage(is_fresh).await {
+                Ok(cut) => self.save(number, &last, &cut).await.map(|it| it.map(|it| (it, cut))),
+                Err(error) => Err(error),
+            };
+            match saved {
+                Ok(Some(((number, round), cut))) => {
+                    self.finish(number, &round).await?;
+                    self.tidy(&cut.lake.catalog).await?;
+                    self.base = Some(number);
+                    return Ok(self.report(&cut.lake.catalog));
+                }
+                Err(error) if self.last_round().await?.0 == number => return Err(error),
+                // A rival has saved a round, which may also be the cause of any error.
+                Ok(None) | Err(_) => {}
+            }
+        }
+    }
+
+    fn report(&self, catalog: &Catalog) -> BackupReport {
+        let has_imports =
+            |table: &TableId| self.logs.get(&(*table).into()).is_some_and(LogCopy::has_imports);
+        let outside = catalog.names.iter().filter(|(_, table)| has_imports(table));
+        let outside = outside.map(|(name, _)| name.clone()).collect();
+        BackupReport { tables: catalog.names.len() as u64, outside, ..BackupReport::default() }
+    }
+
+    /// Begins the backup if there is none.
+    async fn last_round(&self) -> Result<(u64, Arc<Round>)> {
+        let (copy, mut holds_lake) = (self.copy(), false);
+        let taken = |why: &str| Error::AlreadyExists(format!("{why}: back up to a new place"));
+        loop {
+            match copy.last_round().await? {
+                Some((_, last)) if last.phase == Phase::Ended => {
+                    return Err(taken(
+                        "the backup has been written to, and is now a lake of its own",
+                    ));
+                }
+                Some((number, last)) => {
+                    if last.phase == Phase::Begun {
+                        // It keeps the place from passing for an empty lake.
+                        let flag = codec::encode(&Flagged::from(Bookmark::default()));
+                        copy.create(&layout::bookmark(LogId::Lake), flag).await?;
+                    }
+                    return copy.check_put_if_absent().await.map(|()| (number, last));
+                }
+                // Rounds are read after the look, since a rival may just have begun.
+                None if holds_lake => return Err(taken("there is a lake there that is no backup")),
+                None => {}
+            }
+            match copy.clone().requiring_lake(String::new(), false).require_lake().await {
+                Ok(()) => holds_lake = true,
+                Err(Error::NoLake(_)) => {
+                    let lake = self.transfer.source.lake().refresh().await?;
+                    let begun = self.round(Phase::Begun, &lake.state.catalog, Vec::new());
+                    copy.create(&round_key(0), codec::encode(&begun)).await?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn round(&self, phase: Phase, catalog: &Catalog, steps: Vec<Step>) -> Round {
+        let witnesses = tables(catalog).take(WITNESSES).collect();
+        Round { id: self.copy().env().random(), phase, witnesses, steps }
+    }
+
+    /// A lake keeps a trace of every table that it has had.
+    async fn check_same_lake(&self, last: &Round) -> Result<()> {
+        let lake = self.transfer.source.lake().refresh().await?;
+        for table in &last.witnesses {
+            if !lake.state.catalog.knows(*table) && !self.is_purged(*table).await? {
+                let why = "the backup there is of another lake: back this one up to a new place";
+                return Err(Error::AlreadyExists(why.to_owned()));
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_purged(&self, table: TableId) -> Result<bool> {
+        let _turn = self.transfer.pace.turn(2, 0).await;
+        let floors =
+            self.transfer.source.log(table).floors(Floors::default(), Hedging::Idle).await?;
+        Ok(floors.last == Some(Floor::Gone))
+    }
+
+    async fn open(&mut self, mut logs: BTreeSet<LogId>, resumes: bool) -> Result<()> {
+        logs.retain(|log| !self.logs.contains_key(log));
+        let opens = logs.into_iter().map(|log| LogCopy::open(&self.transfer, log, resumes));
+        let opened = all(Vec::from_iter(opens)).await?;
+        self.logs.extend(opened.into_iter().map(|log| (log.id, log)));
+        Ok(())
+    }
+
+    /// Stages each log as far as it has got, which may take days, and then all up to one cut.
+    async fn stage(&mut self, is_fresh: bool) -> Result<Cut> {
+        let lake = self.transfer.source.lake().refresh().await?;
+        let mut behind = BTreeSet::from_iter(tables(&lake.state.catalog).map(LogId::from));
+        behind.insert(LogId::Lake);
+        self.open([LogId::Lake].into(), false).await?;
+        // A table that the lake log has since forgotten must go in the same round.
+        behind.extend(tables(&self.logs[&LogId::Lake].state().catalog).map(LogId::from));
+        self.open(behind.clone(), true).await?;
+        let mut overtaken_ones = BTreeSet::new();
+        for attempt in 0..MOST_CUTS {
+            let logs = self.logs.values_mut().filter(|log| behind.contains(&log.id));
+            each(Vec::from_iter(logs.map(|log| log.catch_up(is_fresh || attempt > 0)))).await?;
+            let (cut, mentioned) = self.cut().await?;
+            let known = tables(&cut.lake.catalog).chain(mentioned.iter().copied());
+            self.open(known.map(LogId::from).collect(), false).await?;
+
+            let failed = Mutex::new(BTreeMap::new());
+            let stage = async |log: &mut LogCopy| {
+                // A segment that the original has lost must not leave half a transaction here.
+                let checked = matches!(log.id, LogId::Table(table) if mentioned.contains(&table));
+                match log.stage_to(&cut, checked).await {
+                    Err(error) if is_overtaken(&error) => drop(failed.lock().insert(log.id, error)),
+                    result => result?,
+                }
+                Ok(())
+            };
+            let mut logs = Vec::from_iter(self.logs.values_mut().filter(|it| it.id != LogId::Lake));
+            logs.sort_by_key(|log| !overtaken_ones.contains(&log.id));
+            each(Vec::from_iter(logs.into_iter().map(stage))).await?;
+            let mut failed = failed.into_inner();
+            overtaken_ones.extend(failed.keys().copied());
+            match failed.pop_first() {
+                None => return Ok(cut),
+                Some((_, error @ Error::Corrupt { .. })) if attempt + 1 == MOST_CUTS => {
+                    return Err(error);
+                }
+                Some(_) => behind.clone_from(&overtaken_ones),
+            }
+        }
+        Err(overtaken(behind.pop_first().unwrap_or(LogId::Lake)))
+    }
+
+    /// Stages the lake log to its head. Gives that as a cut, with the tables that it has told of.
+    async fn cut(&mut self) -> Result<(Cut, BTreeSet<TableId>)> {
+        let log = self.logs.get_mut(&LogId::Lake).ok_or_else(|| overtaken(LogId::Lake))?;
+        log.catch_up(true).await?;
+        let (lake, mentioned) = (log.state().clone(), log.mentioned.clone());
+        let mut kept = lake.checkpoints.iter().filter(|it| it.number >= lake.fence.checkpoint);
+        let trimmed = kept.next().filter(|_| lake.fence.checkpoint > 0).map_or(0, |it| it.position);
+        drop(kept);
+        let time = self.logs.values().map(|log| log.state().time).fold(lake.time, Time::max);
+        let newest = self.logs.values().map(|log| log.state().newest_time()).fold(time, Time::max);
+        Ok((Cut { lake, trimmed, time, newest }, mentioned))
+    }
+
+    /// Saves what is staged as the round after `last`, if there is anything. None if another came first.
+    async fn save(&mut self, number: u64, last: &Round, cut: &Cut) -> Result<Option<(u64, Round)>> {
+        let is_moved = |log: &&LogCopy| log.state().position > log.saved();
+        let moved = self.logs.values().filter(is_moved);
+        each(Vec::from_iter(moved.map(|log| self.check_unwritten(log)))).await?;
+        let steps = self.logs.values_mut().filter_map(LogCopy::take_step).collect();
+        let round = self.round(Phase::Saved, &cut.lake.catalog, steps);
+        if round.steps.is_empty() && last.phase == Phase::Saved {
+            return Ok((self.last_round().await?.0 == number).then_some((number, round)));
+        }
+        let (key, bytes) = (round_key(number + 1), codec::encode(&round));
+        let claim = self.copy().claim(&key, bytes, Hedging::Normal).await?;
+        Ok(matches!(claim, Claim::Won).then_some((number + 1, round)))
+    }
+
+    /// Release 0.1.0 writes to a backup without ending it.
+    async fn check_unwritten(&self, log: &LogCopy) -> Result<()> {
+        let (next, _turn) =
+            (layout::segment(log.id, log.saved() + 1), self.transfer.pace.turn(1, 0).await);
+        match self.copy().get(&next, Some(0..1), Hedging::Idle).await? {
+            Some(_) => {
+                Err(invalid(format!("the backup has been written to, at {next}: use a new place")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Does a saved round's steps, and notes that they are done.
+    async fn finish(&self, number: u64, round: &Round) -> Result<()> {
+        if round.steps.is_empty() {
+            return Ok(());
+        }
+        let (began, transfer) = (Instant::now(), &*self.transfer);
+        transfer.note_found(round.steps.iter().map(|step| step.end.position - step.after).sum());
+        let placed = |segments| transfer.note_done(segments);
+        let places =
+            round.steps.iter().map(|step| self.copy().place(step, &transfer.pace, &placed));
+        each(Vec::from_iter(places)).await?;
+        let clean = async |step: &Step| {
+            drop(transfer.pace.turn(REQUESTS_TO_CLEAN, 0).await);
+            transfer
+                .note_deleted(clean_backup(&transfer.copy, step.log, step.cleaning).await?.bytes);
+            Ok(())
+        };
+        let due = round.steps.iter().filter(|step| step.cleaning > Cleaning::Nothing);
+        each(Vec::from_iter(due.map(clean))).await?;
+        if !self.copy().bucket().is_folder() {
+            sleep_until(began + APART).await;
+        }
+        let done = Round { steps: Vec::new(), witnesses: round.witnesses.clone(), ..*round };
+        self.copy().put(&round_key(number), codec::encode(&done), Hedging::Idle).await
+    }
+
+    /// Deletes the tables that have been purged, and what was staged in vain.
+    async fn tidy(&mut self, catalog: &Catalog) -> Result<()> {
+        let table = |log: &LogId| if let LogId::Table(table) = log { Some(*table) } else { None };
+        let mut unknown = BTreeSet::from_iter(self.logs.keys().filter_map(table));
+        if self.listed.is_none_or(|at| at.elapsed() > LIST_EVERY) {
+            unknown.extend(table_folders(self.copy()).await?);
+            self.listed = Some(Instant::now());
+        }
+        tables(catalog).for_each(|table| _ = unknown.remove(&table));
+        let purge = async |table| {
+            if self.is_purged(table).await? {
+                drop(self.transfer.pace.turn(REQUESTS_TO_CLEAN, 0).await);
+                self.transfer
+                    .note_deleted(purge_from_backup(&self.transfer.copy, table).await?.bytes);
+            }
+            Ok(())
+        };
+        each(Vec::from_iter(unknown.iter().map(|table| purge(*table)))).await?;
+        self.delete_staged().await?;
+        self.logs.retain(|log, _| table(log).is_none_or(|table| !unknown.contains(&table)));
+        self.logs.values_mut().for_each(|log| log.mentioned.clear());
+        Ok(())
+    }
+
+    /// Leaves only what a rival may need for the next round.
+    async fn delete_staged(&self) -> Result<()> {
+        let (mut after, mut purged) = (None, BTreeMap::new());
+        loop {
+            let (page, mut doomed) =
+                (self.copy().list(STAGED, after.as_deref()).await?, Vec::new());
+            let Some(last) = page.last() else { return Ok(()) };
+            after = Some(last.key.clone());
+            for listed in page {
+                let key = listed.key.strip_prefix(STAGED).unwrap_or_default();
+                let log = layout::table_of(key).map_or(LogId::Lake, LogId::from);
+                let is_needless = match (self.logs.get(&log), log) {
+                    (Some(log), _) => {
+                        layout::segment_at(key).is_none_or(|(_, at)| at <= log.saved())
+                    }
+                    (None, LogId::Table(table)) => match purged.get(&table) {
+                        Some(is_purged) => *is_purged,
+                        None => *purged.entry(table).or_insert(self.is_purged(table).await?),
+                    },
+                    (None, LogId::Lake) => false,
+                };
+                doomed.extend(is_needless.then_some(listed.key));
+            }
+            self.copy().delete_slowly(&doomed).await?;
+        }
+    }
+}
+
+/// Those that have a name, or await their purge.
+fn tables(catalog: &Catalog) -> impl Iterator<Item = TableId> {
+    catalog.names.values().chain(catalog.dropped.keys()).copied()
+}
