@@ -31,3 +31,5 @@ A fourth run, with no analysts, was void: six machines were started before the l
 Its rows and their compaction are about 900 MB a second, so three copies need twelve of those disks. Six machines hold the 48 cores allowed for relays, and fifteen should do for clients.
 
 A further question: what do bystanders see when a third of the machines go silent at once, with a third of the store, whose unsynced writes are lost? One machine cannot cut power, and its dead processes close their sockets.
+
+Two more. What share of `fleet` holds with open parts, once the store has machines enough for its traffic? And do eight relays hold six times what one does? On one machine the store's own work fills the cores first.
