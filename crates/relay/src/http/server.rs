@@ -72,7 +72,9 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         .with_state(service.clone());
 
     let (drain, draining) = oneshot::channel::<()>();
-    let threads = Handle::current().metrics().num_workers().div_ceil(2);
+    // A crowd of new callers, or of subscribers, is more work for the sockets than for the logs.
+    let workers = Handle::current().metrics().num_workers();
+    let threads = workers.min(4).max(workers / 2);
     let watched = service.clone();
     let _marks =
         AbortOnDropHandle::new(tokio::spawn(async move { watched.workers_lag.mark().await }));
