@@ -1,7 +1,7 @@
-//! Handing one caller's work from the sockets' threads to those that commit.
+//! Handing some callers' work from the sockets' threads to those that commit.
 //!
-//! It all runs on one task. A segment answers hundreds of a busy caller's commits at once, and a task
-//! for each would wake every thread to do a microsecond's work.
+//! It all runs on one task. A segment answers hundreds of commits at once, and a task for each, or for
+//! each of their callers, would wake every thread to do a microsecond's work.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::OnceLock;

@@ -3,6 +3,8 @@
 //! The sockets have threads of their own, which answer pings and turn calls away. The threads that
 //! commit begin a call only in its turn, so no amount of work makes a relay seem dead.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -27,6 +29,8 @@ const ALL_LARGE_CALLS: usize = 256 << 20;
 /// The same for calls that wait for their passes to be checked. Anyone can send those.
 const ALL_UNCHECKED_CALLS: usize = 64 << 20;
 const CALLS_AT_ONCE: usize = 32_768;
+/// For each thread. With several, one that is idle can take work from one that is not.
+const HANDOFFS: usize = 4;
 /// To seal and send a longer answer takes several times what a whole commit does.
 const LONG_ANSWER: usize = 64 << 10;
 
@@ -42,13 +46,15 @@ pub struct Service {
     long_answers: Semaphore,
     room: Room,
     unchecked_room: Room,
-    /// The threads that commit, and make every request to the bucket.
-    workers: Handle,
+    /// To the threads that commit, and make every request to the bucket.
+    handoffs: Vec<Handoff>,
+    callers: AtomicUsize,
 }
 
 impl Service {
     /// Call this on the threads that are to commit.
     pub fn new(relay: Relay, identity: Identity, metrics: Metrics) -> Arc<Self> {
+        let threads = Handle::current().metrics().num_workers();
         Arc::new(Self {
             gate: Gate::new(relay.writer().objects().clone()),
             relay,
@@ -58,10 +64,11 @@ impl Service {
             vitals: Vitals::default(),
             identity,
             calls: Semaphore::new(CALLS_AT_ONCE),
-            long_answers: Semaphore::new(Handle::current().metrics().num_workers()),
+            long_answers: Semaphore::new(threads),
             room: Room::new(ORDINARY_CALL as u64, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
             unchecked_room: Room::new(ORDINARY_CALL as u64, ALL_UNCHECKED_CALLS, 0),
-            workers: Handle::current(),
+            handoffs: (0..threads * HANDOFFS).map(|_| Handoff::to(Handle::current())).collect(),
+            callers: AtomicUsize::new(0),
         })
     }
 
@@ -78,8 +85,8 @@ impl Service {
         if self.relay.is_ready() || is_busy() {
             return true;
         }
-        let (service, handoff) = (self.clone(), Handoff::to(self.workers.clone()));
-        let probe = handoff.run(move || async move { service.relay.is_healthy().await });
+        let service = self.clone();
+        let probe = self.handoffs[0].run(move || async move { service.relay.is_healthy().await });
         timeout(PROBE_TIMEOUT, probe).await == Ok(Some(true)) || is_busy()
     }
 }
@@ -87,7 +94,7 @@ impl Service {
 /// What a writer's call holds until it is answered.
 pub type Reserved<'a> = (SemaphorePermit<'a>, Place);
 
-/// Someone whose ticket was good. Their work is dropped when this is.
+/// Someone whose ticket was good. Their work is dropped when their calls are.
 pub struct Caller {
     service: Arc<Service>,
     key: PublicKey,
@@ -95,12 +102,13 @@ pub struct Caller {
     obeys: bool,
     /// When its pass runs out, once that is known.
     expires: OnceLock<Time>,
-    handoff: Handoff,
+    /// Which of the service's it uses, so that its calls begin in the order that they came.
+    handoff: usize,
 }
 
 impl Caller {
     pub fn new(service: Arc<Service>, key: PublicKey, obeys: bool) -> Self {
-        let handoff = Handoff::to(service.workers.clone());
+        let handoff = service.callers.fetch_add(1, Relaxed) % service.handoffs.len();
         Self { service, key, obeys, expires: OnceLock::new(), handoff }
     }
 
@@ -207,7 +215,7 @@ impl Caller {
         F: Future<Output: Send + 'static> + Send + 'static,
     {
         let service = self.service.clone();
-        self.handoff.run(move || work(service)).await
+        self.service.handoffs[self.handoff].run(move || work(service)).await
     }
 
     fn decline(&self, reply: Reply) -> Bytes {
