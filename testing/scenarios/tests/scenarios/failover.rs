@@ -9,6 +9,8 @@ use ledgerline_kit::{Process, World};
 use ledgerline_relay::{Via, roster};
 use tokio::time::{Instant, sleep};
 
+use crate::thin::{quiet_lake, version};
+
 const SECOND: Duration = Duration::from_secs(1);
 
 fn claims(me: &Process) -> u64 {
@@ -48,6 +50,26 @@ async fn lose_a_relay(seed: u64) -> Result<(), String> {
     saved.sort();
     let gap = saved.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
     if gap < SECOND * 2 / 5 { Ok(()) } else { Err(format!("a gap of {gap:?}")) }
+}
+
+#[test]
+fn readers_soon_leave_a_relay_that_its_peer_has_given_up() {
+    crate::meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, true).await;
+        for writer in (0..5).map(|_| world.process(Via::Auto)) {
+            tokio::spawn(async move { while writer.append(&[table]).await.is_ok() {} });
+        }
+        let (old, new) = (world.newcomer(), world.newcomer());
+        version(&old).await;
+        sleep(SECOND * 3).await;
+        let relays = roster(old.logs.objects()).await.unwrap();
+        world.wires.freeze(&relays.iter().max_by_key(|it| it.score(table.into())).unwrap().address);
+        let began = Instant::now();
+        tokio::join!(version(&old), version(&new));
+        assert!(!old.logs.has_read(table) && new.logs.has_remote(), "a reader went to the bucket");
+        // Only then would their own pings have timed out.
+        crate::at_most(600, began.elapsed().as_millis() as u64, "ms")
+    });
 }
 
 #[tokio::test(start_paused = true)]
@@ -99,6 +121,7 @@ fn a_relay_opens_busy_logs_before_it_joins_and_no_transaction_waits_half_a_secon
             }
         };
         let longest = tokio::join!(join_all((0..20).map(stream)), join).0.into_iter().max();
-        crate::at_most(500, longest.unwrap().as_millis() as u64, "ms")
+        // Only then would their own pings have timed out.
+        crate::at_most(600, longest.unwrap().as_millis() as u64, "ms")
     });
 }

@@ -9,6 +9,7 @@ use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_format::{Segment, TableId, codec, layout};
 use ledgerline_kit::{World, on_each_seed, simulate};
+use ledgerline_log::Target;
 use ledgerline_relay::Via;
 use tokio::time::{Instant, sleep_until};
 
@@ -22,7 +23,7 @@ fn a_relay_that_comes_or_goes_moves_only_its_own_tables_and_stalls_nobody() {
     on_each_seed(1..9, |seed| simulate(resize(seed)));
 }
 
-async fn resize(seed: u64) {
+async fn three_relays(seed: u64) -> (World, Vec<TableId>) {
     let world = World::new(Profile::S3, seed);
     let founder = world.process(Via::Direct);
     let tables = join_all((0..TABLES).map(async |n| founder.create(&format!("t{n}")).await)).await;
@@ -30,6 +31,11 @@ async fn resize(seed: u64) {
     for address in ["a", "b", "c"] {
         world.start_relay(address).await;
     }
+    (world, tables)
+}
+
+async fn resize(seed: u64) {
+    let (world, tables) = three_relays(seed).await;
     let start = Instant::now();
     let stream = async |number: usize| {
         let (me, mut longest) = (world.process(Via::Auto), Duration::ZERO);
@@ -64,6 +70,43 @@ async fn resize(seed: u64) {
         assert_eq!(moved, tables.iter().filter(|it| four[it] == relay).collect(), "seed {seed}");
         assert!(moved.len() < TABLES / 2, "seed {seed}: {} tables moved", moved.len());
     }
+}
+
+#[test]
+fn nor_does_it_stall_transactions_or_readers() {
+    on_each_seed(1..9, |seed| simulate(resize_under_mixed_load(seed)));
+}
+
+async fn resize_under_mixed_load(seed: u64) {
+    let (world, tables) = three_relays(seed).await;
+    let start = Instant::now();
+    let stream = async |number: usize| {
+        let (me, reader) = (world.process(Via::Auto), world.process(Via::Auto));
+        let pair = [tables[number], tables[(number * 7 + 1) % TABLES]];
+        let mut longest = Duration::ZERO;
+        while start.elapsed() < STAGE * 3 {
+            me.logs.objects().pause(Duration::from_millis(600)).await;
+            let began = Instant::now();
+            let saved = me.append(&pair).await.unwrap().marks[0].version;
+            let committed = Instant::now();
+            let view =
+                reader.writer.view_named(&format!("t{number}"), Target::Latest).await.unwrap();
+            assert!(view.mark.version >= saved, "seed {seed}: a read was stale");
+            if start.elapsed() > STAGE {
+                longest = longest.max(committed - began).max(committed.elapsed());
+            }
+        }
+        longest
+    };
+    let change = async {
+        sleep_until(start + STAGE).await;
+        world.start_relay("d").await;
+        sleep_until(start + STAGE * 2).await;
+        world.wires.stop("a").await;
+    };
+    let waits = tokio::join!(join_all((0..TABLES).map(stream)), change).0;
+    let longest = waits.into_iter().max().unwrap();
+    assert!(longest < Duration::from_secs(1), "seed {seed}: a call took {longest:?}");
 }
 
 /// The process that wrote each table's last segment.
