@@ -8,12 +8,13 @@ use ledgerline_format::IdSet;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::dense::is_dense_block;
 use crate::ranges::{Ranges, extent};
 
 /// So that the low bits of a gap can be read with one load.
 const MOST_LOW_BITS: u32 = 56;
 
-/// A set, in whichever form is shorter.
+/// A set, in whichever form is shorter. A bitmap stays as it is, being far quicker to read.
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Stored {
@@ -37,7 +38,7 @@ impl Stored {
         };
         let low_bits = ((last - first) / set.len()).max(1).ilog2().min(MOST_LOW_BITS);
         let most_bits = set.len().saturating_mul(u64::from(low_bits) + 3);
-        if most_bits / 8 >= set.serialized_size() as u64 {
+        if most_bits / 8 >= set.serialized_size() as u64 || is_dense_block(&set) {
             return Self::Roaring(set);
         }
         let (mut bits, mut at) = (Vec::new(), 0);

@@ -3,6 +3,8 @@
 //! Each edit joins the top layer, which is in the root. When that grows heavy it becomes a piece,
 //! and takes with it the layers that are not much heavier.
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join_all;
 use itertools::Itertools;
 use ledgerline_format::codec;
@@ -10,6 +12,7 @@ use ledgerline_format::{Error, IdSet, Layer, Layers, Result, SetEdit};
 use serde::{Deserialize, Serialize};
 
 use crate::bridge::{Chunk, bridge};
+use crate::dense::{block_of, dense_blocks};
 use crate::gaps::Stored;
 use crate::pieces::{PieceBuilder, Pieces, Span};
 use crate::plan::absorbs;
@@ -58,6 +61,38 @@ fn tidy(edit: &mut SetEdit, below: &[Layer]) {
     edit.cleared = Ranges::from_iter(below.iter().map(|l| l.ids.clone())).select(&edit.cleared);
     edit.cleared.optimize();
     edit.added.optimize();
+}
+
+/// Cuts an edit that reaches over `ids` into chunks: one for each dense block, and elsewhere one for
+/// every so many intervals.
+fn cut(edit: &SetEdit, ids: &Ids, least_intervals: usize) -> Vec<(Ids, SetEdit)> {
+    let whole = [&edit.cleared, &edit.added];
+    let dense = whole.into_iter().flat_map(dense_blocks);
+    let dense = BTreeMap::from_iter(dense.map(|block| (*block.start().max(ids.start()), block)));
+    let mut covered = IdSet::new();
+    for block in dense.values() {
+        covered.insert_range(block.clone());
+    }
+    let [cleared, added] = whole.map(|set| set - &covered);
+
+    let starts = |set| intervals(set, ids.clone()).map(|interval| *interval.start());
+    let starts = || starts(&cleared).merge(starts(&added));
+    let step = least_intervals.max(starts().count().div_ceil(MOST_CHUNKS));
+    let edges = dense.iter().flat_map(|(start, block)| [Some(*start), block.end().checked_add(1)]);
+    let edges = edges.flatten().filter(|edge| ids.contains(edge));
+    let cuts = Vec::from_iter(starts().step_by(step).merge(edges).dedup());
+    let ends = cuts.iter().skip(1).map(|next| next - 1).chain([*ids.end()]);
+    let ranges = Vec::from_iter(cuts.iter().zip(ends).map(|(start, end)| *start..=end));
+
+    let sparse = split(&cleared, &ranges).into_iter().zip(split(&added, &ranges));
+    let chunks = ranges.into_iter().zip(sparse).map(|(ids, sparse)| {
+        let [cleared, added] = match dense.get(ids.start()) {
+            Some(block) => whole.map(|set| block_of(set, block.clone())),
+            None => sparse.into(),
+        };
+        (ids, SetEdit { cleared, added })
+    });
+    chunks.collect()
 }
 
 /// What a layer's chunks do within `ranges`. None if one is malformed.
@@ -137,16 +172,9 @@ impl Pieces<'_> {
 
     async fn write_layer(self, edit: &SetEdit) -> Result<Option<Layer>> {
         let Some(ids) = reach(edit) else { return Ok(None) };
-        let starts = |set| intervals(set, ids.clone()).map(|interval| *interval.start());
-        let starts = || starts(&edit.cleared).merge(starts(&edit.added));
-        let step = self.shared.shape.chunk_intervals.max(starts().count().div_ceil(MOST_CHUNKS));
-        let cuts = Vec::from_iter(starts().step_by(step).dedup());
-        let ends = cuts.iter().skip(1).map(|next| next - 1).chain([*ids.end()]);
-        let ranges = Vec::from_iter(cuts.iter().zip(ends).map(|(start, end)| *start..=end));
-
         let (mut builder, mut chunks) = (PieceBuilder::default(), Vec::new());
-        let edits = split(&edit.cleared, &ranges).into_iter().zip(split(&edit.added, &ranges));
-        for (ids, (cleared, added)) in ranges.into_iter().zip(edits) {
+        for (ids, SetEdit { cleared, added }) in cut(edit, &ids, self.shared.shape.chunk_intervals)
+        {
             let chunk = StoredEdit { cleared: Stored::new(cleared), added: Stored::new(added) };
             chunks.push((ids, builder.push(&chunk).await));
         }

@@ -12,6 +12,7 @@ mod block;
 mod bridge;
 mod columns;
 mod commits;
+mod dense;
 mod extend;
 mod gaps;
 mod layers;

@@ -100,6 +100,31 @@ async fn a_few_more_dead_rows_leave_the_many_alone() {
 }
 
 #[tokio::test]
+async fn dense_and_sparse_dead_rows_are_read_back_through_every_edit() {
+    let (mut table, mut dead) = (Table::with_files(1).await, IdSet::new());
+    for round in 0..24 {
+        let random = &mut table.freight.random;
+        // Around the first id, the end of the first bitmap of bitmaps, and the last id.
+        let base = [0, (1 << 32) - 150_000, u64::MAX - 300_000][round % 3];
+        let mut some = || {
+            let first = base + random.random_range(0..200_000_u64).saturating_sub(50_000);
+            let last = base + random.random_range(200_000..350_000).min(300_000);
+            let share = [0.001, 0.05, 0.07, 0.4, 1.0][random.random_range(0..5)];
+            IdSet::from_sorted_iter((first..=last).filter(|_| random.random_bool(share))).unwrap()
+        };
+        let (retired, killed) = (some() & &dead, some() - &dead);
+        dead = (dead - &retired) | &killed;
+        let [retire, kill] = [retired, killed].map(|ids| Some(Attached::Inline(ids)));
+        table.checkpoint(Change { kill, retire, ..Change::default() }).await;
+        for ids in [0..=u64::MAX, base + 70_000..=base + 140_000] {
+            let (cold, ranges) = (table.cold(), [ids.clone()]);
+            let read = cold.dead_rows(TABLE, &table.manifest, &[], &ranges).await.unwrap();
+            assert!(read.iter().eq(dead.iter().filter(|id| ids.contains(id))), "round {round}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_crowd_of_handles_shares_the_memory_for_caches() {
     let mut table = Table::with_files(1).await;
     let rows = (0..600_000).map(|n| (n << 20) + table.freight.random.random_range(0..1 << 20));
