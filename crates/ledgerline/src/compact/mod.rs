@@ -13,10 +13,12 @@ mod survey;
 mod tests;
 
 use std::ops::AddAssign;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_data::Shape;
+use ledgerline_data::{Shape, Task};
 use ledgerline_format::{Filter, IdSet};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -34,6 +36,9 @@ const JOBS_AT_ONCE: usize = 2;
 /// Jobs of small files mostly wait for the bucket and hold little, so more of them run together.
 const SMALL_JOBS_AT_ONCE: usize = 8;
 const SMALL_JOB_BYTES: u64 = 16 << 20;
+/// A maintainer may be alone with thousands of files a second. Other compactors leave jobs to their peers.
+const TINY_JOBS_AT_ONCE: usize = 32;
+const TINY_JOB_BYTES: u64 = 4 << 20;
 /// A survey older than this is made again before more of its jobs begin.
 const SURVEY_LASTS: Duration = Duration::from_secs(5);
 /// A run gives up after this many surveys in a row that led to no commit.
@@ -235,7 +240,8 @@ impl Compactor {
                 tokio::time::sleep(POLL).await;
             } else {
                 let commits = report.commits;
-                work(&view, &settings, jobs, &mut report, &progress).await?;
+                work(&view, Arc::new(settings), self.is_automatic, jobs, &mut report, &progress)
+                    .await?;
                 setbacks = if report.commits > commits { 0 } else { setbacks + 1 };
             }
             view = self.table.view(Target::Latest).await?;
@@ -345,7 +351,8 @@ async fn unfinished(view: &TableView, doomed: &IdSet) -> Result<Error> {
 /// Does jobs until there are no more, or the survey that found them looks out of date.
 async fn work(
     view: &TableView,
-    settings: &Settings,
+    settings: Arc<Settings>,
+    is_automatic: bool,
     mut jobs: Vec<Vec<Group>>,
     report: &mut CompactReport,
     progress: &(impl Fn(u64, u64) + Sync),
@@ -354,12 +361,20 @@ async fn work(
     let (began, mut running) = (Instant::now(), FuturesUnordered::new());
     let places = |groups: &[Group]| {
         let bytes = groups.iter().map(|group| plan::bytes(group)).fold(0, u64::saturating_add);
-        if bytes <= SMALL_JOB_BYTES { SMALL_JOBS_AT_ONCE } else { JOBS_AT_ONCE }
+        match bytes {
+            ..=TINY_JOB_BYTES if is_automatic => TINY_JOBS_AT_ONCE,
+            _ if bytes <= SMALL_JOB_BYTES => SMALL_JOBS_AT_ONCE,
+            _ => JOBS_AT_ONCE,
+        }
     };
     loop {
         progress(report.files_removed, total);
         while let Some(groups) = jobs.pop_if(|groups| running.len() < places(groups)) {
-            running.push(Job::new(view, settings, groups).run());
+            let (view, settings) = (view.clone(), settings.clone());
+            // One core cannot merge thousands of files a second.
+            let needs_core = is_automatic && !running.is_empty();
+            let job = async move { Job::new(&view, &settings, groups).run().await };
+            running.push(if needs_core { Task::spawn(job).boxed() } else { job.boxed() });
         }
         let Some(done) = running.next().await.transpose()? else { return Ok(()) };
         *report += done;

@@ -10,7 +10,7 @@ use ledgerline_format::{Action, LogId, Position, Throttle};
 use ledgerline_log::{Floors, Head, Log, Need};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::file_backlog::FileBacklog;
 use super::live_rows::Room;
@@ -327,8 +327,9 @@ async fn keep_merging(
     places: &Semaphore,
     mut done: oneshot::Receiver<()>,
 ) -> CompactReport {
-    let mut report = CompactReport::default();
-    while timeout(resolver.pause(), &mut done).await.is_err() {
+    let (mut report, mut began) = (CompactReport::default(), Instant::now());
+    while timeout_at(began + resolver.pause(), &mut done).await.is_err() {
+        began = Instant::now();
         let _place = places.acquire().await;
         match table.light_compactor().run(|_, _| ()).await {
             Ok(merged) => report += merged,
