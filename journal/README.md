@@ -61,6 +61,8 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [key-index.md](key-index.md): one row from fifty million in a few requests, by an index that names files and not versions.
 - [upkeep.md](upkeep.md): why resolves took nine seconds, what scans pay beside a stream, and where a maintainer still fell behind.
 - [resolving-from-memory.md](resolving-from-memory.md): why a heavy stream is resolved without the key index, and who slows the writers when upkeep is behind.
+- [keeping-up.md](keeping-up.md): what upkeep writes for each byte of changes, and why it fell behind at 3,000 a second.
+- [sharing-tables.md](sharing-tables.md): how maintainers divide a large lake, and find its busy tables.
 - [named-keys.md](named-keys.md): a delete that missed an upsert of its key, and which stale files a reused name refuses.
 - [compaction.md](compaction.md): forty compactors share a table with no coordinator.
 - [soak.md](soak.md): why half an hour of merges and compaction filled sixteen cores, and now takes one.
