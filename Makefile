@@ -80,7 +80,7 @@ bench-spark: $(BENCH) jvm engines
 ## How long `adopt` takes: make bench-adopt ARGS="--files 100000"
 bench-adopt: $(BENCH) build
 	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt deltalake numpy pyiceberg SQLAlchemy
-	$(BENCH) with-store -- .venv/bin/python bench/adopt.py $(ARGS)
+	$(BENCH) with-store --set store.listing_lag_ms=0 -- .venv/bin/python bench/adopt.py $(ARGS)
 
 ## What long histories, many files and many tables cost: make bench-scale ARGS="history --versions 10000"
 bench-scale: $(BENCH)

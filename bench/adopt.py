@@ -2,6 +2,7 @@
 
 The files are copies of one, in the store that the AWS_* variables name. With `--folder` they are
 hard links instead, so that they can be long. `make bench-adopt` starts a store and runs this.
+Its listings must not lag, or deltalake cannot create its table.
 """
 
 import argparse

@@ -102,6 +102,10 @@ async fn take_inventory(
     let root = format!("{}/", place.trim_end_matches('/'));
     let inventory = if iceberg::is_metadata_file(place) {
         iceberg::read(store, place).await?
+    } else if std::path::Path::new(place).is_file() {
+        return Err(Error::InvalidInput(format!(
+            "{place} is neither a folder nor an Iceberg metadata file: import a single Parquet file"
+        )));
     } else if let Some(inventory) = delta::read(store, &root).await? {
         inventory
     } else if let Some(file) = iceberg::hinted_metadata_file(store, &root).await? {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use ledgerline::{Lake, Result, sources};
+use ledgerline::{Error, Lake, Result, sources};
 use ledgerline_bucket::Hedging;
 use ledgerline_data::Source;
 use ledgerline_data::adopted::Outline;
@@ -34,8 +34,11 @@ impl Store<'_> {
     }
 
     pub async fn outline(self, uri: &str, bytes: u64) -> Result<Outline> {
-        let (uri, source) = sources::open(self.0, uri)?;
-        Outline::read(source, uri, bytes).await.map_err(unreadable)
+        let (address, source) = sources::open(self.0, uri)?;
+        Outline::read(source, address, bytes).await.map_err(|error| match error {
+            Error::Corrupt { problem, .. } => malformed(uri, problem),
+            error => error,
+        })
     }
 
     /// One page of the paths and lengths under a folder, after the path `after`.

@@ -123,6 +123,7 @@ pub fn refusals(evidence: &Evidence) -> Finding {
         let resolves =
             |it: &Intent| matches!(it.operation, Some(Operation::Resolve | Operation::Restore(_)));
         let is_resolve = |it: &Intent| it.operation == Some(Operation::Resolve);
+        let is_undrop = evidence.truth.is_drop(mine.table, version.saturating_sub(1));
         let is_fair = match reason {
             // Only those that say which rows are dead mind a resolve, or are minded by one.
             _ if *reason != Reason::Epoch
@@ -143,6 +144,10 @@ pub fn refusals(evidence: &Evidence) -> Finding {
             }
             Reason::NewRows => unseen.is_some_and(|it| may_add_key(it, mine)),
             Reason::Replaced | Reason::ReadChanged => unseen.is_some(),
+            // An undrop brings a definition too.
+            Reason::Definition if is_undrop => {
+                mine.operation == Some(Operation::Alter) && mine.basis < Some(*version)
+            }
             Reason::Definition => theirs.is_some_and(|it| it.operation == Some(Operation::Alter)),
             Reason::Epoch => mine.token.as_ref().is_some_and(|token| {
                 let mut claims = evidence.truth.tables[&mine.table].claims.iter();
