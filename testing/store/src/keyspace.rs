@@ -33,6 +33,8 @@ const TABLE_BYTES: u64 = 64 << 20;
 const VALUE_FILE_BYTES: u64 = 16 << 20;
 /// The engine's list of files counts a level's runs in one byte, and is unreadable beyond that.
 const MOST_RUNS: usize = 200;
+/// A merge rewrites the whole next level, however little the flushes hold.
+const FLUSHES_A_MERGE: u8 = 12;
 /// A value of this size goes to a value file.
 const SEPARATE_BYTES: u32 = 512;
 const SPARE_BYTES: u64 = 1 << 20;
@@ -168,7 +170,8 @@ impl Keyspace {
         if self.wants_compaction.swap(false, SeqCst) {
             let _alone = self.merging.lock();
             let (_chore, before) = (self.chore(), self.tree.current_version().id());
-            self.tree.compact(Arc::new(Leveled::default()), self.oldest_needed())?;
+            let levels = Leveled::default().with_l0_threshold(FLUSHES_A_MERGE);
+            self.tree.compact(Arc::new(levels), self.oldest_needed())?;
             self.wants_compaction.fetch_or(self.tree.current_version().id() != before, SeqCst);
         }
         Ok(())

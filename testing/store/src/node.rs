@@ -16,7 +16,7 @@ use crate::codec::encode_about;
 use crate::disk::Disk;
 use crate::map::{Map, Members, NodeId, ShardId};
 use crate::peer::{Dialer, Peers, Request, Response};
-use crate::repeats::RecentPuts;
+use crate::repeats::{PutSummary, RecentPuts};
 use crate::replica::{self, Refusal, Replicas, Stance, copy::Arrivals, pace::Pace};
 use crate::router::Routes;
 use crate::s3::{Contests, Entrant};
@@ -97,6 +97,10 @@ impl Node {
     pub async fn handle(self: &Arc<Self>, request: Request) -> Response {
         match request {
             Request::Write { shard, ticket, command } => self.propose(shard, ticket, command).await,
+            Request::Offer { shard, ticket, put } => match self.recent_puts.shorten(&put) {
+                Some(short) => self.propose(shard, ticket, short).await,
+                None => Response::Written(Outcome::NeedsBody),
+            },
             Request::Read { shard, query, witnessed } => self
                 .read_latest(shard, query, witnessed)
                 .await
@@ -147,7 +151,9 @@ impl Node {
         {
             return Response::Failed; // The sender tries again shortly.
         }
-        for command in self.recent_puts.shorten(&command).into_iter().chain([command]) {
+        let short =
+            PutSummary::of(&command).and_then(|it| self.recent_puts.shorten_or_remember(it));
+        for command in short.into_iter().chain([command]) {
             let bulk = command.payload().unwrap_or(0);
             let entry = encode_about(bulk, &Proposal { ticket, time: shard::now(), command });
             match self.replicas.propose(shard, entry.into(), stores_bytes).await {
@@ -156,7 +162,7 @@ impl Node {
                 Err(refusal) => return self.refuse(shard, refusal),
             }
         }
-        Response::Failed
+        Response::Written(Outcome::NeedsBody)
     }
 
     fn contend(&self, shard: ShardId, key: String, entrant: Entrant) -> Response {

@@ -8,59 +8,87 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::shard::{Blob, Command};
+use crate::shard::{Attributes, Blob, Command, Millis};
 
 /// A smaller body shares a block of the disk with the rest of its entry.
 const LEAST_BYTES: u64 = 2 << 10;
 const REMEMBERED_FOR: Duration = Duration::from_secs(3);
 
-pub struct RecentPuts {
-    seed: u64,
-    /// The last put of each key, and when the old ones were last dropped.
-    puts: Mutex<(HashMap<String, Recent>, Instant)>,
-}
-
-struct Recent {
+/// A put of one chunk, with digests in place of its bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutSummary {
+    key: String,
+    if_absent: bool,
+    attributes: Attributes,
+    spacing_ms: Millis,
     blob: Blob,
     /// The ETag alone would not do: bodies with the same MD5 are easy to make.
     digests: (String, u128),
-    at: Instant,
+}
+
+impl PutSummary {
+    pub fn of(command: &Command) -> Option<Self> {
+        let Command::Put { key, if_absent, attributes, body, spacing_ms } = command else {
+            return None;
+        };
+        (body.blob.size >= LEAST_BYTES && body.blob.chunks() == 1).then(|| Self {
+            key: key.clone(),
+            if_absent: *if_absent,
+            attributes: attributes.clone(),
+            spacing_ms: *spacing_ms,
+            blob: body.blob,
+            digests: (body.etag.clone(), xxh3_128(&body.last.bytes)),
+        })
+    }
+}
+
+pub struct RecentPuts(Mutex<Remembered>);
+
+struct Remembered {
+    /// The last put of each key that was proposed with its body.
+    puts: HashMap<String, (PutSummary, Instant)>,
+    swept: Instant,
 }
 
 impl Default for RecentPuts {
     fn default() -> Self {
-        Self { seed: rand::random(), puts: Mutex::new((HashMap::new(), Instant::now())) }
+        Self(Mutex::new(Remembered { puts: HashMap::new(), swept: Instant::now() }))
     }
 }
 
 impl RecentPuts {
     /// Gives the put without its body, if it will probably lose or the shard has those bytes.
-    /// Otherwise remembers it.
-    pub fn shorten(&self, command: &Command) -> Option<Command> {
-        let Command::Put { key, if_absent, attributes, body, spacing_ms } = command else {
-            return None;
-        };
-        if body.blob.size < LEAST_BYTES || body.blob.chunks() > 1 {
-            return None;
+    pub fn shorten(&self, put: &PutSummary) -> Option<Command> {
+        self.0.lock().shorten(put)
+    }
+
+    /// The same for a put that is otherwise about to be proposed whole.
+    pub fn shorten_or_remember(&self, put: PutSummary) -> Option<Command> {
+        let (now, mut known) = (Instant::now(), self.0.lock());
+        if now > known.swept + REMEMBERED_FOR {
+            known.puts.retain(|_, (_, at)| now < *at + REMEMBERED_FOR);
+            known.swept = now;
         }
-        let digests = (body.etag.clone(), xxh3_128_with_seed(&body.last.bytes, self.seed));
-        let (now, (puts, swept)) = (Instant::now(), &mut *self.puts.lock());
-        if now > *swept + REMEMBERED_FOR {
-            puts.retain(|_, put| now < put.at + REMEMBERED_FOR);
-            *swept = now;
+        let short = known.shorten(&put);
+        if short.is_none() {
+            known.puts.insert(put.key.clone(), (put, now));
         }
-        let Some(earlier) = puts.get(key).filter(|put| *if_absent || put.digests == digests) else {
-            puts.insert(key.clone(), Recent { blob: body.blob, digests, at: now });
-            return None;
-        };
-        Some(Command::Repeat {
-            key: key.clone(),
-            if_absent: *if_absent,
-            attributes: attributes.clone(),
+        short
+    }
+}
+
+impl Remembered {
+    fn shorten(&self, put: &PutSummary) -> Option<Command> {
+        let (earlier, _) = self.puts.get(&put.key)?;
+        (put.if_absent || earlier.digests == put.digests).then(|| Command::Repeat {
+            key: put.key.clone(),
+            if_absent: put.if_absent,
+            attributes: put.attributes.clone(),
             blob: earlier.blob,
-            spacing_ms: *spacing_ms,
+            spacing_ms: put.spacing_ms,
         })
     }
 }
@@ -68,7 +96,7 @@ impl RecentPuts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shard::{Attributes, Body, Chunk, Id};
+    use crate::shard::{Body, Chunk, Id};
 
     #[test]
     fn only_the_same_bytes_or_a_loser_go_without_a_body() {
@@ -79,7 +107,7 @@ mod tests {
             let body = Body { blob, last, etag: "the same".into() };
             let (key, attributes) = (key.into(), Attributes::default());
             let put = Command::Put { key, if_absent, attributes, body, spacing_ms: 0 };
-            recent.shorten(&put).is_some()
+            recent.shorten_or_remember(PutSummary::of(&put).unwrap()).is_some()
         };
         assert!(!is_short("a", 1, false) && is_short("a", 1, false));
         assert!(!is_short("b", 1, true) && is_short("b", 2, true) && !is_short("b", 2, false));

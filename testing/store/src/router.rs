@@ -15,6 +15,7 @@ use crate::backlog::Backlog;
 use crate::map::{Founding, NodeId, ShardId};
 use crate::node::Node;
 use crate::peer::{Request, Response};
+use crate::repeats::PutSummary;
 use crate::replica::Stance;
 use crate::shard::{Answer, Command, Outcome, Query, Ticket};
 
@@ -25,6 +26,8 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(200);
 const WITNESS_PATIENCE: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 const POLL_EVERY: Duration = Duration::from_millis(50);
+/// A larger body is worth a question to the leader, who may not need it.
+const OFFERED_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum Failure {
@@ -100,7 +103,23 @@ impl Node {
         let bytes = command.payload().filter(|_| !matches!(command, Command::Stage { .. }));
         let _counted = self.routes.writes.enter(shard, bytes.unwrap_or(0));
         let awaited = self.routes.ticket(shard);
-        match self.route(shard, Request::Write { shard, ticket: awaited.1, command }).await {
+        let ticket = awaited.1;
+        if bytes > Some(OFFERED_BYTES)
+            && let Some(put) = PutSummary::of(&command).map(Box::new)
+            && let outcome = self.ask_to_write(shard, Request::Offer { shard, ticket, put }).await?
+            && outcome != Outcome::NeedsBody
+        {
+            return Ok(outcome);
+        }
+        self.ask_to_write(shard, Request::Write { shard, ticket, command }).await
+    }
+
+    async fn ask_to_write(
+        self: &Arc<Self>,
+        shard: ShardId,
+        request: Request,
+    ) -> Result<Outcome, Failure> {
+        match self.route(shard, request).await {
             Some(Response::Written(outcome)) => Ok(outcome),
             Some(Response::DiskFull) => Err(Failure::DiskFull),
             _ => Err(Failure::NoMajority),

@@ -22,6 +22,7 @@ use crate::cloud::Demand;
 use crate::codec::encode_about;
 use crate::disk::Generation;
 use crate::map::{Map, Members, NodeId, ShardId};
+use crate::repeats::PutSummary;
 use crate::replica::{Claim, Fitness, Standing};
 use crate::s3::Entrant;
 use crate::shard::{Answer, Command, Outcome, Page, Query, Ticket};
@@ -32,6 +33,12 @@ pub enum Request {
         shard: ShardId,
         ticket: Ticket,
         command: Command,
+    },
+    /// Does a put if that takes no body.
+    Offer {
+        shard: ShardId,
+        ticket: Ticket,
+        put: Box<PutSummary>,
     },
     Read {
         shard: ShardId,
