@@ -49,7 +49,7 @@ pub struct Encoder {
     properties: Arc<WriterProperties>,
     columns: ArrowRowGroupWriterFactory,
     /// The same with no dictionary for floats, for columns with [odd ones](crate::odd_floats).
-    plain_floats: ArrowRowGroupWriterFactory,
+    plain_floats: Option<ArrowRowGroupWriterFactory>,
 }
 
 impl Encoder {
@@ -87,10 +87,11 @@ impl Encoder {
         for column in parquet.columns().iter().filter(|column| has_uuids(column)) {
             properties = properties.set_column_dictionary_enabled(column.path().clone(), false);
         }
-        let mut plain = properties.clone();
+        let mut plain = None;
         for column in parquet.columns() {
             if matches!(column.physical_type(), Type::FLOAT | Type::DOUBLE) {
-                plain = plain.set_column_dictionary_enabled(column.path().clone(), false);
+                let so_far = plain.unwrap_or_else(|| properties.clone());
+                plain = Some(so_far.set_column_dictionary_enabled(column.path().clone(), false));
             }
         }
         let (root, properties) = (parquet.root_schema_ptr(), Arc::new(properties.build()));
@@ -99,7 +100,8 @@ impl Encoder {
             ArrowRowGroupWriterFactory::try_new(&pattern, schema.clone())
         };
         let columns = factory(properties.clone()).map_err(invalid)?;
-        let plain_floats = factory(plain.build().into()).map_err(invalid)?;
+        let plain_floats =
+            plain.map(|it| factory(it.build().into())).transpose().map_err(invalid)?;
         Ok(Self { shape, options, fields, schema, root, properties, columns, plain_floats })
     }
 
@@ -128,9 +130,9 @@ impl Encoder {
         };
         let odd = Vec::from_iter(self.fields.iter().map(is_odd));
         let mut writers = self.columns.create_column_writers(0)?;
-        if odd.contains(&true) {
+        if let Some(plain) = self.plain_floats.as_ref().filter(|_| odd.contains(&true)) {
             let leaves = SchemaDescriptor::new(self.root.clone());
-            let plain = self.plain_floats.create_column_writers(0)?.into_iter().enumerate();
+            let plain = plain.create_column_writers(0)?.into_iter().enumerate();
             for (leaf, writer) in plain.filter(|(leaf, _)| odd[leaves.get_column_root_idx(*leaf)]) {
                 writers[leaf] = writer;
             }
