@@ -16,6 +16,9 @@ use super::{CompactReport, Settings, sort};
 use crate::{Error, LiveFile, Operation, Plan, Result, TableView};
 
 const GROUPS_AT_ONCE: usize = 16;
+/// In the background, a large merge reads with one thread in so many. With all of them it would take
+/// every core and much of the store for a moment, and hold up commits.
+const BACKGROUND_SHARE: usize = 8;
 /// How many requests a job keeps under way for its small files.
 const FILES_AT_ONCE: usize = 128;
 
@@ -117,7 +120,10 @@ impl<'a> Job<'a> {
         let share = FILES_AT_ONCE * plan.files.len() / self.reservation.files.len() as usize;
         let columns = [shape.names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
         let reader = Reader::new(shape, &columns, None)?;
-        let reader = reader.one_of(self.groups.len().min(GROUPS_AT_ONCE)).opening(share.max(8));
+        let is_large = plan.files.len() > 1 && plan::bytes(&plan.files) >= settings.target_bytes;
+        let least = if settings.is_background && is_large { BACKGROUND_SHARE } else { 1 };
+        let reader =
+            reader.one_of(self.groups.len().clamp(least, GROUPS_AT_ONCE)).opening(share.max(8));
 
         // A group a little over the target makes one file, rather than one and a sliver.
         let target = settings.target_bytes;

@@ -137,6 +137,7 @@ struct Settings {
     target_bytes: u64,
     sort_by: Vec<String>,
     sort_memory: sort::Memory,
+    is_background: bool,
 }
 
 impl Settings {
@@ -158,6 +159,7 @@ impl Settings {
             target_bytes,
             sort_by,
             sort_memory: sort::Memory::new(options.sort_memory_bytes),
+            is_background: options.effort == Effort::Background,
         })
     }
 }

@@ -41,7 +41,8 @@ impl TableView {
     ) -> Result<(Vec<DataFile>, IdSet)> {
         let CompactOptions { sort_by, sort_memory_bytes, effort, .. } = CompactOptions::default();
         let (sort_memory, dead) = (sort::Memory::new(sort_memory_bytes), Arc::new(dead));
-        let settings = Settings { target_bytes: TARGET_BYTES, sort_by, sort_memory };
+        let settings =
+            Settings { target_bytes: TARGET_BYTES, sort_by, sort_memory, is_background: false };
         let rules = Rules { effort, target_bytes: TARGET_BYTES, now: self.timestamp() };
         let jobs = rules.jobs(files.into_iter().map(|live| vec![live]).collect());
         let jobs = Vec::from_iter(jobs.into_iter().map(|job| Job::new(self, &settings, job)));
