@@ -96,6 +96,7 @@ impl Serve {
     /// Serves until SIGTERM or SIGINT, on a runtime of its own so that it sets its thread count.
     pub(crate) fn run(&self) -> Result<()> {
         ledgerline_serve::make_room_for_connections();
+        ledgerline_serve::prefer_huge_pages();
         std::fs::create_dir_all(&self.dir)?;
         let claim = self.claim_folder()?;
         std::mem::forget(claim); // Our threads write to the folder until the process ends.
