@@ -35,3 +35,43 @@ So all that mattered was the second copy of each pack, and compaction.
 The leader remembers each key's last put for a few seconds. A put with the same bytes, or a conditional one, goes into the log as a command with no body.
 That is judged there as the put would be, so it gets the same 412 or 429, and otherwise renews the object's date and attributes. If the shard does not hold the bytes after all, the command does nothing, and the whole put follows under the same ticket.
 It comes after the first in one log, so it cannot be acknowledged before that is synced. Each copy still draws its own delay.
+
+Before it forwards a body of over 128 KiB, the node that took the request sends the leader only its digests. So the second copy of a pack mostly stays off the network between nodes too.
+
+`--sync-delay` now holds back an entry's file as well as the log, so a test can look for the file on a majority of disks at each acknowledgement. It fails with [the old bug](store-write-once.md#runs) put back.
+It would not notice a sync that is left out altogether, which takes a loss of power.
+
+## On the quiet machine
+
+These runs have the four chosen changes, and a history of 50,000 commits. All commits were saved. Waits are p99s in ms.
+
+| | The whole call | Warm | First calls | After the start | The store's put |
+|---|--:|--:|--:|--:|--:|
+| 30 s | 416, 442 | 250, 405 | 516, 547 | 251, 407 | 154, 263 |
+| 30 s, compacting with Snappy | 308, 1,661 | 307, 867 | 316, 2,019 | 311, 673 | 177, 271 |
+| 75 s | 2,576 | 2,588 | 628 | 2,618 | 191 |
+
+The host held back the processors for a fourteenth of their time in the first run of each pair, and for a sixth in the others.
+
+**I took that disk for one of 372 MB/s, and it is not.** Paced writes of 900 MB/s were synced in 2 to 15 ms at the median, for 8 s. But at the end of two of these runs, its writes suddenly took 15 to 28 ms in place of one, at about 300 MB/s.
+The host's cache had probably filled. The run of 75 s had no second over 640 until then. So a long run still needs a faster disk, or one for each node.
+
+## What was left
+
+| Where the tail was | Cause | Change |
+|---|---|---|
+| The first two seconds, in which 5,000 writers connect | The relay's two threads for sockets | As many as it has workers. On a busy machine, the worst second's p99 went from 1,080 and 1,629 to 426 and 468 |
+| Seconds with a merge of 128 MB: 370 to 620 | Probably that it reads and encodes on every core at once | In the background it reads with an eighth of the threads. Not timed alone |
+| Bursts of 1,250 commits, which are 4% of all: 250 to 295 | Not traced | None |
+
+For the start I first blamed the limit on a prefix's requests, but the store refused none. Then I blamed the relay's admission queue, but calls waited there for under a millisecond.
+
+## CPU
+
+The profiles of the store and of the writers are flat. No part of the store takes over 8%, and a request in `fleet-tenth` costs about 300 µs. Allocation in the writers has no caller with over 1%. Three small changes were made, and none was timed alone:
+
+- A node's heap has huge pages.
+- A keyspace merges twelve flushes at a time, where it merged four. In `fleet-tenth` those merges wrote 38 MB/s and took 0.24 cores.
+- A table with no floats makes one set of column writers for each commit, where it made two. Setting up took 6% of a writer's time.
+
+In `fleet-tenth`, bodies of under 128 KiB are still written twice, which is a quarter of its 264 MB/s.
