@@ -60,7 +60,7 @@ The host's cache had probably filled. The run of 75 s had no second over 640 unt
 
 | Where the tail was | Cause | Change |
 |---|---|---|
-| The first two seconds, in which 5,000 writers connect | The relay's two threads for sockets | As many as it has workers. On a busy machine, the worst second's p99 went from 1,080 and 1,629 to 426 and 468 |
+| The first two seconds, in which 5,000 writers connect | The relay's two threads for sockets | As many as it has workers, up to four. On a busy machine, the worst second's p99 went from 1,080 and 1,629 to 426 and 468 |
 | Seconds with a merge of 128 MB: 370 to 620 | Probably that it reads and encodes on every core at once | In the background it reads with an eighth of the threads. Not timed alone |
 | Bursts of 1,250 commits, which are 4% of all: 250 to 295 | Not traced | None |
 
