@@ -32,6 +32,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.
 - [verdict-horizon.md](verdict-horizon.md): why the lake forgets verdicts after half a minute, and why that is safe.
 - [receipts.md](receipts.md): one guard against a lost segment, at a cost that follows time, and what quiet tables and an idle lake cost.
+- [ceiling.md](ceiling.md): what a commit to a quiet table costs its relay, how relays scale out, and what is left.
 - [many-tables.md](many-tables.md): every request of a lake of many tables, its floor, and what limits the fleet.
 - [fleet.md](fleet.md): whether one machine or Ledgerline itself limits ten times the load.
 - [repair.md](repair.md): how a lake goes on after a log has lost its last segments, with its transactions whole.

@@ -23,7 +23,7 @@ The hundred subscribers took 5.6 cores, which is 190 µs for each file of 1,000 
 Sending decoded rows would save that, for over twice the bytes, where the relay already sends 750 MB a second. It was not built.
 
 One run of 30 s on a quiet machine gave a p99 of 250 ms, which is the limit itself. Its writers had 167, and 122 when warm, so they missed `storm`'s limits. The cause was not found.
-The relay encodes each subscriber's reply apart, on the threads that commit, and a burst is 250 MB of those. To encode each reply once is the next thing to try.
+The relay encoded each subscriber's reply apart, on the threads that commit, and a burst is 250 MB of those. [It now encodes each once.](ceiling.md)
 
 ## Where a place is saved
 
@@ -53,4 +53,4 @@ This is the cost that still follows the number of subscribers, and it has not be
 - The relay did not listen for its own commits while a poll was under way, which added up to 49 ms.
 - A new table's creation is a transaction that its log may not have noted. A subscriber's record was refused there, and now waits.
 - A quiet table's last version is a compaction, which a subscriber is never given. Its place would have expired with nothing missed, so it moves past such commits by itself.
-- A call is held for a second before its caller pings. So when the relay was killed once and frozen once in 25 s, subscribers' p99 was 1.6 s, and writers' 0.33. They could be [told by other relays](failover.md), as writers are.
+- A call is held for a second before its caller pings. So when the relay was killed once and frozen once in 25 s, subscribers' p99 was 1.6 s, and writers' 0.33. They are now [told by other relays](failover.md), as writers are.

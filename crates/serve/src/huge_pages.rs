@@ -8,7 +8,7 @@ const LEAST_RESERVED: usize = 256 << 20;
 /// Asks Linux to back this process's heap with huge pages, where the machine leaves that to programs.
 ///
 /// A server with thousands of connections touches new pages with nearly every request, and finding
-/// them took a quarter of a relay's time (journal/ceiling.md). The allocator does not ask for itself,
+/// them is slow in a virtual machine (journal/ceiling.md). The allocator does not ask for itself,
 /// because a short command would then hold megabytes that it never uses.
 pub fn prefer_huge_pages() {
     let Ok(mappings) = std::fs::read_to_string("/proc/self/maps") else { return };
