@@ -33,3 +33,5 @@ Its rows and their compaction are about 900 MB a second, so three copies need tw
 A further question: what do bystanders see when a third of the machines go silent at once, with a third of the store, whose unsynced writes are lost? One machine cannot cut power, and its dead processes close their sockets.
 
 Two more. What share of `fleet` holds with open parts, once the store has machines enough for its traffic? And do eight relays hold six times what one does? On one machine the store's own work fills the cores first.
+
+And last, does a tenth of `fleet` stay level for 30 minutes? With its compactions and three copies that is about 600 GB, which no one machine here holds.
