@@ -88,6 +88,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [iceberg.md](iceberg.md): serving engines through Iceberg's REST protocol, with its metadata as a cache.
 - [incremental-reads.md](incremental-reads.md): three snapshots for each load, so that an engine's stream misses no append.
 - [console.md](console.md): a page about a lake that opens only the tables on screen.
+- [health.md](health.md): reports in the bucket, a maintainer that cannot write one, and when a dead server stops being an alarm.
 - [relay-authentication.md](relay-authentication.md): how a writer tells a relay from whatever took its port, with no TLS and no handshake.
 - [security.md](security.md): why servers open no imported file unless told to, and where secrets did leak.
 

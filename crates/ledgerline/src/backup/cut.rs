@@ -16,11 +16,13 @@ pub struct Cut {
     pub time: Time,
     /// The same of commits too, which may be dated after their segments.
     pub newest: Time,
+    /// Whether those have been raised since, and so may be too late for that head.
+    pub is_raised: bool,
 }
 
 /// What a cut makes of a table's segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
+enum Fate {
     /// It is in the round, and so are all before it.
     Taken,
     /// It is too late, unless one after it is taken.
@@ -30,8 +32,30 @@ pub enum Fate {
 }
 
 impl Cut {
+    /// How many of the segments after a state belong to it. None if it would lose their order.
+    pub fn take(&self, state: &State, segments: &[Segment]) -> Option<usize> {
+        let fates = Vec::from_iter(segments.iter().map(|segment| self.judge(segment)));
+        let most = fates.iter().take_while(|fate| **fate != Fate::Beyond).count();
+        if self.is_raised && segments.get(most).is_some_and(|beyond| beyond.time <= self.time) {
+            return None;
+        }
+        let least = fates[..most].iter().rposition(|it| *it == Fate::Taken).map_or(0, |at| at + 1);
+        let (mut state, mut taken) = (state.clone(), 0);
+        while taken < least || taken < most && state.queue.iter().any(|it| self.leaves_open(it)) {
+            state.apply(&segments[taken], &mut Vec::new());
+            taken += 1;
+        }
+        Some(taken)
+    }
+
+    /// Whether an entry may be a committed part that is still open, which no reader goes by (R21).
+    pub fn leaves_open(&self, entry: &Entry) -> bool {
+        let is_decided = entry.undecided().is_none_or(|it| self.lake.catalog.answer(it).is_some());
+        entry.opening().is_some() && is_decided && self.may_commit(entry)
+    }
+
     /// Only the order of writes rests on the times here. That transactions are whole does not.
-    pub fn judge(&self, segment: &Segment) -> Fate {
+    fn judge(&self, segment: &Segment) -> Fate {
         let is_late = |record: &Record| matches!(record, Record::Accepted { time, .. } if *time > Some(self.newest));
         let records = || segment.records.iter();
         if records().any(|record| lake_position(record) > self.lake.position) {

@@ -7,25 +7,30 @@ use std::time::Duration;
 use ledgerline_bucket::{Claim, Hedging, Objects};
 use ledgerline_cleanup::{clean_backup, purge_from_backup, table_folders};
 use ledgerline_format::backup::{Cleaning, Flagged, Phase, Round, STAGED, Step, round_key};
-use ledgerline_format::{Bookmark, Catalog, Floor, LogId, codec, layout};
+use ledgerline_format::{Bookmark, Catalog, Floor, LogId, Position, State, codec, layout};
 use ledgerline_log::Floors;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::BackupReport;
 use super::cut::Cut;
-use super::log::{LogCopy, is_overtaken, overtaken};
+use super::log::{LogCopy, UNFIT, is_overtaken, overtaken};
 use super::transfer::{Transfer, all, each};
 use crate::{Error, Result, TableId, Time, invalid};
 
 const WITNESSES: usize = 8;
-const MOST_CUTS: usize = 16;
+const MOST_CUTS: usize = 64;
+/// A part whose verdict lies further back in the lake log is seldom still open.
+const RECENT_POSITIONS: u64 = 8;
 /// About what it takes to clean a log that has little to delete.
 const REQUESTS_TO_CLEAN: u64 = 40;
 /// Some stores take one write of a key a second.
 const APART: Duration = Duration::from_secs(1);
 /// How often to look for the folders of tables that came and went between two rounds.
 const LIST_EVERY: Duration = Duration::from_hours(24);
+
+/// The tables that the lake log has told of since the last round, and where it last did.
+type Mentioned = BTreeMap<LogId, Position>;
 
 /// What a copier remembers from one round to the next.
 #[derive(Debug)]
@@ -166,51 +171,78 @@ impl Copier {
         // A table that the lake log has since forgotten must go in the same round.
         behind.extend(tables(&self.logs[&LogId::Lake].state().catalog).map(LogId::from));
         self.open(behind.clone(), true).await?;
-        let mut overtaken_ones = BTreeSet::new();
+        let (mut troubled, mut last) = (BTreeSet::new(), None);
         for attempt in 0..MOST_CUTS {
             let logs = self.logs.values_mut().filter(|log| behind.contains(&log.id));
             each(Vec::from_iter(logs.map(|log| log.catch_up(is_fresh || attempt > 0)))).await?;
-            let (cut, mentioned) = self.cut().await?;
-            let known = tables(&cut.lake.catalog).chain(mentioned.iter().copied());
-            self.open(known.map(LogId::from).collect(), false).await?;
+            let (mut cut, mentioned) = self.cut().await?;
+            let known = tables(&cut.lake.catalog).map(LogId::from).chain(mentioned.keys().copied());
+            self.open(known.collect(), false).await?;
 
-            let failed = Mutex::new(BTreeMap::new());
-            let stage = async |log: &mut LogCopy| {
-                // A segment that the original has lost must not leave half a transaction here.
-                let checked = matches!(log.id, LogId::Table(table) if mentioned.contains(&table));
-                match log.stage_to(&cut, checked).await {
-                    Err(error) if is_overtaken(&error) => drop(failed.lock().insert(log.id, error)),
-                    result => result?,
-                }
-                Ok(())
-            };
-            let mut logs = Vec::from_iter(self.logs.values_mut().filter(|it| it.id != LogId::Lake));
-            logs.sort_by_key(|log| !overtaken_ones.contains(&log.id));
-            each(Vec::from_iter(logs.into_iter().map(stage))).await?;
-            let mut failed = failed.into_inner();
-            overtaken_ones.extend(failed.keys().copied());
-            match failed.pop_first() {
-                None => return Ok(cut),
-                Some((_, error @ Error::Corrupt { .. })) if attempt + 1 == MOST_CUTS => {
-                    return Err(error);
-                }
-                Some(_) => behind.clone_from(&overtaken_ones),
+            // The few tables on which a cut is likely to fail come first, so that it fails soon.
+            let recent = cut.lake.position.saturating_sub(RECENT_POSITIONS);
+            let is_risky =
+                |log: &LogId| troubled.contains(log) || mentioned.get(log) > Some(&recent);
+            let mut failed = self.stage_to(&cut, &mentioned, &is_risky).await?;
+            if failed.is_empty() {
+                // They may have gone on to close their parts, and all that came before must follow.
+                let (time, newest) = self.times();
+                let is_raised = time > cut.time && attempt < MOST_CUTS / 8;
+                cut = Cut { time, newest, is_raised, ..cut };
+                failed = self.stage_to(&cut, &mentioned, &|_| true).await?;
+            }
+            troubled.extend(failed.keys().copied());
+            behind.clone_from(&troubled);
+            last = failed.pop_first();
+            if last.is_none() {
+                return Ok(cut);
             }
         }
-        Err(overtaken(behind.pop_first().unwrap_or(LogId::Lake)))
+        Err(match last {
+            Some((_, error @ Error::Corrupt { .. })) => error,
+            Some((_, Error::Expired(why))) if why == UNFIT => Error::Unavailable(why),
+            last => overtaken(last.map_or(LogId::Lake, |(log, _)| log)),
+        })
+    }
+
+    /// Stages the `wanted` tables up to a cut. Gives those that need a later one, with why.
+    async fn stage_to(
+        &mut self,
+        cut: &Cut,
+        mentioned: &Mentioned,
+        wanted: &(dyn Fn(&LogId) -> bool + Sync),
+    ) -> Result<BTreeMap<LogId, Error>> {
+        let failed = Mutex::new(BTreeMap::new());
+        let stage = async |log: &mut LogCopy| {
+            // A segment that the original has lost must not leave half a transaction here.
+            match log.stage_to(cut, mentioned.contains_key(&log.id)).await {
+                Err(error) if is_overtaken(&error) => drop(failed.lock().insert(log.id, error)),
+                result => result?,
+            }
+            Ok(())
+        };
+        let logs = self.logs.values_mut().filter(|log| log.id != LogId::Lake && wanted(&log.id));
+        each(Vec::from_iter(logs.map(stage))).await?;
+        Ok(failed.into_inner())
     }
 
     /// Stages the lake log to its head. Gives that as a cut, with the tables that it has told of.
-    async fn cut(&mut self) -> Result<(Cut, BTreeSet<TableId>)> {
+    async fn cut(&mut self) -> Result<(Cut, Mentioned)> {
         let log = self.logs.get_mut(&LogId::Lake).ok_or_else(|| overtaken(LogId::Lake))?;
         log.catch_up(true).await?;
-        let (lake, mentioned) = (log.state().clone(), log.mentioned.clone());
-        let mut kept = lake.checkpoints.iter().filter(|it| it.number >= lake.fence.checkpoint);
-        let trimmed = kept.next().filter(|_| lake.fence.checkpoint > 0).map_or(0, |it| it.position);
-        drop(kept);
-        let time = self.logs.values().map(|log| log.state().time).fold(lake.time, Time::max);
-        let newest = self.logs.values().map(|log| log.state().newest_time()).fold(time, Time::max);
-        Ok((Cut { lake, trimmed, time, newest }, mentioned))
+        let mentioned = log.mentioned.iter().map(|(table, at)| ((*table).into(), *at)).collect();
+        let lake = log.state().clone();
+        let kept = lake.checkpoints.iter().find(|it| it.number >= lake.fence.checkpoint);
+        let trimmed = kept.filter(|_| lake.fence.checkpoint > 0).map_or(0, |it| it.position);
+        let (time, newest) = self.times();
+        Ok((Cut { lake, trimmed, time, newest, is_raised: false }, mentioned))
+    }
+
+    /// The time of the newest segment that is staged or saved, and the same of commits too.
+    fn times(&self) -> (Time, Time) {
+        let states = || self.logs.values().map(LogCopy::state);
+        let time = states().map(|state| state.time).max().unwrap_or_default();
+        (time, states().map(State::newest_time).fold(time, Time::max))
     }
 
     /// Saves what is staged as the round after `last`, if there is anything. None if another came first.

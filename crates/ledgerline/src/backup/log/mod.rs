@@ -2,7 +2,7 @@
 
 mod referred;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,15 +13,15 @@ use ledgerline_bucket::Hedging;
 use ledgerline_format::backup::{Cleaning, Step, progress_key, staged_key};
 use ledgerline_format::layout;
 use ledgerline_format::{
-    Action, Checkpoint, Commit, FileName, Floor, Hint, IdSet, LogId, Position, Record, Segment,
-    State, codec,
+    Action, Checkpoint, Commit, FileName, Floor, Hint, IdSet, LogId, Position, Proposal, Record,
+    Segment, State, codec,
 };
 use ledgerline_log::{Floors, Head, Log};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use self::referred::snapshots;
-use super::cut::{Cut, Fate};
+use super::cut::Cut;
 use super::transfer::{Transfer, all, each};
 use crate::{Error, Result, TableId, Version, invalid};
 
@@ -66,8 +66,8 @@ pub struct LogCopy {
     files: IdSet,
     pieces: BTreeSet<FileName>,
     snapshots: BTreeSet<FileName>,
-    /// In the lake log: the tables that its staged segments tell of.
-    pub mentioned: BTreeSet<TableId>,
+    /// In the lake log: the tables that its staged segments tell of, and where they last do.
+    pub mentioned: BTreeMap<TableId, Position>,
     has_imports: bool,
 }
 
@@ -273,17 +273,16 @@ impl LogCopy {
 
     async fn end_in(&self, cut: &Cut, head: &Head) -> Result<Position> {
         let (log, first) = (self.source(), self.state().position + 1);
-        let judge = async |at| {
+        let read = async |at| {
             let _turn = self.transfer.pace.turn(1, 0).await;
-            let segment = log.segment(at, Hedging::Idle).await?;
-            Ok((at, cut.judge(&segment.ok_or_else(ledgerline_log::trimmed)?)))
+            log.segment(at, Hedging::Idle).await?.ok_or_else(ledgerline_log::trimmed)
         };
-        let fates = all(Vec::from_iter((first..=head.state.position).map(judge))).await?;
-        if !fates.is_empty() && log.floors(self.floors, Hedging::Idle).await?.cover(first) {
+        let segments = all(Vec::from_iter((first..=head.state.position).map(read))).await?;
+        if !segments.is_empty() && log.floors(self.floors, Hedging::Idle).await?.cover(first) {
             return Err(ledgerline_log::trimmed());
         }
-        let possible = fates.into_iter().take_while(|(_, fate)| *fate != Fate::Beyond);
-        Ok(possible.filter(|(_, fate)| *fate == Fate::Taken).last().map_or(first - 1, |it| it.0))
+        let taken = cut.take(self.state(), &segments).ok_or_else(unfit)?;
+        Ok(first - 1 + taken as u64)
     }
 
     async fn stage_through(&mut self, end: Position, expired: Expired) -> Result<()> {
@@ -337,8 +336,9 @@ impl LogCopy {
                         let packs = places.filter(|place| place.pack.is_some());
                         wanted.extend(packs.map(|place| (place.key(self.table()), None)));
                     }
-                    Record::Proposal(proposal) => self.mentioned.extend(&*proposal.tables),
-                    Record::Verdict(_, tables) => self.mentioned.extend(&**tables),
+                    Record::Proposal(Proposal { tables, .. }) | Record::Verdict(_, tables) => {
+                        self.mentioned.extend(tables.iter().map(|it| (*it, segment.position)));
+                    }
                     _ => {}
                 }
             }
@@ -398,7 +398,15 @@ fn cleaning_after(record: &Record, state: &State) -> Cleaning {
     }
 }
 
-/// Whether cleanup of the original may be the cause.
+/// A cut that cannot be used, though nothing is missing.
+fn unfit() -> Error {
+    Error::Expired(UNFIT.to_owned())
+}
+
+pub const UNFIT: &str = "at every instant that the backup tried, a transaction had yet to get its \
+    version: start a relay if none runs, or give the busiest tables the property open-parts=false";
+
+/// Whether a later head or cut may do better, as when cleanup of the original is the cause.
 pub fn is_overtaken(error: &Error) -> bool {
     matches!(error, Error::Corrupt { .. } | Error::Expired(_) | Error::NotFound(_))
 }

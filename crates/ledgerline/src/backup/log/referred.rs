@@ -10,7 +10,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::Head;
 
-use super::LogCopy;
+use super::{LogCopy, unfit};
 use crate::backup::cut::Cut;
 use crate::backup::transfer::Wanted;
 use crate::{Error, Result};
@@ -31,6 +31,9 @@ impl LogCopy {
         let verdicts = self.transfer.source.verdicts_on(&self.source(), &old, false).await?;
         for verdict in verdicts.iter().filter(|it| !matches!(it.ruling, Ruling::Commit { .. })) {
             entries.retain(|entry| entry.txn() != Some(verdict.txn));
+        }
+        if entries.iter().any(|entry| cut.leaves_open(entry)) {
+            return Err(unfit());
         }
         let changes = entries.iter().filter_map(|entry| match &entry.action {
             Action::Change(change) => Some(self.files_of(change).chain(self.sets_of(change))),

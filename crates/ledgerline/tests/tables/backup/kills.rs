@@ -8,7 +8,7 @@ use std::future::pending;
 
 use ledgerline::{Snapshot, Via};
 use ledgerline_bucket::testing::Listing;
-use ledgerline_kit::edit;
+use ledgerline_kit::{Process, edit};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
@@ -220,41 +220,56 @@ fn a_backup_is_whole_whenever_its_copiers_are_killed() {
     assert_eq!(Vec::from_iter(failed.map(|(seed, _)| seed)), [0; 0]);
 }
 
-/// Each table and the lake log has a committer of its own, and one of those is seconds ahead.
+/// Saves round after round beside a stream to each of two tables, and one of transactions on both.
+async fn assert_no_round_tears(sites: &Sites, process: impl Fn(u64) -> Process, pause: Duration) {
+    let tables = [process(0).create("a").await, process(1).create("b").await];
+    for name in ["a", "b"] {
+        open(&sites.home).table(name).await.unwrap().upgrade().await.unwrap();
+    }
+    let mut actors = JoinSet::new();
+    for (which, tables) in (0..).zip([&tables[..1], &tables[1..], &tables, &tables, &tables]) {
+        let (writer, tables) = (process(which.min(2)).writer, tables.to_vec());
+        actors.spawn(async move {
+            loop {
+                let edits = tables.iter().map(|table| edit(*table, Change::default()));
+                writer.commit(edits.collect()).await.unwrap();
+                writer.objects().pause(pause).await;
+            }
+        });
+    }
+    let options = BackupOptions { requests_per_second: 1000, ..BackupOptions::default() };
+    let mut copier = open(&sites.home).backup_to(&open(&sites.away), options).unwrap();
+    for _ in 0..15 {
+        copier.run(&|_, _| ()).await.unwrap();
+        let copy = open_over(&sites.away, sites.away.memory.clone());
+        let (logs, mut verdicts) = (copy.logs(), Vec::new());
+        for table in tables {
+            verdicts.push(logs.settled(&logs.log(table)).await.unwrap().state.table.mark.lake);
+        }
+        assert_eq!(verdicts[0], verdicts[1]);
+        assert!(verdicts[0] <= logs.lake().refresh().await.unwrap().state.position);
+        assert!(logs.objects().is_backup(), "a reader had to write");
+    }
+    assert!(actors.try_join_next().is_none(), "a writer failed");
+}
+
 #[test]
 fn no_clock_can_make_a_round_tear_a_transaction() {
     on_each_seed(0..6, |seed| {
         simulate(async {
             let sites = Sites::new(Profile::S3, seed);
-            let process = |which| {
-                sites.home.process_ahead(Via::Direct, u32::from(seed % 3 == which) * 3 * SECOND / 2)
-            };
-            let tables = [process(0).create("a").await, process(1).create("b").await];
-            let mut actors = JoinSet::new();
-            for (which, tables) in (0..).zip([&tables[..1], &tables[1..], &tables[..]]) {
-                let (writer, tables) = (process(which).writer, tables.to_vec());
-                actors.spawn(async move {
-                    loop {
-                        let edits = tables.iter().map(|table| edit(*table, Change::default()));
-                        writer.commit(edits.collect()).await.unwrap();
-                        writer.objects().pause(SECOND / 2 * u32::from(which < 2)).await;
-                    }
-                });
-            }
-            let options = BackupOptions { requests_per_second: 150, ..BackupOptions::default() };
-            let mut copier = open(&sites.home).backup_to(&open(&sites.away), options).unwrap();
-            for _ in 0..15 {
-                copier.run(&|_, _| ()).await.unwrap();
-                let copy = open_over(&sites.away, sites.away.memory.clone());
-                let (logs, mut verdicts) = (copy.logs(), Vec::new());
-                for table in tables {
-                    verdicts
-                        .push(logs.settled(&logs.log(table)).await.unwrap().state.table.mark.lake);
-                }
-                assert_eq!(verdicts[0], verdicts[1]);
-                assert!(verdicts[0] <= logs.lake().refresh().await.unwrap().state.position);
-            }
-            assert!(actors.try_join_next().is_none(), "a writer failed");
+            let lead = |which| u32::from(seed % 3 == which) * 3 * SECOND / 2;
+            let process = |which| sites.home.process_ahead(Via::Direct, lead(which));
+            assert_no_round_tears(&sites, process, SECOND / 2).await;
         })
+    });
+}
+
+#[test]
+fn no_round_leaves_a_committed_part_open() {
+    on_seeds(async |mut sites| {
+        sites.home.options.opening = Some(SECOND / 8);
+        let _relay = sites.home.start_relay("r").await;
+        assert_no_round_tears(&sites, |_| sites.home.process(Via::Relay), SECOND / 50).await;
     });
 }
