@@ -48,6 +48,11 @@ pub trait Condition: Any + Debug + Display + Send + Sync {
         false
     }
 
+    /// Whether it always says the same of a row. If so, its columns may be read and tested first.
+    fn is_steady(&self) -> bool {
+        false
+    }
+
     /// The keys that it names, whether or not a row has them. A delete or an update claims them.
     fn named_keys(&self, _: &Shape) -> Named {
         Named::Keys(Vec::new())

@@ -130,7 +130,7 @@ pub struct Chunk {
     /// The range of the whole chunk.
     column: Range<u64>,
     checksum: Option<u32>,
-    pub decoded_bytes: u64,
+    decoded_bytes: u64,
 }
 
 impl Chunk {
@@ -138,6 +138,11 @@ impl Chunk {
     pub fn bytes(&self) -> u64 {
         self.range.end - self.range.start
     }
+}
+
+/// About how long some chunks are once they are decompressed.
+pub fn decoded_bytes(chunks: &[Chunk]) -> u64 {
+    chunks.iter().map(|chunk| chunk.decoded_bytes).fold(0, u64::saturating_add)
 }
 
 /// A file whose footer has been read.
@@ -335,7 +340,17 @@ impl Footer {
 
     /// Fetches chunks, with one request for those that lie close together.
     pub async fn fetch(&self, chunks: &[Chunk]) -> Result<Fetched> {
-        let held = self.at_hand(chunks);
+        self.fetch_beside(chunks, None).await
+    }
+
+    /// The same, but for those that an earlier fetch has got.
+    pub async fn fetch_beside(
+        &self,
+        chunks: &[Chunk],
+        earlier: Option<Fetched>,
+    ) -> Result<Fetched> {
+        let mut held = self.at_hand(chunks);
+        held.parts.extend(earlier.into_iter().flat_map(|earlier| earlier.parts));
         let mut ranges = Vec::<Range<u64>>::new();
         for Chunk { range, is_page, .. } in chunks {
             let gap = if *is_page { PAGE_GAP_BYTES } else { GAP_BYTES };
@@ -532,8 +547,7 @@ pub async fn check_file(source: Source, file: &DataFile) -> Result<u64> {
             let chunks = footer.chunks(group, roots)?;
             let (fetched, footer, roots) =
                 (footer.fetch(&chunks).await?, footer.clone(), roots.to_vec());
-            let bytes = chunks.iter().map(|chunk| chunk.decoded_bytes).fold(0, u64::saturating_add);
-            compute(bytes, move || {
+            compute(decoded_bytes(&chunks), move || {
                 footer.check(&chunks, &fetched)?;
                 footer.check_decodes(fetched, group, roots, rows)
             })

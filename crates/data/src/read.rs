@@ -2,6 +2,8 @@
 //!
 //! Footers are fetched far ahead, row groups less far, and a few of those are decoded at once.
 
+mod sieve;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,6 +11,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
+use futures::future;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use ledgerline_format::{
@@ -20,8 +23,9 @@ use parquet::arrow::arrow_reader::{
     RowSelectionPolicy,
 };
 
+use self::sieve::{HasId, HasKey, Sieve};
 use crate::conform::{Conform, Origin};
-use crate::footer::{Chunk, Fetched, Footer, Source, WRONG_ROWS};
+use crate::footer::{Chunk, Fetched, Footer, Source, WRONG_ROWS, decoded_bytes};
 use crate::ids::members;
 use crate::shape::{ROW_ID_FIELD, plain_schema};
 use crate::types::Form;
@@ -68,6 +72,8 @@ pub struct Reader {
     only: Option<Arc<IdSet>>,
     positions: Arc<Positions>,
     keys: Option<Arc<Keys>>,
+    /// The last that has not been given up is used.
+    sieves: Vec<Arc<Sieve>>,
     cache: Option<Cache>,
     /// It reads the runs of row groups whose numbers leave the first when divided by the second.
     share: (usize, usize),
@@ -89,7 +95,7 @@ impl Reader {
         let working = fields.iter().chain(Some(&*ROW_ID_FIELD).filter(is_needed));
         let working_schema = plain_schema(&working.cloned().collect::<Vec<_>>());
         let place = |name: &String| working_schema.index_of(name).map_err(invalid);
-        Ok(Self {
+        let reader = Self {
             shape: shape.clone(),
             schema: plain_schema(&given),
             fields_schema: plain_schema(&fields),
@@ -103,12 +109,19 @@ impl Reader {
             only: None,
             positions: Arc::default(),
             keys: None,
+            sieves: Vec::new(),
             cache: None,
             share: (0, 1),
             is_paced: false,
             parallelism: parallelism(),
             opening: parallelism() * 4,
-        })
+        };
+        let Some(predicate) = predicate.filter(|it| it.is_steady() && !tested.is_empty()) else {
+            return Ok(reader);
+        };
+        let tested: Vec<_> = tested.iter().map(|it| shape.column(it).cloned()).try_collect()?;
+        let test = predicate.formula(&plain_schema(&tested))?;
+        Ok(reader.sifting(tested, test))
     }
 
     /// Takes what it can from this cache, and keeps there what it fetches.
@@ -128,7 +141,8 @@ impl Reader {
 
     /// Leaves out all rows but those with these ids.
     pub fn only(self, ids: Arc<IdSet>) -> Self {
-        Self { only: Some(ids), ..self }
+        Self { only: Some(ids.clone()), ..self }
+            .sifting(vec![ROW_ID_FIELD.clone()], Arc::new(HasId(ids)))
     }
 
     /// Of the files that `positions` names, reads only those rows, and fetches only their pages.
@@ -140,7 +154,9 @@ impl Reader {
     /// Leaves out all rows but those with these keys.
     pub fn with_keys(self, keys: Arc<Keys>) -> Self {
         let filter = keys.filter().clone();
-        Self { keys: Some(keys), ..self.skipping(filter) }
+        let (key, test) =
+            (self.shape.key().cloned().collect(), HasKey(self.shape.clone(), keys.clone()));
+        Self { keys: Some(keys), ..self.skipping(filter) }.sifting(key, Arc::new(test))
     }
 
     /// Also skips the row groups that cannot match `filter`. Other rows that fail it are still given.
@@ -200,6 +216,7 @@ impl Reader {
         let fetched = groups.try_flatten().map_ok(|group: Group| Task::spawn(group.fetch_early()));
         let started = fetched
             .try_buffered(ahead * 2)
+            .try_filter_map(future::ok)
             .map_ok(|(group, material)| Task::spawn(group.start(material)));
         started.try_buffered(ahead).try_flatten().boxed()
     }
@@ -321,34 +338,41 @@ type Unfinished = (Group, ParquetRecordBatchReader);
 
 impl Group {
     /// A fetch takes longer than decoding does, so a small one goes well before its turn.
-    async fn fetch_early(self) -> Result<(Self, Material)> {
-        let OpenFile { footer, roots, .. } = &*self.open;
-        let chunks = footer.chunks(self.index, roots)?;
-        let pages = self.picked.as_ref().and_then(|rows| footer.pages(self.index, &chunks, rows));
+    /// None if it turns out to have no row that is wanted.
+    async fn fetch_early(self) -> Result<Option<(Self, Material)>> {
+        let chunks = self.open.footer.chunks(self.index, &self.open.roots)?;
+        let (group, sifted) = self.sift(&chunks).await?;
+        if group.unread.is_empty() {
+            return Ok(None);
+        }
+        let footer = &group.open.footer;
+        let pages = group.picked.as_ref().and_then(|rows| footer.pages(group.index, &chunks, rows));
         let (chunks, metadata) = pages.unwrap_or_else(|| (chunks, footer.metadata.clone()));
         let is_small = footer.bytes_to_fetch(&chunks) <= EARLY_BYTES;
-        let fetched = if is_small { Some(footer.fetch(&chunks).await?) } else { None };
-        Ok((self, Material { chunks, metadata, fetched }))
+        let fetched =
+            if is_small { Some(footer.fetch_beside(&chunks, sifted).await?) } else { None };
+        Ok(Some((group, Material { chunks, metadata, fetched })))
+    }
+
+    /// How much work it is to decode these chunks, if that may go to another thread.
+    fn effort(&self, chunks: &[Chunk]) -> u64 {
+        let cells = (self.unread.end - self.unread.start).saturating_mul(chunks.len() as u64);
+        if self.open.reader.is_paced { 0 } else { decoded_bytes(chunks).max(cells) }
     }
 
     /// Decodes its first rows. The rest are decoded as they are asked for.
     async fn start(self, Material { chunks, metadata, fetched }: Material) -> Result<FileBatches> {
-        let OpenFile { footer, roots, file: LiveFile { id, .. }, .. } = &*self.open;
+        let OpenFile { footer, file: LiveFile { id, .. }, .. } = &*self.open;
         let id = *id;
         let fetched = match fetched {
             Some(fetched) => fetched,
             None => footer.fetch(&chunks).await?,
         };
-        let rows = self.unread.end - self.unread.start;
-        let bytes = chunks.iter().map(|chunk| chunk.decoded_bytes).fold(0, u64::saturating_add);
-        let (effort, most_rows) = match self.open.reader.is_paced {
-            true => (0, PACED_ROWS),
-            false => (bytes.max(rows.saturating_mul(roots.len() as u64)), BATCH_ROWS),
-        };
+        let effort = self.effort(&chunks);
+        let most_rows = if self.open.reader.is_paced { PACED_ROWS } else { BATCH_ROWS };
         let begin = move || {
-            self.open.footer.check(&chunks, &fetched)?;
-            self.open.footer.keep(self.index, &chunks, &fetched);
-            let decoder = self.decoder(fetched, metadata, most_rows)?;
+            self.open.footer.check_and_keep(self.index, &chunks, &fetched)?;
+            let decoder = self.decoder(&self.open.roots, fetched, metadata, most_rows)?;
             self.burst(decoder)
         };
         let (first, rest) = compute(effort, begin).await?;
@@ -363,11 +387,12 @@ impl Group {
 
     fn decoder(
         &self,
+        roots: &[usize],
         fetched: Fetched,
         metadata: ArrowReaderMetadata,
         most_rows: usize,
     ) -> Result<ParquetRecordBatchReader> {
-        let OpenFile { footer, roots, .. } = &*self.open;
+        let footer = &self.open.footer;
         decode(&footer.source.key, || {
             let columns = ProjectionMask::roots(metadata.parquet_schema(), roots.iter().copied());
             let group = metadata.metadata().row_group(self.index);

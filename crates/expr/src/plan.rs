@@ -123,6 +123,10 @@ impl Condition for Planned {
         !self.against.may_match(bounds)
     }
 
+    fn is_steady(&self) -> bool {
+        !self.expr.is_volatile()
+    }
+
     fn named_keys(&self, shape: &Shape) -> Named {
         let named = NamedKeys::new(shape, [&self.expr]);
         if named.are_too_many() {

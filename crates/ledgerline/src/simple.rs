@@ -285,6 +285,10 @@ impl Condition for Planned {
         &self.filter
     }
 
+    fn is_steady(&self) -> bool {
+        true
+    }
+
     fn covers(&self, bounds: &Bounds) -> bool {
         !self.rest.may_match(bounds)
     }

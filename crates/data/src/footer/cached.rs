@@ -125,8 +125,13 @@ impl Footer {
         held
     }
 
+    /// Checks some chunks of a row group, and has the cache keep what is sound.
+    pub fn check_and_keep(&self, group: usize, chunks: &[Chunk], fetched: &Fetched) -> Result<()> {
+        self.check(chunks, fetched).map(|()| self.keep(group, chunks, fetched))
+    }
+
     /// Keeps what was fetched of a row group: the chunks that were wanted, and any that lay between.
-    pub fn keep(&self, group: usize, wanted: &[Chunk], fetched: &Fetched) {
+    fn keep(&self, group: usize, wanted: &[Chunk], fetched: &Fetched) {
         let Some(Cached { cache, name }) = &self.cached else { return };
         let columns = self.chunks_where(group, |_| true).unwrap_or_default();
         let pages = wanted.iter().filter(|page| fetched.get(&page.column).is_none());

@@ -114,3 +114,22 @@ async fn one_row_costs_a_page_of_each_column_and_damage_there_is_noticed() {
         Err(Error::Corrupt { .. })
     ));
 }
+
+#[tokio::test]
+async fn a_rare_value_costs_its_column_and_a_page_of_each_other() {
+    let (table, bucket) = table(&["id"]).await;
+    let row = (100_000..).find(|row| !mix(*row).is_multiple_of(9)).unwrap();
+    let expected = read_at(&table, reader(&table), &[row]).await.unwrap();
+    let condition = ledgerline_expr::sql(format!("kg = '{}'::DOUBLE", mix(row) as f64));
+    let predicate = condition.condition(&table.shape, Default::default()).unwrap();
+    let columns = [table.shape.names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
+    for (reader, most_bytes) in [
+        (Reader::new(&table.shape, &columns, Some(&predicate)).unwrap(), 2_200_000),
+        (reader(&table).only(Arc::new(IdSet::from_iter([row]))), 500_000),
+    ] {
+        bucket.take_counts();
+        assert_eq!(table.read(reader, &table.files).await.unwrap(), expected);
+        let counts = bucket.take_counts();
+        assert!(counts.bytes_read < most_bytes, "{counts:?}");
+    }
+}

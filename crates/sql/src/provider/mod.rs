@@ -1,14 +1,18 @@
 //! A table view as a source for DataFusion.
 
 mod deal;
+mod joins;
+mod sieve;
 mod statistics;
 
 use std::fmt;
 use std::sync::Arc;
 
+use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Statistics, internal_datafusion_err};
 use datafusion::datasource::source::{DataSource, DataSourceExec};
@@ -21,14 +25,17 @@ use datafusion::physical_plan::limit::LimitStream;
 use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayFormatType, ExecutionPlan, Partitioning};
-use futures::{StreamExt, TryStreamExt};
-use ledgerline::{Error, Plan, TableView};
+use futures::{StreamExt, TryStreamExt, future, stream};
+use ledgerline::{Batches, Error, Plan, TableView};
 use ledgerline_data::Reader;
+use ledgerline_data::memory::BATCH_ROWS;
 use ledgerline_expr::language::with_one_nan;
 use ledgerline_expr::{NamedKeys, filter_for};
 use ledgerline_format::{Filter, IdSet};
 
 use self::deal::{Hand, deal};
+use self::joins::KeyBits;
+pub use self::joins::narrowed_right;
 use self::statistics::estimate;
 use crate::invalid;
 
@@ -102,12 +109,22 @@ impl Provider {
             None => self.0.clone(),
         };
         let view = view.cached();
-        let Plan { files, dead, superseded } = view.plan(&filter).await.map_err(to_datafusion)?;
+        let is_count = columns.is_empty() && filters.is_empty() && limit.is_none();
+        let planned = async {
+            Ok(match is_count {
+                true => (Plan::default(), Some(view.scan(None, None)?.count().await?)),
+                false => (view.plan(&filter).await?, None),
+            })
+        };
+        let (Plan { files, dead, superseded }, count) = planned.await.map_err(to_datafusion)?;
+        let reader = sieve::sifting(&reader, view.shape(), filters, session).unwrap_or(reader);
         let reader = superseded.into_iter().fold(reader, Reader::without_superseded);
-        let statistics = estimate(self.0.shape(), reader.schema(), &files).into();
+        let mut statistics = estimate(self.0.shape(), reader.schema(), &files);
+        statistics.num_rows = count.map_or(statistics.num_rows, |it| Precision::Exact(it as usize));
+        let (statistics, joined) = (statistics.into(), Vec::new());
         let hands = deal(files, session.config().target_partitions()).into();
         let reader = reader.skipping(filter).paced();
-        let shares = Shares { view, reader, hands, dead, statistics, limit };
+        let shares = Shares { view, reader, hands, dead, count, joined, statistics, limit };
         Ok(DataSourceExec::from_data_source(shares))
     }
 }
@@ -119,8 +136,22 @@ struct Shares {
     reader: Reader,
     hands: Arc<[Hand]>,
     dead: Arc<IdSet>,
+    /// How many rows it has, if nothing else of them is wanted. Then it reads no file.
+    count: Option<u64>,
+    /// For some of its columns, the keys of the joins that they feed.
+    joined: Vec<(usize, Arc<KeyBits>)>,
     statistics: Arc<Statistics>,
     limit: Option<usize>,
+}
+
+/// So many rows of no columns.
+fn blank_rows(schema: SchemaRef, count: u64) -> Batches {
+    let batch = move |first: u64| {
+        let rows = Some(BATCH_ROWS.min(count - first) as usize);
+        let options = RecordBatchOptions::new().with_row_count(rows);
+        RecordBatch::try_new_with_options(schema.clone(), Vec::new(), &options).map_err(invalid)
+    };
+    stream::iter((0..count).step_by(BATCH_ROWS as usize)).map(batch).boxed()
 }
 
 impl DataSource for Shares {
@@ -129,8 +160,15 @@ impl DataSource for Shares {
             self.hands.get(share).ok_or_else(|| internal_datafusion_err!("no such share"))?;
         let plan = Plan { files: hand.files.clone(), dead: self.dead.clone(), superseded: None };
         let reader = self.reader.clone().one_of(self.hands.len()).share(hand.share, hand.shares);
-        let batches = self.view.read(reader, plan).map_err(to_datafusion);
-        let batches = batches.map(|batch| with_one_nan(&batch?));
+        let batches = match self.count {
+            Some(count) => blank_rows(reader.schema().clone(), count),
+            None => self.view.read(reader, plan),
+        };
+        let joined = self.joined.clone();
+        let batches = batches.map_err(to_datafusion).map(move |batch| {
+            with_one_nan(&joined.iter().try_fold(batch?, |rows, (at, keys)| keys.thin(rows, *at))?)
+        });
+        let batches = batches.try_filter(|batch| future::ready(batch.num_rows() > 0));
         let batches =
             Box::pin(RecordBatchStreamAdapter::new(self.reader.schema().clone(), batches));
         let metrics = BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), share);

@@ -28,6 +28,8 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 
 use super::pieces::{Pieces, Sieve, split};
 use super::{Plan, Spilled};
+use crate::provider::narrowed_right;
+use crate::stack::with_room;
 
 /// What a hash table takes for each row, beside the row.
 const ENTRY_BYTES: usize = 32;
@@ -136,7 +138,7 @@ struct Run {
 
 impl Run {
     async fn gather_left(self) -> Result<Left> {
-        let (left, right) = (self.join.left(), self.join.right());
+        let left = self.join.left();
         let gather = async |partition| {
             let rows = left.execute(partition, self.context.clone())?.boxed();
             SpawnedTask::spawn(self.clone().gather(rows, 0)).join_unwind().await.map_err(stopped)?
@@ -144,9 +146,11 @@ impl Run {
         let all =
             try_join_all((0..left.output_partitioning().partition_count()).map(gather)).await?;
         if all.iter().all(|it| matches!(it, Gathered::Held(..))) {
+            let batches = Vec::from_iter(all.iter().flat_map(Gathered::batches));
+            let right = with_room(|| narrowed_right(&self.join, &batches))?;
             let held = given(left, all.into_iter().map(Gathered::into_rows))?;
             let held = held.with_output_partitioning(left.output_partitioning().clone())?;
-            let join = self.join.builder().with_new_children(vec![Arc::new(held), right.clone()]);
+            let join = self.join.builder().with_new_children(vec![Arc::new(held), right]);
             return Ok(Left::Fits(join?.build_exec()?));
         }
         let split = async |gathered| match gathered {
@@ -257,6 +261,11 @@ impl Run {
 }
 
 impl Gathered {
+    /// Those of its rows that are in memory.
+    fn batches(&self) -> &[RecordBatch] {
+        if let Self::Held(batches, _) = self { batches } else { &[] }
+    }
+
     /// The memory is given back as the rows are handed on, to one who reserves it anew.
     fn into_rows(self) -> Rows {
         match self {
