@@ -2,14 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::slice;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
+use ledgerline_data::Weighed;
 use ledgerline_format::Digest;
 use ledgerline_format::note::{Author, Note};
 use ledgerline_log::Head;
 use serde::{Serialize, Serializer};
 
 use crate::{CommitId, Error, Operation, Result, Table, TableId, Target, Time, Token, Version};
+
+/// About what a digest takes, with the names of its writer and its author.
+const DIGEST_BYTES: usize = 512;
 
 /// One commit, as the log tells it.
 #[derive(Clone, Debug, Serialize)]
@@ -78,13 +83,26 @@ impl HistoryEntry {
     }
 }
 
+/// The digests of consecutive versions, as the cache holds them.
+#[derive(Clone, Default)]
+struct Kept(Arc<[Digest]>);
+
+impl Weighed for Kept {
+    fn memory_bytes(&self) -> usize {
+        let notes = self.0.iter().filter_map(|digest| digest.note.as_deref());
+        let texts =
+            notes.flat_map(|it| it.labels.keys().chain(it.labels.values()).chain([&it.statement]));
+        self.0.len() * DIGEST_BYTES + texts.map(String::len).sum::<usize>()
+    }
+}
+
 impl Table {
     /// Its last `limit` commits, newest first, as far back as they are retained.
     pub async fn history(&self, limit: usize) -> Result<Vec<HistoryEntry>> {
         let entry = |digest| HistoryEntry::new(self.id, digest);
         let mut head = self.head().await?;
         loop {
-            let error = match self.digests(&head, limit).await {
+            let error = match self.last_digests(&head, limit).await {
                 Ok(digests) => return Ok(digests.into_iter().rev().map(entry).collect()),
                 Err(error @ (Error::Expired(_) | Error::Corrupt { .. })) => error,
                 Err(error) => return Err(error),
@@ -97,10 +115,40 @@ impl Table {
         }
     }
 
-    async fn digests(&self, head: &Head, limit: usize) -> Result<Vec<Digest>> {
+    /// Reads only what follows the digests in the cache, if the log still leads through their last.
+    async fn last_digests(&self, head: &Head, limit: usize) -> Result<Vec<Digest>> {
+        let (latest, name) = (head.state.table.mark, format!("history of {}", self.id).into());
+        let first = latest.version.saturating_add(1).saturating_sub(limit as u64);
+        let first = first.max(head.state.fence.oldest);
+        let Some(cache) = self.lake.cache() else { return self.digests(head, first).await };
+        let Kept(kept) = cache.get(&name, 0..0).unwrap_or_default();
+        let known = kept.iter().skip_while(|digest| digest.mark.version != first);
+        let mut digests = Vec::from_iter(known.cloned());
+        if digests.last().is_some_and(|last| last.mark == latest) {
+            return Ok(digests);
+        }
+        if let Some(last) = digests.pop() {
+            let rest = self.digests(head, last.mark.version).await?;
+            match rest.first().is_some_and(|it| (it.mark, it.request) == (last.mark, last.request))
+            {
+                true => digests.extend(rest),
+                false => digests.clear(),
+            }
+        }
+        if digests.is_empty() {
+            digests = self.digests(head, first).await?;
+        }
+        // A short look does not take the place of a long one, which can still be brought up to date.
+        if digests.len() >= kept.len() || first == head.state.fence.oldest {
+            cache.keep(&name, 0..0, Kept(digests.as_slice().into()));
+        }
+        Ok(digests)
+    }
+
+    /// Those of the versions from `first` on, oldest first.
+    async fn digests(&self, head: &Head, mut first: Version) -> Result<Vec<Digest>> {
         let (logs, state) = (self.lake.logs(), &head.state);
         let (latest, oldest) = (state.table.mark.version, state.fence.oldest);
-        let mut first = latest.saturating_add(1).saturating_sub(limit as u64);
         let mut digests = Vec::new();
         if first <= oldest && state.fence.checkpoint > 0 {
             // The oldest version's own segment may be trimmed.

@@ -1,6 +1,7 @@
 //! A table, always at its latest version.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use ledgerline_data::Shape;
@@ -14,6 +15,9 @@ use crate::{
     CommitId, Definition, Error, Expression, Lake, Result, Rows, Scan, ScanOptions, Staged,
     TableId, TableView, Target, Time, Token, Version,
 };
+
+/// The steps of one call may share a head that is no older than this.
+const JUST_READ: Duration = Duration::from_secs(1);
 
 /// A saved commit to one table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -232,7 +236,16 @@ impl Table {
         self.unless_dropped(logs.settled(&logs.log(self.id)).await?)
     }
 
-    fn unless_dropped(&self, head: Arc<Head>) -> Result<Arc<Head>> {
+    /// A head that has reached a version. It makes no request if this process has just read one.
+    pub(crate) async fn head_through(&self, version: Version) -> Result<Arc<Head>> {
+        let (logs, log) = (self.lake.logs(), self.lake.logs().log(self.id));
+        match log.cached().filter(|head| head.state.table.mark.version >= version) {
+            Some(head) if log.staleness() < JUST_READ => Ok(head),
+            _ => logs.settled(&log).await,
+        }
+    }
+
+    pub(crate) fn unless_dropped(&self, head: Arc<Head>) -> Result<Arc<Head>> {
         if head.state.table.exists() { Ok(head) } else { Err(self.gone()) }
     }
 

@@ -41,6 +41,8 @@ const KEYS_AT_ONCE: u64 = 32 << 10;
 pub struct Changes {
     table: Table,
     after: Version,
+    /// The table at that version, if it is at hand.
+    first: Option<Arc<TableView>>,
     through: Version,
     shape: Shape,
     schema: SchemaRef,
@@ -65,20 +67,17 @@ impl Table {
             Ok(reverts) => reverts,
             Err(error) => return Err(first.log_view().explain(error).await),
         };
-        let changes = Changes::new(
-            first.cached().table(),
-            after,
-            through.version(),
-            through.shape().clone(),
-        )?;
-        Ok(Changes { reverts, ..changes })
+        let first = first.cached();
+        let changes =
+            Changes::new(first.table(), after, through.version(), through.shape().clone())?;
+        Ok(Changes { reverts, first: Some(first.into()), ..changes })
     }
 
     /// Only a restore can narrow a column, or bring back one that later rows cannot fill.
     /// Says whether one may have brought back any.
     async fn check_columns(&self, first: &TableView, through: &TableView) -> Result<bool> {
         let log = self.lake.logs().log(self.id);
-        let head = self.lake.logs().settled(&log).await?;
+        let head = self.head_through(through.version()).await?;
         let versions = first.version() + 1..=through.version();
         let restores = head.state.table.restores.iter().filter(|it| versions.contains(it));
         let Some(&last) = restores.max() else { return Ok(false) };
@@ -104,7 +103,18 @@ impl Changes {
         label::check_names(&shape)?;
         let (table, schema) = (table.clone(), label::schema(&shape, true));
         let (old_rows, commits, reverts, done) = (true, None, false, None);
-        Ok(Self { table, after, through, shape, schema, old_rows, commits, reverts, done })
+        Ok(Self {
+            table,
+            after,
+            first: None,
+            through,
+            shape,
+            schema,
+            old_rows,
+            commits,
+            reverts,
+            done,
+        })
     }
 
     /// The changes of some commits that follow the definition `before`, unless they can have none.
@@ -176,7 +186,8 @@ impl Changes {
                 Some(commits) => stream::iter([Ok(commits.to_vec())]).left_stream(),
                 None => {
                     let log = this.table.lake.logs().log(this.table.id);
-                    let head = this.table.head().await?;
+                    let head =
+                        this.table.unless_dropped(this.table.head_through(this.through).await?)?;
                     log.commits(&head, this.after + 1..=this.through).right_stream()
                 }
             };
@@ -240,6 +251,9 @@ impl Changes {
     }
 
     async fn view(&self, version: Version) -> Result<TableView> {
+        if let Some(first) = self.first.as_deref().filter(|first| first.version() == version) {
+            return Ok(first.clone());
+        }
         let view = self.table.view(Target::Version(version)).await?;
         Ok(if self.table.retained.is_some() { view.cached() } else { view })
     }

@@ -154,3 +154,32 @@ async fn two_imports_of_one_address_are_told_apart_by_their_seals() {
         assert!(held(&table) > 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn history_reads_only_what_is_new_and_says_what_a_new_handle_would() {
+    let world = World::new(1);
+    let writer = world.table("t", &[&[(1, 1)][..]; 60]).await;
+    sleep(Duration::from_secs(60)).await;
+    let table = caching(&world, 70 << 20).table("t").await.unwrap();
+    for (commits, limit, is_known) in [
+        (0, 30, false),
+        (0, 100, false),
+        (0, 100, true),
+        (1, 100, true),
+        (0, 0, true),
+        (0, 50, true),
+        (2, 3, true),
+        (9, 3, false),
+        (0, 100, false),
+    ] {
+        for id in 0..commits {
+            writer.append(rows(&[(id, 2)])).await.unwrap();
+        }
+        writer.lake().close().await;
+        let gets = count(&trace(&world, table.history(limit)).await, Verb::Get, "/log/");
+        assert!(!is_known || gets < 20, "{gets} gets for {limit}");
+        let anew = world.lake().table("t").await.unwrap();
+        let [ours, theirs] = [table.history(limit).await, anew.history(limit).await];
+        assert_eq!(format!("{:?}", ours.unwrap()), format!("{:?}", theirs.unwrap()));
+    }
+}

@@ -35,7 +35,7 @@ impl Logs {
     /// The table that has this name now, or had it at the target's time. Reads its log only once.
     pub async fn view_named(&self, name: &str, target: Target) -> Result<View> {
         check_name(name)?;
-        if let Some(table) = self.guess_table(name).await?
+        if let Some(table) = self.last_table_named(name).await?
             && let Some((view, head)) =
                 short_cut(self.view_and_head(&self.log(table), target).await)?
             && head.state.table.was_named(name, target.time())

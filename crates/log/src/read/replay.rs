@@ -195,10 +195,21 @@ impl Log {
         let older = first..first_held.min(last.saturating_add(1));
         let replay = async move {
             let start = log.checkpoint_where(&head, |c| c.mark.version < first).await?;
-            Ok::<_, Error>(log.replay(&head, start).commits(older))
+            let width = head.positions_up_to(start, older.end).clamp(FIRST_RUN, LONGEST_RUN);
+            Ok::<_, Error>(Replay { width, ..log.replay(&head, start) }.commits(older))
         };
         let is_needed = first < first_held && first <= last;
         stream::iter(is_needed.then_some(replay)).then(|replay| replay).try_flatten().chain(recent)
+    }
+}
+
+impl Head {
+    /// A guess at how many positions lie between a checkpoint and a later version, with some to spare.
+    fn positions_up_to(&self, from: Option<Checkpoint>, version: Version) -> u64 {
+        let (position, covered) = from.map_or((0, 0), |it| (it.position, it.mark.version));
+        let versions = self.state.table.mark.version.saturating_sub(covered).max(1);
+        let share = version.saturating_sub(covered) as f64 / versions as f64;
+        (self.state.position.saturating_sub(position) as f64 * share * 1.1) as u64
     }
 }
 
