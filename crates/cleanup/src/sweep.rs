@@ -54,6 +54,11 @@ impl<'a> Sweep<'a> {
         Ok(Self { writer, logs, objects, log: logs.log(log), options, report: Report::default() })
     }
 
+    /// Another part of the same run, with a report of its own.
+    pub fn beside(&self) -> Self {
+        Self { log: self.log.clone(), report: Report::default(), ..*self }
+    }
+
     /// The only time that cleanup goes by. One wrong clock can make it late, but never early.
     pub fn now(&self) -> Time {
         match self.options.trust_clock {

@@ -44,7 +44,9 @@ async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Rep
         return Err(Error::NotFound(format!("there is no table with the id {table}")));
     };
     definition.check_writable()?;
-    check_end(sweep.logs, &sweep.log, &head).await?;
+    let due = Box::pin(sweep.oldest_wanted(table, &head, &definition));
+    let (ends, due) = futures::join!(check_end(sweep.logs, &sweep.log, &head), due);
+    ends?;
     if head.state.undecided().next().is_some() {
         // A fence has such a part aborted, so its verdict must not lie past a gap.
         check_end_of_lake(sweep.logs).await?;
@@ -56,23 +58,25 @@ async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Rep
             return Ok(sweep.report);
         }
     }
-    let copies = sweep.delete_old_cache(table, &definition, began).await?;
     // The versions of a dropped table go on expiring, since a pin may keep it for years.
-    let due = sweep.oldest_wanted(table, &head, &definition).await?;
+    let due = due?;
     if sweep.can_leave_dropped(&head.state, due) && lapsed.is_empty() {
+        sweep.delete_old_cache(table, &definition, began).await?;
         return Ok(sweep.report);
     }
-    if sweep.is_full(&head.state) {
-        sweep.redate(&head.state).await?;
-    }
-    if let Err(error) = sweep.scrub_if_due(&head, due, &definition).await {
+    // The catalog's cache and the key index rest on no fence, so they are swept meanwhile.
+    let (mut of_cache, mut of_index) = (sweep.beside(), sweep.beside());
+    let (expired, copies, indexed) = futures::join!(
+        Box::pin(sweep.expire(table, &head, due, &definition)),
+        Box::pin(of_cache.delete_old_cache(table, &definition, began)),
+        Box::pin(of_index.sweep_index(table, &head, &definition)),
+    );
+    sweep.report += of_cache.report;
+    sweep.report += of_index.report;
+    if let Err(error) = sweep.delete_unused_copies(table, expired.and(copies)?).await {
         sweep.excuse(error, &head).await?;
     }
-    while Box::pin(sweep.round(table, due, &definition)).await? {}
-    if let Err(error) = sweep.delete_unused_copies(table, copies).await {
-        sweep.excuse(error, &head).await?;
-    }
-    if let Err(error) = sweep.sweep_index(table, &head, &definition).await {
+    if let Err(error) = indexed {
         sweep.excuse(error, &head).await?;
     }
     Ok(sweep.report)
@@ -160,6 +164,24 @@ impl Sweep<'_> {
             Ok(_) | Err(Error::Unavailable(_)) => Ok(()),
             Err(error) => Err(error),
         }
+    }
+
+    /// Expires the versions before `due`, in as many rounds as that takes.
+    async fn expire(
+        &mut self,
+        table: TableId,
+        head: &Head,
+        due: Version,
+        definition: &Definition,
+    ) -> Result<()> {
+        if self.is_full(&head.state) {
+            self.redate(&head.state).await?;
+        }
+        if let Err(error) = self.scrub_if_due(head, due, definition).await {
+            self.excuse(error, head).await?;
+        }
+        while Box::pin(self.round(table, due, definition)).await? {}
+        Ok(())
     }
 
     /// Says whether there is more to do.
