@@ -32,6 +32,17 @@ impl Lake {
         Ok(Snapshot { lake: self.clone(), tables })
     }
 
+    /// A guess at the views of such a snapshot, if this handle has seen all the tables lie quiet.
+    /// It is good only for work that a real snapshot will confirm.
+    pub async fn likely_views(&self, names: &[String]) -> Option<Vec<TableView>> {
+        let mut views = Vec::new();
+        for name in names {
+            let view = self.logs().likely_view(name).await?;
+            views.push(TableView::new(self.table_by_id(view.table, name), view));
+        }
+        Some(views)
+    }
+
     /// The table that has this name in a cut.
     pub async fn table_in(&self, cut: &Cut, name: &str) -> Result<Table> {
         if !is_valid_name(name) {

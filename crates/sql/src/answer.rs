@@ -11,6 +11,7 @@ use ledgerline::{Batches, Result};
 use ledgerline_data::uuids::marked;
 use ledgerline_expr::language::unwound;
 
+use crate::early::Begun;
 use crate::running::aside;
 use crate::script::after_writes;
 use crate::stack::with_room;
@@ -23,6 +24,7 @@ use crate::{failed, invalid, long_rows};
 pub struct Answer {
     schema: SchemaRef,
     query: Option<Arc<DataFrame>>,
+    begun: Begun,
     report: Option<RecordBatch>,
     /// Whether its script has saved something, which an error of its query must then say.
     follows_writes: bool,
@@ -44,7 +46,12 @@ impl Answer {
     }
 
     pub(crate) fn nothing() -> Self {
-        Self { schema: Schema::empty().into(), query: None, report: None, follows_writes: false }
+        let (schema, begun) = (Schema::empty().into(), Begun::default());
+        Self { schema, query: None, begun, report: None, follows_writes: false }
+    }
+
+    pub(crate) fn begun(self, begun: Begun) -> Self {
+        Self { begun, ..self }
     }
 
     pub(crate) fn after_writes(self) -> Self {
@@ -77,7 +84,8 @@ impl Answer {
             let plan = state.optimize(&plan)?;
             long_rows::start(state, &plan).await
         });
-        let batches = self.guard(stream::once(start).try_flatten());
+        let batches =
+            self.begun.take().unwrap_or_else(|| self.guard(stream::once(start).try_flatten()));
         if self.follows_writes { batches.map_err(after_writes).boxed() } else { batches }
     }
 

@@ -14,6 +14,7 @@ mod change;
 mod claims;
 mod correlated;
 mod create;
+mod early;
 mod edits;
 mod engine;
 mod extreme;

@@ -146,6 +146,11 @@ impl Session {
     async fn execute(&self, kind: Kind, wanted: Wanted, terms: &Terms) -> Result<Answer> {
         let (lake, engine) = (&self.lake, Engine::new(self.lake.memory_limit())?);
         match (kind, &self.scope) {
+            (Kind::Query(query), Scope::Latest)
+                if wanted.is_all_current() && lake.cache().is_some() =>
+            {
+                Box::pin(crate::early::answer(*query, &wanted, lake, &engine)).await
+            }
             (Kind::Query(query), scope) => {
                 let notes_reads = wanted.load_query(&query, lake, scope, &engine).await?;
                 let answer = engine.answer(engine.plan(*query).await?)?;

@@ -98,6 +98,12 @@ impl Wanted {
         Self { snapshot: Some(snapshot.clone()), ..self }
     }
 
+    /// Whether it reads some of the lake's tables as they are now, and nothing else.
+    pub fn is_all_current(&self) -> bool {
+        let others = self.versions.len() + self.times.len() + self.frames.len();
+        !self.current.is_empty() && others == 0 && self.information.is_empty()
+    }
+
     /// The tables that must be one snapshot, if they are several.
     pub fn together(&self) -> Option<&BTreeSet<String>> {
         Some(&self.current).filter(|names| names.len() > 1)
@@ -230,7 +236,7 @@ fn name_repeats(body: &mut SetExpr) {
 }
 
 impl Scope {
-    async fn views(&self, lake: &Lake, names: &[String]) -> Result<Vec<TableView>> {
+    pub async fn views(&self, lake: &Lake, names: &[String]) -> Result<Vec<TableView>> {
         let snapshot = match self {
             _ if names.is_empty() => return Ok(Vec::new()),
             Self::Latest => &lake.snapshot(Some(names), None).await?,

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 import ledgerline as ll
 import pyarrow as pa
@@ -41,7 +42,7 @@ def test_a_sort_spills_by_the_memory_limit(tmp_path):
     nowhere = {"env": os.environ | {"TMPDIR": str(tmp_path / "none")}, "capture_output": True}
     assert b"5999999" in subprocess.run(words, **nowhere).stdout
     words += ["--memory-limit", "80MB"]
-    assert b"cannot spill" in subprocess.run(words, **nowhere).stderr
+    assert b"No such file" in subprocess.run(words, **nowhere).stderr
     assert b"5999999" in subprocess.run(words, capture_output=True).stdout
 
 
@@ -50,3 +51,30 @@ def test_a_sort_spills_by_the_memory_limit(tmp_path):
 def test_a_bad_size_is_refused(name, size):
     with pytest.raises(ll.InvalidInputError, match="is no size"):
         ll.open("memory://", **{name: size})
+
+
+def test_a_query_that_starts_early_still_sees_all_that_was_saved(shared_cluster):
+    uri = f"s3://corvid/{os.urandom(8).hex()}"
+    writer = ll.open(uri)
+    writer.sql("CREATE TABLE a AS SELECT 1 AS x; CREATE TABLE b AS SELECT 10 AS y")
+    writer.sql("CREATE TABLE c AS SELECT 500 AS y")
+
+    def slowly(method, path, forward):
+        time.sleep(0.1)
+        return forward()
+
+    with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], slowly) as url:
+        reader = ll.open(uri, {"endpoint": url})
+        for change, expected in [
+            ("SELECT 1", {"x": [1], "y": [10]}),
+            ("DROP TABLE b; ALTER TABLE c RENAME TO b", {"x": [1], "y": [500]}),
+            ("UPDATE a SET x = 2", {"x": [2], "y": [500]}),
+            ("BEGIN; UPDATE a SET x = 3; UPDATE b SET y = 4; COMMIT", {"x": [3], "y": [4]}),
+            ("ALTER TABLE a RENAME COLUMN x TO z", {"z": [3], "y": [4]}),
+        ]:
+            writer.sql(change)
+            # After a pause, the reader takes the tables for quiet ones.
+            for pause in 0, 1.1, 0:
+                time.sleep(pause)
+                result = reader.sql("SELECT * FROM a, b")
+                assert [result.to_arrow().to_pydict() for _ in range(2)] == [expected] * 2

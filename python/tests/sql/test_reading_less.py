@@ -158,7 +158,8 @@ def test_a_count_opens_no_file_and_a_join_only_those_with_its_keys(lake):
     table = lake.create_table("f", pa.schema({"id": pa.int64(), "code": pa.string()}))
     for ids in range(1000), range(1000, 2000):
         table.commit([table.stage({"id": ids, "code": [f"{id:04}" for id in ids]})])
-    lake.sql("CREATE TABLE few AS FROM f WHERE id < 9; CREATE TABLE many AS FROM f WHERE id < 500")
+    lake.sql("CREATE TABLE few AS SELECT * FROM f WHERE id < 9")
+    lake.sql("CREATE TABLE many AS SELECT * FROM f WHERE id < 500")
     table.delete("id = 3")
     os.remove(*table.scan(where="id >= 1000").files())
     joins = {

@@ -5,10 +5,11 @@
 //! that the caller was about to read anyway.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use ledgerline_format::{
-    Action, Definition, Error, NamedPin, Operation, Result, State, TableId, Time,
+    Action, Definition, Error, NamedPin, Operation, Position, Result, State, TableId, Time,
 };
 
 use super::short_cut;
@@ -17,6 +18,9 @@ use crate::{Head, Log, Logs, Lookup, Need, Target, View};
 
 /// With no more positions than this to read, following the lake log is the cheaper way.
 const FEW: u64 = 4;
+
+/// A table that had been unchanged for so long when it was last read is likely to be so still.
+const QUIET: Duration = Duration::from_secs(1);
 
 /// What a writer needs to know of a table.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -45,6 +49,18 @@ impl Logs {
         let lake = self.look_up(Lookup::of(name)).await?;
         let table = lake.state.catalog.table_at(name, target.time())?;
         self.view_of_holder(&lake, table, name, target).await
+    }
+
+    /// The last view that this process had of a name, if it was quiet. It is good only as a guess.
+    pub async fn likely_view(&self, name: &str) -> Option<View> {
+        let listed = self.lake().cached().and_then(|it| it.state.catalog.names.get(name).copied());
+        let log = self.log(listed.or_else(|| self.0.labels.lock().get(name).copied())?);
+        let head = log.cached().filter(|head| head.state.undecided().next().is_none())?;
+        let age = self.objects().now().since(head.state.table.mark.time);
+        if age.saturating_sub(log.staleness()) < QUIET {
+            return None;
+        }
+        self.view_in(&log, head, Target::Latest, Position::MAX).await.ok()
     }
 
     /// A table that was opened by `name`. At a time when another table had that name, it is the
