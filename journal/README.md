@@ -55,6 +55,8 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 ## Tables
 
 - [manifest.md](manifest.md): listing ten million files, with checkpoints that write only what changed.
+- [cache.md](cache.md): one cache of footers and chunks, and what it must never hide or keep.
+- [everyday-calls.md](everyday-calls.md): each call and TPC-H beside the peers, queries that start early, and scans that read less.
 - [data-path.md](data-path.md): rows to Parquet and back, and the damage that Parquet's decoder does not notice.
 - [row-changes.md](row-changes.md): deletes, upserts and overwrites by row id.
 - [changes-by-key.md](changes-by-key.md): upserts that read nothing, and what it takes to keep every reader exact until they are resolved.
