@@ -75,3 +75,16 @@ The profiles of the store and of the writers are flat. No part of the store take
 - A table with no floats makes one set of column writers for each commit, where it made two. Setting up took 6% of a writer's time.
 
 In `fleet-tenth`, bodies of under 128 KiB are still written twice, which is a quarter of its 264 MB/s.
+
+## With everything
+
+These are of `616e5907` on the quiet machine, which also has other changes to the relay. They were not alternated with an older build. All commits were saved, and each run passed its check.
+
+| | The whole call, p50 / p99 | Warm p99 | First calls' p99 | Dollars | Cores of the store; of writers |
+|---|---|--:|--:|--:|---|
+| `tenfold`, 30 s | 100 / 427 | 426 | 472 | 1.67 | 5.0; 3.4 |
+| | 97 / 249 | 235 | 322 | 1.70 | 4.3; 3.1 |
+| | 96 / 233 | 229 | 293 | 1.70 | 4.1; 3.0 |
+| `tenfold-lake`, 20 s | 112 / 365 | 317 | 430 | 5.12 | 7.4; 4.1 |
+
+The host held back the processors for 5%, 3% and 0.2% of their time in the three runs of `tenfold`. **It misses its warm limit of 200 in all three, and 320 in one.** Most seconds have a p99 of 140 to 180, and those with a burst 230 to 435.
