@@ -2,6 +2,7 @@ import contextlib
 import json
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import threading
@@ -17,6 +18,21 @@ import requests
 os.environ["LEDGERLINE_CREATE"] = "1"
 # Likewise, only the tests of tokens have a server make one up.
 os.environ["LEDGERLINE_NO_TOKEN"] = "1"
+
+# No test may find the profiles or the role of the machine that runs it.
+CLOSED_PORT = socket.socket()
+CLOSED_PORT.bind(("127.0.0.1", 0))
+NO_SERVICE = f"127.0.0.1:{CLOSED_PORT.getsockname()[1]}"
+NO_ACCOUNT = {
+    "AWS_EC2_METADATA_DISABLED": "true",
+    "AWS_CONFIG_FILE": os.devnull,
+    "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+    "AZURE_MSI_ENDPOINT": f"http://{NO_SERVICE}",
+    "GCE_METADATA_HOST": NO_SERVICE,
+    "GCE_METADATA_IP": NO_SERVICE,
+}
+os.environ.update(NO_ACCOUNT)
+os.environ.pop("AWS_PROFILE", None)
 
 SCHEMA = pa.schema([("id", pa.int64()), ("depot", pa.string()), ("kg", pa.float64())])
 # The properties of a table whose every file has an object of its own, under `data/`.

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import ledgerline as ll
 import pytest
-from conftest import command
+from conftest import NO_ACCOUNT, command
 
 ROOT = Path(__file__).parents[2]
 BLOCK = re.compile(r"(?<!<!-- not run -->\n)^```(python|console)\n(.*?)^```", re.M | re.S)
@@ -30,6 +30,8 @@ def test_its_examples_run(name, tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(Path(command()).parent), prepend=os.pathsep)
     for variable in [variable for variable in os.environ if variable.startswith("AWS_")]:
         monkeypatch.delenv(variable)  # No example may reach a real account.
+    for variable, value in NO_ACCOUNT.items():
+        monkeypatch.setenv(variable, value)
     text, namespace = DOCUMENTS[name], {}
     for block in BLOCK.finditer(text):
         if block[1] == "python":

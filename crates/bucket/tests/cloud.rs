@@ -5,8 +5,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use axum::extract::{Path, Query};
-use axum::http::StatusCode;
+use axum::extract::{DefaultBodyLimit, Path, Query};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use bytes::Bytes;
 use ledgerline_bucket::{Bucket, Creation, Env, Failure, Hedging, Objects, Policy, open};
 use ledgerline_format::Error;
 use tokio::net::TcpListener;
@@ -98,8 +99,19 @@ async fn an_endpoint_that_refuses_everything_is_passed_over() {
 
 /// Lists these keys and lengths, `page` at a time, from where the parameter `resume` says.
 async fn listing(objects: &'static [(&str, u64)], page: usize, resume: &'static str) -> Objects {
+    Objects::new(s3(&lister(objects, page, resume).await), Env::system(), Policy::default())
+}
+
+/// With no `resume`, it is a directory bucket.
+async fn lister(objects: &'static [(&str, u64)], page: usize, resume: &'static str) -> String {
     let (listener, endpoint) = listen().await;
     let reply = async move |Query(query): Query<HashMap<String, String>>| {
+        if resume.is_empty() && query.contains_key("start-after") {
+            return Err((
+                StatusCode::NOT_IMPLEMENTED,
+                "<Error><Code>NotImplemented</Code></Error>",
+            ));
+        }
         let after = query.get(resume).map_or("", String::as_str);
         let from = query.get("continuation-token").map(|token| token.parse().unwrap());
         let from = from.unwrap_or_else(|| objects.partition_point(|(key, _)| *key <= after));
@@ -113,10 +125,72 @@ async fn listing(objects: &'static [(&str, u64)], page: usize, resume: &'static 
         if from + page < objects.len() {
             xml += &format!("<NextContinuationToken>{}</NextContinuationToken>", from + page);
         }
-        xml + "</ListBucketResult>"
+        Ok(xml + "</ListBucketResult>")
     };
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(reply)).into_future());
-    Objects::new(s3(&endpoint), Env::system(), Policy::default())
+    endpoint
+}
+
+async fn keys_after(bucket: &dyn Bucket, after: &str) -> Result<Vec<String>, Failure> {
+    let mut keys = Vec::new();
+    while let page = bucket.list("f/", Some(keys.last().map_or(after, String::as_str))).await?
+        && !page.is_empty()
+    {
+        keys.extend(page.into_iter().map(|object| object.key));
+    }
+    Ok(keys)
+}
+
+#[tokio::test]
+async fn a_directory_bucket_is_listed_whole_and_in_order_or_not_at_all() {
+    const OBJECTS: &[(&str, u64)] = &[("f/c", 1), ("f/a", 0), ("f/", 0), ("f/d", 1), ("f/b", 1)];
+    let sorted = ["f/a", "f/b", "f/c", "f/d"];
+    for page in 1..=OBJECTS.len() {
+        let endpoint = lister(OBJECTS, page, "").await;
+        let options = [("endpoint", &*endpoint), ("skip_signature", "true")];
+        let named = open("s3://b--use1-az4--x-s3", options).unwrap();
+        assert_eq!(keys_after(&*named, "").await.unwrap(), sorted);
+        assert_eq!(keys_after(&*s3(&endpoint), "f/a").await.unwrap(), sorted[1..]);
+        match keys_after(&*s3(&endpoint), "").await {
+            // A first page of one key seemed to be in order. To go on would skip the keys before it.
+            listed if page == 1 => assert!(matches!(listed, Err(Failure::Rejected(_)))),
+            listed => assert_eq!(listed.unwrap(), sorted),
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_kind_of_put_brings_a_checksum_once_object_lock_has_asked_for_one() {
+    let ((listener, endpoint), refusals) = (listen().await, Arc::new(AtomicUsize::new(0)));
+    let counter = refusals.clone();
+    let reply = async move |method: Method, uri: Uri, headers: HeaderMap, _: Bytes| {
+        let (status, root, xml) = match method {
+            Method::PUT if !headers.contains_key("x-amz-checksum-sha256") => {
+                counter.fetch_add(1, Ordering::SeqCst);
+                (400, "Error", "<Code>InvalidRequest</Code><Message>Content-MD5 is due</Message>")
+            }
+            Method::PUT if headers.contains_key("if-none-match") && uri.path() == "/b/taken" => {
+                (412, "Error", "<Code>PreconditionFailed</Code>")
+            }
+            Method::POST if uri.query().unwrap().contains("uploadId") => {
+                (200, "CompleteMultipartUploadResult", "<ETag>e</ETag>")
+            }
+            Method::POST => (200, "InitiateMultipartUploadResult", "<UploadId>u</UploadId>"),
+            _ => (200, "", ""),
+        };
+        let body = if root.is_empty() { String::new() } else { format!("<{root}>{xml}</{root}>") };
+        (StatusCode::from_u16(status).unwrap(), [("etag", "e"), ("x-amz-request-id", "1")], body)
+    };
+    let router = axum::Router::new().fallback(reply).layer(DefaultBodyLimit::disable());
+    tokio::spawn(axum::serve(listener, router).into_future());
+
+    let bucket = s3(&endpoint);
+    assert_eq!(bucket.create("taken", "x".into()).await, Ok(Creation::Contested));
+    assert_eq!(bucket.create("free", "x".into()).await, Ok(Creation::Created));
+    assert_eq!(refusals.load(Ordering::SeqCst), 1);
+    for length in [0, 1, 17 << 20] {
+        s3(&endpoint).put("taken", vec![0; length].into()).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -139,7 +139,8 @@ def test_a_roles_credentials_are_fetched(write, store, authority, tmp_path, sour
     def hook(method, path, _):
         if method == "POST":
             body = "".join(f"<{k}>{v}</{k}>" for k, v in (keys | {"SessionToken": "t"}).items())
-            for name in ["Credentials", "AssumeRoleWithWebIdentityResult", "Response"]:
+            action = "AssumeRoleWithWebIdentity"
+            for name in "Credentials", f"{action}Result", f"{action}Response":
                 body = f"<{name}>{body}</{name}>"
         elif path.endswith(("/api/token", "/security-credentials/")):
             body = "word"
@@ -150,7 +151,7 @@ def test_a_roles_credentials_are_fetched(write, store, authority, tmp_path, sour
     (token := tmp_path / "token").write_text("word")
     with gateway(store, hook) as url, over_tls(url, authority) as secure:
         variables = {
-            "instance": {"AWS_METADATA_ENDPOINT": url},
+            "instance": {"AWS_METADATA_ENDPOINT": url, "AWS_EC2_METADATA_DISABLED": None},
             "container": {
                 "AWS_CONTAINER_CREDENTIALS_FULL_URI": url,
                 "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE": token,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_format::Result;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as S3Key};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as S3Key, Checksum};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
@@ -11,12 +11,13 @@ use object_store::{ClientConfigKey, ClientOptions, RetryConfig};
 use parking_lot::Mutex;
 use url::Url;
 
+use super::checksums::Checksums;
 use super::heard::{Heard, Listening};
 use super::pool::Pool;
 use super::s3::S3;
 use super::settings::{Key, invalid, parse, settings};
 use super::transport::Connector;
-use super::{Client, Store};
+use super::{Client, Store, credentials};
 use crate::open::{not_a_lake, refuse_credentials, switch};
 
 /// As good as none. A request is given up for its silence, and never for its length.
@@ -38,12 +39,12 @@ impl HttpConnector for Connecting {
 /// One client for each endpoint, and at least one.
 pub fn build(
     url: &Url,
-    options: &[(String, String)],
+    options: &mut Vec<(String, String)>,
     heard: &Heard,
     pool: &Arc<Pool>,
 ) -> Result<Vec<Client>> {
     let http = Connecting(Listening(Connector(pool.clone()), heard.clone()).into(), Arc::default());
-    let only = |store| Ok(vec![Client { store, s3: None }]);
+    let only = |store| Ok(vec![Client { store, s3: None, checksums: Checksums::new(|| None) }]);
     match url.scheme() {
         _ if !url.has_host() => Err(not_a_lake(url.as_str(), "it names no bucket")),
         "s3" | "s3a" => s3(url, options, &http),
@@ -55,28 +56,42 @@ pub fn build(
 
 /// The three builders have the same methods, but no common trait.
 macro_rules! configured {
-    ($builder:ident, $key:ident, $url:expr, $options:expr, $http:expr) => {{
+    ($builder:ident, $key:ident, $url:expr, $settings:expr, $http:expr) => {{
         let builder = $builder::new()
             .with_url($url.as_str())
             .with_http_connector($http.clone())
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-        let ours = [("timeout", TIMEOUT), ("pool_idle_timeout", IDLE_TIMEOUT)];
-        let ours = ours.map(|(key, value)| (key.to_owned(), value.to_owned()));
-        settings::<$key>(&[&ours, $options].concat())?
-            .into_iter()
+        let ours =
+            [(ClientConfigKey::Timeout, TIMEOUT), (ClientConfigKey::PoolIdleTimeout, IDLE_TIMEOUT)];
+        let ours = ours.into_iter().map(|(key, value)| ($key::Client(key), value));
+        ours.chain($settings.iter().map(|(key, value)| (*key, value.as_str())))
             .fold(builder, |b, (key, value)| b.with_config(key, value))
     }};
 }
 
-fn s3(url: &Url, options: &[(String, String)], http: &Connecting) -> Result<Vec<Client>> {
-    let mut builder = configured!(AmazonS3Builder, S3Key, url, options, http);
-    let is_plain = settings::<S3Key>(options)?.iter().all(|(key, _)| leaves_requests_plain(key));
+fn s3(url: &Url, options: &mut Vec<(String, String)>, http: &Connecting) -> Result<Vec<Client>> {
+    let (mut settings, fetched) = credentials::with_settings(options)?;
+    let builder = configured!(AmazonS3Builder, S3Key, url, settings, http);
+    let mut builder = fetched.into_iter().fold(builder, AmazonS3Builder::with_credentials);
+    let is_plain = settings.iter().all(|(key, _)| leaves_requests_plain(key));
+    // This is kept in place of the builder, which takes kilobytes.
+    settings.retain(|(key, _)| !key.is_credential() && *key != S3Key::Endpoint);
+    let recipe = Arc::new((url.to_string(), settings.into_boxed_slice(), http.clone()));
     let build = |builder: AmazonS3Builder, endpoint: Option<&str>| {
         let store = builder.clone().build().map_err(invalid)?;
         // The client for the bucket itself is made last, after those for credentials.
         let http = http.1.lock().take().filter(|_| is_plain);
         let s3 = http.and_then(|http| own_client(http, url, &builder, endpoint, &store));
-        Ok((store.credentials().clone(), Client { store: Box::new(store), s3 }))
+        let (recipe, endpoint) = (recipe.clone(), endpoint.map(str::to_owned));
+        let credentials = store.credentials().clone();
+        let checksums = Checksums::new(move || {
+            let (url, settings, http) = &*recipe;
+            let builder = configured!(AmazonS3Builder, S3Key, url, settings, http)
+                .with_credentials(credentials.clone())
+                .with_checksum_algorithm(Checksum::SHA256);
+            endpoint.as_deref().into_iter().try_fold(builder, at_endpoint).ok()?.build().ok()
+        });
+        Ok((store.credentials().clone(), Client { store: Box::new(store), s3, checksums }))
     };
     let given = parse::<S3Key>(options)?.into_iter().find_map(|(key, value)| {
         matches!(key, S3Key::Endpoint | S3Key::S3Endpoint).then_some(value)
@@ -134,9 +149,7 @@ fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Build
         Ok("https") => Ok(builder),
         Ok("http") => {
             // Reading the system's certificates is most of what a client costs to build.
-            let uses_tls = [S3Key::WebIdentityTokenFile, S3Key::ContainerCredentialsFullUri]
-                .iter()
-                .any(|key| builder.get_config_value(key).is_some());
+            let uses_tls = builder.get_config_value(&S3Key::ContainerCredentialsFullUri).is_some();
             let no_certificates = S3Key::Client(ClientConfigKey::NoSystemCertificates);
             Ok(builder.with_allow_http(true).with_config(no_certificates, (!uses_tls).to_string()))
         }
@@ -145,11 +158,13 @@ fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Build
 }
 
 fn google(url: &Url, options: &[(String, String)], http: &Connecting) -> Result<Box<dyn Store>> {
-    let builder = configured!(GoogleCloudStorageBuilder, GoogleConfigKey, url, options, http);
+    let settings = settings::<GoogleConfigKey>(options)?;
+    let builder = configured!(GoogleCloudStorageBuilder, GoogleConfigKey, url, settings, http);
     Ok(Box::new(builder.build().map_err(invalid)?))
 }
 
 fn azure(url: &Url, options: &[(String, String)], http: &Connecting) -> Result<Box<dyn Store>> {
-    let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, options, http);
+    let settings = settings::<AzureConfigKey>(options)?;
+    let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, settings, http);
     Ok(Box::new(builder.build().map_err(invalid)?))
 }

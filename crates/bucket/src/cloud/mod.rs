@@ -1,12 +1,15 @@
 //! S3, Google Cloud Storage and Azure, through `object_store` with its own retries turned off.
 
 mod bodies;
+mod checksums;
 mod clients;
 mod connection;
+mod credentials;
 mod dial;
 mod endpoints;
 mod general;
 mod heard;
+mod listing;
 mod minio;
 mod pool;
 mod proof;
@@ -18,13 +21,13 @@ mod triage;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_format::Time;
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::list::PaginatedListStore;
 use object_store::path::Path;
 use object_store::{
     Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
@@ -32,8 +35,10 @@ use object_store::{
 use url::Url;
 
 use crate::{Bucket, Creation, Env, Failure, ListStep, Listed, Object, Undeleted, is_plain_key};
+use checksums::Checksums;
 use endpoints::Endpoints;
 use heard::Heard;
+use listing::Order;
 use pool::Pool;
 use triage::{AnObject, Deletion, deletion, failure, is_missing, is_past_the_end, turned_away};
 
@@ -52,10 +57,11 @@ pub fn open(
 ) -> ledgerline_format::Result<Arc<dyn Bucket>> {
     let (mut options, heard, pool) = (options.to_vec(), Heard::default(), Pool::new());
     let trusts_minio = minio::take_trust(&mut options)?;
-    let clients = clients::build(url, &options, &heard, &pool)?;
+    let clients = clients::build(url, &mut options, &heard, &pool)?;
     let endpoints = Endpoints::new(clients, Env::system().random());
     let location = settings::location(url, &root, &options)?;
-    Ok(Arc::new(Cloud { location, root, endpoints, pool, heard, trusts_minio }))
+    let order = Order::of(url, &options)?;
+    Ok(Arc::new(Cloud { location, root, endpoints, pool, heard, trusts_minio, order }))
 }
 
 /// A provider's client.
@@ -68,6 +74,7 @@ struct Client {
     store: Box<dyn Store>,
     /// Takes the gets and puts, if it can.
     s3: Option<s3::S3>,
+    checksums: Checksums,
 }
 
 impl Client {
@@ -80,10 +87,25 @@ impl Client {
     }
 
     async fn put(&self, path: &Path, bytes: Bytes, mode: PutMode) -> Result<(), Error> {
-        match &self.s3 {
-            Some(s3) => s3.put(path, bytes, mode == PutMode::Create).await,
-            None => self.store.put_opts(path, bytes.into(), mode.into()).await.map(drop),
-        }
+        let (bytes, mode) = (&bytes, &mode);
+        let written = self.checksums.write(|summing| async move {
+            let store: &dyn Store = match (summing, &self.s3) {
+                (Some(store), _) => store,
+                (None, Some(s3)) => {
+                    return s3.put(path, bytes.clone(), *mode == PutMode::Create).await;
+                }
+                (None, None) => &*self.store,
+            };
+            store.put_opts(path, bytes.clone().into(), mode.clone().into()).await.map(drop)
+        });
+        written.await
+    }
+
+    async fn put_in_parts(&self, path: &Path, bytes: Bytes) -> Result<(), Error> {
+        let written = self.checksums.write(|summing| {
+            write_in_parts(summing.map_or(&*self.store, |store| store), path, bytes.clone())
+        });
+        written.await
     }
 }
 
@@ -95,6 +117,7 @@ struct Cloud {
     pool: Arc<Pool>,
     heard: Heard,
     trusts_minio: bool,
+    order: OnceLock<Order>,
 }
 
 impl Cloud {
@@ -150,7 +173,7 @@ impl Bucket for Cloud {
         let (path, _turn) = (self.path(key)?, self.pool.turn(bytes.len() as u64).await);
         if bytes.len() > 2 * PART_BYTES {
             let store = self.endpoints.choose_idlest(key);
-            let written = Box::pin(write_in_parts(&*store.store, &path, bytes)).await;
+            let written = Box::pin(store.put_in_parts(&path, bytes)).await;
             return store.finish(written.map_err(failure));
         }
         let store = self.endpoints.choose(key);
@@ -205,33 +228,7 @@ impl Bucket for Cloud {
         after: Option<&str>,
         page_token: Option<String>,
     ) -> Result<ListStep, Failure> {
-        prefix.strip_suffix('/').map(|folder| self.path(folder)).transpose()?;
-        let after = after.filter(|after| *after > prefix);
-        let folder = Some([&self.root, prefix].concat()).filter(|folder| !folder.is_empty());
-        let offset = after.map(|key| [&self.root, key].concat());
-        let options = PaginatedListOptions { offset, page_token, ..Default::default() };
-        let _turn = self.pool.turn(0).await;
-        let store = self.endpoints.choose(prefix);
-        let page = store.store.list_paginated(folder.as_deref(), options).await;
-        let page = store.finish(page.map_err(failure))?;
-        let mut listed: Vec<Listed> = Vec::new();
-        for object in page.result.objects {
-            let key = raw_keys::reveal(&object.location);
-            let Some(key) = key.strip_prefix(&self.root).filter(|key| key.starts_with(prefix))
-            else {
-                return Err(Failure::Transient("it sent the listing of another folder".to_owned()));
-            };
-            // Consoles mark folders with empty objects. Azure's come without their slash.
-            let previous = listed.last().map(|last| &*last.key).or(after).unwrap_or(prefix);
-            if object.size > 0 || is_plain_key(key) && key > previous {
-                let (key, bytes) = (key.to_owned(), object.size);
-                listed.push(Listed { key, bytes, modified: time(&object) });
-            }
-        }
-        Ok(match page.page_token.filter(|token| !token.is_empty()) {
-            Some(token) if listed.is_empty() => ListStep::Further(token),
-            _ => ListStep::Page(listed),
-        })
+        self.list_in_order(prefix, after, page_token).await
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use http::header::{CONTENT_TYPE, ETAG, LAST_MODIFIED};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE, ETAG, LAST_MODIFIED};
 use http::response::Parts;
 use http::{HeaderMap, Method, StatusCode};
 use object_store::client::{HttpRequest, HttpRequestBody};
@@ -126,6 +126,13 @@ pub fn is_object(head: &Parts, is_ranged: bool) -> bool {
         && is_marked(&head.headers)
         && head.headers.contains_key(LAST_MODIFIED)
         && !is_page
+}
+
+/// Azure's emulator says so, and not 416, of a range that starts at the object's very end. Like a
+/// 416, it is believed only once the object's length bears it out.
+pub fn is_empty_range(head: &Parts) -> bool {
+    head.status == StatusCode::PARTIAL_CONTENT
+        && head.headers.get(CONTENT_LENGTH).is_some_and(|length| length == "0")
 }
 
 /// Whether `xml` is one whole element of this name.

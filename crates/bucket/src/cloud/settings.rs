@@ -109,6 +109,16 @@ pub fn location(url: &url::Url, root: &str, options: &[(String, String)]) -> Res
     Ok(format!("{url} {root} {}", store.join(" ")))
 }
 
+/// Whether this is Azure's emulator by its own setting, or by an endpoint that cannot be Azure's.
+pub fn may_be_azurite(options: &[(String, String)]) -> Result<bool> {
+    let says_so = |(key, value): &(Azure, String)| match key {
+        Azure::UseEmulator => crate::open::switch(value) == Some(true),
+        Azure::Endpoint => value.starts_with("http://") || value.contains("/devstoreaccount"),
+        _ => false,
+    };
+    Ok(settings(options)?.iter().any(says_so))
+}
+
 /// With only a part of some credentials, `object_store` would silently use the machine's role.
 fn check_whole<K: Key>(given: &[&K]) -> Result<()> {
     for key in given {

@@ -14,6 +14,8 @@ use super::transport::Transport;
 use crate::{Creation, Failure};
 
 const MISSING_KEY: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
+/// Azure accepts a batch all the same, and says this in each part of its reply.
+const NO_CONTAINER: &str = "ContainerNotFound";
 /// How S3 and its likes, and Azure, refuse one key of a batch of deletes.
 const KEY_REFUSED: [&str; 10] = [
     "AccessDenied",
@@ -48,6 +50,9 @@ impl HttpService for Triage {
         let sent = request.body().clone();
         let is_ranged = request.headers().contains_key(http::header::RANGE);
         let (mut head, body) = self.0.send(request).await?;
+        if is_ranged && proof::is_empty_range(&head) {
+            head.status = StatusCode::RANGE_NOT_SATISFIABLE;
+        }
         let (status, is_marked) = (head.status, proof::is_marked(&head.headers));
         if status.is_success() && asked == Asked::Get {
             if proof::is_object(&head, is_ranged) {
@@ -63,7 +68,11 @@ impl HttpService for Triage {
         // The rest of the body is left out, because it may quote the request's credentials.
         let error =
             if proof::has_root(&text, "Error") || asked == Asked::Other { &text } else { "" };
-        let code = element(error, "Code").to_owned();
+        let (status, code) = match asked {
+            Asked::Batch if text.contains(NO_CONTAINER) => (StatusCode::NOT_FOUND, NO_CONTAINER),
+            _ => (status, element(error, "Code")),
+        };
+        let code = code.to_owned();
         let message = match element(error, "Message") {
             "" if code.is_empty() => "from something other than the store, it seems".to_owned(),
             message => unescaped(message),
@@ -153,6 +162,20 @@ pub fn is_past_the_end(error: &object_store::Error) -> bool {
     bad_reply(error).is_some_and(|reply| reply.status == StatusCode::RANGE_NOT_SATISFIABLE)
 }
 
+/// Whether a put lacked the checksum that Object Lock needs. Only the message tells.
+pub fn wants_checksum(error: &object_store::Error) -> bool {
+    bad_reply(error).is_some_and(|reply| {
+        let message = reply.message.to_ascii_lowercase();
+        reply.status == StatusCode::BAD_REQUEST
+            && matches!(reply.code.as_str(), "InvalidRequest" | "MissingContentMD5")
+            && (message.contains("checksum") || message.contains("content-md5"))
+    })
+}
+
+pub fn is_not_implemented(error: &object_store::Error) -> bool {
+    bad_reply(error).is_some_and(|reply| reply.code == "NotImplemented")
+}
+
 /// What a batch of deletes says of one key.
 pub enum Deletion {
     /// The key was not there.
@@ -181,6 +204,9 @@ pub fn deletion(error: &object_store::Error) -> Option<Deletion> {
 /// Whatever is not a clear refusal counts as passing, since the request may have had its effect.
 pub fn failure(error: object_store::Error) -> Failure {
     use object_store::Error::{NotFound, NotImplemented};
+    if let Some(of_credentials) = causes(&error).find_map(|it| it.downcast_ref::<Failure>()) {
+        return of_credentials.clone();
+    }
     match bad_reply(&error) {
         Some(reply) => reply.failure(),
         None if matches!(error, NotFound { .. } | NotImplemented { .. }) => {

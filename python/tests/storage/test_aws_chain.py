@@ -1,0 +1,269 @@
+"""AWS's chain of credentials, against a mock of the bucket and of each token service."""
+
+import collections
+import hashlib
+import http.server
+import json
+import multiprocessing
+import os
+import re
+import socket
+import subprocess
+import threading
+import time
+
+import ledgerline as ll
+import pytest
+from conftest import command, wait_until
+
+SECRET, ROLE = "hunter2-hunter2", "arn:aws:iam::1:role/r"
+SERVICES = ["sso", "assumed", "web", "container", "instance"]
+
+
+def stamp(at):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(at))
+
+
+class Aws:
+    """Each key's id names its source. The bucket is empty, and refuses a key that has expired."""
+
+    def __init__(self, home, patch):
+        self.home, self.patch, self.url = home, patch, ""
+        self.life, self.outage, self.ended = 3600, None, threading.Event()
+        self.asked, self.expiries, self.signed = collections.Counter(), {}, []
+
+    def reply(self, path, headers, body):
+        if path.startswith("/b"):
+            key, region = re.search(r"=([^/]*)/\d+/([^/]*)/", headers["authorization"]).groups()
+            self.signed.append((key, region, headers["x-amz-security-token"]))
+            if time.time() > self.expiries.get(key, float("inf")):
+                return 400, "<Error><Code>ExpiredToken</Code></Error>"
+            if "list-type" in path:
+                return 200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+            return 404, "<Error><Code>NoSuchKey</Code></Error>"
+        if path.endswith(("/api/token", "/security-credentials/")):
+            self.asked["metadata"] += 1
+            return 200, "word"
+        marks = ["/federation/", "Action=AssumeRole&", "WithWebIdentity", "/container", "/latest/"]
+        source = next(it for it, mark in zip(SERVICES, marks, strict=True) if mark in path + body)
+        self.asked[source] += 1
+        if self.outage == "silence":
+            self.ended.wait()
+            return 500, ""
+        return (self.outage, "") if self.outage else (200, self.issue(source))
+
+    def issue(self, source):
+        key, expiry = f"{source}-{self.asked[source]}", int(time.time() + self.life)
+        self.expiries[key] = expiry
+        if source == "sso":
+            keys = {"accessKeyId": key, "secretAccessKey": SECRET, "sessionToken": SECRET}
+            return json.dumps({"roleCredentials": keys | {"expiration": expiry * 1000}})
+        keys = {"AccessKeyId": key, "SecretAccessKey": SECRET, "Expiration": stamp(expiry)}
+        if source in ("container", "instance"):
+            return json.dumps(keys | {"Token": SECRET})
+        xml = "".join(f"<{k}>{v}</{k}>" for k, v in (keys | {"SessionToken": SECRET}).items())
+        action = "AssumeRoleWithWebIdentity" if source == "web" else "AssumeRole"
+        for name in "Credentials", f"{action}Result", f"{action}Response":
+            xml = f"<{name}>{xml}</{name}>"
+        return xml
+
+    def write(self, name, text):
+        (file := self.home / ".aws" / name).parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(text)
+        return str(file)
+
+    def offer(self, source):
+        if source == "environment":
+            self.patch.setenv("AWS_ACCESS_KEY_ID", "environment-1")
+            self.patch.setenv("AWS_SECRET_ACCESS_KEY", SECRET)
+        elif source == "file":
+            self.write("credentials", f"[default]\n{keys_of('file-1')}")
+        elif source == "process":
+            keys = json.dumps({"Version": 1, "AccessKeyId": "process-1", "SecretAccessKey": SECRET})
+            self.write("config", f"[default]\ncredential_process = cat '{self.write('k', keys)}'")
+        elif source == "sso":
+            token = json.dumps({"accessToken": SECRET, "expiresAt": stamp(time.time() + 7200)})
+            self.write(f"sso/cache/{hashlib.sha1(b'corvid').hexdigest()}.json", token)
+            profile = "[default]\nsso_session = corvid\nsso_account_id = 1\nsso_role_name = r\n"
+            session = f"[sso-session corvid]\nsso_region = us-east-1\nsso_start_url = {self.url}"
+            self.write("config", profile + session)
+        elif source == "assumed":
+            self.write("config", f"[default]\nrole_arn = {ROLE}\nsource_profile = base")
+            self.write("credentials", f"[base]\n{keys_of('base-1')}")
+        elif source == "web":
+            self.patch.setenv("AWS_WEB_IDENTITY_TOKEN_FILE", self.write("token", SECRET))
+            self.patch.setenv("AWS_ROLE_ARN", ROLE)
+        elif source == "container":
+            self.patch.setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", f"{self.url}/container")
+
+    def open(self, timeout=30, **options):
+        return ll.open("s3://b/lake", options, create=False, timeout=timeout)
+
+    def key_of(self, lake):
+        """The key that signs the handle's next request."""
+        before = len(self.signed)
+        with pytest.raises(ll.NotFoundError):
+            lake.tables()
+        return self.signed[before:][-1][0]
+
+
+def keys_of(key):
+    return f"aws_access_key_id = {key}\naws_secret_access_key = {SECRET}\n"
+
+
+@pytest.fixture
+def aws(tmp_path, monkeypatch):
+    aws = Aws(tmp_path, monkeypatch)
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def log_message(self, *_):
+            pass
+
+        def do_GET(self):
+            sent = self.rfile.read(int(self.headers["content-length"] or 0)).decode()
+            status, body = aws.reply(self.path, self.headers, sent)
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body.encode())
+
+        do_PUT = do_POST = do_GET
+
+    class Server(http.server.ThreadingHTTPServer):
+        request_queue_size = 1024
+
+    for name in [it for it in os.environ if it.startswith("AWS_") or it.lower().endswith("_proxy")]:
+        monkeypatch.delenv(name)
+    monkeypatch.delenv("LEDGERLINE_CREATE")
+    monkeypatch.setenv("HOME", str(tmp_path))
+    with Server(("127.0.0.1", 0), Handler) as server:
+        aws.url = f"http://127.0.0.1:{server.server_port}"
+        # By the proxy, even a request that is meant for Amazon ends at the mock.
+        endpoints = [f"AWS_ENDPOINT_URL{it}" for it in ("", "_STS", "_SSO", "_SSO_OIDC")]
+        for name in *endpoints, "AWS_EC2_METADATA_SERVICE_ENDPOINT", "HTTPS_PROXY":
+            monkeypatch.setenv(name, aws.url)
+        threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
+        yield aws
+        aws.ended.set()
+        server.shutdown()
+
+
+@pytest.mark.parametrize("source", ["environment", "file", "process", *SERVICES])
+def test_each_source_comes_before_the_later_ones_and_no_log_shows_its_secret(aws, source):
+    chain = ["environment", "file", "web", "container", "instance"]
+    for offered in source, *chain[chain.index(source if source in chain else "file") + 1 :]:
+        aws.offer(offered)
+    assert aws.key_of(aws.open()) == f"{source}-1"
+    assert aws.signed[-1][2] == (SECRET if source in SERVICES else None)
+    assert set(aws.asked) <= ({source, "metadata"} if source == "instance" else {source})
+
+    words, loud = [command(), "--lake", "s3://b/lake", "tables"], {"LEDGERLINE_LOG": "trace"}
+    done = subprocess.run(words, capture_output=True, text=True, env=os.environ | loud)
+    assert "no lake" in done.stderr and SECRET not in done.stdout + done.stderr
+
+
+def test_a_named_profile_brings_its_region_and_endpoint_and_no_other_token(aws, monkeypatch):
+    place = f"region = eu-north-1\nendpoint_url = {aws.url}\n"
+    aws.write("config", "".join(f"[profile {it}]\n{keys_of(it)}{place}" for it in "ab"))
+    monkeypatch.setenv("AWS_PROFILE", "a")
+    monkeypatch.setenv("AWS_SESSION_TOKEN", "stray")
+    assert aws.key_of(aws.open(region="eu-west-1")) and aws.signed[-1] == ("a", "eu-west-1", None)
+    aws.offer("environment")
+    assert aws.key_of(aws.open()) == "environment-1"
+    monkeypatch.delenv("AWS_ENDPOINT_URL")
+    assert aws.key_of(aws.open(profile="b")) and aws.signed[-1] == ("b", "eu-north-1", None)
+    with pytest.raises(ll.InvalidInputError, match="not both"):
+        aws.open(profile="b", access_key_id="c", secret_access_key=SECRET)
+
+
+def test_a_web_identity_in_the_options_comes_before_the_environment_and_a_profile(aws):
+    aws.offer("environment")
+    aws.offer("file")
+    lake = aws.open(web_identity_token_file=aws.write("token", SECRET), role_arn=ROLE)
+    assert aws.key_of(lake) == "web-1"
+
+
+@pytest.mark.parametrize(
+    ("config", "why"),
+    [
+        ("", 'no AWS profile "work"'),
+        (f"[profile work]\n{SECRET}", "cannot be read"),
+        ("[profile work]\naws_access_key_id = half", "aws_secret_access_key"),
+        ("[profile work]\ncredential_process = echo locked >&2 && false", "locked"),
+        (f"[profile work]\nrole_arn = {ROLE}\nsource_profile = gone", "gone"),
+    ],
+    ids=range(5),
+)
+def test_a_profile_that_fails_says_why_and_is_not_replaced_by_the_machine_s_role(aws, config, why):
+    aws.write("config", config)
+    aws.patch.setenv("AWS_PROFILE", "work")
+    with pytest.raises(ll.InvalidInputError, match=why) as raised:
+        aws.open().tables()
+    assert not aws.asked and not aws.signed and SECRET not in str(raised.value)
+
+
+def test_having_no_credentials_is_a_refusal_and_no_outage(aws, monkeypatch):
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    for options in {}, {"imdsv1_fallback": "true", "metadata_endpoint": aws.url}:
+        with pytest.raises(ll.InvalidInputError, match="no AWS credentials"):
+            aws.open(**options).tables()
+    assert not aws.asked and not aws.signed
+    monkeypatch.delenv("AWS_EC2_METADATA_DISABLED")
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        with pytest.raises(ll.InvalidInputError, match="no AWS credentials"):
+            aws.open(metadata_endpoint=f"http://127.0.0.1:{closed.getsockname()[1]}").tables()
+
+
+@pytest.mark.parametrize("source", SERVICES)
+def test_credentials_are_renewed_with_no_request_to_ask_for_it(aws, source):
+    aws.offer(source)
+    aws.life = 4
+    with aws.open() as lake:
+        aws.key_of(lake)
+        aws.life = 3600
+        wait_until(lambda: max(aws.expiries.values()) > time.time() + 60)
+        wait_until(lambda: aws.key_of(lake) == max(aws.expiries, key=aws.expiries.get))
+
+
+@pytest.mark.parametrize("outage", [403, 500, "silence"])
+def test_an_outage_of_the_token_service_stops_no_request_while_the_token_is_valid(aws, outage):
+    aws.offer("container")
+    aws.life = 16
+    with aws.open() as lake:
+        assert aws.key_of(lake) == "container-1"
+        aws.outage = outage
+        wait_until(lambda: aws.asked["container"] > 1)
+        assert [aws.key_of(lake) for _ in range(3)] == ["container-1"] * 3
+        aws.outage, aws.life = None, 3600
+        wait_until(lambda: aws.key_of(lake) != "container-1")
+    assert set(aws.asked) == {"container"}
+
+
+def test_a_handle_outlives_an_outage_that_outlasts_its_token(aws):
+    aws.life = 3
+    with aws.open(timeout=3) as lake:
+        aws.key_of(lake)
+        aws.outage = 500
+        wait_until(lambda: time.time() > max(aws.expiries.values()) + 0.5)
+        aws.signed.clear()
+        with pytest.raises(ll.UnavailableError, match="the machine's role gave no credentials"):
+            lake.tables()
+        assert not aws.signed
+        aws.outage, aws.life = None, 3600
+        assert aws.expiries[aws.key_of(lake)] > time.time() + 60
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_handles_share_one_token_and_a_forked_child_fetches_its_own(aws):
+    lakes = [aws.open() for _ in range(20)]
+    assert {aws.key_of(lake) for lake in lakes} == {"instance-1"}
+
+    def read():
+        with pytest.raises(ll.NotFoundError):
+            aws.open().tables()
+
+    child = multiprocessing.get_context("fork").Process(target=read)
+    child.start()
+    child.join()
+    assert child.exitcode == 0 and aws.asked["instance"] == 2
