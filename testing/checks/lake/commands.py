@@ -83,7 +83,7 @@ def _starter(options, keys, folder, endpoints, stack):
 
 
 def _clients(options, start, recorder):
-    """The clients; the zombies; and the auditors, whom the rig never kills or freezes."""
+    """The clients; the zombies; and those that keep notes, whom the rig never kills or freezes."""
     demands = {"rate": load.offered(options), "sustain": options.sustain}
     demands |= {"faces": load.faces(options), "notes": load.notes(options)}
     demands |= {"scenes": load.played(options)}
@@ -91,6 +91,7 @@ def _clients(options, start, recorder):
     clients = start("client", options.processes) + start("engine", options.engines)
     clients += start("crowd", bool(options.crowd))
     auditors = start("auditor", 2 if load.keeps_notes(options) else 0)
+    auditors += start("overtaker", options.overtakers)
     return clients, start("zombie", options.zombies), auditors
 
 

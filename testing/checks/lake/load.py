@@ -2,6 +2,7 @@
 
 from . import (
     actors,
+    backups,
     by_key,
     crowds,
     doubters,
@@ -12,6 +13,7 @@ from . import (
     lifecycle,
     newcomers,
     ordering,
+    overtakers,
     publishers,
     readers,
     relayed,
@@ -19,6 +21,7 @@ from . import (
     scenes,
     sql,
     statements,
+    undroppers,
     upkeep,
     zombies,
 )
@@ -62,6 +65,10 @@ SIZES = {
     "flooders": (0, 0, "clients that send floods of transactions; as many send floods of files"),
     "followers": (0, 0, "clients that read through relays what they have committed directly"),
     "publishers": (0, 0, "clients whose subscribers are killed and frozen; as many add columns"),
+    "transactors": (0, 0, "clients that open parts in the hot tables: it takes about 40"),
+    "overtakers": (0, 0, "processes that open parts in tables of their own, and write past them"),
+    "undroppers": (0, 0, "clients that race undrops with purges"),
+    "copiers": (0, 0, "clients that back up the lake, kill the backup, and read the copy"),
     "crowd": (0, 0, "readers in one process of one thread, each with its own handle"),
     "crowd_reads": (20, 20, "their reads a second"),
     "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
@@ -138,6 +145,8 @@ def _players(options):
     counts = dict.fromkeys([floods.Queuer, floods.Packer], options.flooders)
     counts |= {statements.Redoer: options.redoers, relayed.Follower: options.followers}
     counts |= dict.fromkeys([publishers.Publisher, publishers.Widener], options.publishers)
+    counts |= {backups.Copier: options.copiers, undroppers.Undropper: options.undroppers}
+    counts |= {overtakers.Witness: min(1, options.transactors)}
     return counts | {rivals.Omitter: options.rivals}
 
 
@@ -147,6 +156,7 @@ def played(options):
     if native and not getattr(options, "relays", 0):
         native.remove(scenes.ReadOnlyStaller.scene)
     native += [kind.scene for kind, count in _players(options).items() if _mine(options, count)]
+    native += [overtakers.Overtaker.scene] * bool(options.overtakers)
     return native + [scenes.OVERWRITE] * bool(options.engines and options.directors)
 
 
@@ -161,6 +171,8 @@ def cast(options, kind):
         return [(upkeep.Auditor, number) for number in range(len(upkeep.audited(options)))]
     if kind == "straggler":
         return [(crowds.Straggler, number) for number in range(4 * options.count)]
+    if kind == "overtaker":
+        return [(overtakers.Overtaker, number) for number in range(options.count)]
     if kind == "crowd":
         counts = {crowds.Visitor: options.crowd, crowds.Host: crowds.WRITERS}
         return [(who, number) for who, count in counts.items() for number in range(count)]
@@ -187,7 +199,7 @@ def cast(options, kind):
     counts |= {keepers.Keeper: options.keepers, keepers.ColdStream: options.cold}
     counts |= {ordering.Courier: options.couriers, ordering.Surveyor: 2 * options.couriers}
     counts |= {historians.Historian: options.historians, doubters.Doubter: options.doubters}
-    counts |= {by_key.Changer: options.changers}
+    counts |= {by_key.Changer: options.changers, overtakers.Transactor: options.transactors}
     counts |= dict.fromkeys(scenes.DIRECTORS, options.directors)
     counts |= {rivals.Inserter: options.rivals} | _players(options)
     everyone = [(who, number) for who, count in counts.items() for number in _mine(options, count)]

@@ -22,6 +22,7 @@ NEWCOMER_FAULTS = "kill_node,lost_replies,late_puts"
 MEDDLED = "--keepers 1 --cold 1 --couriers 1 --historians 1 --doubters 2 --engines 1"
 RACES = "--redoers 1 --flooders 1 --followers 1 --freeze 5"
 RACE_FAULTS = "kill_relay,freeze_relay,cut_off_relay,lost_replies,late_puts"
+OPENINGS = "--profile s3 --overtakers 1 --transactors 20 --freeze 5"
 RUNS = {
     "store": f"{QUICK} --processes 2 --faults {STORE_FAULTS}",
     "store large": f"{QUICK} --processes 2 --large 0.3 --faults kill_node,kill_all_nodes",
@@ -31,6 +32,8 @@ RUNS = {
     "meddling": f"{QUICK} {SMALL} {MEDDLED} --faults meddling",
     "races": f"{QUICK} {SMALL} {RACES} --faults {RACE_FAULTS}",
     "subscribers": f"{QUICK} {SMALL} --publishers 1 --freeze 5 --faults {RACE_FAULTS}",
+    "openings": f"{QUICK} {SMALL} {OPENINGS} --faults {RACE_FAULTS}",
+    "backups": f"{QUICK} {SMALL} --copiers 1 --undroppers 2 --faults {NEWCOMER_FAULTS}",
     "uploads": f"{QUICK} {SMALL} --uploads --faults kill_node,lost_replies {ZOMBIES}",
     "losses": "--cases 8 --slack 3",
     "sequences": "--sequences 2 --steps 40",
