@@ -131,8 +131,14 @@ test-docs: compile
 	time cargo test --locked --workspace --no-fail-fast --doc
 
 test-buckets: develop packages
-	time scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored
-	time scripts/with-cluster cargo test --locked --workspace --test contract -- --ignored
+	time scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored s3
+	time scripts/with-cluster cargo test --locked --workspace --test contract -- --ignored s3
+	time scripts/with-azurite cargo test --locked --workspace --test contract -- --ignored azure
+	time scripts/with-azurite .tools/bin/pytest -m azure python/tests/storage/test_azure.py
+
+# No test may ask for the role of the machine that runs it.
+suite-%: export AWS_EC2_METADATA_DISABLED := true
+test-units test-docs test-buckets test-checks test-jvm: export AWS_EC2_METADATA_DISABLED := true
 
 # NumPy would start a spinning thread for each core, in each of hundreds of processes.
 test-python test-checks: export OPENBLAS_NUM_THREADS := 1

@@ -47,20 +47,40 @@ async fn a_folder_write_survives_the_removal_of_empty_folders() {
 async fn s3() {
     let name = std::env::var("LEDGERLINE_TEST_BUCKET").unwrap();
     let uri = format!("s3://{name}/contract/{:x}", Env::system().random());
-    let bucket = plain(&uri);
+    check_cloud(plain(&uri)).await;
+
+    let id = std::env::var("AWS_ACCESS_KEY_ID").unwrap();
+    let keys = [("aws_access_key_id", id.as_str()), ("aws_secret_access_key", "wrong")];
+    refuses_everything(open(&uri, keys).unwrap()).await;
+    refuses_everything(plain("s3://no-such-bucket/lake")).await;
+}
+
+/// Runs on the account of the `AZURE_*` variables, in the container that `LEDGERLINE_TEST_CONTAINER` names.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Azure: run it under scripts/with-azurite"]
+async fn azure() {
+    let name = std::env::var("LEDGERLINE_TEST_CONTAINER").unwrap();
+    let uri = format!("az://{name}/contract/{:x}", Env::system().random());
+    check_cloud(plain(&uri)).await;
+
+    refuses_everything(open(&uri, [("account_key", "d3Jvbmc=")]).unwrap()).await;
+    refuses_everything(plain("az://no-such-container/lake")).await;
+}
+
+async fn check_cloud(bucket: Arc<dyn Bucket>) {
     contract::check(bucket.clone()).await;
 
     let huge: Bytes = (0..(17u32 << 20)).flat_map(u32::to_le_bytes).collect();
     bucket.put("huge", huge.clone()).await.unwrap();
     assert!(bucket.get("huge", None).await.unwrap().unwrap().bytes == huge);
+}
 
-    let id = std::env::var("AWS_ACCESS_KEY_ID").unwrap();
-    let keys = [("aws_access_key_id", id.as_str()), ("aws_secret_access_key", "wrong")];
-    let wrong_secret = open(&uri, keys).unwrap();
-    for bucket in [plain("s3://no-such-bucket/lake"), wrong_secret] {
-        assert!(matches!(bucket.get("a", None).await, Err(Failure::Rejected(_))));
-        assert!(matches!(bucket.create("a", "x".into()).await, Err(Failure::Rejected(_))));
-        assert!(matches!(bucket.list("a/", None).await, Err(Failure::Rejected(_))));
-        assert!(matches!(bucket.delete(&["a".to_owned()]).await, Err(Failure::Rejected(_))));
-    }
+async fn refuses_everything(bucket: Arc<dyn Bucket>) {
+    let failures = [
+        bucket.get("a", None).await.err(),
+        bucket.create("a", "x".into()).await.err(),
+        bucket.list("a/", None).await.err(),
+        bucket.delete(&["a".to_owned()]).await.err(),
+    ];
+    assert!(failures.iter().all(|it| matches!(it, Some(Failure::Rejected(_)))), "{failures:?}");
 }
