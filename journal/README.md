@@ -34,7 +34,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [receipts.md](receipts.md): one guard against a lost segment, at a cost that follows time, and what quiet tables and an idle lake cost.
 - [ceiling.md](ceiling.md): what a commit to a quiet table costs its relay, how relays scale out, and what is left.
 - [many-tables.md](many-tables.md): every request of a lake of many tables, its floor, and what limits the fleet.
-- [fleet.md](fleet.md): whether one machine or Ledgerline itself limits ten times the load.
+- [fleet.md](fleet.md): what gives way on up to 60 machines, how relays scale out, and the loss of a zone.
 - [repair.md](repair.md): how a lake goes on after a log has lost its last segments, with its transactions whole.
 - [ordered.md](ordered.md): snapshots that never hold a write without an earlier one, and names that have a past.
 - [outcomes.md](outcomes.md): repeats that were called conflicts, tables made in two requests, and how long `resolve` can answer.

@@ -27,11 +27,67 @@ A fourth run, with no analysts, was void: six machines were started before the l
 
 ## What else limits `fleet`
 
-**The question for separate machines.** A tenth of `fleet` fills 32 cores. What gives way between that and the whole, apart from the wait behind transactions: the names of 100,000 tables, connections, reads, the hottest table's relay, or the store?
-Its rows and their compaction are about 900 MB a second, so three copies need twelve of those disks. Six machines hold the 48 cores allowed for relays, and fifteen should do for clients.
+Each of these questions was written down before its machines were started.
 
-A further question: what do bystanders see when a third of the machines go silent at once, with a third of the store, whose unsynced writes are lost? One machine cannot cut power, and its dead processes close their sockets.
+1. A tenth of `fleet` fills 32 cores. What gives way between that and the whole?
+2. What do bystanders see when a third of the machines go silent at once, and lose their unsynced writes? One machine cannot cut power, and its dead processes close their sockets.
+3. Do eight relays hold six times what one does? On one machine the store's own work fills the cores first.
+4. Does a tenth of `fleet` stay level for 30 minutes? With its compactions and three copies that is about 600 GB.
 
-Two more. What share of `fleet` holds with open parts, once the store has machines enough for its traffic? And do eight relays hold six times what one does? On one machine the store's own work fills the cores first.
+The machines were virtual, of two to eight cores, and the host took up to half of some. Their traffic went through tunnels, which carried about 35,000 packets or 250 MB a second for each, took a core and a half to do so, and added 5 to 20 ms to a put.
+**So these runs show what gives way, and their waits are not those of a real network.** A *share* scales the writers, the commits, the analysts and the reads. It keeps all 100,000 tables, 12 relays, 8 maintainers and 1,000 subscribers.
+Each row is one run of 21 to 30 s, on a history of 50,000 commits. Only the first two were checked, and they passed. Waits are p50 / p99 in ms.
 
-And last, does a tenth of `fleet` stay level for 30 minutes? With its compactions and three copies that is about 600 GB, which no one machine here holds.
+| | Machines: store, relays, clients | Load | What happened |
+|---|---|---|---|
+| 1 | 12, 6, 15 | Half, no transactions | 3,303 of 5,000 saved a second, with a relay at one core of four. 350,000 gets were throttled, and the relays' tunnels dropped 4% of their packets |
+| 2 | 18, 12, 21 | 30%, no transactions, with the roster's copies | All kept up, and nothing was throttled. Warm appends took 162 / 416 on the hottest table and 71 / 183 on quiet ones. Maintainers made 1.46 million gets |
+| 3 | The same | All, no transactions or maintainers | Collapsed in 6 s. The hottest table's relay sent about 300 MB a second, and the analysts filled their machines |
+| 4 | The same | That with no analysts | 10,000 a second for 3 s, at 215 / 614. Then the store's tunnels were full, as its nodes took in about ten bytes for each byte of rows |
+| 5 | 18, 12, 12 | 30%, maintainers share tables, [a leaner store](store-bytes.md) | All kept up. Warm: 229 / 585 on the hottest, 184 / 564 on quiet ones. Maintainers made 0.27 million gets |
+| 6 | 30, 12, 18 | That with open parts | All kept up. Warm: 238 / 594 and 88 / 424. The median transaction went from about 400 to 570, and the median read from 125 to 195 |
+| 7 | The same | All, no analysts or subscribers | Fell behind at once, with transactions at 7 to 15 s. The store kept to its profile. The coordinator took in about 250 MB a second |
+
+## What changed
+
+- **The roster has copies.** Every new handle read `lake/relays` twice, and every busy one read it each 15 s. By arithmetic `fleet` asks that prefix for 6,400 gets a second, and for 36,000 as it starts, where a prefix takes 5,500.
+  A throttled relay also stops hedging. Eight copies cost 0.8 puts a second. Run 2 had a lighter load than run 1, so their gain by itself was not measured. In simulated time, handles that know their relays now read the roster itself not at all.
+  Asking a relay for the roster was not built: its nonces are the proof that a reader may read the bucket.
+- **A relay no longer doubles its checks of passes** while over 16 are under way. That was not measured by itself.
+- **[Maintainers share the tables out](sharing-tables.md),** which took their gets from 1.46 million to 0.27.
+- **[Writes pass undecided parts](open-parts.md).** That halved the median on quiet tables, at a cost to transactions and reads. It did nothing for the hottest table, whose relay's link was nearly full.
+
+My first guess was that a relay's main thread was full. That was a misreading of `top`, which gave the whole process's time on that line.
+
+## What is left
+
+| Limit | Why | A design that was not built |
+|---|---|---|
+| The coordinator's link | Every transaction's rows go in and out of one relay: 125 MB a second each way. A transaction that it refuses is sent again whole | Writers send the rows to each table's relay, and the coordinator only their names |
+| The hottest table's relay's link | Ten subscribers need 750 MB a second, and its readers hundreds more | Peers fetch each reply once, and serve it to their own callers |
+| Readers' processors | A plan of a table with 7,000 small files takes 7 ms, and the hottest has about 2,000 such plans a second | Keep a plan in its packed form until it is scanned |
+| The bill | Most commits to quiet tables are a segment of their own, with copies: 1.35 puts of segments a commit, which is $6.75 | Several quiet tables in one log |
+
+A network of 10 Gbit/s would carry the first, and barely the second. That is arithmetic, and no run shows it.
+When a relay's link is full its pings are lost too, so in run 3 callers gave it up and read the bucket. That is a reaction to overload that adds load, and it is not fixed.
+
+## Scaling out
+
+This is `ceiling` over 16,000 tables, the hottest with 2% of the load, for 24 s. Each relay had one thread for its logs, and a machine of its own. Each cell is one run, and each passed its check.
+
+| Relays | 1 | 2 | 4 | 8 |
+|---|--:|--:|--:|--:|
+| Saved a second, of 1,000 offered for each relay | 842 | 1,985 | 3,966 | 7,953 |
+| Its p99 in the last 12 s | 6,724 | 323 | 2,601 | 350 |
+| Saved a second, of 1,500 for each (1,375 with eight) | 945 | 2,019 | 4,450 | 9,336 |
+
+So eight saved 9.9 times what one did, and 4.6 times what two did. That is over eight because each has fewer tables to open. The machines' processors also differ.
+
+## Losing a zone
+
+`fleet-zone` ran at the 30% share on the machines of run 5, with its build. At 25 s, 14 of the 42 machines were cut off, and their processes killed. The six store nodes among them lost power.
+They came back at 55 s, one with an empty disk.
+
+All 144,123 acknowledged commits were found, all 174,700 reads were right, and no bystander's commit was refused. The hottest table's longest gap was 0.67 s, and the medians were back within 4 s.
+**The longest append took 3.9 s, the longest transaction 4.2 and the longest read 4.6,** where the limit is 3. The appends' p99.9 was 1.8 s.
+The run's own figure for the backlog was a wrong 0, as it took the next struck process for the next fault. That is mended.
