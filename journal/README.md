@@ -21,6 +21,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [inbox-tails.md](inbox-tails.md): with no relay, the stragglers of an outage, a storm's first commits, and two ideas for transactions that lost.
 - [driver.md](driver.md): why transactions collapsed with no relay, and the one writer that now drives them all.
 - [two-round-transactions.md](two-round-transactions.md): transactions that read nothing first, proposals that name one part, and the collapses that a cap had hidden.
+- [open-parts.md](open-parts.md): how writes take their versions ahead of undecided transactions, and what that costs transactions and readers.
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
 - [relay-overload.md](relay-overload.md): a relay past its limit for minutes, frozen there, and flooded with large calls.
 - [busy-relays.md](busy-relays.md): how a busy relay is told from a dead one, how it refuses calls, and the budget for leaving it.

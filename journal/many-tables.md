@@ -51,7 +51,7 @@ So the suspicion was wrong. The skew is steep, and all that follows the tables i
 
 An append waits for the verdicts of all parts ahead of it (R6), and each of those for its slowest table. At 1,000 transactions a second, some table is always slow.
 In simulated time, with `fleet`'s commits over 6,000 tables and a free processor, warm appends had a p99 of 261 to 286 ms however many copies were sent. Those are runs of 4 s. The limit is 200.
-To meet it, an append that conflicts with nothing would have to take its version ahead of undecided parts, which changes the format.
+To meet it, an append that conflicts with nothing would have to take its version ahead of undecided parts, which changes the format. [That was built later](open-parts.md).
 
 ## A vacuum of 150 s
 
