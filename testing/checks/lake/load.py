@@ -147,7 +147,7 @@ def _players(options):
     counts |= dict.fromkeys([publishers.Publisher, publishers.Widener], options.publishers)
     counts |= {backups.Copier: options.copiers, undroppers.Undropper: options.undroppers}
     counts |= {overtakers.Witness: min(1, options.transactors)}
-    return counts | {rivals.Omitter: options.rivals}
+    return counts | {rivals.Omitter: options.rivals, relayed.Lingerer: options.followers}
 
 
 def played(options):
