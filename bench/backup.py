@@ -1,7 +1,7 @@
 """Runs `corvid` beside a backup to a second store: python bench/backup.py none|follow|kills
 
 `follow` shows what a copier costs the writers, against `none`. `kills` kills it at random,
-verifies the copy after each kill, and checks its versions against the lake's history.
+checks the copy's versions after each kill against the lake's history, and verifies the last.
 The lake begins with no history, since the files of a loaded one do not exist.
 """
 
@@ -39,43 +39,42 @@ def options(cluster: dict[str, str]) -> dict[str, str]:
     }
 
 
-def versions_in(away: dict[str, str]) -> Versions:
-    with ll.open(away["lake"], storage_options=options(away)) as copy:
-        versions = copy.snapshot().versions
-        print("the copy verifies:", copy.verify(), flush=True)
-        return versions
-
-
-def note_commits(lake: ll.Lake, names: list[str], commits: dict[str, Versions]) -> None:
+def commits_of(lake: ll.Lake) -> dict[str, Versions]:
+    commits: dict[str, Versions] = defaultdict(dict)
+    names = lake.tables()
     with ThreadPoolExecutor(32) as pool:
         histories = pool.map(lambda name: lake.table(name).history(None), names)
         for name, history in zip(names, histories, strict=True):
             for entry in history:
                 # The parts of a transaction differ only in the table, which comes first.
                 commits[entry.id.partition("-")[2]][name] = entry.version
+    return commits
 
 
 def kill_copiers(
     follow: list[str], run: subprocess.Popen[str], lake: ll.Lake, away: dict[str, str]
 ) -> None:
     cuts: list[Versions] = []
-    commits: dict[str, Versions] = defaultdict(dict)
     while run.poll() is None:
         with subprocess.Popen([*follow, "--requests-per-second", "20000"]) as copier:
-            time.sleep(random.uniform(1, 25))
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                run.wait(random.uniform(1, 25))
             assert copier.poll() is None, "the copier failed"
             copier.kill()
         try:
-            cuts.append(versions_in(away))
+            copy = ll.open(away["lake"], storage_options=options(away))
+            cuts.append(copy.snapshot().versions)
         except ll.InvalidInputError as error:
             assert not cuts and "unfinished" in str(error), error
-        note_commits(lake, lake.tables(), commits)
+    with ThreadPoolExecutor() as pool:
+        verified, commits = pool.submit(copy.verify), commits_of(lake)
     transactions = [parts for parts in commits.values() if len(parts) > 1]
     for cut in cuts:
         held = [{version <= cut[name] for name, version in it.items()} for it in transactions]
         assert {True, False} not in held, "a transaction is torn"
         print(f"a copy had {held.count({True})} of {len(held)} transactions, each of them whole")
     assert cuts and transactions
+    print("the last verifies:", verified.result())
 
 
 def main() -> None:

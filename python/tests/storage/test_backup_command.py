@@ -41,10 +41,12 @@ def test_it_names_the_tables_whose_files_it_leaves_outside(lake, folder, table, 
     (tmp_path / "old").mkdir()
     pq.write_table(rows(1, 2), tmp_path / "old/0.parquet")
     lake.import_files("old", tmp_path / "old")
+    lake.adopt("hive", tmp_path / "old")
     for _ in range(2):
-        assert run_json("--lake", folder, "backup", tmp_path / "copy")["outside"] == ["old"]
+        assert run_json("--lake", folder, "backup", tmp_path / "copy")["outside"] == ["hive", "old"]
     assert not list((tmp_path / "copy").rglob("*.parquet"))
-    assert ids(ll.open(tmp_path / "copy").table("old").scan()) == [1, 2]
+    for name in "hive", "old":
+        assert ids(ll.open(tmp_path / "copy").table(name).scan()) == [1, 2]
 
 
 def test_a_place_within_the_lake_or_a_rate_of_zero_is_refused(lake, folder, table, tmp_path):

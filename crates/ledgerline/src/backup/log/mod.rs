@@ -11,10 +11,11 @@ use futures::future::BoxFuture;
 use itertools::Itertools;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::backup::{Cleaning, Step, progress_key, staged_key};
+use ledgerline_format::feature::ADOPTED_FILES;
 use ledgerline_format::layout;
 use ledgerline_format::{
-    Action, Checkpoint, Commit, FileName, Floor, Hint, IdSet, LogId, Position, Proposal, Record,
-    Segment, State, codec,
+    Action, Change, Checkpoint, Commit, FileName, Floor, Hint, IdSet, LogId, Position, Proposal,
+    Record, Segment, State, codec,
 };
 use ledgerline_log::{Floors, Head, Log};
 use serde::{Deserialize, Serialize};
@@ -89,7 +90,7 @@ impl LogCopy {
         let files = Some(state.table.mark.version.max(state.fence.oldest));
         let mut staged = Progress { state, files, ..Progress::default() };
         let mut has_imports = !log.base(newest).await?.manifest.imported.is_empty()
-            || head.tail.commits().iter().any(|commit| commit.change.imported.is_some());
+            || head.tail.commits().iter().any(|commit| imports(&commit.change));
         if resumes
             && let Some(noted) =
                 objects.read_advice::<Progress>(&progress_key(id), Hedging::Idle).await?
@@ -123,8 +124,10 @@ impl LogCopy {
 
     /// Whether the table has ever had a file outside the lake.
     pub fn has_imports(&self) -> bool {
-        let imports = |it: &Action| matches!(it, Action::Change(it) if it.imported.is_some());
-        self.has_imports || self.state().queue.iter().any(|entry| imports(&entry.action))
+        let is_import = |it: &Action| matches!(it, Action::Change(it) if imports(it));
+        self.has_imports
+            || self.state().queue.iter().any(|entry| is_import(&entry.action))
+            || self.state().definitions().any(|it| it.has_feature(ADOPTED_FILES))
     }
 
     /// Its last position in the last round.
@@ -345,7 +348,7 @@ impl LogCopy {
             next.state.apply(segment, &mut commits);
         }
         for Commit { mark, change, .. } in &commits {
-            self.has_imports |= change.imported.is_some();
+            self.has_imports |= imports(change);
             wanted.extend(self.sets_of(change).filter(|_| mark.version > expired.sets));
             wanted.extend(self.files_of(change).filter(|_| mark.version > expired.files));
         }
@@ -370,6 +373,10 @@ impl LogCopy {
         self.staged = next;
         Ok(())
     }
+}
+
+fn imports(change: &Change) -> bool {
+    change.add.iter().any(|file| file.location.import_hash().is_some())
 }
 
 /// What the original's cleaner did or was about to do, if it wrote this record on top of `state`.

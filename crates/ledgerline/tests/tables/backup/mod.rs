@@ -231,3 +231,23 @@ fn a_write_that_races_a_round_is_kept_and_ends_the_backup() {
         })
     });
 }
+
+#[test]
+fn a_saved_round_is_whole_though_only_some_of_its_segments_are_in_place() {
+    on_seeds(async |sites| {
+        let table = create(&open(&sites.home), "t", DAY, true).await;
+        sites.back_up().await.unwrap();
+        fill(&table, 0..40).await;
+        let bucket = sites.away.bucket();
+        bucket.script(|verb, key| {
+            (verb == Verb::Create && key.contains("/log/7/")).then_some(Fault::Rejected)
+        });
+        let place = open_over(&sites.away, bucket);
+        let mut copier = table.lake().backup_to(&place, BackupOptions::default()).unwrap();
+        assert!(matches!(copier.run(&|_, _| ()).await, Err(Error::Denied(_))));
+        assert_eq!(count(&sites.away, "t").await, 40);
+        fill(&open(&sites.away).table("t").await.unwrap(), 40..41).await;
+        assert_eq!(count(&sites.away, "t").await, 41);
+        assert_eq!(keys(&sites.away.memory, "backup/staged/").await, [""; 0]);
+    });
+}
