@@ -37,6 +37,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [many-tables.md](many-tables.md): every request of a lake of many tables, its floor, and what limits the fleet.
 - [fleet.md](fleet.md): what gives way on up to 60 machines, how relays scale out, and the loss of a zone.
 - [repair.md](repair.md): how a lake goes on after a log has lost its last segments, with its transactions whole.
+- [backup.md](backup.md): moving all the logs of a copy on with one put, and what a copier costs the writers.
 - [ordered.md](ordered.md): snapshots that never hold a write without an earlier one, and names that have a past.
 - [outcomes.md](outcomes.md): repeats that were called conflicts, tables made in two requests, and how long `resolve` can answer.
 - [name-lookups.md](name-lookups.md): labels against relays' lookups, and why the slower one stayed.
