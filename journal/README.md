@@ -72,6 +72,8 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [compaction.md](compaction.md): forty compactors share a table with no coordinator.
 - [soak.md](soak.md): why half an hour of merges and compaction filled sixteen cores, and now takes one.
 - [import.md](import.md): remembering every imported file, and what a folder's name does not tell.
+- [adopt.md](adopt.md): taking in Delta, Iceberg and Hive tables by the last 128 KiB of each file.
+- [undrop.md](undrop.md): how the log puts an undrop and a purge in order, with no new record.
 - [cleanup.md](cleanup.md): cleanup that costs what expired, and not what the table holds.
 - [clocks.md](clocks.md): telling the time when one clock is wrong, and a fence that names the definition it obeys.
 - [erasure.md](erasure.md): seven places where an erased value outlived its retention.
