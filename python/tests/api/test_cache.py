@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 import time
 
 import ledgerline as ll
@@ -78,3 +79,37 @@ def test_a_query_that_starts_early_still_sees_all_that_was_saved(shared_cluster)
                 time.sleep(pause)
                 result = reader.sql("SELECT * FROM a, b")
                 assert [result.to_arrow().to_pydict() for _ in range(2)] == [expected] * 2
+
+
+GIVING_WAY = """
+import mmap, os, resource, sys
+import ledgerline as ll
+
+def held():
+    with open("/proc/self/status") as lines:
+        return next(int(line.split()[1]) << 10 for line in lines if line.startswith("VmData"))
+
+def is_cached():
+    try:
+        return len(lake.table("t").scan().to_arrow()) == 20_000
+    except ll.CorruptError:
+        return False
+
+lake, query = ll.open(sys.argv[1], cache="1GB"), "SELECT value FROM range(3000000)"
+lake.sql(query).to_arrow()
+lake.table("t").scan().to_arrow()
+os.remove(*lake.table("t").scan().files())
+if not (child := os.fork()):
+    os._exit(is_cached())
+assert os.waitpid(child, 0)[1] == 0 and is_cached()
+
+ballast = mmap.mmap(-1, 4 << 30, mmap.MAP_PRIVATE)
+resource.setrlimit(resource.RLIMIT_DATA, (held() + (900 << 20), resource.RLIM_INFINITY))
+lake.sql(query).to_arrow()
+assert not is_cached()
+"""
+
+
+def test_a_child_starts_with_none_and_it_gives_way_when_memory_is_short(tmp_path):
+    ll.open(tmp_path).create_table("t", ROWS.schema).append(ROWS)
+    subprocess.run([sys.executable, "-c", GIVING_WAY, tmp_path], check=True)
