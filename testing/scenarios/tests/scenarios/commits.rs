@@ -119,7 +119,7 @@ fn a_writer_that_cannot_reach_the_relay_is_not_starved_by_it() {
         ledgerline_kit::simulate(commit_beside_a_relay(Duration::from_secs(2), seed))
     });
     // On about one seed in twelve, the writer wins every position for itself.
-    assert!(posts.iter().any(|(_, taken)| *taken > 0), "{posts:?}");
+    assert!(posts.iter().filter(|(_, taken)| *taken > 0).count() >= 3, "{posts:?}");
 }
 
 /// Makes ten commits, so long after a crowd has begun. Returns how many posts the relay took.
