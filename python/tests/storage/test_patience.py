@@ -62,8 +62,8 @@ def test_opening_a_table_in_an_outage_does_not_time_out_twice(uri):
         with pytest.raises(ll.UnavailableError):
             ll.open(uri, {"endpoint": url}, timeout=1).table("t")
         over.set()
-    # The list of relays is read beside the label, and not after it.
-    assert len([path for path in asked if not path.endswith("/lake/relays")]) <= 1, asked
+    # The list of relays and its copy are read beside the label, and not after it.
+    assert len([path for path in asked if not path.endswith("/relays")]) <= 1, asked
 
 
 @contextlib.contextmanager
