@@ -146,3 +146,56 @@ The store's machines were saturated for much of the time, so this shows safety u
 |---|--:|---|
 | One client machine, so one clock; two losses and a partition | 11,146 | Every key linearizable |
 | Five client machines, clocks trusted to 50 ms; also a lost disk | 141,450 | All 1,515 keys linearizable. Porcupine first ran out of time on 58, and [now decides](../black-box-check.md) the same record in a second. That rests on the 50 ms: at 30 ms 358 keys fail, and at 10 ms 821. The clocks' real error was not measured |
+
+## Earlier runs of the simulation
+
+| Commit | Seeds | Commits | Requests | Failed | Took |
+|---|--:|--:|--:|---|---|
+| `5e26098` | 100,000 | 3,927,731 | 527 million | 2 | 22 min, 10 threads of a busy machine |
+| `e5acaf4` | 40,000 others | 1,559,726 | 221 million | 0 | 11 min, the same |
+| `9027980` | 100,000 | | | 3 | 7 min, 32 cores |
+| Ten commits up to `c95f218`, while the inbox was rewritten | 28,000 others | | | 8 | |
+| **`0805a60` with the fix `8da46d8`** | **100,000** | **4,500,618** | **681 million** | **0** | 7.5 min, 32 quiet cores |
+| `5ee4f86` and `e36a679`, after the last fix | 12,000 others | | | 0 | |
+| `6257fa8` | 40,059 others | | | 10, all by the limit on real time, while the run itself was paused. They pass at `d8a5df9` | |
+| **`d8a5df9`** | **100,000 others** | 3,531,783 writes saved | 733 million | **0** | 15 min, 20 busy cores |
+| `e72df6d`, wide seeds | 20,000 | 1,075,423 | 231 million | 0 | 14 min, 6 busy cores |
+| `bc5f563` | 12,000 others | 525,378 | 108 million | 0 | 13 min, 3 busy cores |
+| **`e649534`** | **100,000, and 24,000 wide** | | | **0** | 12 min, 32 cores on four machines |
+| **`83db1a4`** | **75,000 others, and 12,000 wide** | | | **0** | 11 min, 24 cores on three |
+| **`1e387a3`** | **21,000 others, and 8,000 wide** | | | **0** | 13 min, 10 to 16 busy cores |
+| `f97fdff`, with the new committer | 24,000, and 2,100 wide | | | **9, and 3** | 24 cores on three machines |
+| **`5cd4a4c`** | **The same** | 1,055,938, wide seeds aside | 278 million | **0, and 1** | 16 cores on two |
+
+The twelve seeds that failed at `f97fdff` had four causes. None lost a commit or gave wrong rows.
+
+| Seeds | Cause | At `5cd4a4c` |
+|--:|---|---|
+| 5 | A snapshot was refused as expired, because one of its names had once stood for a table that was now purged | Fixed |
+| 4 | A process that read every date a year behind stamped a request by it, and `resolve` could not tell its outcome | Fixed |
+| 1 | Three relays advertised one address, and a writer that insisted on relays made no progress | Fixed: a relay now refuses an address that another answers at |
+| 2 wide | Writing the dead rows of thousands of files was so slow that the seed passed its limit of 30 s of real time | Faster, but seed 4294969150 passed the limit on a slow, busy machine. Replayed, it takes 17 s and breaks no promise |
+
+Before those the simulation found 18 bugs, one of which lost data. [The journal](../simulation.md) lists them. All are fixed, and each
+has a scripted test. **The last was in the code of the clean run at `0805a60`, and none of its 100,000 seeds met it**: seed 1029586 did. So more may remain.
+
+| The run at `0805a60` met | Times |
+|---|---|
+| Failed requests, 409s, lost replies and late writes | 24,396,806 |
+| Stalls; crashes; freezes | 1,226,378; 886,665; 555,286 |
+| Outages; clock jumps; every process killed at once | 55,797; 55,440; 27,539 |
+| A trimmed position written again | 127,691 |
+| Transactions committed; aborted; parts that lapsed with no verdict | 739,107; 205,533; 2,028 |
+| Writes that conflicted; that were replayed; whose process died | 400,821; 30,611; 233,502 |
+| Unknown outcomes that proved saved; not saved; could not be told | 7,918; 17,106; 30,732 |
+| Versions read and compared row by row; of those, by a pin after they had expired | 3,643,335; 49,452 |
+| Versions expired; tables purged | 1,768,778; 5,845 |
+| Reservations made; renewed; refused; taken over after they lapsed | 251,431; 33,350; 225,962; 7,949 |
+| Write sets read; found gone | 155,793; 16,331 |
+| Writes saved past three checkpoints; past the end of a stretch | 83,086; 2,589 |
+
+The wide seeds at `e72df6d` made 123,823 edits of namespaces, created 37,734 tables with their rows, and committed 12,391 lists in chunks and revived 4,122. They found no bug.
+
+The run at `0805a60` reached 89 of the 90 counted branches: no request was refused for a clock that is ahead, as every process corrects its own.
+
+An unknown outcome cannot be told once cleanup has trimmed that part of history. Retention here is at most a minute.
