@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub(crate) use self::openings::{CloseByRecord, Openings};
 pub(crate) use self::turns::Turns;
-use crate::{Delivery, Inspection, Writer, committer, write_time};
+use crate::{Delivery, Inspection, Writer, write_time};
 
 /// How old a lake position a part may name. The lake log remembers verdicts for much longer.
 const FRESH_ENOUGH: Duration = Duration::from_secs(5);
@@ -53,7 +53,7 @@ impl Writer {
         async move {
             let (began, mut work) = (Instant::now(), pin!(writer.coordinate(&txn)));
             let ending = timeout(TURN, &mut work).await;
-            writer.0.turns.end(turn, began.elapsed(), committer::patience(&writer).min(TURN));
+            writer.0.turns.end(turn, began.elapsed());
             if let Ok(ending) = ending {
                 return ending;
             }

@@ -13,8 +13,7 @@
 //! saved in each span of so many seconds), insist (1 is `Via::Relay`), hedge, narrow, near (1 adds
 //! no latency), kb (the length of each commit's file), carry (0 uploads it first), pack_kb, bursts
 //! (the share of the writers who also fire together every tenth second), zipf (the exponent of the
-//! benchmark's law for tables), most_tables (of a transaction, under that law), slow (ms added
-//! to every request from the third second), seed.
+//! benchmark's law for tables), most_tables (of a transaction, under that law), seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -195,10 +194,6 @@ async fn main() {
     }));
     if setting("capacity", 0.0) > 0.0 {
         world.limit(setting("capacity", 0.0));
-    }
-    if setting("slow", 0.0) > 0.0 {
-        sleep(Duration::from_secs(3)).await;
-        world.slow_down(Duration::from_secs_f64(setting("slow", 0.0) / 1e3));
     }
     if setting("kill", 0.0) > 0.0 {
         sleep(Duration::from_secs_f64(setting("kill", 0.0))).await;

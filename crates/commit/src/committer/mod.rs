@@ -36,7 +36,6 @@ use self::tactics::Move;
 pub use self::tactics::{Orders, Stance, Tactics, write_time};
 use self::throttle::Throttles;
 use self::upkeep::Upkeep;
-pub(crate) use self::watchdog::patience;
 use self::watchdog::{ABORT_TIMEOUT, Watchdog};
 use crate::machine::{Action, Event, Machine, Notice, Number, Plan, Start};
 use crate::{Delivery, Waiter, Worker, Writer};

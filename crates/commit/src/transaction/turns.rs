@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_format::{TableId, TxnId};
@@ -22,7 +21,6 @@ pub(crate) struct Turns {
     free: Arc<Semaphore>,
     /// How many turns there are, free or taken.
     count: Mutex<usize>,
-    has_grown: AtomicBool,
     /// The last part sent to each table, while it has no answer.
     last_sent: Mutex<BTreeMap<TableId, TxnId>>,
     proposing: Mutex<BTreeSet<TxnId>>,
@@ -30,14 +28,8 @@ pub(crate) struct Turns {
 
 impl Default for Turns {
     fn default() -> Self {
-        let ((has_grown, last_sent, proposing), count) = (Default::default(), *TURNS.start());
-        Self {
-            free: Arc::new(Semaphore::new(count)),
-            count: count.into(),
-            has_grown,
-            last_sent,
-            proposing,
-        }
+        let ((last_sent, proposing), count) = (Default::default(), *TURNS.start());
+        Self { free: Arc::new(Semaphore::new(count)), count: count.into(), last_sent, proposing }
     }
 }
 
@@ -47,21 +39,11 @@ impl Turns {
     }
 
     /// Ends a turn. While they are in demand a quick one adds another, and a slow one is not given again.
-    ///
-    /// Once the store has shown that it takes more than the fewest, what is slow goes by the committers'
-    /// `patience`, which follows its speed: the same rate needs more turns when puts take longer.
-    pub(super) fn end(
-        &self,
-        turn: Option<OwnedSemaphorePermit>,
-        took: Duration,
-        patience: Duration,
-    ) {
+    pub(super) fn end(&self, turn: Option<OwnedSemaphorePermit>, took: Duration) {
         let mut count = self.count.lock();
-        let slow = if self.has_grown.load(Relaxed) { patience * 3 / 4 } else { SLOW };
-        if took <= slow {
+        if took <= SLOW {
             if *count < *TURNS.end() && self.free.available_permits() < *count / 2 {
                 *count += 1;
-                self.has_grown.store(true, Relaxed);
                 self.free.add_permits(1);
             }
         } else if let Some(turn) = turn.filter(|_| *count > *TURNS.start()) {

@@ -141,26 +141,6 @@ async fn a_backlog_of_transactions_is_begun_no_faster_than_the_store_allows() {
     assert!((400..2000).contains(&most), "{most} were undecided at once");
 }
 
-#[tokio::test(start_paused = true)]
-async fn transactions_keep_their_rate_when_every_request_becomes_slower() {
-    let world = World::new(Profile::S3, 7);
-    world.start_relay("a").await;
-    let me = world.process(Via::Auto);
-    let (tables, mut calls) = ([me.create("a").await, me.create("b").await], Vec::new());
-    for number in 0..3000 {
-        if number == 1000 {
-            world.slow_down(Duration::from_millis(150));
-        }
-        let (me, began) = (me.clone(), tokio::time::Instant::now());
-        calls.push(tokio::spawn(async move { me.append(&tables).await.map(|_| began.elapsed()) }));
-        sleep(Duration::from_millis(2)).await;
-    }
-    for call in calls {
-        let wait = call.await.unwrap().unwrap();
-        assert!(wait < Duration::from_secs(2), "{wait:?}");
-    }
-}
-
 async fn most_undecided(delay: Duration) -> usize {
     let world = World::new(Profile::S3, 7);
     world.start_relay("a").await;
