@@ -78,12 +78,14 @@ Reading the code found one: a retention ran from a verdict's landing, though a w
 `transactions-pair` had fallen from 1,473 to 1,129 a second, in a run whose store had a put's p99 of 590 ms. The rule for [turns](two-round-transactions.md#what-the-cap-had-been-hiding) was the same in both builds, but it had a cliff.
 Any transaction of over 600 ms cost a turn, so a store that was only slower left 128 of them. Openings would have brought that nearer.
 
-Once the turns have grown, that bound is now three quarters of the committers' patience, which follows the store's speed. A store that is slow from the start still gets 128, which had cured a collapse with real processes.
-These are transactions saved a second, of 1,500 on two tables, in simulated time some seconds after every request has become slower. The change was not timed with real processes.
+`d6096440` changed that, and **has been taken out again.** Once the turns had grown, that bound was three quarters of the committers' patience, which follows the store's speed. A store that is slow from the start still got 128, which had cured a collapse with real processes.
+These are transactions saved a second, of 1,500 on two tables, in simulated time some seconds after every request has become slower.
 
-| Slower by | Before | As built | Growing as before, but to eight turns for each that is taken |
+| Slower by | Before | With that change | Growing as before, but to eight turns for each that is taken |
 |---|--:|--:|--:|
 | 150 ms | 140 to 250 | all, with a p99 of 1.3 s | all, with 1.0 s |
 | 400 ms | about 65 | about 700 | about 600, and a few are never saved |
 
 The last column lost. More transactions were under way when two coordinators crossed, and the longest wait then passed its limit of 4 s.
+
+The change itself lost [on separate machines](fleet.md#losing-a-zone), where both runs with it fell behind and did not recover. The likely reason is that a relay whose link is full sees a slower store, and so kept turns that it should have shed. The cliff is therefore back.

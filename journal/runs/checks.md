@@ -5,7 +5,7 @@
 **The model** searched 109,520,135 states in 28 searches at `f97fdff`, and none breaks a promise. Of 66 rules removed in turn it caught
 64, and the other two proved needless for safety. **The simulation** ran 24,000 seeds and 2,100 wide ones at `f97fdff`, and 12 failed, for four causes.
 At `5cd4a4c` the same seeds made over a million commits through 336,275 crashes and broke no promise, but one wide seed ran out of real time.
-There it catches each of 68 removals. [Every run and cause is listed](../../internals/simulation.md#figures).
+There it catches each of 68 removals. [Every run and cause is listed](#earlier-runs-of-the-simulation).
 
 ## The checks of `25b68db`
 
