@@ -5,7 +5,7 @@ One file for each design decision: the problem, the options and their figures, a
 made before any code. Its rules, as corrected since, are the numbered rules of [the format](../spec/format.md#writing).
 
 The key decisions are [one committer](one-committer.md), [relays](relays.md), [receipts](receipts.md), [thin clients](thin-clients.md), [carried files](carried-files.md),
-[two-round transactions](two-round-transactions.md), [changes by key](changes-by-key.md) and [redone statements](redone-statements.md).
+[two-round transactions](two-round-transactions.md), [open parts](open-parts.md), [changes by key](changes-by-key.md) and [redone statements](redone-statements.md).
 
 Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, a *driver* a coordinator, a *trace* a write set and a *parcel* a chunk.
 

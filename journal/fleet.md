@@ -85,9 +85,35 @@ So eight saved 9.9 times what one did, and 4.6 times what two did. That is over 
 
 ## Losing a zone
 
-`fleet-zone` ran at the 30% share on the machines of run 5, with its build. At 25 s, 14 of the 42 machines were cut off, and their processes killed. The six store nodes among them lost power.
-They came back at 55 s, one with an empty disk.
+`fleet-zone` ran for 60 s at the 30% share, on 18, 12 and 12 machines. At about 25 s, 14 of the 42 were cut off, and their processes killed. The six store nodes among them lost power.
+They came back 25 to 30 s later, one with an empty disk. These are all the runs, in order.
 
-All 144,123 acknowledged commits were found, all 174,700 reads were right, and no bystander's commit was refused. The hottest table's longest gap was 0.67 s, and the medians were back within 4 s.
-**The longest append took 3.9 s, the longest transaction 4.2 and the longest read 4.6,** where the limit is 3. The appends' p99.9 was 1.8 s.
-The run's own figure for the backlog was a wrong 0, as it took the next struck process for the next fault. That is mended.
+| Build | Result |
+|---|---|
+| `e1f041fc`, before open parts | The medians were back within 4 s. The longest append took 3.9 s, the longest transaction 4.2 and the longest read 4.6. All 144,123 acknowledged commits were found |
+| `c3e1d4b7`, with open parts and [more turns](open-parts.md#a-coordinators-turns), and **no fault** | It kept up for 54 s. Then it fell behind, and 1,264 commits were unfinished 5 s after the end. One relay's tunnel had dropped packets. $15.41. Nothing was lost |
+| The same, with the fault | **It collapsed.** Transactions took 7 s even before the fault, and after it most commits never finished. All 91,188 acknowledged ones were found |
+| `4ae2e167`, with open parts alone | The medians were back within 6 s. It was not checked |
+| `ce99ea86` with those turns taken out | The medians were back within 4 s. The longest append took 2.96 s, the longest transaction 3.6 and the longest read 2.96. All 140,211 acknowledged commits were found, and none of a bystander's was refused |
+
+So the turns went. Two runs against three do not prove them the cause: which relay gets the lake log and which the hottest table is a matter of chance, and in the third run one relay was much busier than the rest.
+
+**The last run still misses both limits.** A transaction took over 3 s. And the backlog counts as lasting 34 s, where the limit is 10, since some commits took over a second until the end.
+Its machines were cut off some seconds before their processes were killed, so its figure for the hottest table's gap does not count. In the first run that gap was 0.67 s.
+A rolling upgrade of relays was not run on separate machines.
+
+## Thirty minutes
+
+`fleet-tenth` ran on `4ae2e167` with three relays, on 36 store nodes of two cores and eight machines of eight. All 1,801,870 commits were saved, and their 3.5 billion rows and all 2,162,525 reads were right.
+
+| | p50 | p99 | p99.9 |
+|---|--:|--:|--:|
+| Warm appends | 79 | 319 | 654 |
+| First calls to a table | 127 | 488 | 795 |
+| Transactions | 321 | 654 | 1,068 |
+| First reads | 85 | 346 | 542 |
+| Subscribers | 218 | 820 | 1,284 |
+
+The hottest table's median rose from 80 ms to 91 over the run, and maintainers rewrote 2.4 million files.
+**Memory was not level.** In the last third, relays and maintainers held 15% more than in the middle one, and a relay reached 2.6 GB where the limit is 2. They were still meeting new tables, but that cause is not proven.
+No version expired in the run, and the hottest table's replaced files and metadata grew throughout.

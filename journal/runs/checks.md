@@ -1,6 +1,29 @@
 # Runs of the checks
 
-**This is a record of older builds.** [The guarantees](../../docs/guarantees.md) state today's promises, how they are checked, and what has not been shown.
+## The latest checks
+
+Someone who wrote none of the code ran the black-box checks on an optimised build of `ce99ea86`. The model, the simulation and the mutants ran on builds with the same log and cleanup code.
+**One change of tactics, [the coordinator's turns](../open-parts.md#a-coordinators-turns), was taken out afterwards.** Since then only `make test` and [the loss of a zone](../fleet.md#losing-a-zone) have run.
+
+| Check | Seed | Result |
+|---|--:|---|
+| An independent black-box check, for 800 s with relays | 930720 | Passed: 23,092 commits and 308 faults, and the lake log was trimmed |
+| The same with no relay, for its usual time | 35397 | Passed: 7,831 commits and 78 faults |
+| Zombies | 639480 | Passed: 330 freezes |
+| `check-openings` | 974666 | Passed: 6,179 open parts, with 618 overtakings |
+| `check-backups` | 466308 | Passed: 9 killed backups and 54 undrops that raced cleanup |
+| The store, with large objects | 720081 | Passed: 213,745 calls |
+| 0.1.0's examples, with `LEDGERLINE_CREATE=1` | | All 27 passed |
+| The whole model | | Passed: 47 searches, and every removal |
+| The simulation | | **Only 4,600 of the 100,000 seeds ran,** of three kinds. None gave a wrong answer. 22 passed the limit on real time while starved of processors, and each passed when run again |
+| The mutants | | **Only 131 of 177 had run.** Each was caught. One no longer compiled, nor did the suite for those with a `Test:` line, and both faults were mended |
+
+On an earlier build, `check-openings` failed on seed 635615 with "lost a version that was read". The check fetched a history before its last scan, so a compaction could fall between the two.
+Their order was swapped. That cause is inferred, and was not reproduced.
+
+## Older builds
+
+[The guarantees](../../docs/guarantees.md) state today's promises, how they are checked, and what has not been shown.
 
 **The model** searched 109,520,135 states in 28 searches at `f97fdff`, and none breaks a promise. Of 66 rules removed in turn it caught
 64, and the other two proved needless for safety. **The simulation** ran 24,000 seeds and 2,100 wide ones at `f97fdff`, and 12 failed, for four causes.
