@@ -3,19 +3,42 @@
 import hashlib
 import json
 import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from pyarrow.fs import S3FileSystem
+from conftest import wait_until
+from pyarrow.fs import FileSelector, S3FileSystem
 
 GOLDEN = Path(__file__).parents[3] / "tests/golden"
 # Imported files and the cache for engines hold their addresses, so the lake must go back here.
 PREFIX = "corvid/golden"
 URI, IMPORTS = f"s3://{PREFIX}/lake", f"s3://{PREFIX}/imports"
+BACKUP = f"s3://{PREFIX}/backup"
 
 
 def store():
     endpoint = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
     return S3FileSystem(endpoint_override=endpoint, region="us-east-1")
+
+
+def objects_of(release):
+    folder = GOLDEN / release / "bucket"
+    return {str(path.relative_to(folder)): path for path in folder.rglob("*") if path.is_file()}
+
+
+def put_back(objects):
+    bucket = store()
+
+    def upload(key):
+        with bucket.open_output_stream(f"{PREFIX}/{key}") as stream:
+            stream.write(objects[key].read_bytes())
+
+    def count():
+        return sum(it.is_file for it in bucket.get_file_info(FileSelector(PREFIX, True, True)))
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(upload, objects))
+    wait_until(lambda: count() == len(objects))
 
 
 def lines(result):

@@ -3,34 +3,20 @@
 import json
 import re
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 
 import ledgerline as ll
 import pytest
 from conftest import rows, run_json, wait_until
 from engines import Catalog
-from pyarrow.fs import FileSelector
 
-from golden import GOLDEN, IMPORTS, PREFIX, URI, lines, store, transcript, transcript_of_pins
+from golden import GOLDEN, IMPORTS, URI, lines, objects_of, put_back, transcript, transcript_of_pins
 
-BUCKET = GOLDEN / "0.1.0/bucket"
-FILES = {str(path.relative_to(BUCKET)): path for path in BUCKET.rglob("*") if path.is_file()}
+FILES = objects_of("0.1.0")
 
 
 @pytest.fixture
 def released(cluster):
-    bucket = store()
-
-    def upload(key):
-        with bucket.open_output_stream(f"{PREFIX}/{key}") as stream:
-            stream.write(FILES[key].read_bytes())
-
-    def count():
-        return sum(it.is_file for it in bucket.get_file_info(FileSelector(PREFIX, True, True)))
-
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(upload, FILES))
-    wait_until(lambda: count() == len(FILES))
+    put_back(FILES)
     with ll.open(URI, allow_imports=[IMPORTS]) as lake:
         yield lake
 

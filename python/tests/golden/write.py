@@ -183,6 +183,13 @@ def download():
     return {it.path: store().open_input_file(it.path).read() for it in found if it.is_file}
 
 
+def save(folder, objects):
+    for key, data in objects.items():
+        path = folder / "bucket" / key.removeprefix(f"{PREFIX}/")
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(data)
+
+
 def main(name):
     folder = GOLDEN / name
     folder.mkdir()
@@ -191,10 +198,7 @@ def main(name):
         steps = expire_some, change_rows, use_many_types, import_files, fill_large, race
         for step in *steps, serve_engines:
             step(lake)
-        for key, data in meet_faults(lake).items():
-            path = folder / "bucket" / key.removeprefix(f"{PREFIX}/")
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(data)
+        save(folder, meet_faults(lake))
         (folder / "expected.json").write_text(json.dumps(transcript(lake), indent=1) + "\n")
 
 

@@ -1,0 +1,51 @@
+"""A lake with the format's features, and its backup, go on from where their release left them."""
+
+import json
+
+import ledgerline as ll
+import pytest
+from conftest import ids, rows
+
+from golden import BACKUP, GOLDEN, IMPORTS, URI, objects_of, put_back, transcript
+from golden.test_golden import write_and_clean
+
+EITHER = pytest.mark.parametrize("uri", [URI, BACKUP], ids=["lake", "backup"])
+
+
+@pytest.fixture
+def opened(cluster):
+    put_back(objects_of("features"))
+    return lambda uri: ll.open(uri, allow_imports=[IMPORTS])
+
+
+@EITHER
+def test_every_version_reads_as_it_did_and_can_be_written_to(opened, uri):
+    lake = opened(uri)
+    assert transcript(lake) == json.loads((GOLDEN / "features/expected.json").read_text())
+    lake.verify()
+    assert ids(lake.undrop_table("dropped").scan()) == [1]
+    write_and_clean(lake)
+
+
+@EITHER
+def test_subscribers_go_on_from_their_places(opened, uri):
+    lake = opened(uri)
+    source = lake.table("source")
+    for id in 3, 4:
+        alone, staged = (source.subscribe(name=name).poll(30) for name in ("alone", "staged"))
+        assert ids(alone) == ids(staged) == [id]
+        alone.done()
+        with lake.transaction() as transaction:
+            transaction.table("output").append(rows(id))
+            staged.done(transaction)
+        source.append(rows(id + 1))
+    assert ids(lake.table("output").scan()) == [1, 2, 3, 4]
+
+
+def test_the_backup_can_be_continued(opened):
+    lake = opened(URI)
+    lake.table("source").append(rows(4))
+    lake.undrop_table("dropped").append(rows(2))
+    lake.backup(BACKUP)
+    assert transcript(opened(BACKUP)) == transcript(lake)
+    opened(BACKUP).verify()
