@@ -140,6 +140,7 @@ impl Sweep<'_> {
         if is_full {
             self.sweep_inbox(head, retained.as_ref()).await?;
             self.sweep_late_notes(head).await?;
+            self.sweep_permits().await?;
         }
         // Posts hold whole transactions, and go only once a checkpoint covers their taking.
         let covered = retained.as_ref().map(|retained| retained.root.state.cursors.clone());

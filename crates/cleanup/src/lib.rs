@@ -23,6 +23,7 @@ mod listing;
 mod misdated;
 mod nameless;
 mod orphans;
+mod permits;
 mod pins;
 mod receipts;
 mod repair;

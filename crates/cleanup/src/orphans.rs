@@ -37,8 +37,9 @@ impl Sweep<'_> {
         Ok(round.fence.stamp.min(self.now() - USUAL_LAG))
     }
 
-    /// Lists every data file that is older than the retained checkpoint's fence.
+    /// Lists every data file that is older than the retained checkpoint's fence, and the permits.
     pub async fn delete_all_unused(&mut self, round: &Round, oldest: &Oldest) -> Result<()> {
+        self.sweep_permits().await?;
         let (log, unused) = (self.log.id(), self.unused(round, oldest).await?);
         // Newer names have just been listed.
         let stamps = Time::default()..unused.before.min(round.head.state.swept.orphans);

@@ -98,6 +98,7 @@ async fn main() {
         let (http, relay, call) = (Http::new(objects(memory.clone())), relay.clone(), call.clone());
         tokio::spawn(async move {
             loop {
+                http.permit(&[stuck.into()], None).await.unwrap();
                 let _ =
                     timeout(Duration::from_secs(patience), http.call(&relay, call.clone())).await;
                 sleep(Env::system().jitter(Duration::from_secs(2))).await;

@@ -32,8 +32,7 @@ impl Call {
             }
             Self::Submit { request: Request::Coordinate(_), forwarded: false, .. }
             | Self::Announce(_)
-            | Self::FirstAnnounce(_)
-            | Self::Describe(_) => Priority::Commit,
+            | Self::FirstAnnounce(_) => Priority::Commit,
             Self::Read(read) if read.is_for_writer() => Priority::Commit,
             Self::Submit { .. } | Self::Ping | Self::News(_) | Self::Busiest | Self::Joined => {
                 Priority::Urgent

@@ -79,7 +79,12 @@ mod tests {
             after: Time(0),
             features: Features::ALL,
         });
-        codec::encode(&Call::Submit { log: LogId::Lake, request, forwarded: false })
+        codec::encode(&Call::Submit {
+            log: LogId::Lake,
+            request,
+            forwarded: false,
+            has_permits: true,
+        })
     }
 
     #[tokio::test]

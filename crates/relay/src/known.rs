@@ -114,7 +114,10 @@ impl Relays {
             if let Some(relay) = relays.owner(log).await {
                 if !relays.contact(&relay).has_queue() {
                     relays.known.lock().greeted.insert(relay.id());
-                    relays.call(&relay, &call, &Delivery::default()).await;
+                    let (logs, delivery) = ([log], Delivery::default());
+                    let permit = relays.network.permit(&logs, None);
+                    // The commit will meet any failure.
+                    let _ = futures::join!(permit, relays.call(&relay, &call, &delivery));
                 }
             } else {
                 // Its own committer will need this, and will report a failure.

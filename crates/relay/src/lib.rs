@@ -25,6 +25,7 @@ mod pacer;
 mod pings;
 mod reads;
 mod refusal;
+mod rights;
 mod room;
 mod roster;
 mod route;
@@ -38,9 +39,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::codec;
-use ledgerline_format::{Answer, LogId, Request, TableId, Time};
-use ledgerline_log::Description;
+use ledgerline_format::{Answer, Error, LogId, Request, Time};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use self::known::Relays;
 pub use self::news::News;
@@ -59,7 +60,13 @@ pub trait Network: Debug + Send + Sync + 'static {
     /// Hands `call` to [`Relay::serve`] at `relay`, and returns its reply. May hang for ever.
     async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable>;
 
-    /// The same for [`Relay::serve_reader`], which a process may call though it cannot write.
+    /// Shows in the bucket that this process may write these logs, unless it has lately. What it showed
+    /// before the time at which a relay `refused` it does not count.
+    async fn permit(&self, _logs: &[LogId], _refused: Option<Instant>) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// As [`Self::call`], for [`Relay::serve_reader`], which a process may call though it cannot write.
     async fn call_as_reader(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         self.call(relay, call).await
     }
@@ -124,8 +131,6 @@ enum Call {
     Announce(LogId),
     /// The same, from a process that had asked for a forecast, and has not written before.
     FirstAnnounce(LogId),
-    /// What are this table's name and definition? Writers of 0.1.0 ask so.
-    Describe(TableId),
     /// Close this log up to this time (R14). It needs no pass.
     Close(LogId, Time),
     /// It needs no pass either.
@@ -135,7 +140,27 @@ enum Call {
     /// Which verdicts have these parts got? Relays ask so, for their readers.
     Inquire(Inquiry),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
-    Submit { log: LogId, request: Request, forwarded: bool },
+    Submit {
+        log: LogId,
+        request: Request,
+        forwarded: bool,
+        /// Whether its sender writes permits, and so knows [`Reply::Unproven`].
+        #[serde(default)]
+        has_permits: bool,
+    },
+}
+
+impl Call {
+    /// The logs that its sender must have the right to write.
+    fn written_logs(&self) -> Vec<LogId> {
+        match self {
+            Self::Submit { request: Request::Coordinate(txn), .. } => {
+                txn.writes.iter().map(|(table, ..)| (*table).into()).chain([LogId::Lake]).collect()
+            }
+            Self::Submit { log, .. } => vec![*log],
+            _ => Vec::new(),
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -143,11 +168,12 @@ enum Call {
 enum Reply {
     Ready,
     Answer(Answer),
-    Description(Description),
     Findings(Findings),
     Rulings(Rulings),
     /// The reader has shown no nonce that is in force.
     Stranger,
+    /// The writer lacks a permit that is in force, or the reader the log's watchword.
+    Unproven,
     /// Come back soon.
     Busy,
     /// Come back after so long, and send nothing new until then.
@@ -158,6 +184,13 @@ enum Reply {
     Gone,
     /// Try elsewhere.
     Failed(String),
+}
+
+impl Reply {
+    /// Sends a caller that cannot prove its rights to the bucket, which knows them.
+    fn to_older_release() -> Self {
+        Self::Failed("this relay needs proof of the right to each table; upgrade to use it".into())
+    }
 }
 
 codec::kinds!(b'p' => Health, b'n' => News, b'c' => Call, b'r' => Reply);

@@ -23,6 +23,8 @@ use crate::{Call, Network, Relays, Reply};
 const FIRST_STAY: Duration = Duration::from_millis(800);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+/// A caller whose proof of a right is refused so many times goes to the bucket.
+pub(crate) const MOST_PROOFS: u32 = 4;
 
 /// How commits reach a committer. This changes their speed, never their safety.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,8 +83,8 @@ impl Route for Router {
         request: Request,
         delivery: &Delivery,
     ) -> Result<Answer> {
-        let call =
-            Call::Submit { log, request: request.clone(), forwarded: from.options().is_server };
+        let forwarded = from.options().is_server;
+        let call = Call::Submit { log, request: request.clone(), forwarded, has_permits: true };
         let by_bucket = || self.inbox.submit(from, log, request.clone(), delivery);
         if is_too_long_for_a_call(&request) {
             return by_bucket().await;
@@ -212,7 +214,7 @@ impl Router {
             return Err(Error::InvalidInput("this lake has no way to reach relays".to_owned()));
         }
         loop {
-            match self.ask(log, call, delivery).await {
+            match self.ask(log, call, delivery).await? {
                 Asked::Replied(Reply::Gone) => {
                     return Err(Error::NotFound("the table was dropped".to_owned()));
                 }
@@ -232,9 +234,10 @@ impl Router {
 
     /// Asks the log's relay, and then the next, until one answers, or none is left and the budget for
     /// going to the bucket allows it.
-    async fn ask(&self, log: LogId, call: &Call, delivery: &Delivery) -> Asked {
-        let Some(relays) = &self.relays else { return Asked::Nobody };
+    async fn ask(&self, log: LogId, call: &Call, delivery: &Delivery) -> Result<Asked> {
+        let Some(relays) = &self.relays else { return Ok(Asked::Nobody) };
         let (began, mut backoff) = (Instant::now(), FIRST_BACKOFF);
+        let (written, mut refused, mut proofs) = (call.written_logs(), None, 1);
         loop {
             let Some(relay) = relays.owner(log).await else {
                 if call.priority() == Priority::Urgent || relays.may_fall_back(log) {
@@ -243,8 +246,19 @@ impl Router {
                 self.objects.pause(FIRST_BACKOFF).await;
                 continue;
             };
+            match relays.network.permit(&written, refused).await {
+                Err(Error::Unavailable(_)) => break,
+                permitted => permitted?,
+            }
+            let sent = Instant::now();
             match Box::pin(relays.call(&relay, call, delivery)).await {
-                Some(Reply::Failed(why)) => return Asked::Failed(why),
+                Some(Reply::Failed(why)) => return Ok(Asked::Failed(why)),
+                Some(Reply::Unproven) if proofs == MOST_PROOFS => {
+                    return Ok(Asked::Failed(
+                        "the relay finds no permit of this writer".to_owned(),
+                    ));
+                }
+                Some(Reply::Unproven) => (refused, proofs) = (Some(sent), proofs + 1),
                 Some(Reply::Busy)
                     if began.elapsed() > CALL_TIMEOUT && !relays.contact(&relay).has_queue() =>
                 {
@@ -257,10 +271,10 @@ impl Router {
                         backoff = LONGEST_BACKOFF.min(backoff * 2);
                     }
                 }
-                Some(reply) => return Asked::Replied(reply),
+                Some(reply) => return Ok(Asked::Replied(reply)),
                 None => tokio::task::yield_now().await,
             }
         }
-        Asked::Nobody
+        Ok(Asked::Nobody)
     }
 }

@@ -89,10 +89,10 @@ impl Relay {
         self.admission.queue()
     }
 
-    /// Answers a call from someone who has shown that they may write to the lake.
+    /// Answers a call from someone who has shown that they may write every log.
     pub async fn serve(&self, call: &[u8]) -> Bytes {
         match self.admit(call).await {
-            Ok(admitted) => self.work_on(admitted).await,
+            Ok(admitted) => self.work_on(admitted, |_| std::future::ready(Ok(true))).await,
             Err(refusal) => codec::encode(&refusal),
         }
     }
@@ -127,6 +127,7 @@ impl Relay {
     fn answer_from_memory(&self, call: &Call) -> Option<Reply> {
         let is_open = |log: &LogId| self.writer.logs().log(*log).cached().is_some();
         match call {
+            Call::Submit { has_permits: false, .. } => return Some(Reply::to_older_release()),
             Call::Ping if self.is_ready() => {}
             Call::Announce(log) if is_open(log) => {}
             Call::FirstAnnounce(log) if is_open(log) => self.reads.forecast.note_writer(),
@@ -135,12 +136,21 @@ impl Relay {
         Some(Reply::Ready)
     }
 
-    /// The second half.
-    pub(crate) async fn work_on(&self, Admitted(call, place, entry): Admitted) -> Bytes {
+    /// The second half. `may_write` tells whether the caller has the right to write some logs.
+    pub(crate) async fn work_on<F: Future<Output = Result<bool>>>(
+        &self,
+        Admitted(call, place, entry): Admitted,
+        may_write: impl FnOnce(Vec<LogId>) -> F,
+    ) -> Bytes {
         entry.take_turn().await;
+        match may_write(call.written_logs()).await {
+            Ok(true) => {}
+            Ok(false) => return codec::encode(&Reply::Unproven),
+            Err(error) => return encoded_refusal(error),
+        }
         // Thousands of commits wait at once, so whatever they do not need is boxed.
         let reply = match *call {
-            Call::Submit { log, request, forwarded } => {
+            Call::Submit { log, request, forwarded, .. } => {
                 self.submit(log, request, forwarded, place).await.map(|it| codec::encode(&it))
             }
             _ => Box::pin(self.answer(*call, place)).await,
@@ -188,11 +198,10 @@ impl Relay {
                 self.reads.open_soon(log);
                 Reply::Ready
             }
-            Call::Describe(table) => Reply::Description(self.reads.describe(table).await?),
             Call::Close(log, time) => self.close(log, time).await,
             Call::Read(read) => return self.reads.answer(read).await,
             Call::Inquire(inquiry) => Reply::Rulings(self.reads.rule(inquiry).await?),
-            Call::Submit { log, request, forwarded } => {
+            Call::Submit { log, request, forwarded, .. } => {
                 self.submit(log, request, forwarded, place).await?
             }
             Call::MaintainerRefused => self.refusals.note(),
@@ -230,6 +239,18 @@ impl Relay {
         answer.map(Reply::Answer)
     }
 
+    /// Writes the permits that other relays will want for a transaction's parts. Otherwise one part
+    /// would hold up its table while the next waited for that. A failure is met again later.
+    async fn permit_parts(&self, txn: &Transaction) {
+        let mut elsewhere = Vec::new();
+        for &(table, ..) in &txn.writes {
+            elsewhere.extend(self.relays.owner(table.into()).await.map(|_| LogId::from(table)));
+        }
+        if !elsewhere.is_empty() {
+            let _ = self.relays.network.permit(&elsewhere, None).await;
+        }
+    }
+
     /// The lake log's relay coordinates all transactions. That puts their parts in the same order in
     /// every table, and leaves a frozen writer holding nothing up.
     async fn coordinate(&self, txn: Transaction, place: Place, forwarded: bool) -> Result<Answer> {
@@ -241,6 +262,7 @@ impl Relay {
         {
             return Ok(ended);
         }
+        Box::pin(self.permit_parts(&txn)).await;
         let work = self.writer.take_turn_to_coordinate(txn).await;
         // A task of its own, so that a writer who hangs up leaves no part undecided.
         let ending = self.writer.spawn(async move {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Bucket, Env, Memory};
-use ledgerline_format::{DataFile, Definition, Location, TableId, codec};
+use ledgerline_format::{DataFile, Location, TableId};
 use ledgerline_kit::{Process, edit};
 use ledgerline_relay::http::{Args, Http};
 use ledgerline_relay::{Network, Via, roster};
@@ -170,25 +170,4 @@ async fn a_reader_that_may_not_write_reads_no_log() {
     });
     let view = reader.writer.view_named("t", ledgerline_log::Target::Latest).await.unwrap();
     assert_eq!((view.table, view.mark.version), (table, 1));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_writer_of_the_first_release_can_have_a_table_described() {
-    #[derive(serde::Serialize, serde::Deserialize)]
-    #[serde(rename_all = "snake_case")]
-    enum Call {
-        Describe(TableId),
-    }
-    #[derive(serde::Serialize, serde::Deserialize)]
-    #[serde(rename_all = "snake_case")]
-    enum Reply {
-        Description { name: Option<String>, definition: Definition },
-    }
-    codec::kinds!(b'c' => Call, b'r' => Reply);
-
-    let relay = start().await;
-    let call = codec::encode(&Call::Describe(writer(&relay.memory).create("t").await));
-    let reply = Http::new(objects(relay.memory.clone())).call(&relay.member, call).await.unwrap();
-    let Reply::Description { name, .. } = codec::decode(&reply).unwrap();
-    assert_eq!(name.as_deref(), Some("t"));
 }

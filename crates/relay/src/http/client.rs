@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use ledgerline_bucket::Objects;
-use ledgerline_format::codec;
+use ledgerline_format::{Error, LogId, codec};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -19,6 +19,7 @@ use super::posts::Poster;
 use super::seal::{Identity, OVERHEAD, PublicKey};
 use super::session::Session;
 use super::{Endpoint, LARGEST_MESSAGE, ORDINARY_CALL, pass, unanswered, unsent};
+use crate::rights::OwnPermits;
 use crate::{Health, Member, Network, News, Unreachable};
 
 /// A pass's key pair, once its object is written.
@@ -36,7 +37,7 @@ pub struct Http {
     sessions: Mutex<HashMap<(PublicKey, bool), Arc<Session>>>,
     poster: Poster,
     /// Oldest first. The older serves while the newer is being written.
-    passes: Mutex<Vec<(Instant, Pass)>>,
+    passes: Mutex<Vec<(Instant, Pass, Arc<OwnPermits>)>>,
     /// When each relay last refused a new pass.
     strangers: Mutex<HashMap<PublicKey, Instant>>,
     /// The key pair for calls that need no pass. It also gets the first pass, so a process that opens a
@@ -59,23 +60,26 @@ impl Http {
         })
     }
 
-    fn pass(&self) -> Pass {
+    /// The pass to call with, and the permits of its key.
+    fn pass(&self) -> (Pass, Arc<OwnPermits>) {
         let mut passes = self.passes.lock();
-        passes.retain(|(at, pass)| {
+        passes.retain(|(at, pass, _)| {
             at.elapsed() < pass::LIFETIME * 3 / 4 && !matches!(pass.peek(), Some(None))
         });
-        if passes.last().is_none_or(|(at, _)| at.elapsed() > pass::LIFETIME / 2) {
+        if passes.last().is_none_or(|(at, ..)| at.elapsed() > pass::LIFETIME / 2) {
             let objects = self.objects.clone();
             let holder = match self.has_issued.swap(true, Relaxed) {
                 true => Arc::new(Identity::generate()),
                 false => self.first.clone(),
             };
+            let permits = OwnPermits::new(objects.clone(), holder.public_key());
             let pass = async move { pass::issue(&objects, &holder).await.ok().map(|()| holder) };
             let pass = pass.boxed().shared();
             tokio::spawn(pass.clone());
-            passes.push((Instant::now(), pass));
+            passes.push((Instant::now(), pass, Arc::new(permits)));
         }
-        passes[0].1.clone()
+        let (_, pass, permits) = &passes[0];
+        (pass.clone(), permits.clone())
     }
 
     /// The answer of the relay itself, or None if it refuses the caller.
@@ -143,14 +147,18 @@ impl Network for Http {
         reply.ok_or_else(|| unanswered("the relay refuses this reader"))
     }
 
+    async fn permit(&self, logs: &[LogId], refused: Option<Instant>) -> Result<(), Error> {
+        self.pass().1.renew(logs, refused).await
+    }
+
     async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
-        let holder = self.pass().await.ok_or_else(|| unsent("a pass could not be written"))?;
+        let holder = self.pass().0.await.ok_or_else(|| unsent("a pass could not be written"))?;
         self.exchange(relay, Endpoint::Call, &holder, &call).await?.ok_or_else(|| {
             let is_refused =
                 |held: &Option<_>| held.as_ref().is_some_and(|it| Arc::ptr_eq(it, &holder));
             let mut passes = self.passes.lock();
-            let refused = passes.extract_if(.., |(_, pass)| pass.peek().is_some_and(is_refused));
-            if refused.filter(|(issued, _)| issued.elapsed() < SHUN).count() > 0 {
+            let refused = passes.extract_if(.., |(_, pass, _)| pass.peek().is_some_and(is_refused));
+            if refused.filter(|(issued, ..)| issued.elapsed() < SHUN).count() > 0 {
                 self.strangers.lock().insert(relay.public_key, Instant::now());
             }
             unanswered("the relay does not know this pass; it may serve another lake")

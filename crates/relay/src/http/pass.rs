@@ -1,8 +1,9 @@
-//! Proof that a caller may write to the lake, with no secret to hand out.
+//! Who may send a relay calls to write, with no secret to hand out. Each log also needs a
+//! [permit](crate::rights).
 //!
 //! A writer makes up a key pair and writes an empty object named by the public key. The relay admits
 //! whoever [seals](super::seal) a call with a pair whose object exists and is recent. A reader can list
-//! the public keys but not use them, and a writer whose credentials are revoked is shut out when its pass runs out.
+//! the public keys but not use them.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -20,11 +20,11 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::metrics::Metrics;
-use super::pass::{self, Gate};
+use super::pass;
 use super::seal::Identity;
 use super::service::Service;
 use super::{Http, posts, session};
-use crate::{Member, Relay};
+use crate::{Member, Relay, rights};
 
 /// The header in which `/health` says how many milliseconds calls are waiting for their turn.
 const QUEUE: &str = "ledgerline-queue-ms";
@@ -92,7 +92,8 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         Ok(tokio::select! {
             error = service.relay.run() => Err(error),
             never = service.sockets_lag.report_to(&service.relay) => match never {},
-            never = tidy_passes(&service.gate, &objects) => match never {},
+            never = keep_tidy(&objects, pass::LIFETIME / 2, || service.gate.tidy()) => match never {},
+            never = keep_tidy(&objects, rights::LIFETIME, || service.permits.tidy()) => match never {},
             () = stop => timeout(LEAVE_TIMEOUT, service.relay.leave()).await.unwrap_or(Ok(())),
         })
     };
@@ -115,11 +116,15 @@ async fn report(service: Arc<Service>, stopped: oneshot::Receiver<bool>) {
     }
 }
 
-async fn tidy_passes(gate: &Gate, objects: &Objects) -> std::convert::Infallible {
+async fn keep_tidy<F: Future<Output = Result<()>>>(
+    objects: &Objects,
+    every: Duration,
+    tidy: impl Fn() -> F,
+) -> std::convert::Infallible {
     loop {
-        objects.pause(pass::LIFETIME / 2).await;
-        if let Err(error) = gate.tidy().await {
-            tracing::warn!(%error, "old passes could not be deleted");
+        objects.pause(every).await;
+        if let Err(error) = tidy().await {
+            tracing::warn!(%error, "old passes or permits could not be deleted");
         }
     }
 }

@@ -21,6 +21,7 @@ use super::seal::{Exchange, Identity, PublicKey};
 use super::vitals::Vitals;
 use super::{Endpoint, ORDINARY_CALL};
 use crate::membership::PROBE_TIMEOUT;
+use crate::rights::Permits;
 use crate::{Health, Place, Relay, Reply, Room};
 
 /// The bytes of all calls under way, as they were sent. The relay also bounds what they unpack to.
@@ -37,6 +38,7 @@ const LONG_ANSWER: usize = 64 << 10;
 pub struct Service {
     pub relay: Relay,
     pub gate: Gate,
+    pub permits: Permits,
     pub sockets_lag: Lag,
     pub workers_lag: Lag,
     pub metrics: Metrics,
@@ -57,6 +59,7 @@ impl Service {
         let threads = Handle::current().metrics().num_workers();
         Arc::new(Self {
             gate: Gate::new(relay.writer().objects().clone()),
+            permits: Permits::new(relay.writer().objects().clone()),
             relay,
             sockets_lag: Lag::new(),
             workers_lag: Lag::new(),
@@ -190,7 +193,11 @@ impl Caller {
             Err(refusal) => return Some(self.decline(refusal)),
         };
         drop(call);
-        let reply = self.work(|service| async move { service.relay.work_on(admitted).await }).await;
+        let key = self.key;
+        let reply = self.work(move |service| async move {
+            service.relay.work_on(admitted, |logs| service.permits.allow(key, logs)).await
+        });
+        let reply = reply.await;
         self.service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());
         reply
     }

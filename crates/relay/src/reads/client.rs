@@ -22,7 +22,9 @@ use super::feeds::LONGEST_HOLD;
 use super::{Challenge, Findings, Found, LARGEST_RANGE, Query, Read};
 use crate::admission::Priority;
 use crate::pings::stay_awake;
+use crate::rights::OwnWatchwords;
 use crate::roster::Roster;
+use crate::route::MOST_PROOFS;
 use crate::{Call, Member, Relays, Reply};
 
 /// The least that a read waits for the roster.
@@ -49,6 +51,7 @@ pub(crate) struct Reader {
     objects: Objects,
     relays: Arc<Relays>,
     state: Mutex<State>,
+    watchwords: OwnWatchwords,
     /// Held while reading the roster for its nonces.
     renewing: tokio::sync::Mutex<()>,
 }
@@ -75,6 +78,7 @@ impl Reader {
     pub fn new(objects: Objects, relays: Arc<Relays>) -> Arc<Self> {
         Arc::new_cyclic(|me| Self {
             me: me.clone(),
+            watchwords: OwnWatchwords::new(objects.clone()),
             objects,
             relays,
             state: Mutex::default(),
@@ -138,7 +142,7 @@ impl Reader {
     }
 
     async fn ask_in_turn(&self, log: TableId, query: Query) -> Option<Found> {
-        let mut is_roster_new = false;
+        let (mut is_roster_new, mut proofs) = (false, 0);
         loop {
             let relay = self.relays.owner(log.into()).await?;
             let is_proven = match self.state.lock().standings.get(&relay) {
@@ -155,8 +159,14 @@ impl Reader {
             }
             let sent = Instant::now();
             let challenge = needs_proof.then(|| Challenge::of(&self.objects));
-            let call =
-                Call::Read(Read { query: query.clone(), nonces: self.relays.nonces(), challenge });
+            let watchword = query.subject().and_then(|log| self.watchwords.get(log));
+            let call = Call::Read(Read {
+                query: query.clone(),
+                nonces: self.relays.nonces(),
+                challenge,
+                watchword,
+                has_watchwords: true,
+            });
             let delivery = Delivery::default();
             let reply = tokio::select! {
                 biased;
@@ -170,6 +180,10 @@ impl Reader {
             match reply {
                 Some(Reply::Findings(Findings { found, echo })) => {
                     return (!needs_proof || self.judge(&relay, echo).await).then_some(found);
+                }
+                Some(Reply::Unproven) if proofs < MOST_PROOFS => {
+                    self.watchwords.replace(query.subject()?, watchword).await.ok()?;
+                    proofs += 1;
                 }
                 Some(Reply::Stranger) if is_roster_new => {
                     self.note(&relay, Standing::Shunned(Instant::now()));

@@ -3,8 +3,9 @@
 //! A relay answers only from a look at the bucket that began after the call arrived. So an answer is
 //! as fresh as the bucket's, however long the relay was frozen or cut off, and whoever commits.
 //!
-//! Each side first needs a proof. The caller shows a [nonce](nonces) from the roster, so it can read
-//! the lake. The relay shows that it serves the caller's bucket, and not the original of a copy.
+//! Each side first needs a proof. The caller shows a [nonce](nonces) from the roster, and the
+//! [watchword](crate::rights) of the log that it asks about.
+//! The relay shows that it serves the caller's bucket, and not the original of a copy.
 
 mod cache;
 mod client;
@@ -21,7 +22,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_bucket::Objects;
-use ledgerline_format::{Checkpoint, Commit, Content, FileName, Mark, State, TableId};
+use ledgerline_format::{Checkpoint, Commit, Content, FileName, LogId, Mark, State, TableId};
 use ledgerline_log::{Description, Limit, Lookup, Report, Target};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,7 @@ pub(crate) use self::client::Reader;
 pub(crate) use self::nonces::Nonce;
 pub(crate) use self::server::Reads;
 pub(crate) use self::verdicts::{Inquiry, Rulings};
+use crate::rights::Word;
 
 /// The most bytes of an object that one call may ask for.
 const LARGEST_RANGE: u64 = 1 << 20;
@@ -41,6 +43,12 @@ pub(crate) struct Read {
     nonces: Vec<Nonce>,
     /// Present until the caller knows that this relay serves its bucket.
     challenge: Option<Challenge>,
+    /// That of the log which the query is about, if the caller has read it.
+    #[serde(default, with = "serde_bytes")]
+    watchword: Option<Word>,
+    /// Whether the caller reads watchwords, and so knows [`crate::Reply::Unproven`].
+    #[serde(default)]
+    has_watchwords: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -127,6 +135,19 @@ impl Read {
 }
 
 impl Query {
+    /// The log that its answer tells of.
+    fn subject(&self) -> Option<LogId> {
+        match self {
+            Self::Forecast => None,
+            Self::Name(_) | Self::Excerpt(_) => Some(LogId::Lake),
+            Self::Description(table)
+            | Self::Head { table, .. }
+            | Self::Past { table, .. }
+            | Self::Commits { table, .. }
+            | Self::File { table, .. } => Some((*table).into()),
+        }
+    }
+
     fn is_for_writer(&self) -> bool {
         matches!(self, Self::Name(_) | Self::Forecast | Self::Description(_))
             || matches!(self, Self::Excerpt(lookup) if lookup.is_for_writer)

@@ -21,6 +21,7 @@ use super::looks::{Caller, Looks};
 use super::nonces::Nonces;
 use super::verdicts::Inquiries;
 use super::{Challenge, Findings, Found, LARGEST_RANGE, Nonce, Query, Read};
+use crate::rights::Watchwords;
 use crate::sharing::{Sharing, Until};
 use crate::{Relays, Reply};
 
@@ -45,6 +46,7 @@ pub(crate) struct Reads {
     pub(super) relays: Arc<Relays>,
     pub(super) inquiries: Inquiries,
     nonces: Nonces,
+    watchwords: Watchwords,
     echoes: Sharing<Cause, [u8; 32]>,
     places: Semaphore,
 }
@@ -75,6 +77,7 @@ impl Reads {
         Arc::new(Self {
             forecast: Forecast::new(),
             feeds: Feeds::new(Encloser::new(logs.objects().clone())),
+            watchwords: Watchwords::new(logs.objects().clone()),
             logs,
             looks: Looks::new(),
             cache: Cache::new(),
@@ -110,7 +113,7 @@ impl Reads {
     #[cfg(feature = "http")]
     pub fn guess_from_memory(&self, read: &Read) -> Option<Reply> {
         (read.query.is_guess() && read.challenge.is_none()).then_some(())?;
-        self.nonces.age(&read.nonces)?;
+        self.nonces.age(&read.nonces).filter(|_| self.unproven(read).is_none())?;
         let found = match &read.query {
             Query::Name(name) => {
                 let lake = Some(self.logs.lake()).filter(|lake| lake.staleness() <= NAMES_LIFE)?;
@@ -129,11 +132,20 @@ impl Reads {
             let reply = if self.nonces.have_lapsed() { lapsed() } else { Reply::Stranger };
             return Ok(codec::encode(&reply));
         };
+        if !read.has_watchwords {
+            return Ok(codec::encode(&Reply::to_older_release()));
+        }
         let is_limited = !read.is_for_writer();
         let places = if read.hold().is_some() { &self.feeds.places } else { &self.places };
         let place = is_limited.then(|| places.try_acquire().ok()).flatten();
         if is_limited && (place.is_none() || self.has_no_room_to_open(&read.query)) {
             return Ok(codec::encode(&Reply::Full(self.logs.objects().env().jitter(ABSENCE))));
+        }
+        let caller = if is_limited { Caller::Reader } else { Caller::Writer };
+        if let Some(log) = self.unproven(&read)
+            && !caller.cause().scope(Box::pin(self.check(log, &read, caller))).await?
+        {
+            return Ok(codec::encode(&Reply::Unproven));
         }
         let is_met = |challenge: Challenge| {
             let is_mine = challenge == Challenge::of(self.logs.objects());
@@ -146,9 +158,29 @@ impl Reads {
                 Box::pin(self.echo()).await.map(Some)
             }
         };
-        let cause = if is_limited { Cause::Readers } else { Cause::Own };
-        let (found, echo) = cause.scope(try_join(self.find(read.query), echo)).await?;
+        let (found, echo) = caller.cause().scope(try_join(self.find(read.query), echo)).await?;
         found.with_echo(echo)
+    }
+
+    /// The log that a read is about, unless its caller is known to have the right to read that.
+    fn unproven(&self, read: &Read) -> Option<LogId> {
+        read.query.subject().filter(|&log| !self.watchwords.accept(log, read.watchword))
+    }
+
+    /// Whether it has that right after all, by a watchword that another relay wrote.
+    async fn check(self: &Arc<Self>, log: LogId, read: &Read, caller: Caller) -> Result<bool> {
+        let table = match log {
+            LogId::Lake => None,
+            LogId::Table(table) => self.known_log(table).await.map(|_| Some(table))?,
+        };
+        // The answer will need it, once the caller has fetched the watchword.
+        self.open_soon(log);
+        let reads = self.clone();
+        let is_there = async move {
+            let Some(table) = table else { return Ok(()) };
+            reads.look(table, caller).await.map(drop)
+        };
+        self.watchwords.check(log, read.watchword, is_there).await
     }
 
     fn has_no_room_to_open(&self, query: &Query) -> bool {
@@ -209,7 +241,7 @@ impl Reads {
         Ok(Some(table))
     }
 
-    pub async fn describe(&self, table: TableId) -> Result<Description> {
+    async fn describe(&self, table: TableId) -> Result<Description> {
         let _opening = self.forecast.note_opening();
         let (log, head) = self.look(table, Caller::Writer).await?;
         self.logs.describe_by(&log, head).await

@@ -15,7 +15,7 @@ use ledgerline_log::Target;
 use ledgerline_relay::Via;
 use tokio::time::sleep;
 
-use crate::thin::{make_busy, quiet_lake, read_only, requests, version};
+use crate::thin::{COLD_READ, is_of_a_table, make_busy, quiet_lake, read_only, requests, version};
 use crate::{at_most, meets_its_limit_on_every_seed};
 
 /// A process that has found the relays, and fails the test if it reads a log.
@@ -30,7 +30,7 @@ async fn thin(world: &World) -> Process {
 }
 
 #[test]
-fn a_cold_read_of_an_old_version_makes_four_requests_at_most() {
+fn a_cold_read_of_an_old_version_makes_few_requests() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, true).await;
         make_busy(&world, table).await;
@@ -44,7 +44,7 @@ fn a_cold_read_of_an_old_version_makes_four_requests_at_most() {
                 let view = reader.writer.view_named("t", target).await.unwrap();
                 assert_eq!(view.mark, expected.mark);
                 assert_eq!(view.files(&Filter::ALL).await, expected.files(&Filter::ALL).await);
-                at_most(4, requests(&reader), "requests")?;
+                at_most(COLD_READ, requests(&reader), "requests")?;
             }
         }
         Ok(())
@@ -119,7 +119,7 @@ fn readers_come_back_to_relays_that_could_not_renew_the_nonces() {
         assert_eq!(version(&reader).await, 3);
         world.script(|_, _| None);
         sleep(Duration::from_secs(20)).await;
-        reader.bucket.script(|_, key| key.starts_with("tables/").then_some(Fault::Rejected));
+        reader.bucket.script(|_, key| is_of_a_table(key).then_some(Fault::Rejected));
         assert_eq!(version(&reader).await, 3);
         Ok(())
     });
@@ -159,7 +159,7 @@ fn a_relay_closes_a_quiet_tables_distant_past_for_a_reader_that_could() {
         let view = reader.writer.view_named("t", Target::AsOf(time)).await.unwrap();
         assert_eq!(view.mark.version, 3);
         assert!(view.reach.commits >= time);
-        at_most(4, requests(&reader), "requests")
+        at_most(COLD_READ, requests(&reader), "requests")
     });
 }
 

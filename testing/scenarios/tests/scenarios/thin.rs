@@ -59,6 +59,14 @@ pub async fn make_busy(world: &World, table: TableId) {
     sleep(Duration::from_secs(6)).await;
 }
 
+/// Four requests, and the watchwords of the lake and of the table. A slow one is sent twice.
+pub const COLD_READ: u64 = 7;
+
+/// Whether a key is of a table's, other than what proves the right to read it.
+pub fn is_of_a_table(key: &str) -> bool {
+    key.starts_with("tables/") && !key.ends_with("/watchword")
+}
+
 pub fn requests(process: &Process) -> u64 {
     let counts = process.bucket.take_counts();
     counts.gets + counts.creates + counts.puts + counts.deletes + counts.lists
@@ -85,7 +93,8 @@ fn a_new_writer_reads_no_log_and_writes_nothing_but_its_pass() {
         me.bucket.script(|verb, key| {
             let guesses = [ROSTER, "lake/rosters/", "lake/labels/"];
             let is_guess = verb == Verb::Get && guesses.iter().any(|it| key.starts_with(it));
-            assert!(is_guess || key.starts_with(PASSES), "{verb:?} {key}");
+            let is_proof = verb == Verb::Get && key.ends_with("/watchword");
+            assert!(is_guess || is_proof || key.starts_with(PASSES), "{verb:?} {key}");
             None
         });
         assert_eq!(me.writer.table_id("t").await, Ok(table));
@@ -96,21 +105,21 @@ fn a_new_writer_reads_no_log_and_writes_nothing_but_its_pass() {
 }
 
 #[test]
-fn a_cold_read_and_its_plan_make_four_requests_at_most() {
+fn a_cold_read_and_its_plan_make_few_requests() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, true).await;
         let quiet = read_only(&world);
         assert_eq!(quiet.writer.table_id("t").await, Ok(table));
         let view = quiet.logs.view(table, Target::Latest).await.unwrap();
         assert_eq!(view.files(&Filter::ALL).await.unwrap().len(), 3);
-        at_most(4, requests(&quiet), "requests for a quiet table")?;
+        at_most(COLD_READ, requests(&quiet), "requests for a quiet table")?;
 
         make_busy(&world, table).await;
         let busy = read_only(&world);
         let view = busy.writer.view_named("t", Target::Latest).await.unwrap();
         assert!(!view.base.manifest.runs.is_empty());
         assert_eq!(view.files(&Filter::ALL).await.unwrap().len() as u64, view.mark.version);
-        at_most(4, requests(&busy), "requests for a busy table")
+        at_most(COLD_READ, requests(&busy), "requests for a busy table")
     });
 }
 
@@ -125,7 +134,8 @@ fn a_crowd_shares_one_opening_and_its_looks() {
             me.writer.table_id("t").await.unwrap()
         };
         join_all(crowd.iter().map(write)).await;
-        at_most(150, gets.load(Relaxed), "gets for 600 calls")
+        // Each has to get the watchword.
+        at_most(150, gets.load(Relaxed) - crowd.len() as u64, "gets for 600 calls")
     });
 }
 
@@ -174,7 +184,7 @@ async fn a_reader_whose_credentials_are_revoked_is_soon_told_nothing() {
     let (revoked, idle) = (world.newcomer(), world.newcomer());
     assert_eq!((version(&revoked).await, version(&idle).await), (3, 3));
     revoked.bucket.script(|_, _| Some(Fault::Rejected));
-    idle.bucket.script(|_, key| key.starts_with("tables/").then_some(Fault::Rejected));
+    idle.bucket.script(|_, key| is_of_a_table(key).then_some(Fault::Rejected));
     sleep(Duration::from_secs(61)).await;
     assert!(matches!(revoked.logs.view(table, Target::Latest).await, Err(Error::Denied(_))));
     assert!(matches!(revoked.logs.describe(table).await, Err(Error::Denied(_))));
@@ -227,7 +237,7 @@ fn with_no_relay_opening_a_table_and_reading_it_fetch_its_summary_once() {
 }
 
 #[test]
-fn unhedged_a_new_handles_append_to_a_quiet_table_is_sixteen_requests_in_all() {
+fn unhedged_a_new_handles_append_to_a_quiet_table_is_two_dozen_requests_in_all() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, false).await;
         let relays = world.count_keys(None, table.to_string());
@@ -235,7 +245,7 @@ fn unhedged_a_new_handles_append_to_a_quiet_table_is_sixteen_requests_in_all() {
         assert_eq!(me.writer.table_id("t").await, Ok(table));
         me.append(&[table]).await.unwrap();
         sleep(Duration::from_secs(10)).await;
-        at_most(16, relays.load(Relaxed) + requests(&me), "requests")
+        at_most(24, relays.load(Relaxed) + requests(&me), "requests")
     });
 }
 
