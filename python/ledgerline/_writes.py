@@ -104,7 +104,7 @@ class RowWrites(ABC, Generic[Outcome]):
         epoch: int = 0,
         labels: _convert.Labels | None = None,
     ) -> Outcome:
-        """Applies a batch of changes by key as one commit. A key's last row wins.
+        """Applies a batch of changes by key as one commit. A key's rows take effect in order.
 
         `deleted` names a boolean column beside the table's. A row in which it is true deletes its
         key, and needs no other value. The rest are upserted, and `missing` is as in `upsert`.

@@ -172,7 +172,7 @@ impl Table {
         self.change_by_key(Keyed::Delete, keys.into()).await
     }
 
-    /// Upserts rows and deletes keys as one commit. A key's last row wins.
+    /// Upserts rows and deletes keys as one commit. A key's rows take effect in order.
     ///
     /// `deleted` names a boolean column beside the table's, which is true in the rows that delete.
     pub async fn apply(&self, rows: impl Into<Rows>, deleted: Option<&str>) -> Result<Commit> {

@@ -57,12 +57,58 @@ def test_each_dict_and_each_batch_leaves_out_its_own_columns(table):
     assert held(table) == [(1, "oslo", 1), (2, None, 20), (3, "oslo", 3), (4, "rome", 40)]
 
 
-def test_in_apply_the_earlier_rows_and_deletes_of_a_key_count_for_nothing(table):
+def test_in_apply_a_row_keeps_what_the_earlier_rows_and_deletes_of_its_key_have_left(table):
     table.append(rows(1, 2, 3))
     changes = [{"id": 1, "depot": "rome"}, {"id": 2, "gone": True}, {"id": 3, "kg": 3}]
     changes += [{"id": 1, "kg": 1}, {"id": 2, "kg": 2}, {"id": 3, "gone": True}]
     table.apply([{"gone": False} | change for change in changes], deleted="gone")
-    assert held(table) == [(1, "oslo", 1), (2, "oslo", 2)]
+    assert held(table) == [(1, "rome", 1), (2, None, 2)]
+
+
+def test_apply_inserts_a_key_and_then_changes_its_columns_one_by_one(folder, lake):
+    table = keyed(lake, pa.field("kg", pa.int64(), False))
+    table.upsert({"id": [1], "kg": [1]})
+    ll.open(folder).table("t").add_column(pa.field("note", pa.string()))
+    table.apply([{"id": 2, "kg": 2, "note": "new"}, {"id": 2, "note": "sent"}, {"id": 2, "kg": 3}])
+    assert held(table) == [(1, 1, None), (2, 3, "sent")]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_apply_has_the_effect_of_its_rows_one_by_one(lake, seed):
+    dice, model = random.Random(seed), {}
+    table = keyed(lake, ("a", pa.int64()), ("b", pa.int64()), ("at", PLACE))
+
+    def change():
+        id, n = dice.randrange(4), dice.randrange(99)
+        if dice.random() < 0.15:
+            model.pop(id, None)
+            return {"id": id, "gone": True}
+        values = {
+            "a": n,
+            "b": dice.choice([n, None]),
+            "at": dice.choice([{"x": n}, {"y": n}, None]),
+        }
+        given = dict(dice.sample(list(values.items()), dice.randrange(4)))
+        old = model.get(id, {"id": id, "a": None, "b": None, "at": None})
+        model[id] = old | given
+        if given.get("at"):
+            model[id]["at"] = (old["at"] or dict.fromkeys("xy")) | given["at"]
+        return {"id": id, "gone": False} | given
+
+    def changes():
+        return iter([[change() for _ in range(dice.randint(1, 6))] for _ in range(3)])
+
+    for way in dice.choices(["alone", "blind", "after a read"], k=5):
+        if way == "alone":
+            table.apply(changes(), deleted="gone")
+        else:
+            with lake.transaction() as transaction:
+                if way == "after a read":
+                    held(transaction.table(table))
+                transaction.table(table).apply(changes(), deleted="gone")
+        assert held(table) == sorted(tuple(row.values()) for row in model.values())
+    assert table.version() == 5
+    table.verify()
 
 
 def test_a_column_that_is_added_and_filled_during_an_upsert_keeps_its_values(folder, table):

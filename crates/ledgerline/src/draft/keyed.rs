@@ -3,11 +3,10 @@
 //! While a draft has not read its table, they only note their keys, and it commits as a change by
 //! key. Once it reads, they find their old rows and kill them by id, as other writes do.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -16,7 +15,7 @@ use ledgerline_format::{DataFile, IdSet, LeftOut};
 
 use super::omissions::{Missing, Omissions};
 use super::partial::Given;
-use super::{CHUNK_BYTES, Draft};
+use super::{CHUNK_BYTES, Draft, steps};
 use crate::grown::Grown;
 use crate::stage::Stager;
 use crate::{Operation, Plan, Result, Rows, Staged, Version, invalid};
@@ -80,7 +79,7 @@ impl Keyed<'_> {
                 let mut chunks = Vec::new();
                 loop {
                     let (chunk, is_last) = next_chunk(&mut rows.batches).await?;
-                    chunks.push(last_rows(stager.clone(), &chunk, deleted, rows.missing).await?);
+                    chunks.extend(applied(stager.clone(), &chunk, deleted, rows.missing).await?);
                     if is_last {
                         break (Operation::Merge, chunks);
                     }
@@ -133,7 +132,15 @@ impl Draft {
     }
 
     /// Takes away the rows that have these keys so far, and adds the new ones.
-    async fn replace(&mut self, write: KeyedWrite) -> Result<()> {
+    async fn replace(&mut self, mut write: KeyedWrite) -> Result<()> {
+        // Each chunk must see the values and the deletes of those before it.
+        for chunk in std::mem::take(&mut write.chunks) {
+            self.replace_chunk(KeyedWrite { chunks: vec![chunk], ..write.clone() }).await?;
+        }
+        Ok(())
+    }
+
+    async fn replace_chunk(&mut self, write: KeyedWrite) -> Result<()> {
         if self.base.is_some() {
             return self.replace_read(Box::pin(self.fill(write)).await?).await;
         }
@@ -215,30 +222,44 @@ async fn deletes(mut stager: Stager, Rows { mut batches, .. }: Rows) -> Result<W
     Ok(Written { keys: Arc::new(collector.distinct()), files: Vec::new(), revision, omissions })
 }
 
-/// Writes each key's last row, unless that row deletes it.
-async fn last_rows(
+/// Writes those rows of an `apply` that have an effect, in steps that have each key once.
+async fn applied(
     mut stager: Stager,
     chunk: &[RecordBatch],
     deleted: Option<&str>,
     missing: Missing,
-) -> Result<Written> {
-    let mut collector = KeyCollector::new(&stager.shape)?;
-    let (mut seen, mut kept) = (HashSet::new(), Vec::new());
-    for batch in chunk.iter().rev() {
+) -> Result<Vec<Written>> {
+    let (mut batches, mut keys, mut rows) = (Vec::new(), Vec::new(), Vec::new());
+    // A table with no key is refused before its keys are sought.
+    KeyCollector::new(&stager.shape)?;
+    for batch in chunk {
         let (batch, is_deleted) = split_deleted(batch, deleted)?;
-        let keys = stager.keys_of(&batch).await?;
-        collector.add(&stager.shape, &keys)?;
-        let rows = key_hashes(&stager.shape, &keys)?.into_iter().zip(is_deleted).rev();
-        let mut is_kept = Vec::from_iter(rows.map(|(key, gone)| seen.insert(key) && !gone));
-        is_kept.reverse();
-        kept.push(filter_record_batch(&batch, &BooleanArray::from(is_kept)).map_err(invalid)?);
+        let its_keys = stager.keys_of(&batch).await?;
+        rows.extend(key_hashes(&stager.shape, &its_keys)?.into_iter().zip(is_deleted));
+        keys.push((stager.shape.clone(), its_keys));
+        batches.push(batch);
     }
-    kept.retain(|batch| batch.num_rows() > 0);
-    kept.reverse();
-    let (Staged { files, .. }, omissions) =
-        stager.stage_by_key(Rows::from(kept).missing(missing), |_, _| Ok(())).await?;
-    let revision = collector.revision();
-    Ok(Written { keys: Arc::new(collector.distinct()), files, revision, omissions })
+    let mut written = Vec::new();
+    for step in steps::plan(&stager.shape, &batches, &rows, missing) {
+        let (mut collector, mut kept) = (KeyCollector::new(&stager.shape)?, Vec::new());
+        let mut marks = rows.iter().zip(0..);
+        for (batch, (shape, keys)) in batches.iter().zip(&keys) {
+            let (is_in, is_kept): (Vec<_>, Vec<_>) = (marks.by_ref().take(batch.num_rows()))
+                .map(|((_, gone), at)| (step.contains(at), step.contains(at) && !gone))
+                .unzip();
+            if !is_in.contains(&true) {
+                continue;
+            }
+            collector.add(shape, &filter_record_batch(keys, &is_in.into()).map_err(invalid)?)?;
+            kept.push(filter_record_batch(batch, &is_kept.into()).map_err(invalid)?);
+        }
+        kept.retain(|batch| batch.num_rows() > 0);
+        let (Staged { files, .. }, omissions) =
+            stager.clone().stage_by_key(Rows::from(kept).missing(missing), |_, _| Ok(())).await?;
+        let revision = collector.revision();
+        written.push(Written { keys: Arc::new(collector.distinct()), files, revision, omissions });
+    }
+    Ok(written)
 }
 
 /// The next batches, and whether they are the last.

@@ -93,7 +93,7 @@ public final class Table {
   }
 
   /**
-   * Upserts rows and deletes keys as one commit. A key's last row wins.
+   * Upserts rows and deletes keys as one commit. A key's rows take effect in order.
    *
    * @param deleted a boolean column beside the table's, which is true in the rows that delete; or
    *     null

@@ -1,0 +1,118 @@
+//! Parts the rows of an `apply` into the few steps that have the effect of all of them in order.
+//!
+//! A key's last row is enough if it is whole. Otherwise it keeps values from the rows before it,
+//! back to the key's last delete.
+
+use std::collections::HashMap;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::datatypes::Fields;
+use ledgerline_data::Shape;
+use ledgerline_format::{Field, IdSet, Type};
+
+use super::omissions::{Missing, Omissions};
+
+/// The numbers of each step's rows, given each row's key and whether it is a delete.
+/// No step has a key twice, and the last has every key.
+pub fn plan(
+    shape: &Shape,
+    batches: &[RecordBatch],
+    rows: &[(u128, bool)],
+    missing: Missing,
+) -> Vec<IdSet> {
+    let mut upserts = IdSet::new();
+    upserts.extend((0..).zip(rows).filter(|(_, (_, gone))| !gone).map(|(at, _)| at));
+    let mut givers = Vec::from_iter(Givers::of(shape, batches).by_path.into_values());
+    givers.retain(|givers| !givers.is_superset(&upserts));
+
+    let mut sorted = Vec::from_iter(rows.iter().map(|(key, _)| *key).zip(0u64..));
+    sorted.sort_unstable();
+    let (mut steps, mut needed) = (vec![IdSet::new()], Vec::new());
+    for of_key in sorted.chunk_by(|one, other| one.0 == other.0) {
+        let mut newest_first = of_key.iter().rev().map(|(_, at)| *at);
+        needed.extend(newest_first.clone().next());
+        if missing == Missing::Keep && of_key.len() > 1 {
+            let live = newest_first.clone().take_while(|at| upserts.contains(*at));
+            needed.extend(givers.iter().filter_map(|it| live.clone().find(|at| it.contains(*at))));
+            if needed.iter().any(|at| *at != needed[0]) {
+                // A new key's first row has the required values, which each step must have.
+                needed.extend(live.last());
+            }
+            needed.extend(newest_first.find(|at| !upserts.contains(*at)));
+            needed.sort_unstable();
+            needed.dedup();
+        }
+        steps.resize_with(steps.len().max(needed.len()), IdSet::new);
+        for (step, at) in steps.iter_mut().zip(needed.drain(..).rev()) {
+            step.insert(at);
+        }
+    }
+    steps.reverse();
+    steps
+}
+
+/// The rows that give each field. It goes by names, since the table may have newer columns.
+#[derive(Default)]
+struct Givers {
+    by_path: HashMap<String, IdSet>,
+    /// The rows that leave out a field though their batch has it.
+    noted: HashMap<String, IdSet>,
+    /// The number of the present batch's first row.
+    first: u64,
+}
+
+impl Givers {
+    fn of(shape: &Shape, batches: &[RecordBatch]) -> Self {
+        let mut givers = Self::default();
+        for mut batch in batches.iter().cloned() {
+            let notes = Omissions::take_notes(shape, &mut batch);
+            for (at, note) in (givers.first..).zip(notes.iter().flatten()) {
+                for path in note.unwrap_or_default().split_terminator("\0\0") {
+                    givers.noted.entry(format!("{path}\0")).or_default().insert(at);
+                }
+            }
+            let (mut rows, end) = (IdSet::new(), givers.first + batch.num_rows() as u64);
+            rows.insert_range(givers.first..end);
+            let known = &shape.definition().fields;
+            givers.add(known, batch.schema_ref().fields(), batch.columns(), "", &rows);
+            givers.first = end;
+        }
+        givers
+    }
+
+    fn add(
+        &mut self,
+        known: &[Field],
+        given: &Fields,
+        columns: &[ArrayRef],
+        prefix: &str,
+        rows: &IdSet,
+    ) {
+        for (field, column) in given.iter().zip(columns) {
+            let path = format!("{prefix}{}\0", field.name());
+            let rows = self.noted.get(&path).map_or_else(|| rows.clone(), |noted| rows - noted);
+            let known = known.iter().find(|it| it.name == *field.name()).map_or(&[][..], members);
+            if let Some(column) = column.as_struct_opt() {
+                self.add(known, column.fields(), column.columns(), &path, &rows);
+            }
+            if let Some(nulls) = column.logical_nulls().filter(|_| !known.is_empty()) {
+                let is_null = |at: &u64| nulls.is_null((at - self.first) as usize);
+                self.add_all(known, &path, &rows.iter().filter(is_null).collect());
+            }
+            *self.by_path.entry(path).or_default() |= rows;
+        }
+    }
+
+    /// A null struct gives all of its fields.
+    fn add_all(&mut self, fields: &[Field], prefix: &str, rows: &IdSet) {
+        for field in fields {
+            let path = format!("{prefix}{}\0", field.name);
+            self.add_all(members(field), &path, rows);
+            *self.by_path.entry(path).or_default() |= rows;
+        }
+    }
+}
+
+fn members(field: &Field) -> &[Field] {
+    if let Type::Struct(members) = &field.kind { members } else { &[] }
+}
