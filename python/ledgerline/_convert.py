@@ -209,7 +209,13 @@ def _column(name: str, values: Any) -> Any:
 
 def _checked(table: Any, columns: Iterable[Any]) -> Any:
     """The table, if pyarrow has changed none of the Python values that it was made from."""
-    for name, array, values in zip(table.column_names, table.columns, columns, strict=False):
+    for at, (name, values) in enumerate(zip(table.column_names, columns, strict=False)):
+        array = table.column(at)
+        if array.type.num_fields and holds_objects(values) and hasattr(values, "isna"):
+            from . import _nested
+
+            array = _nested.with_nans(array, values)
+            table = table.set_column(at, name, array)
         if is_a(getattr(values, "dtype", None), "pandas", "CategoricalDtype"):
             _to_arrow({name: values.dtype.categories.to_series()})
         if holds_objects(values):

@@ -88,14 +88,22 @@ class Result:
         """All the rows, as a pandas frame. `options` go to `pyarrow.Table.to_pandas`.
 
         Integers with nulls become floats, or Python's own if a float would round any of them.
+        Within a list, a map or a struct, a null is None and never NaN.
         """
         import pandas
         import pyarrow
 
+        from . import _nested
+
+        is_mapped = options.get("types_mapper") or (lambda _: None)
+        as_dicts = {name: it for name, it in options.items() if name == "maps_as_pydicts"}
         rows, objects = self.to_arrow(), {}
         for at, field in enumerate(rows.schema):
-            if _has_uuids_within(field.type):  # pyarrow cannot convert these.
-                objects[at] = pandas.Series(rows.column(at).to_pylist(), dtype=object)
+            # pyarrow cannot convert the first kind, and would make NaN of the second's nulls.
+            if _has_uuids_within(field.type) or (
+                not is_mapped(field.type) and _nested.lacks_numbers(rows.column(at))
+            ):
+                objects[at] = pandas.Series(rows.column(at).to_pylist(**as_dicts), dtype=object)
                 rows = rows.set_column(at, field.name, pyarrow.nulls(len(rows)))
         if any(_would_be_rounded(column) for column in rows.columns):
             options.setdefault("integer_object_nulls", True)

@@ -56,6 +56,9 @@ pub async fn read(
 /// What an import checks of a file, as far as no table's metadata vouches for it.
 pub async fn check(uri: &str, outline: &Outline) -> Result<()> {
     sources::refuse_iceberg(uri, outline.schema())?;
+    if let Some(index) = ledgerline_data::RangeIndex::of(outline.schema()) {
+        return Err(index.lost_from_file(uri));
+    }
     match outline.would_be_rounded().await.map_err(unreadable)? {
         true => {
             Err(refuse(format!("the 96-bit times of {uri}, which would lose their nanoseconds")))

@@ -20,7 +20,7 @@ use ledgerline_format::{
 
 use crate::text::Number;
 use crate::types::{Form, leaf_type, stored_id};
-use crate::{adopted, define, extension, invalid, uuids, widens};
+use crate::{RangeIndex, adopted, define, extension, invalid, uuids, widens};
 
 /// Where arrays come from, which decides how fields are matched and how far values are trusted.
 #[derive(Clone, Copy, Debug)]
@@ -92,6 +92,10 @@ impl Conform<'_> {
         let rows = batch.num_rows();
         if matches!(self.origin, Origin::User) {
             batch.schema_ref().fields().iter().try_for_each(|it| extension::check_values(it))?;
+            let is_wanted = |index: &RangeIndex| fields.iter().any(|it| it.name == index.name);
+            if let Some(index) = RangeIndex::of(batch.schema_ref()).filter(is_wanted) {
+                return Err(index.lost_from_rows());
+            }
         }
         let columns =
             self.members(batch.schema_ref().fields(), batch.columns(), (rows, None), 0, fields)?;

@@ -37,6 +37,7 @@ impl Default for TableOptions {
 
 /// Checks a schema and its options, and numbers the fields.
 pub fn define(schema: &Schema, options: &TableOptions) -> Result<Definition> {
+    crate::RangeIndex::refuse(schema)?;
     let mut next_column = 1;
     let mut numbering = Numbering(&mut next_column);
     let fields = numbering.fields(schema.fields(), 0)?;

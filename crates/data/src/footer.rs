@@ -494,6 +494,9 @@ pub async fn describe(
     let misfit =
         |problem: String| invalid(format!("{} does not fit: {problem}", footer.source.key));
     let no_rows = match origin {
+        Origin::User if let Some(index) = crate::RangeIndex::of(footer.metadata.schema()) => {
+            return Err(index.lost_from_file(&footer.source.key));
+        }
         Origin::User => {
             crate::foreign::sample(&footer.metadata, shape.schema().fields()).map_err(invalid)?
         }

@@ -33,6 +33,7 @@ mod nesting;
 mod odd_floats;
 mod order;
 mod pages;
+mod pandas;
 mod partition;
 mod portable;
 mod properties;
@@ -63,6 +64,7 @@ pub use keys::{
 pub use local::read_local;
 pub use merge::{merge, misfit};
 pub use order::RowOrder;
+pub use pandas::RangeIndex;
 pub use partition::{apply as apply_transform, partition_text};
 pub use portable::{
     FileForm, copy_fits, file_form, holds_odd_floats, is_inside_int32, portable_copy,

@@ -41,10 +41,11 @@ pub fn read_local(
             rows_at_once(&shared, it, &all).map(|it| it.min(most))
         })?;
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
-        builder.with_batch_size(batch_rows).build().map(|decoder| (decoder, rows))
+        // The decoder's own schema lacks the file's metadata.
+        let schema = builder.schema().clone();
+        builder.with_batch_size(batch_rows).build().map(|decoder| (decoder, schema, rows))
     };
-    let (mut decoder, mut unread) = decode("", open).map_err(damaged)?;
-    let schema = decoder.schema();
+    let (mut decoder, schema, mut unread) = decode("", open).map_err(damaged)?;
     let mut next = move || {
         let batch = decode("", || decoder.next().transpose()).map_err(damaged)?;
         match &batch {

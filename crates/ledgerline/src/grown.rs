@@ -69,6 +69,7 @@ impl Gathered {
         };
         let (mut spool, mut columns) = (Spool::default(), Vec::new());
         while let Some(batch) = rows.batches.try_next().await? {
+            ledgerline_data::RangeIndex::refuse(batch.schema_ref())?;
             let fields = batch.schema_ref().fields().iter().filter(is_column).cloned().collect();
             if columns.last() != Some(&fields) {
                 columns.push(fields);

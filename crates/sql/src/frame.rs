@@ -3,11 +3,12 @@
 //! A statement may read a table several times, and may be run again, but a stream gives its rows once.
 //! So they are all taken first. Those that do not fit in memory go to a file with no name.
 
+mod types;
+
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, make_array, new_null_array};
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use arrow::error::ArrowError;
 use datafusion::catalog::TableProvider;
 use datafusion::catalog::streaming::StreamingTable;
 use datafusion::common::scalar::copy_array_data;
@@ -16,10 +17,11 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
 use futures::{TryStreamExt, stream};
-use ledgerline::{Batches, Result, Rows, TableOptions};
-use ledgerline_data::{Shape, Spool, conform, define, extension, loosened, slices};
+use ledgerline::{Batches, Result, Rows};
+use ledgerline_data::{RangeIndex, Spool, extension, slices};
 use ledgerline_expr::language::with_one_nan;
 
+use self::types::{converted, filled, typed};
 use crate::{failed, invalid, to_datafusion};
 
 /// A copy of some rows, in the types that a table would give them. Cheap to clone.
@@ -29,7 +31,7 @@ pub struct Frame(pub(crate) Arc<dyn TableProvider>);
 impl Frame {
     /// Takes all the rows. To say what the columns of no rows are, give an empty batch.
     ///
-    /// Columns are matched by name, and each has the type of the first batch that gives it one.
+    /// Columns and their members are matched by name, and each has the type of the first batch that gives it one.
     pub async fn new(rows: impl Into<Rows>) -> Result<Self> {
         Self::spooled(rows.into().into(), Spool::default()).await
     }
@@ -57,41 +59,39 @@ impl Frame {
     }
 }
 
-/// Each has the shape of a table of that column alone, unless no table can hold its type.
 #[derive(Default)]
-struct Columns(Vec<(Field, Option<Shape>)>);
+struct Columns(Vec<Field>);
 
 impl Columns {
     fn note(&mut self, schema: &Schema) -> Result<()> {
+        RangeIndex::refuse(schema)?;
         let mut names = std::collections::HashSet::new();
         for field in schema.fields() {
             if !names.insert(field.name()) {
                 return Err(invalid(format!("the column {:?} is given twice", field.name())));
             }
             extension::check_values(field)?;
-            match self.0.iter_mut().find(|(known, _)| known.name() == field.name()) {
-                Some((_, Some(_))) => {}
-                Some(_) if field.data_type().is_null() => {}
-                Some(untyped) => *untyped = typed(field),
-                None => self.0.push(typed(field)),
+            match self.0.iter_mut().find(|known| known.name() == field.name()) {
+                Some(known) if known.data_type() == field.data_type() => {}
+                Some(known) => *known = typed(&filled(known, field)).0,
+                None => self.0.push(typed(field).0),
             }
         }
         Ok(())
     }
 
     fn schema(&self) -> SchemaRef {
-        Schema::new(Vec::from_iter(self.0.iter().map(|(field, _)| field.clone()))).into()
+        Schema::new(self.0.clone()).into()
     }
 
     /// The caller may change its arrays before a query is read, and a slice weighs as much as its whole.
     fn copy(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let column = |(field, shape): &(Field, Option<Shape>)| -> Result<ArrayRef> {
-            let fitted = match (batch.column_by_name(field.name()), shape) {
-                (None, _) => new_null_array(field.data_type(), batch.num_rows()),
-                (Some(given), Some(shape)) => shape.conform_column(field.name(), given)?,
-                (Some(given), None) => conform::cast(given, field.data_type()).map_err(invalid)?,
-            };
-            Ok(make_array(copy_array_data(&fitted.to_data())))
+        let copied = |array: &ArrayRef| make_array(copy_array_data(&array.to_data()));
+        let column = |field: &Field| match batch.column_by_name(field.name()) {
+            Some(given) if given.data_type() == field.data_type() => Ok(copied(given)),
+            // The first copy leaves out the items of lists that a slice does not have.
+            Some(given) => converted(&copied(given), field).map(|it| copied(&it)),
+            None => Ok(new_null_array(field.data_type(), batch.num_rows())),
         };
         let columns = self.0.iter().map(column).collect::<Result<_>>()?;
         with_one_nan(&RecordBatch::try_new(self.schema(), columns).map_err(invalid)?)
@@ -99,21 +99,15 @@ impl Columns {
     }
 }
 
-fn typed(given: &Field) -> (Field, Option<Shape>) {
-    let loose = given.clone().with_nullable(true).with_data_type(loosened(given.data_type()));
-    let alone = extension::json_as_text(&Schema::new(vec![loose.clone()]));
-    let shape = define(&alone, &TableOptions::default()).ok().map(|it| Shape::new(it.into()));
-    (shape.as_ref().map_or(loose, |it| it.schema().field(0).clone()), shape)
-}
-
 /// An early batch, with the columns and the types that later ones brought.
-fn completed(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
+fn completed(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let columns = schema.fields().iter().enumerate().map(|(at, field)| {
         let lacking = || Ok(new_null_array(field.data_type(), batch.num_rows()));
-        batch.columns().get(at).map_or_else(lacking, |it| conform::cast(it, field.data_type()))
+        batch.columns().get(at).map_or_else(lacking, |it| converted(it, field))
     });
     let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &rows)
+    RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_>>()?, &rows)
+        .map_err(invalid)
 }
 
 #[derive(Debug)]
@@ -125,7 +119,7 @@ struct Spooled {
 impl Spooled {
     fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
         let schema = self.schema.clone();
-        self.spool.batches().map(move |batch| completed(&batch?, &schema).map_err(invalid))
+        self.spool.batches().map(move |batch| completed(&batch?, &schema))
     }
 }
 

@@ -18,7 +18,7 @@ use arrow::error::ArrowError;
 use arrow::ipc;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Error, Result, Rows};
-use ledgerline_data::{decode, foreign, from_text, loosened, read_local, uuids};
+use ledgerline_data::{RangeIndex, decode, foreign, from_text, loosened, read_local, uuids};
 
 pub use self::dialect::Dialect;
 use self::source::Source;
@@ -113,10 +113,13 @@ impl Input {
     async fn typed(&mut self, table: &Schema) -> Result<Reader> {
         let file = self.source.file().await?;
         let open = || -> Result<Reader, ArrowError> {
-            let reader = match self.kind {
+            let mut reader = match self.kind {
                 Kind::Arrow => arrow_file(file)?,
                 _ => Box::new(read_local(file, BATCH_ROWS, table.fields())?),
             };
+            if let Some(index) = RangeIndex::of(&reader.schema()) {
+                reader = Box::new(index.added_to(reader)?);
+            }
             let kept = foreign::data_columns(reader.schema().fields(), table.fields());
             let schema = reader.schema().project(&kept)?.into();
             Ok(Box::new(RecordBatchIterator::new(reader.map(move |it| it?.project(&kept)), schema)))
