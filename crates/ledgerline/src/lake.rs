@@ -18,7 +18,7 @@ use ledgerline_relay::{Network, Router};
 
 use crate::import::Outside;
 use crate::notes::{this_host, this_user};
-use crate::transaction::Habits;
+use crate::transaction::{Habits, RecentTables};
 use crate::{Commit, CommitId, Error, Result, Rows, Table, TableId, TableOptions, Via};
 
 /// As good as for ever, and still safe to add to a clock.
@@ -171,6 +171,7 @@ struct Shared {
     cache: Option<Cache>,
     memory_limit: Option<u64>,
     habits: Habits,
+    recent: RecentTables,
     handle: OnceLock<u64>,
 }
 
@@ -226,7 +227,7 @@ impl Lake {
             ledgerline_commit::Options { timeout, checkpoint_every, author, ..Default::default() };
         let logs = Logs::with_observed(objects, manifest_shape, observed);
         let writer = Writer::new(logs, router.clone(), options);
-        let (habits, handle) = Default::default();
+        let (habits, recent, handle) = Default::default();
         Self(
             Arc::new(Shared {
                 uri,
@@ -238,6 +239,7 @@ impl Lake {
                 cache,
                 memory_limit,
                 habits,
+                recent,
                 handle,
             }),
             None,
@@ -307,6 +309,10 @@ impl Lake {
         &self.0.habits
     }
 
+    pub(crate) fn recent(&self) -> &RecentTables {
+        &self.0.recent
+    }
+
     pub(crate) fn indexes(&self) -> &Indexes {
         &self.0.indexes
     }
@@ -355,6 +361,7 @@ impl Lake {
 
     /// A handle on a table whose id is known. Makes no request. `name` is used in errors.
     pub fn table_by_id(&self, id: TableId, name: &str) -> Table {
+        self.recent().note(id);
         Table {
             lake: self.clone(),
             id,

@@ -2,6 +2,7 @@
 
 mod member;
 mod names;
+mod reads;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +18,8 @@ use tokio::sync::{MappedMutexGuard, MutexGuard};
 use self::member::{Blind, Copied, Kept, Made, Member};
 pub(crate) use self::names::Habits;
 use self::names::Names;
+pub(crate) use self::reads::RecentTables;
+use self::reads::fit_to_shown;
 use crate::alter::is_out_of_date;
 use crate::draft::{self, Draft, SharedCut, Terms, together};
 use crate::stage::Stager;
@@ -31,11 +34,13 @@ const DATED_AHEAD: Duration = Duration::from_millis(1);
 
 /// Empty once the transaction has ended.
 type Slot = Arc<tokio::sync::Mutex<Option<Member>>>;
+/// None once the transaction has ended.
+type Slots = Arc<Mutex<Option<BTreeMap<TableId, Slot>>>>;
 
 /// Holds no lock and writes to no log until it commits, so dropping it is an abort.
 ///
-/// It reads each table at the version that it first finds, with its own writes laid over that.
-/// Another transaction is in all of those versions or in none.
+/// It reads each table at one version, with its own writes laid over that. Another transaction is in
+/// all of those versions or in none, and it is saved only if the rows that it showed were one snapshot.
 #[derive(Clone, Debug)]
 pub struct Transaction {
     lake: Lake,
@@ -47,15 +52,18 @@ pub struct Transaction {
     on_conflict: OnConflict,
     /// The subscribers whose places it saves.
     done: Arc<Mutex<Vec<Done>>>,
-    /// None once it has ended.
-    tables: Arc<Mutex<Option<BTreeMap<TableId, Slot>>>>,
+    tables: Slots,
 }
 
 impl Lake {
     /// Begins a transaction. Makes no request. A table's own isolation applies if it is stricter.
     pub fn transaction(&self, isolation: Isolation) -> Transaction {
         let tables = Arc::new(Mutex::new(Some(BTreeMap::new())));
-        let (cut, names, done) = Default::default();
+        let (names, done) = Default::default();
+        let cut = match isolation {
+            Isolation::Serializable => SharedCut::default(),
+            Isolation::WriteSerializable => SharedCut::in_turn(),
+        };
         let (lake, on_conflict) = (self.clone(), OnConflict::Refuse);
         Transaction {
             lake,
@@ -69,7 +77,12 @@ impl Lake {
         }
     }
 
-    /// The same, for one that may [yield](OnConflict::Yield). A serializable one may not.
+    /// The same, for one statement that reads one table at most.
+    pub fn transaction_of_one_table(&self) -> Transaction {
+        Transaction { cut: SharedCut::default(), ..self.transaction(Isolation::default()) }
+    }
+
+    /// Begins one that may [yield](OnConflict::Yield). A serializable one may not.
     pub fn transaction_with(
         &self,
         isolation: Isolation,
@@ -87,7 +100,8 @@ impl Lake {
 impl Snapshot {
     /// Begins a transaction that reads these tables at these versions.
     pub async fn transaction(&self, isolation: Isolation) -> Result<Transaction> {
-        let transaction = Transaction { is_of_snapshot: true, ..self.lake.transaction(isolation) };
+        let begun = self.lake.transaction(isolation);
+        let transaction = Transaction { is_of_snapshot: true, ..begun };
         let views = self.tables.values();
         let tables = views.clone().map(|view| transaction.join(view.table()));
         let tables = tables.collect::<Result<Vec<_>>>()?;
@@ -142,6 +156,7 @@ impl Transaction {
         let draft = || {
             Draft::new(&table, Some(self.cut.clone()), self.isolation).on_conflict(self.on_conflict)
         };
+        self.cut.note_joined(table.id);
         let mut tables = self.tables.lock();
         let slot = tables.as_mut().ok_or_else(ended)?.entry(table.id);
         let slot =
@@ -149,6 +164,7 @@ impl Transaction {
         Ok(TransactionTable {
             table,
             slot,
+            slots: self.tables.clone(),
             terms,
             cut: self.cut.clone(),
             names: self.names.clone(),
@@ -159,14 +175,26 @@ impl Transaction {
     ///
     /// That cannot be if it has read two of them apart, and they changed in between, or if one would
     /// have to lack a commit that may be older than the transaction. Then it gives what it read, and says so.
-    pub async fn views(&self, names: &[String]) -> Result<(Vec<TableView>, Option<Apart>)> {
+    ///
+    /// The rows of a statement's `target` are only changed. Those of the others count as shown.
+    pub async fn views(
+        &self,
+        names: &[String],
+        target: Option<&str>,
+    ) -> Result<(Vec<TableView>, Option<Apart>)> {
         if names.is_empty() {
             return Ok((Vec::new(), None));
         }
         self.cut_for(names).await?;
         let tables = try_join_all(names.iter().map(|name| self.table(name))).await?;
         let apart = self.fix_versions(&tables).await?;
-        Ok((try_join_all(tables.iter().map(TransactionTable::view)).await?, apart))
+        let views = try_join_all(tables.iter().map(TransactionTable::view_to_change)).await?;
+        // A write from tables that are apart is judged by its effect.
+        if apart.is_none() || target.is_none() {
+            let shown = tables.iter().filter(|it| Some(it.table.name()) != target);
+            shown.for_each(|it| self.cut.note_shown(it.table.id));
+        }
+        Ok((views, apart))
     }
 
     /// Its writes to these tables, laid over one of the snapshots [around](Apart::around) what it
@@ -210,6 +238,7 @@ impl Transaction {
     }
 
     async fn fix_versions(&self, tables: &[TransactionTable]) -> Result<Option<Apart>> {
+        Box::pin(fit_to_shown(tables)).await?;
         let (cut, mut held) = (self.cut.get(&self.lake).await?, drafts_of(tables).await?);
         let mut drafts = Vec::from_iter(held.iter_mut().map(|draft| &mut **draft));
         Box::pin(together::read_together(cut, &mut drafts)).await
@@ -259,7 +288,10 @@ impl Transaction {
     }
 
     pub(crate) async fn commit_tables(&self) -> Result<Vec<(Table, Commit)>> {
-        commit_members(self.end().await?).await
+        let members = self.end().await?;
+        let drafts = Vec::from_iter(members.iter().map(|it| &it.draft));
+        Box::pin(together::check_one_snapshot(&self.cut, drafts)).await?;
+        commit_members(members).await
     }
 
     async fn end(&self) -> Result<Vec<Member>> {
@@ -295,6 +327,8 @@ fn ended() -> Error {
 pub struct TransactionTable {
     table: Table,
     slot: Slot,
+    /// Those of all the transaction's tables.
+    slots: Slots,
     terms: Terms,
     cut: SharedCut,
     names: Arc<Names>,
@@ -330,7 +364,12 @@ impl TransactionTable {
 
     /// The table with the transaction's writes so far.
     pub async fn view(&self) -> Result<TableView> {
-        self.draft().await?.view().await
+        self.view_to_change().await.inspect(|_| self.cut.note_shown(self.table.id))
+    }
+
+    /// The same, for a caller that takes nothing from its rows but how to change them.
+    pub async fn view_to_change(&self) -> Result<TableView> {
+        self.fitted_draft().await?.view().await
     }
 
     /// Reads that view. Later writes do not show in the scan.
@@ -365,7 +404,8 @@ impl TransactionTable {
     ///
     /// The first such commit shuts out of the table the writers that do not know offsets.
     pub async fn move_offsets(&self, offsets: Offsets) -> Result<()> {
-        let mut draft = self.draft_to_write().await?;
+        let mut draft = self.draft().await?;
+        draft.check_terms(&self.terms)?;
         draft.move_offsets(offsets).map(|()| draft.set_terms(&self.terms))
     }
 
@@ -495,8 +535,14 @@ impl TransactionTable {
         Ok(MappedMutexGuard::map(member, |member| &mut member.draft))
     }
 
+    /// The same, at a version that fits the rows which the transaction has shown.
+    async fn fitted_draft(&self) -> Result<MappedMutexGuard<'_, Draft>> {
+        Box::pin(fit_to_shown(std::slice::from_ref(self))).await?;
+        self.draft().await
+    }
+
     async fn draft_to_write(&self) -> Result<MappedMutexGuard<'_, Draft>> {
-        let draft = self.draft().await?;
+        let draft = self.fitted_draft().await?;
         draft.check_terms(&self.terms)?;
         Ok(draft)
     }

@@ -48,7 +48,7 @@ impl Sources {
         engine: &Engine,
     ) -> Result<Self> {
         let names = wanted.names();
-        let (read, apart) = within.views(&names).await?;
+        let (read, apart) = within.views(&names, write.target().map(String::as_str)).await?;
         let apart = apart.filter(|it| match write {
             Kind::Query(query) => !it.is_by_choice && matches!(**query, Statement::Query(_)),
             _ => true,

@@ -271,7 +271,7 @@ async fn stage(
             Kind::Change(change) => {
                 let view = match wanted.among(&sources.views, &name) {
                     Some(view) => view.clone(),
-                    None => table.view().await?,
+                    None => table.view_to_change().await?,
                 };
                 edits::apply(*change, view, &sources, &table, run, engine).await
             }
@@ -295,7 +295,7 @@ async fn insert(
 ) -> Result<u64> {
     let looks_up_keys = insert.how == InsertOp::Append && primary_key::has_key(table).await?;
     let schema = match looks_up_keys {
-        true => table.view().await?.schema().clone(),
+        true => table.view_to_change().await?.schema().clone(),
         false => table.schema().await?,
     };
     let (how, plan) = (insert.how, insert.plan(&schema, engine).await?);
@@ -308,7 +308,10 @@ async fn insert(
         InsertOp::Append if looks_up_keys => primary_key::insert(table, rows).await?,
         InsertOp::Append => table.append(rows).await?,
         InsertOp::Overwrite => {
-            let rows = primary_key::with_distinct_keys(rows, table.view().await?.shape().clone())?;
+            let rows = primary_key::with_distinct_keys(
+                rows,
+                table.view_to_change().await?.shape().clone(),
+            )?;
             table.overwrite(Rows::from(rows).allow_empty(true), None).await?;
         }
         InsertOp::Replace => table.upsert(rows).await?,

@@ -112,7 +112,7 @@ impl Wanted {
     /// The transaction for a write that stands alone.
     pub async fn transaction(&self, lake: &Lake) -> Result<Transaction> {
         let Some(names) = self.together() else {
-            return Ok(lake.transaction(Isolation::default()));
+            return Ok(lake.transaction_of_one_table());
         };
         let names = Vec::from_iter(names.iter().cloned());
         lake.snapshot(Some(&names), None).await?.transaction(Isolation::default()).await
@@ -242,7 +242,7 @@ impl Scope {
             Self::Latest => &lake.snapshot(Some(names), None).await?,
             Self::Snapshot(snapshot) => snapshot,
             Self::Transaction(transaction) => {
-                let (views, apart) = transaction.views(names).await?;
+                let (views, apart) = transaction.views(names, None).await?;
                 return apart
                     .filter(|it| !it.is_by_choice)
                     .map_or(Ok(views), |it| Err(it.conflict));

@@ -4,7 +4,7 @@ import contextlib
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, ids, rows
+from conftest import ids, rows
 
 LEVELS = pytest.mark.parametrize("level", ["write-serializable", "serializable"])
 
@@ -44,13 +44,3 @@ def test_an_append_doubles_a_key_with_no_race_and_an_upsert_does_not(table):
         table.upsert(rows(1), since=seen)
     table.upsert(rows(1))
     assert ids(table.scan()) == [1]
-
-
-@LEVELS
-def test_a_transaction_that_reads_a_line_without_its_order(lake, level):
-    orders, lines = (lake.create_table(name, SCHEMA) for name in ("orders", "lines"))
-    with refused_if_strict(level), lake.transaction(level) as transaction:
-        assert ids(transaction.table("orders").scan()) == []
-        orders.append(rows(2))
-        lines.append(rows(2))
-        assert ids(transaction.table("lines").scan()) == [2]

@@ -92,9 +92,9 @@ def test_a_table_that_is_read_later_joins_one_that_was_read_before(lake):
     assert ids(lake.table("lines").scan()) == [1, 2]
 
 
-def test_a_query_that_joins_a_table_read_before_sees_no_line_without_its_order(lake):
+def test_a_query_that_joins_a_table_read_before_sees_no_line_without_its_order(folder, lake):
     create(lake)
-    transaction = lake.transaction()
+    transaction = ll.open(folder).transaction()
     transaction.table("orders").scan().count()
     order(lake, 2)
     for _ in range(2):
@@ -115,16 +115,21 @@ def test_no_table_goes_past_a_transaction_that_another_has_to_leave_out(lake):
     assert ids(lake.table("lines").scan()) == [1, 2]
 
 
+def read_unseen(transaction, name):
+    """Fixes a table's version. Had its rows been shown, later tables would be read to fit them."""
+    transaction.table(name).delete("id = -1")
+
+
 def read_apart(lake, isolation="write-serializable"):
     """It has line 2 without its order. Line 5 came after both, and line 9 has no order."""
     create(lake)
     lake.table("orders").append(rows(5))
     lake.table("lines").append(rows(9))
     transaction = lake.transaction(isolation)
-    transaction.table("orders").scan().count()
+    read_unseen(transaction, "orders")
     order(lake, 2)
     lake.table("lines").append(rows(5))
-    transaction.table("lines").scan().count()
+    read_unseen(transaction, "lines")
     order(lake, 3)
     return transaction
 
@@ -164,7 +169,8 @@ def test_a_transaction_may_read_busy_tables_apart_and_then_write_from_both(
 ):
     with read_apart(lake) as transaction:
         transaction.sql(statement)
-        assert 2 not in ids(transaction.table("orders").scan())
+        transaction.table("orders").delete("id = 2")
+    assert 2 in ids(lake.table("orders").scan())
     assert (ids(lake.table("lines").scan()), ids(lake.table("orphans").scan())) == (lines, orphans)
 
 

@@ -4,6 +4,7 @@
 //! with the earlier writes laid over it, and changes the draft only once nothing more can fail.
 
 mod commit;
+mod cut;
 mod fill;
 mod grow;
 mod keyed;
@@ -14,17 +15,18 @@ pub mod redo;
 mod rows;
 mod since;
 pub mod staged;
+mod steps;
 pub mod together;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_data::Keys;
-use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet, LogId};
-use ledgerline_log::{Cut, View};
-use tokio::sync::OnceCell;
+use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet};
+use ledgerline_log::View;
 
 pub use commit::{commit, commit_one};
+pub use cut::SharedCut;
 pub use keyed::Keyed;
 pub(crate) use keyed::KeyedWrite;
 use partial::{Given, Keeping};
@@ -35,30 +37,14 @@ use crate::grown::Grown;
 use crate::stage::{MOST_ENCLOSED_BYTES, MOST_LISTED_KEYS, Stager};
 use crate::view::{Overlay, Reads};
 use crate::{
-    Alone, Definition, Error, Isolation, Lake, LiveFile, Note, Offsets, OnConflict, Operation,
-    Reason, Result, Staged, Table, TableId, TableView, Target, Token, Version, invalid,
+    Alone, Definition, Error, Isolation, LiveFile, Note, Offsets, OnConflict, Operation, Reason,
+    Result, Staged, Table, TableId, TableView, Target, Token, Version, invalid,
 };
 
 /// A draft with more files than this encloses no others.
 const MOST_ENCLOSED_FILES: usize = 256;
 /// So much of a write's rows is held in memory at a time.
 const CHUNK_BYTES: usize = 64 << 20;
-
-/// The instant at which a transaction sees the lake, fixed by the first to ask.
-#[derive(Clone, Debug, Default)]
-pub struct SharedCut(Arc<OnceCell<Cut>>);
-
-impl SharedCut {
-    /// None until something has asked.
-    pub fn fixed(&self) -> Option<&Cut> {
-        self.0.get()
-    }
-
-    pub async fn get(&self, lake: &Lake) -> Result<&Cut> {
-        let cut = self.0.get_or_try_init(|| lake.logs().cut());
-        lake.logs().objects().in_time_at(LogId::Lake, cut).await
-    }
-}
 
 /// What a handle within a transaction adds to each of its writes.
 #[derive(Clone, Debug)]

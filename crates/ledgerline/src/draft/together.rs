@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use ledgerline_format::{Commit, LogId, RowId};
+use ledgerline_format::{Commit, RowId};
 use ledgerline_log::{Cut, View};
 
 use super::{Draft, SharedCut};
 use crate::view::Overlay;
-use crate::{Error, Lake, Operation, Reason, Result, TableView, Time, Version};
+use crate::{Error, Operation, Reason, Result, TableId, TableView, Time, Version};
 
 /// Of tables that a transaction has read apart, at versions that are no snapshot.
 #[derive(Clone, Debug)]
@@ -34,18 +34,18 @@ pub(super) struct Spared {
     conflict: Error,
 }
 
-impl SharedCut {
-    /// Like [`Self::get`], for a statement that will read these tables together.
-    pub async fn get_for(&self, lake: &Lake, names: &[String]) -> Result<&Cut> {
-        let cut = self.0.get_or_try_init(|| Box::pin(lake.logs().cut_for(names)));
-        lake.logs().objects().in_time_at(LogId::Lake, cut).await
-    }
-}
-
 impl Draft {
     /// The version that it has read, or is bound to.
     fn fixed(&self) -> Option<&View> {
         self.base.as_ref().or(self.start.as_ref())
+    }
+
+    pub fn is_fixed(&self) -> bool {
+        self.fixed().is_some()
+    }
+
+    pub fn table_id(&self) -> TableId {
+        self.table.id
     }
 
     /// Its writes, laid over another version than the one that it has read. None if that has other columns.
@@ -135,4 +135,30 @@ pub async fn read_together(cut: &Cut, drafts: &mut [&mut Draft]) -> Result<Optio
     let last_read = drafts.iter().filter_map(|draft| Some(draft.fixed()?.mark.time)).max();
     let around = first_missed.zip(last_read).map(|(a, b)| [Time(a.0.saturating_sub(1)), b]);
     Ok(conflict.zip(around).map(|(conflict, around)| Apart { conflict, around, is_by_choice }))
+}
+
+/// Fails if a table whose rows were shown lacks a commit from before one that was read elsewhere.
+pub async fn check_one_snapshot(cut: &SharedCut, drafts: Vec<&Draft>) -> Result<()> {
+    let read =
+        Vec::from_iter(drafts.into_iter().filter_map(|it| Some((it, it.base.as_ref()?.mark))));
+    let shown = cut.shown();
+    let mut doubtful = Vec::new();
+    for &(draft, mark) in read.iter().filter(|(it, _)| shown.contains(&it.table.id)) {
+        let apart = read.iter().filter(|(other, _)| !draft.together.contains(&other.table.id));
+        let latest = apart.map(|(_, other)| other.time).max().filter(|time| *time > mark.time);
+        doubtful.extend(latest.map(|latest| (&draft.table, mark, latest)));
+    }
+    let Some(cut) = cut.fixed().filter(|_| !doubtful.is_empty()) else { return Ok(()) };
+    let marks = Vec::from_iter(doubtful.iter().map(|(table, mark, _)| (table.id, *mark)));
+    let missed = cut.views_together(&marks, &[]).await?.missed;
+    for ((table, _, latest), missed) in doubtful.into_iter().zip(missed) {
+        if let Some(missed) = missed.filter(|it| it.time < latest) {
+            return Err(Error::conflict(
+                table.name().to_owned(),
+                missed.version,
+                Reason::ReadChanged,
+            ));
+        }
+    }
+    Ok(())
 }

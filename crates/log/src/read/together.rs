@@ -1,12 +1,18 @@
 //! Several of a transaction's tables as one snapshot, for a statement that reads them all.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{Commit, Mark, Position, Result, TableId, Time, Version};
+use tokio::time::timeout;
 
 use crate::{Cut, Logs, Target, View};
+
+/// A table that may never be read holds up a cut for no longer than this.
+const LIKELY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What [`Cut::views_together`] finds.
 #[derive(Debug)]
@@ -19,14 +25,22 @@ pub struct Together {
 }
 
 impl Logs {
-    /// A cut in which [`Cut::views_together`] can always make these tables fit each other.
-    pub async fn cut_for(&self, names: &[String]) -> Result<Cut> {
+    /// A cut in which [`Cut::views_together`] can always make these tables fit each other, and
+    /// also those that are `likely` to be read.
+    pub async fn cut_for(&self, names: &[String], likely: BTreeSet<TableId>) -> Result<Cut> {
         // Whoever goes on to read a table meets its error there.
-        let views = join_all(names.iter().map(|name| self.view_named(name, Target::Latest))).await;
+        let named = join_all(names.iter().map(async |name| {
+            self.view_named(name, Target::Latest).await.ok().map(|it| (it.table, it.mark))
+        }));
+        let likely = join_all(likely.into_iter().map(async |table| {
+            let head = timeout(LIKELY_PATIENCE, self.glance(&self.log(table))).await.ok()?.ok()?;
+            Some((table, head.state.table.mark))
+        }));
+        let (named, likely) = futures::join!(named, likely);
         let mut cut = self.cut_naming(names.to_vec()).await?;
-        for view in views.into_iter().flatten() {
-            cut.known = cut.known.max(view.mark.time);
-            cut.covered.push(view.table);
+        for (table, mark) in named.into_iter().chain(likely).flatten() {
+            cut.known = cut.known.max(mark.time);
+            cut.covered.push(table);
         }
         Ok(cut)
     }

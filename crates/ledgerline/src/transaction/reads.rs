@@ -1,0 +1,54 @@
+//! Keeps what a transaction shows its caller one snapshot with whatever else it reads.
+//!
+//! Rows that have been shown cannot be taken back, so a later table is read as it was then. It may
+//! not lack a commit from before the transaction, and no date can prove that it does not. So the
+//! first read begins with a look at the tables that the handle has used lately. Any other is read
+//! fresh, and the commit is refused if that does not fit.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use parking_lot::Mutex;
+
+use super::TransactionTable;
+use crate::draft::together;
+use crate::{Result, TableId};
+
+/// Each costs a transaction that reads one look at a head.
+const MOST_RECENT: usize = 8;
+
+/// The tables that a handle has opened or used last, the latest first.
+#[derive(Debug, Default)]
+pub struct RecentTables(Mutex<VecDeque<TableId>>);
+
+impl RecentTables {
+    pub fn note(&self, table: TableId) {
+        let mut tables = self.0.lock();
+        tables.retain(|it| *it != table);
+        tables.push_front(table);
+        tables.truncate(MOST_RECENT);
+    }
+
+    pub fn all(&self) -> BTreeSet<TableId> {
+        self.0.lock().iter().copied().collect()
+    }
+}
+
+/// Chooses versions for those of these tables that have none, to fit the rows already shown.
+pub(super) async fn fit_to_shown(wanted: &[TransactionTable]) -> Result<()> {
+    let mut unread = BTreeSet::new();
+    for table in wanted {
+        unread.extend((!table.draft().await?.is_fixed()).then_some(table.table.id));
+    }
+    let Some(first) = wanted.first().filter(|it| !unread.is_empty() && it.cut.has_shown()) else {
+        return Ok(());
+    };
+    let (slots, mut members) = (first.slots.lock().clone().unwrap_or_default(), Vec::new());
+    for slot in slots.values() {
+        members.push(slot.lock().await);
+    }
+    let drafts = members.iter_mut().flat_map(|it| it.as_mut()).map(|it| &mut it.draft);
+    let drafts = drafts.filter(|it| it.has_read() || unread.contains(&it.table_id()));
+    let mut drafts = Vec::from_iter(drafts);
+    let cut = first.cut.get(&first.table.lake).await?;
+    Box::pin(together::read_together(cut, &mut drafts)).await.map(drop)
+}

@@ -1,0 +1,90 @@
+"""What a saved transaction has read, one table after another, was one snapshot."""
+
+import ledgerline as ll
+import pytest
+from conftest import SCHEMA, ids, rows
+
+READS = {
+    "scan": lambda transaction, name: ids(transaction.table(name).scan()),
+    "get": lambda transaction, name: ids(transaction.table(name).get({"id": list(range(9))})),
+    "sql": lambda transaction, name: ids(transaction.sql(f"SELECT * FROM {name}")),
+}
+EACH_READ = pytest.mark.parametrize("read", READS.values(), ids=READS)
+
+
+@pytest.fixture
+def sell(folder):
+    """Saves an order and then its line, through a handle of its own."""
+    other = ll.open(folder)
+    tables = [other.create_table(name, SCHEMA, key=["id"]) for name in ("orders", "lines")]
+    return lambda id: [table.append(rows(id)) for table in tables]
+
+
+def delete_orphans(lake, read, meanwhile, level="write-serializable"):
+    with lake.transaction(level) as transaction:
+        orders = read(transaction, "orders")
+        meanwhile()
+        lines = read(transaction, "lines")
+        for orphan in set(lines) - set(orders):
+            transaction.table("lines").delete(f"id = {orphan}")
+    return orders, lines
+
+
+@EACH_READ
+def test_a_table_that_the_handle_has_used_is_read_as_of_the_first(folder, sell, read):
+    lake = ll.open(folder)
+    lines = lake.table("lines")
+    sell(1)
+    assert delete_orphans(lake, read, lambda: sell(2)) == ([1], [1])
+    assert ids(lines.scan()) == [1, 2]
+
+
+@EACH_READ
+def test_any_other_has_the_commit_refused_once(folder, sell, read):
+    lake = ll.open(folder)
+    sell(1)
+    with pytest.raises(ll.ConflictError):
+        delete_orphans(lake, read, lambda: sell(2))
+    assert delete_orphans(lake, read, lambda: sell(3)) == ([1, 2], [1, 2])
+    assert ids(lake.table("lines").scan()) == [1, 2, 3]
+
+
+def test_a_serializable_transaction_is_refused_though_it_writes_nothing(folder, sell):
+    with (
+        pytest.raises(ll.ConflictError),
+        ll.open(folder).transaction("serializable") as transaction,
+    ):
+        assert ids(transaction.table("orders").scan()) == []
+        sell(2)
+        assert ids(transaction.table("lines").scan()) == [2]
+
+
+@pytest.mark.parametrize("by_sql", [False, True])
+def test_a_delete_by_what_was_read_elsewhere_spares_later_rows(folder, sell, by_sql):
+    lake = ll.open(folder)
+    sell(1)
+    with lake.transaction() as transaction:
+        lines = transaction.table("lines")
+        assert ids(transaction.table("orders").scan()) == [1]
+        sell(2)
+        transaction.sql("DELETE FROM lines WHERE id <> 1") if by_sql else lines.delete("id <> 1")
+    assert ids(lake.table("lines").scan()) == [1, 2]
+
+
+def test_a_later_table_is_fresh_while_the_first_has_not_changed(folder, sell):
+    lake = ll.open(folder)
+    lines = lake.table("lines")
+    with lake.transaction() as transaction:
+        assert ids(transaction.table("orders").scan()) == []
+        lines.append(rows(2))
+        assert ids(transaction.table("lines").scan()) == [2]
+
+
+def test_statements_that_show_no_rows_are_not_refused_for_being_apart(folder, sell):
+    lake = ll.open(folder)
+    sell(1)
+    with lake.transaction() as transaction:
+        transaction.sql("DELETE FROM orders WHERE id = 1")
+        sell(2)
+        transaction.table("lines").delete("id = 1")
+    assert [ids(lake.table(name).scan()) for name in ("orders", "lines")] == [[2], [2]]
