@@ -34,7 +34,10 @@ pub fn check_has_verdicts(lake: &State, table: &State) -> Result<()> {
 pub async fn verify_agreement(logs: &Logs) -> Result<()> {
     for (table, request) in last_transactions(logs).await? {
         match logs.log(table).refresh().await {
-            Ok(head) if !head.state.has_heard_of(request) => {
+            Ok(head)
+                if !head.state.has_heard_of(request)
+                    && !crate::backup::was_stopped(logs.objects(), table).await? =>
+            {
                 return Err(cut_short(table.into(), &head.state));
             }
             Ok(_) | Err(Error::NotFound(_)) => {}

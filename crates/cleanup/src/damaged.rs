@@ -24,7 +24,7 @@ use crate::listing::Listing;
 use crate::sweep::Sweep;
 
 /// No log has this position. Among the kept ones it says that the log was shut while damaged.
-const DAMAGED: Position = 0;
+pub const DAMAGED: Position = 0;
 /// A committer that keeps ahead for longer reads the floors at its next checkpoint.
 const CLAIMS: u64 = 64;
 /// A date that is further ahead came from a wrong node.

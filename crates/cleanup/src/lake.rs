@@ -97,6 +97,9 @@ fn vacuum_unnamed(writer: &Writer, options: Options) -> BoxFuture<'_, Result<Rep
         if full != head.state.swept.full {
             sweep.record(Action::Swept(Swept { full, ..Swept::default() })).await?;
         }
+        if is_full && !options.dry_run {
+            sweep.objects.delete_staged_if_ended().await?;
+        }
         Ok(sweep.report)
     })
 }

@@ -38,9 +38,10 @@ use std::ops::AddAssign;
 
 use serde::Serialize;
 
-pub use agreement::{verify_agreement, verify_known};
-pub use backup::{clean_backup, purge_from_backup, table_folders};
+pub use agreement::{check_has_verdicts, verify_agreement, verify_known};
+pub use backup::{clean_backup, purge_from_backup, table_folders, was_shut_damaged};
 pub use damaged::drop_table;
+pub use end::check_reaches;
 pub use lake::{vacuum_lake, vacuum_lake_log};
 pub use pins::{pin, pin_named, pins, unpin, view_of_pin};
 pub use repair::{Repaired, repair};

@@ -120,7 +120,9 @@ impl Subscription {
     fn save_skipped(&mut self) {
         let (given, passed) = (self.given, self.passed.0.version);
         let is_new = |(saved, task): &(_, Task<()>)| *saved < passed && task.is_finished();
+        // A record would end a backup, which its reader has not asked for.
         if given < passed
+            && !self.table.lake.logs().objects().is_backup()
             && self.skipping.as_ref().is_none_or(is_new)
             && let Some(Ok(mut named)) = self.named.clone().map(Mutex::try_lock_owned)
             && named.version() >= given
