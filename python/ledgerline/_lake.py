@@ -317,17 +317,22 @@ class Lake:
         storage_options: Mapping[str, str | bool] | None = None,
         requests_per_second: int | None = None,
         bytes_per_second: int | None = None,
+        leave_outside: bool = False,
     ) -> BackupReport:
         """Makes a consistent copy of the lake as it runs, or brings an earlier one up to date.
 
         The copy opens as a lake, and stays whole if this is interrupted. Once it is written to, it
         is a backup no longer. `storage_options` are by default this lake's own. The rates are by
         default 2,000 requests and 100 MB a second.
+
+        Imported and adopted files lie outside the lake, and are not copied. A lake that needs any
+        is refused, unless `leave_outside` says to go without them.
         """
         given, *rest = self._options
         options = given if storage_options is None else _as_text(storage_options)
         place = _native.Lake(os.fspath(uri), False, options, *rest)
-        report = json.loads(self._handle.backup(place, requests_per_second, bytes_per_second))
+        rates = requests_per_second, bytes_per_second
+        report = json.loads(self._handle.backup(place, *rates, leave_outside))
         return BackupReport(**report | {"time": _convert.time(report["time"])})
 
     def repair(self, *, accept_dates: bool = False) -> RepairReport:

@@ -240,11 +240,13 @@ impl Lake {
         place: &Self,
         requests_per_second: Option<u64>,
         bytes_per_second: Option<u64>,
+        leave_outside: bool,
     ) -> PyResult<String> {
         let usual = BackupOptions::default();
         let options = BackupOptions {
             requests_per_second: requests_per_second.unwrap_or(usual.requests_per_second),
             bytes_per_second: bytes_per_second.unwrap_or(usual.bytes_per_second),
+            leave_outside,
         };
         let (lake, place) = (self.lake.get()?, place.lake.get()?);
         let progress = Progress::new("backing up").callback();

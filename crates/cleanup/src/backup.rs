@@ -10,20 +10,31 @@ use futures::future::BoxFuture;
 use ledgerline_bucket::Objects;
 use ledgerline_commit::Writer;
 use ledgerline_format::backup::Cleaning;
-use ledgerline_format::{Action, Error, LogId, Result, State, TableId};
+use ledgerline_format::{Action, Error, IdSet, LogId, Result, State, TableId, layout};
 use ledgerline_log::Head;
 
+use crate::damaged::DAMAGED;
 use crate::listing::Folders;
 use crate::sweep::Sweep;
 use crate::table::Round;
 use crate::{Options, Report};
 
-/// Deletes what the fence in one of a backup's logs has made needless.
-pub fn clean_backup(writer: &Writer, log: LogId, how: Cleaning) -> BoxFuture<'_, Result<Report>> {
+/// Deletes what the fence in one of a backup's logs has made needless, if `round` is still its last.
+pub fn clean_backup(
+    writer: &Writer,
+    round: u64,
+    log: LogId,
+    how: Cleaning,
+) -> BoxFuture<'_, Result<Report>> {
     Box::pin(async move {
         let mut sweep = Sweep::begin(writer, log, Options::default()).await?;
         let cleaned = async {
             let head = writer.logs().settled(&sweep.log).await?;
+            // Otherwise the head may be that of a lake of its own, which has its own cleaners.
+            if sweep.objects.last_round().await?.is_none_or(|(last, _)| last != round) {
+                return Ok(());
+            }
+            head.state.check_writable()?;
             match sweep.clean_behind(&head, how).await {
                 Err(error) => sweep.excuse(error, &head).await,
                 done => done,
@@ -43,6 +54,17 @@ pub fn purge_from_backup(writer: &Writer, table: TableId) -> BoxFuture<'_, Resul
         let mut sweep = Sweep::begin(writer, table.into(), Options::default()).await?;
         sweep.erase(Some(&State::default())).await.map(|()| sweep.report)
     })
+}
+
+/// Whether a log that is gone was shut while damaged, and not by a purge.
+pub async fn was_shut_damaged(objects: &Objects, log: LogId) -> Result<bool> {
+    Ok(objects.read_named::<IdSet>(&layout::kept(log)).await?.contains(DAMAGED))
+}
+
+/// Whether this is or was a backup whose copy of a table stops short, as the original's was damaged.
+pub async fn was_stopped(objects: &Objects, table: TableId) -> Result<bool> {
+    let last = objects.last_round().await?;
+    Ok(last.is_some_and(|(_, round)| round.stopped.iter().any(|(it, _)| *it == table)))
 }
 
 /// The tables whose folders a listing shows.

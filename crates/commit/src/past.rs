@@ -8,11 +8,13 @@
 //! reader asks first for a time that is long past, which spares it the log and a pass.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Objects;
+use ledgerline_format::backup::{Phase, Round};
 use ledgerline_format::{Action, Error, LogId, Result, TableId, Time};
 use ledgerline_log::{Target, View};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -27,6 +29,8 @@ const PRESENT: Duration = Duration::from_secs(60);
 const IN_STEP: Duration = Duration::from_millis(500);
 /// The writers of a busy log close a time within this long, unasked.
 const BUSY: Duration = Duration::from_secs(1);
+/// A store rounds its dates down by up to this much.
+const DATES_WITHIN: Duration = Duration::from_secs(1);
 /// Each read after the third needs a change of names to have landed meanwhile.
 const MOST_READS: usize = 7;
 /// A relay closes only so many logs a second, for all its readers.
@@ -73,7 +77,7 @@ impl Writer {
         }
         let asked = self.objects().env().now();
         for reads in 0..MOST_READS {
-            let lake = self.logs().lake().cached();
+            let (lake, round) = (self.logs().lake().cached(), self.objects().known_round());
             let found = match read().await {
                 Err(error) if !matches!(error, Error::NotFound(_)) => return Err(error),
                 found => found,
@@ -97,10 +101,17 @@ impl Writer {
             let is_no_lake = self.logs().lake().cached().is_some_and(|it| it.state.position == 0);
             if open.is_empty()
                 || is_no_lake && views.is_empty()
-                || self.objects().is_backup()
                 || is_to_come(time, self.objects().now_or_later())
             {
                 return found;
+            }
+            if self.objects().is_backup() {
+                // Only a round that was known before the read is sure to be in it.
+                if Box::pin(self.round_covers(round, &open, time)).await? {
+                    return found;
+                }
+                Box::pin(self.require_copied(&open, time)).await?;
+                continue;
             }
             if reads == 0 && Box::pin(self.ask_to_close_first(&open, time)).await {
                 continue;
@@ -110,6 +121,32 @@ impl Writer {
             }
         }
         Err(still_open())
+    }
+
+    /// Whether a backup has these logs up to a time, as of one of its rounds.
+    async fn round_covers(
+        &self,
+        round: Option<(u64, Arc<Round>)>,
+        logs: &BTreeSet<LogId>,
+        time: Time,
+    ) -> Result<bool> {
+        let Some((number, round)) = round else { return Ok(false) };
+        Ok(match round.time {
+            _ if round.phase != Phase::Saved => false,
+            Some(_) => logs.iter().all(|log| round.time_of(*log) >= Some(time)),
+            None => self.objects().round_date(number).await? + DATES_WITHIN >= time,
+        })
+    }
+
+    /// Fails if this is still a backup, and its next round may add commits from before that time.
+    async fn require_copied(&self, logs: &BTreeSet<LogId>, time: Time) -> Result<()> {
+        let last = self.objects().last_round().await?;
+        if !self.objects().is_backup() || self.round_covers(last, logs, time).await? {
+            return Ok(());
+        }
+        let why = "this is a backup, and it was copied only up to an earlier time: run `backup` \
+                   again, or read an earlier time, a version number or the latest version";
+        Err(Error::Unavailable(why.to_owned()))
     }
 
     /// Whether relays may have closed these logs. One record closes all of the distant past.
@@ -124,7 +161,7 @@ impl Writer {
     /// False if the time has yet to come.
     async fn close_all(&self, logs: BTreeSet<LogId>, time: Time) -> Result<bool> {
         // A record would end it. Only its original can close its times.
-        if self.objects().is_backup() {
+        if Box::pin(self.objects().is_still_backup()).await? {
             return Ok(true);
         }
         // A denial may pass. But one that has lasted once is not waited out again.
@@ -170,6 +207,10 @@ impl Writer {
             let head = self.logs().settled(&log).await?;
             if head.state.complete_to() >= time || head.state.position == 0 {
                 return Ok(true);
+            }
+            // A relay must not end a backup for a reader's sake.
+            if Box::pin(objects.is_still_backup()).await? {
+                return Ok(false);
             }
             objects.prepare_to_stamp().await?;
             if is_to_come(time, objects.now()) {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bookmark, Floor, Hint, LogId, Position, TableId, codec, layout};
+use crate::{Bookmark, Floor, Hint, LogId, Position, TableId, Time, codec, layout};
 
 /// The folder of the objects that wait for their round, with a trailing slash.
 pub const STAGED: &str = "backup/staged/";
@@ -33,6 +33,68 @@ pub struct Round {
     pub witnesses: Vec<TableId>,
     /// The logs that it moves on, in order. It is rewritten with none once they are all done.
     pub steps: Vec<Step>,
+    /// The lake that it was copied from. Earlier releases did not say.
+    #[serde(default)]
+    pub origin: Option<Origin>,
+    /// Whether all that the backup holds was found sound, when it was copied or since.
+    #[serde(default)]
+    pub checked: bool,
+    /// The backup has every commit that was saved before this time. Earlier releases did not say.
+    #[serde(default)]
+    pub time: Option<Time>,
+    /// The tables that the original dropped while they were damaged, each with the `time` of the last
+    /// round that copied it. Their logs stay as that round left them.
+    #[serde(default)]
+    pub stopped: Vec<(TableId, Time)>,
+}
+
+impl Round {
+    /// One that says nothing but its phase.
+    pub fn new(id: u64, phase: Phase) -> Self {
+        let (witnesses, steps, stopped) = Default::default();
+        Self { id, phase, witnesses, steps, origin: None, checked: false, time: None, stopped }
+    }
+
+    /// The time up to which the backup has a log.
+    pub fn time_of(&self, log: LogId) -> Option<Time> {
+        let stopped = self.stopped.iter().find(|(table, _)| log == (*table).into());
+        stopped.map(|(_, time)| *time).or(self.time)
+    }
+}
+
+/// What tells a lake from its clones, which have the same tables.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Whose history the backup has: the id of the round that made that a lake of its own, or 0 for a
+    /// lake that never was a backup.
+    pub lake: u64,
+    /// Where the backup was first copied from: the id of round 0 there, or 0 if it has no rounds.
+    pub place: u64,
+    /// The [hash](hash_address) of the address that this round was copied from.
+    pub address: u64,
+}
+
+/// What a round remembers a lake's address by.
+pub fn hash_address(address: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(address.as_bytes())
+}
+
+/// Whether an object is a row of frames that all match their checksums. A frame does not say how long
+/// it is, so it ends where its checksum matches and either another frame begins or the object ends.
+pub fn has_sound_frames(mut object: &[u8]) -> bool {
+    while let Some((expected, rest)) = codec::checksum(object).zip(codec::after_checksum(object)) {
+        let starts = (0..rest.len()).filter(|at| codec::checksum(&rest[*at..]).is_some());
+        let (mut checksum, mut from) = (0, 0);
+        let end = starts.chain([rest.len()]).find(|&end| {
+            (checksum, from) = (crc32c::crc32c_append(checksum, &rest[from..end]), end);
+            checksum == expected
+        });
+        match end {
+            Some(end) if end < rest.len() => object = &rest[end..],
+            end => return end.is_some(),
+        }
+    }
+    false
 }
 
 /// Where a backup stands.

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_format::backup::{Flagged, Phase, Round, Step, round_key, staged_key};
-use ledgerline_format::{Error, Floor, Hint, LogId, Position, Result, codec, layout};
+use ledgerline_format::backup::{Flagged, Phase, Round, STAGED, Step, round_key, staged_key};
+use ledgerline_format::{Error, Floor, Hint, LogId, Position, Result, Time, codec, layout};
 use parking_lot::Mutex;
 
 use super::{Hedging, Objects};
@@ -44,6 +44,11 @@ impl Objects {
         self.backups.is_live.load(Ordering::SeqCst)
     }
 
+    /// The same, as of this call. In any other lake it makes no request.
+    pub async fn is_still_backup(&self) -> Result<bool> {
+        Ok(self.is_backup() && self.last_round().await?.is_some() && self.is_backup())
+    }
+
     /// The last round and its number, as of this call. Its steps may have been done since it was read.
     pub async fn last_round(&self) -> Result<Option<Numbered>> {
         let mut last = self.backups.last.lock().clone();
@@ -63,6 +68,39 @@ impl Objects {
         let is_live = known.as_ref().is_some_and(|(_, round)| round.phase != Phase::Ended);
         self.backups.is_live.store(is_live, Ordering::SeqCst);
         Ok(known.clone())
+    }
+
+    /// The store's date on a round.
+    pub async fn round_date(&self, number: u64) -> Result<Time> {
+        let key = round_key(number);
+        let found = self.fetch(&key, Some(0..1), Hedging::Normal).await?;
+        Ok(found.ok_or_else(|| Error::missing(&key))?.modified)
+    }
+
+    /// The last round that this handle has seen. Makes no request.
+    pub fn known_round(&self) -> Option<Numbered> {
+        self.backups.last.lock().clone()
+    }
+
+    /// Deletes the staged objects whose keys, without [`STAGED`], pass a test.
+    pub async fn delete_staged(&self, is_needless: &(dyn Fn(&str) -> bool + Sync)) -> Result<()> {
+        let mut after = None;
+        loop {
+            let page = self.list(STAGED, after.as_deref()).await?;
+            let Some(last) = page.last() else { return Ok(()) };
+            after = Some(last.key.clone());
+            let mut doomed = Vec::from_iter(page.into_iter().map(|it| it.key));
+            doomed.retain(|key| key.strip_prefix(STAGED).is_some_and(is_needless));
+            self.delete_slowly(&doomed).await?;
+        }
+    }
+
+    /// In a backup that has been ended, deletes what copiers staged for rounds that were never saved.
+    pub async fn delete_staged_if_ended(&self) -> Result<()> {
+        match self.last_round().await? {
+            Some((_, last)) if last.phase == Phase::Ended => self.delete_staged(&|_| true).await,
+            _ => Ok(()),
+        }
     }
 
     /// Whether this object shows that there may be rounds, of which the handle knows nothing yet.
@@ -129,8 +167,8 @@ impl Objects {
                 let steps =
                     Vec::from_iter(last.steps.iter().map(|it| copier.place(it, &pace, &|_| ())));
                 stream::iter(steps).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
-                let (id, witnesses, steps) = (self.env.random(), Vec::new(), Vec::new());
-                let ended = codec::encode(&Round { id, phase: Phase::Ended, witnesses, steps });
+                let ended = Round::new(self.env.random(), Phase::Ended);
+                let ended = codec::encode(&Round { stopped: last.stopped.clone(), ..ended });
                 copier.claim(&round_key(number + 1), ended, Hedging::Normal).await?;
             }
             Ok(())

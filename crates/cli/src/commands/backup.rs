@@ -25,6 +25,9 @@ pub struct Backup {
     /// About how many bytes to copy a second.
     #[arg(long, value_name = "N", default_value_t = BackupOptions::default().bytes_per_second)]
     bytes_per_second: u64,
+    /// Go without the imported and adopted files, which lie outside the lake.
+    #[arg(long)]
+    leave_outside: bool,
     /// A storage option of the backup's bucket. Given any, it takes none of the lake's.
     #[arg(long, value_name = "KEY=VALUE")]
     to_storage_option: Vec<String>,
@@ -32,8 +35,8 @@ pub struct Backup {
 
 impl Backup {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self { requests_per_second, bytes_per_second, .. } = self;
-        let options = BackupOptions { requests_per_second, bytes_per_second };
+        let Self { requests_per_second, bytes_per_second, leave_outside, .. } = self;
+        let options = BackupOptions { requests_per_second, bytes_per_second, leave_outside };
         let place = context.elsewhere(&self.uri, &self.to_storage_option)?;
         let mut backup = context.lake()?.backup_to(&place, options)?;
         let progress = progress(context.json);

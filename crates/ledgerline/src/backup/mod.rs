@@ -4,8 +4,12 @@
 //! yet, and *stages* segments elsewhere. One put then saves the *round*, for all logs at once.
 
 mod cut;
+mod descent;
 mod log;
+mod mend;
+mod outside;
 mod round;
+mod soundness;
 mod transfer;
 
 use std::pin::pin;
@@ -26,18 +30,20 @@ const REST: Duration = Duration::from_secs(2);
 const REST_A_TABLE: Duration = Duration::from_millis(5);
 const AFTER_FAILURE: Duration = Duration::from_secs(5);
 
-/// How much of the buckets' time a backup may take.
+/// How much of the buckets' time a backup may take, and what it may leave out.
 #[derive(Clone, Copy, Debug)]
 pub struct BackupOptions {
     /// About how many requests it makes a second, of both buckets together.
     pub requests_per_second: u64,
     /// About how many bytes it copies a second.
     pub bytes_per_second: u64,
+    /// Whether to go without imported and adopted files. If not, a lake that needs any is refused.
+    pub leave_outside: bool,
 }
 
 impl Default for BackupOptions {
     fn default() -> Self {
-        Self { requests_per_second: 2000, bytes_per_second: 100_000_000 }
+        Self { requests_per_second: 2000, bytes_per_second: 100_000_000, leave_outside: false }
     }
 }
 
@@ -81,7 +87,7 @@ impl Lake {
         if options.requests_per_second == 0 || options.bytes_per_second == 0 {
             return Err(invalid("a backup's rates must be above zero"));
         }
-        let transfer = Transfer::new(self.logs().objects(), place.logs().objects(), options);
+        let transfer = Transfer::new(self.logs().objects(), from, place.logs().objects(), options);
         Ok(Backup { lake: self.clone(), transfer: Arc::new(transfer), copier: None })
     }
 }
@@ -100,7 +106,7 @@ impl Backup {
             transfer.take_counts();
             let mut copier = self.copier.take().unwrap_or_else(|| Copier::new(transfer.clone()));
             let report = {
-                let mut round = pin!(copier.catch_up());
+                let mut round = pin!(copier.catch_up(time));
                 loop {
                     let ended = timeout(PROGRESS_EVERY, &mut round).await;
                     let (done, found) = transfer.steps();

@@ -1,21 +1,24 @@
 //! Copying objects from a lake to its backup, at a pace.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
+use itertools::Itertools;
 use ledgerline_bucket::{Hedging, Objects, Pace, Policy};
 use ledgerline_commit::Writer;
+use ledgerline_format::backup::hash_address;
 use ledgerline_log::Logs;
 use ledgerline_manifest::Shape;
 use ledgerline_relay::Router;
 use parking_lot::Mutex;
 
+use super::soundness::{Contents, Wanted};
 use super::{BackupOptions, BackupReport};
 use crate::{Error, Result, Via};
 
 const AT_ONCE: usize = 64;
-
-/// An object that never changes, and its length if that is known.
-pub type Wanted = (String, Option<u64>);
 
 /// The two ends of a backup, and what has passed between them.
 #[derive(Debug)]
@@ -25,6 +28,10 @@ pub struct Transfer {
     /// It commits nothing: cleanup's steps only want a writer to delete with.
     pub copy: Writer,
     pub pace: Pace,
+    /// The hash of the original's address.
+    pub address: u64,
+    pub leaves_outside: bool,
+    trusts_copies: AtomicBool,
     counts: Mutex<Counts>,
 }
 
@@ -46,7 +53,7 @@ pub async fn each(work: Vec<impl Future<Output = Result<()>>>) -> Result<()> {
 }
 
 impl Transfer {
-    pub fn new(from: &Objects, to: &Objects, options: BackupOptions) -> Self {
+    pub fn new(from: &Objects, address: &str, to: &Objects, options: BackupOptions) -> Self {
         let apart = |it: &Objects| {
             Objects::new(
                 it.bucket().clone(),
@@ -60,6 +67,9 @@ impl Transfer {
             source: Logs::new(apart(from), Shape::USUAL),
             copy: Writer::new(Logs::new(to, Shape::USUAL), router, Default::default()),
             pace: Pace::new(options.requests_per_second as f64, options.bytes_per_second as f64),
+            address: hash_address(address),
+            leaves_outside: options.leave_outside,
+            trusts_copies: AtomicBool::new(false),
             counts: Mutex::default(),
         }
     }
@@ -89,15 +99,35 @@ impl Transfer {
         Ok(())
     }
 
+    /// Copies an object if the original's is sound, so that no put of a copier can do harm, however late.
+    pub async fn copy_object(&self, key: &str, contents: &Contents) -> Result<()> {
+        let _turn = self.pace.turn(2, contents.length().unwrap_or(0)).await;
+        let bytes = self.fetch(key, contents.length()).await?;
+        contents.check(self.source.objects(), key, &bytes).await?;
+        self.store(key, bytes).await
+    }
+
+    /// Says whether all that lies in the backup was checked when it was copied.
+    pub fn trust_copies(&self, trusts: bool) {
+        self.trusts_copies.store(trusts, Relaxed);
+    }
+
+    async fn has(&self, key: &str, contents: &Contents) -> Result<bool> {
+        let (copy, _turn) = (self.copy.objects(), self.pace.turn(1, 0).await);
+        if self.trusts_copies.load(Relaxed) {
+            return Ok(copy.get(key, Some(0..1), Hedging::Idle).await?.is_some());
+        }
+        let Some(found) = copy.get(key, None, Hedging::Idle).await? else { return Ok(false) };
+        self.pace.charge(found.bytes.len());
+        Ok(contents.check(copy, key, &found.bytes).await.is_ok())
+    }
+
     /// Copies those that the backup lacks.
-    pub async fn ensure(&self, mut wanted: Vec<Wanted>) -> Result<()> {
-        wanted.dedup();
-        let ensure = async |(key, length): Wanted| {
-            let looking = self.pace.turn(1, 0).await;
-            if self.copy.objects().get(&key, Some(0..1), Hedging::Idle).await?.is_none() {
-                drop(looking);
-                let _turn = self.pace.turn(2, length.unwrap_or(0)).await;
-                self.store(&key, self.fetch(&key, length).await?).await?;
+    pub async fn ensure(&self, wanted: Vec<Wanted>) -> Result<()> {
+        let wanted = Vec::from_iter(wanted.into_iter().unique_by(|(key, _)| key.clone()));
+        let ensure = async |(key, contents): Wanted| {
+            if !self.has(&key, &contents).await? {
+                self.copy_object(&key, &contents).await?;
             }
             self.note_done(1);
             Ok(())

@@ -1,5 +1,6 @@
 //! Staging one log's new segments.
 
+mod original;
 mod referred;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,14 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use itertools::Itertools;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::backup::{Cleaning, Step, progress_key, staged_key};
 use ledgerline_format::feature::ADOPTED_FILES;
 use ledgerline_format::layout;
 use ledgerline_format::{
-    Action, Change, Checkpoint, Commit, FileName, Floor, Hint, IdSet, LogId, Position, Proposal,
-    Record, Segment, State, codec,
+    Action, Checkpoint, Commit, FileName, Floor, Hint, IdSet, LogId, Position, Proposal, Record,
+    RequestId, Ruling, Segment, State, codec,
 };
 use ledgerline_log::{Floors, Head, Log};
 use serde::{Deserialize, Serialize};
@@ -23,8 +23,10 @@ use tokio::time::Instant;
 
 use self::referred::snapshots;
 use super::cut::Cut;
+use super::descent::Descent;
+use super::outside::imports;
 use super::transfer::{Transfer, all, each};
-use crate::{Error, Result, TableId, Version, invalid};
+use crate::{Error, Result, TableId, Version};
 
 const SEGMENTS_AT_ONCE: u64 = 64;
 /// About what it takes to find a log's head.
@@ -41,6 +43,12 @@ struct Progress {
     /// The files of the versions up to this one are copied, unless they had expired.
     files: Option<Version>,
     cleaning: Cleaning,
+    /// Whether all of it was checked. An earlier release's note is not gone by.
+    #[serde(default)]
+    checked: bool,
+    /// Whether any of its commits brings a file from outside the lake.
+    #[serde(default)]
+    has_imports: bool,
 }
 
 codec::kinds!(b'q' => Progress);
@@ -50,6 +58,15 @@ codec::kinds!(b'q' => Progress);
 struct Expired {
     sets: Version,
     files: Version,
+}
+
+/// What the lake log's staged segments say of tables.
+#[derive(Debug, Default)]
+pub struct Told {
+    /// Where each was last mentioned.
+    pub mentioned: BTreeMap<TableId, Position>,
+    /// The last transaction that was saved in each.
+    pub saved: BTreeMap<TableId, RequestId>,
 }
 
 /// One log, as the copier knows it.
@@ -67,9 +84,12 @@ pub struct LogCopy {
     files: IdSet,
     pieces: BTreeSet<FileName>,
     snapshots: BTreeSet<FileName>,
-    /// In the lake log: the tables that its staged segments tell of, and where they last do.
-    pub mentioned: BTreeMap<TableId, Position>,
+    pub told: Told,
     has_imports: bool,
+    /// Whether the table was found to need none of its imported files, and has gained none since.
+    pub is_all_inside: bool,
+    /// Whether the original's log was shut while damaged, so that the backup's stays as it is.
+    pub is_stopped: bool,
 }
 
 impl LogCopy {
@@ -88,19 +108,21 @@ impl LogCopy {
         };
         let (state, newest) = (head.state.clone(), head.state.checkpoints.newest());
         let files = Some(state.table.mark.version.max(state.fence.oldest));
-        let mut staged = Progress { state, files, ..Progress::default() };
+        let mut staged = Progress { state, files, checked: true, ..Progress::default() };
         let mut has_imports = !log.base(newest).await?.manifest.imported.is_empty()
             || head.tail.commits().iter().any(|commit| imports(&commit.change));
         if resumes
             && let Some(noted) =
                 objects.read_advice::<Progress>(&progress_key(id), Hedging::Idle).await?
+            && noted.checked
             && noted.state.position > end
         {
             let newest = noted.state.checkpoints.newest();
-            has_imports |= !log.base(newest).await?.manifest.imported.is_empty();
+            has_imports |=
+                noted.has_imports || !log.base(newest).await?.manifest.imported.is_empty();
             staged = Progress { floor: noted.floor.filter(|it| it.position() > end), ..noted };
         }
-        let (floors, files, pieces, mentioned) = Default::default();
+        let (floors, files, pieces, told) = Default::default();
         let (transfer, saved, snapshots) =
             (transfer.clone(), (end, newest), snapshots(&head.state));
         Ok(Self {
@@ -112,8 +134,10 @@ impl LogCopy {
             files,
             pieces,
             snapshots,
-            mentioned,
+            told,
             has_imports,
+            is_all_inside: false,
+            is_stopped: false,
         })
     }
 
@@ -128,6 +152,13 @@ impl LogCopy {
         self.has_imports
             || self.state().queue.iter().any(|entry| is_import(&entry.action))
             || self.state().definitions().any(|it| it.has_feature(ADOPTED_FILES))
+    }
+
+    /// Whether it takes a look at the table's versions to rule out that they have such a file.
+    pub fn may_need_outside(&self) -> bool {
+        let is_import = |it: &Action| matches!(it, Action::Change(it) if imports(it));
+        self.has_imports() && !self.is_all_inside
+            || self.state().queue.iter().any(|entry| is_import(&entry.action))
     }
 
     /// Its last position in the last round.
@@ -158,54 +189,22 @@ impl LogCopy {
         if let LogId::Table(table) = self.id { table } else { TableId(0) }
     }
 
-    fn is_gone(&self) -> bool {
-        self.saved.0 == Position::MAX || self.staged.floor == Some(Floor::Gone)
-    }
-
-    /// The original's head, unless two requests show that it is staged and it need not be `checked`.
-    async fn news(&mut self, checked: bool) -> Result<Option<Arc<Head>>> {
-        let (log, next) = (self.source(), self.state().position + 1);
-        if !checked {
-            let _turn = self.transfer.pace.turn(2, 0).await;
-            let (objects, key) = (self.transfer.source.objects(), layout::segment(self.id, next));
-            if objects.get(&key, Some(0..1), Hedging::Idle).await?.is_none() {
-                self.floors = log.floors(self.floors, Hedging::Idle).await?;
-                if !self.floors.cover(next) {
-                    return Ok(None);
-                }
-            }
-        }
-        let _turn = self.transfer.pace.turn(REQUESTS_TO_OPEN, 0).await;
-        let head = log.refresh().await?;
-        self.floors = head.floors;
-        if head.state.position < next && head.end() != self.state().link().at {
-            return Err(self.diverged());
-        }
-        Ok(Some(head))
-    }
-
-    fn diverged(&self) -> Error {
-        invalid(format!(
-            "{} does not go on from the backup's copy of it: the backup has been written to or is \
-             another lake's, or this lake was rolled back. Back it up to a new place",
-            layout::home(self.id)
-        ))
+    /// Whether the original's log was gone before the cut.
+    pub fn is_gone(&self) -> bool {
+        self.is_stopped || self.saved.0 == Position::MAX || self.staged.floor == Some(Floor::Gone)
     }
 
     /// Stages all that the log has now. It begins again from wherever cleanup overtakes it.
-    pub fn catch_up(&mut self, checked: bool) -> BoxFuture<'_, Result<()>> {
+    pub fn catch_up(&mut self, descent: Descent) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
+            if self.is_gone() {
+                return Ok(());
+            }
             let mut failed = None;
             for _ in 0..MOST_TRIES {
-                let news = if self.is_gone() {
-                    Ok(None)
-                } else {
-                    self.news(checked || failed.is_some()).await
-                };
-                let head = match news {
-                    Ok(Some(head)) => head,
-                    Ok(None) => return Ok(()),
-                    Err(Error::NotFound(_)) => return self.note_gone().await,
+                let head = match self.head().await {
+                    Ok(head) => head,
+                    Err(Error::NotFound(_)) => return self.note_gone(descent).await,
                     Err(error) => return Err(error),
                 };
                 let State { fence, swept, table, .. } = &head.state;
@@ -216,7 +215,7 @@ impl LogCopy {
                     table.pins.clone(),
                     table.released.len(),
                 );
-                match self.reach(&head).await {
+                match self.reach(&head, descent).await {
                     // If cleanup has done nothing since the last try, the original is damaged.
                     Err(error) if is_overtaken(&error) && failed.as_ref() != Some(&cleaned) => {
                         failed = Some(cleaned);
@@ -228,22 +227,18 @@ impl LogCopy {
         })
     }
 
-    async fn note_gone(&mut self) -> Result<()> {
-        self.transfer.ensure(vec![(layout::kept(self.id), None)]).await?;
-        (self.staged.floor, self.staged.cleaning) = (Some(Floor::Gone), Cleaning::Nothing);
-        Ok(())
-    }
-
-    async fn reach(&mut self, head: &Head) -> Result<()> {
+    async fn reach(&mut self, head: &Head, descent: Descent) -> Result<()> {
         let (log, fence) = (self.source(), head.state.fence);
         if let Some(floor) = head.floors.checkpoint() {
             // The floors are read after the segments, and so may follow from a later fence.
             if floor.number > fence.checkpoint {
                 return Err(ledgerline_log::trimmed());
             } else if floor.position > self.state().position {
+                self.check_may_skip(descent, &head.state)?;
                 let state = self.copy_checkpoint(floor).await?;
                 let (floor, cleaning) = (Some(Floor::At(floor)), Cleaning::All);
-                self.staged = Progress { state, floor, files: None, cleaning };
+                self.staged = Progress { state, floor, files: None, cleaning, ..self.staged };
+                self.is_all_inside = false;
             }
         }
         let mut expired = Expired { sets: 0, files: fence.oldest };
@@ -311,7 +306,9 @@ impl LogCopy {
         let read = async |at| {
             let (key, _turn) = (layout::segment(self.id, at), self.transfer.pace.turn(1, 0).await);
             let bytes = self.transfer.fetch(&key, None).await?;
-            Ok((codec::decode(&bytes).map_err(|error| Error::undecodable(&key, &error))?, bytes))
+            let segment =
+                codec::decode(&bytes).map_err(|error| Error::undecodable(&key, &error))?;
+            Ok((segment, bytes))
         };
         let segments = all(Vec::from_iter((first..=last).map(read))).await?;
         let _turn = self.transfer.pace.turn(1, 0).await;
@@ -324,31 +321,34 @@ impl LogCopy {
     async fn stage(&mut self, segments: Vec<(Segment, Bytes)>, expired: Expired) -> Result<()> {
         let (mut next, mut wanted, mut commits) = (self.staged.clone(), Vec::new(), Vec::new());
         let mut checkpoints = Vec::new();
-        for (segment, _) in &segments {
+        for (segment, bytes) in &segments {
             if !next.state.precedes(segment) {
                 return Err(self.diverged());
             }
+            wanted.extend(self.shared_by(segment, bytes).await?);
             for record in &segment.records {
                 next.cleaning = next.cleaning.max(cleaning_after(record, &next.state));
                 match record {
                     Record::Accepted { action: Action::Checkpoint(it), .. } => {
                         checkpoints.push(*it)
                     }
-                    Record::Accepted { action: Action::Change(change), .. } => {
-                        let places = change.add.iter().filter_map(|file| file.place());
-                        let packs = places.filter(|place| place.pack.is_some());
-                        wanted.extend(packs.map(|place| (place.key(self.table()), None)));
-                    }
                     Record::Proposal(Proposal { tables, .. }) | Record::Verdict(_, tables) => {
-                        self.mentioned.extend(tables.iter().map(|it| (*it, segment.position)));
+                        self.told.mentioned.extend(tables.iter().map(|it| (*it, segment.position)));
                     }
                     _ => {}
+                }
+                if let Record::Verdict(verdict, tables) = record
+                    && matches!(verdict.ruling, Ruling::Commit { .. })
+                {
+                    self.told.saved.extend(tables.iter().map(|it| (*it, verdict.txn.request)));
                 }
             }
             next.state.apply(segment, &mut commits);
         }
         for Commit { mark, change, .. } in &commits {
-            self.has_imports |= imports(change);
+            if imports(change) {
+                (self.has_imports, next.has_imports, self.is_all_inside) = (true, true, false);
+            }
             wanted.extend(self.sets_of(change).filter(|_| mark.version > expired.sets));
             wanted.extend(self.files_of(change).filter(|_| mark.version > expired.files));
         }
@@ -367,16 +367,11 @@ impl LogCopy {
             }
             Ok(())
         };
-        let wanted = wanted.into_iter().unique().collect();
         futures::try_join!(transfer.ensure(wanted), roots, puts)?;
         next.files = next.files.max(Some(next.state.table.mark.version));
         self.staged = next;
         Ok(())
     }
-}
-
-fn imports(change: &Change) -> bool {
-    change.add.iter().any(|file| file.location.import_hash().is_some())
 }
 
 /// What the original's cleaner did or was about to do, if it wrote this record on top of `state`.

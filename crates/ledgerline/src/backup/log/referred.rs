@@ -1,18 +1,19 @@
 //! Copying what a log refers to: data files, sets, checkpoints and the snapshots of pins.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Change, Checkpoint, Commit, DataFile, FileName, IdSet, Manifest, Pinned, Root, Ruling,
-    State, Undecided, codec,
+    Segment, State, Undecided, codec,
 };
 use ledgerline_log::Head;
 
 use super::{LogCopy, unfit};
 use crate::backup::cut::Cut;
-use crate::backup::transfer::Wanted;
+use crate::backup::soundness::{Contents, Wanted, added_by};
 use crate::{Error, Result};
 
 const FILES_AT_ONCE: usize = 4096;
@@ -117,7 +118,28 @@ impl LogCopy {
     /// None for a file that lies outside the lake, or comes with its segment or pack (R17).
     fn own_key(&self, file: &DataFile) -> Option<Wanted> {
         let is_apart = file.place().is_none_or(|place| self.floors.cover(place.position));
-        Some((file.location.key(self.table()).filter(|_| is_apart)?, Some(file.bytes)))
+        Some((
+            file.location.key(self.table()).filter(|_| is_apart)?,
+            Contents::File(file.clone().into()),
+        ))
+    }
+
+    /// Checks the files that a segment carries, and gives the packs that it names.
+    pub(super) async fn shared_by(&self, segment: &Segment, bytes: &Bytes) -> Result<Vec<Wanted>> {
+        let (mut packs, mut wanted) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for file in Vec::from_iter(added_by(segment)) {
+            let Some(place) = file.place() else { continue };
+            if place.pack.is_some() {
+                packs.entry(place.key(self.table())).or_default().push(file.clone());
+            } else if file.cut_from(bytes, 0).is_none() {
+                // This fails unless the file is sound at its own key, to which readers then turn.
+                let found = self.transfer.source.objects().read_shared(self.table(), vec![file]);
+                let own = |(key, _)| (key, Contents::File(file.clone().into()));
+                wanted.extend(found.await?.into_iter().map(own));
+            }
+        }
+        wanted.extend(packs.into_iter().map(|(key, files)| (key, Contents::Shared(files))));
+        Ok(wanted)
     }
 
     pub(super) fn files_of(&self, change: &Change) -> impl Iterator<Item = Wanted> {
@@ -126,11 +148,11 @@ impl LogCopy {
     }
 
     pub(super) fn sets_of(&self, change: &Change) -> impl Iterator<Item = Wanted> {
-        change.set_files().map(|name| (layout::file(self.id, Area::Sets, name), None))
+        change.set_files().map(|name| (layout::file(self.id, Area::Sets, name), Contents::Frames))
     }
 
     fn piece(&self, name: FileName) -> Wanted {
-        (layout::file(self.id, Area::Checkpoints, name), None)
+        (layout::file(self.id, Area::Checkpoints, name), Contents::Frames)
     }
 }
 

@@ -1,12 +1,16 @@
 //! A round of a backup: stage every log up to one instant, save that with one put, and tidy up.
 
+mod tidy;
+mod whole;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledgerline_bucket::{Claim, Hedging, Objects};
-use ledgerline_cleanup::{clean_backup, purge_from_backup, table_folders};
-use ledgerline_format::backup::{Cleaning, Flagged, Phase, Round, STAGED, Step, round_key};
+use ledgerline_cleanup::{clean_backup, verify_agreement};
+use ledgerline_format::backup::{Cleaning, Flagged, Phase, Round, Step, round_key};
 use ledgerline_format::{Bookmark, Catalog, Floor, LogId, Position, State, codec, layout};
 use ledgerline_log::Floors;
 use parking_lot::Mutex;
@@ -14,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::BackupReport;
 use super::cut::Cut;
+use super::descent::{Descent, another_lake};
 use super::log::{LogCopy, UNFIT, is_overtaken, overtaken};
 use super::transfer::{Transfer, all, each};
 use crate::{Error, Result, TableId, Time, invalid};
@@ -26,8 +31,8 @@ const RECENT_POSITIONS: u64 = 8;
 const REQUESTS_TO_CLEAN: u64 = 40;
 /// Some stores take one write of a key a second.
 const APART: Duration = Duration::from_secs(1);
-/// How often to look for the folders of tables that came and went between two rounds.
-const LIST_EVERY: Duration = Duration::from_hours(24);
+/// A follower saves a round this often though nothing has changed, so that later times can be read.
+const IDLE_EVERY: Duration = Duration::from_secs(60);
 
 /// The tables that the lake log has told of since the last round, and where it last did.
 type Mentioned = BTreeMap<LogId, Position>;
@@ -40,37 +45,69 @@ pub struct Copier {
     base: Option<u64>,
     logs: BTreeMap<LogId, LogCopy>,
     listed: Option<Instant>,
+    /// The tables besides those of `logs` that the original had purged before the cut.
+    strays: BTreeSet<TableId>,
+    descent: Descent,
+    /// What is damaged in the backup, and could not be copied again.
+    damage: Option<Error>,
 }
 
 impl Copier {
     pub fn new(transfer: Arc<Transfer>) -> Self {
-        Self { transfer, base: None, logs: BTreeMap::new(), listed: None }
+        let (logs, strays, descent) = Default::default();
+        Self { transfer, base: None, logs, listed: None, strays, descent, damage: None }
     }
 
     fn copy(&self) -> &Objects {
         self.transfer.copy.objects()
     }
 
-    /// Ends once the backup has all that was saved before the call, by its own round or a rival's.
-    pub async fn catch_up(&mut self) -> Result<BackupReport> {
+    /// Ends once the backup is sound, and has all that was saved before the call, which is at `time`.
+    pub async fn catch_up(&mut self, time: Time) -> Result<BackupReport> {
+        let report = self.add_round(time).await?;
+        if self.damage.is_none() {
+            return Ok(report);
+        }
+        // The damage may have been to versions that this round has expired.
+        self.base = None;
+        let report = self.add_round(time).await?;
+        self.damage.take().map_or(Ok(report), Err)
+    }
+
+    /// Goes on from a round that this copier did not save.
+    async fn take_up(&mut self, number: u64, last: &Round) -> Result<()> {
+        self.check_same_lake(last).await?;
+        self.damage = match last.checked {
+            true => None,
+            false => self.transfer.mend().boxed().await?,
+        };
+        self.finish(number, last).await?;
+        self.logs.clear();
+        Ok(())
+    }
+
+    /// Saves a round, unless rivals save two.
+    async fn add_round(&mut self, time: Time) -> Result<BackupReport> {
         let mut first = None;
         loop {
             let (number, last) = self.last_round().await?;
-            let is_fresh = self.base != Some(number);
-            if is_fresh {
-                self.check_same_lake(&last).await?;
-                self.finish(number, &last).await?;
-                self.logs.clear();
+            self.descent = Descent::of(&self.transfer, Some(&last)).await?;
+            self.transfer.trust_copies(last.checked);
+            if self.base != Some(number) {
+                self.take_up(number, &last).await?;
             }
             // The later of those two rounds began after the earlier was saved.
             if number >= *first.get_or_insert(number) + 2 {
                 let lake = self.transfer.copy.logs().lake().refresh().await?;
                 self.open(tables(&lake.state.catalog).map(LogId::from).collect(), false).await?;
                 self.base = None;
+                self.check_inside(&lake.state.catalog).boxed().await?;
                 return Ok(self.report(&lake.state.catalog));
             }
-            let saved = match self.stage(is_fresh).await {
-                Ok(cut) => self.save(number, &last, &cut).await.map(|it| it.map(|it| (it, cut))),
+            let saved = match self.stage(&last).boxed().await {
+                Ok(cut) => {
+                    self.save(number, &last, &cut, time).await.map(|it| it.map(|it| (it, cut)))
+                }
                 Err(error) => Err(error),
             };
             match saved {
@@ -122,7 +159,8 @@ impl Copier {
                 Ok(()) => holds_lake = true,
                 Err(Error::NoLake(_)) => {
                     let lake = self.transfer.source.lake().refresh().await?;
-                    let begun = self.round(Phase::Begun, &lake.state.catalog, Vec::new());
+                    let origin = Some(Descent::of(&self.transfer, None).await?.origin);
+                    let begun = Round { origin, ..self.round(Phase::Begun, &lake.state.catalog) };
                     copy.create(&round_key(0), codec::encode(&begun)).await?;
                 }
                 Err(error) => return Err(error),
@@ -130,9 +168,10 @@ impl Copier {
         }
     }
 
-    fn round(&self, phase: Phase, catalog: &Catalog, steps: Vec<Step>) -> Round {
+    fn round(&self, phase: Phase, catalog: &Catalog) -> Round {
         let witnesses = tables(catalog).take(WITNESSES).collect();
-        Round { id: self.copy().env().random(), phase, witnesses, steps }
+        let (origin, checked) = (Some(self.descent.origin), self.damage.is_none());
+        Round { witnesses, origin, checked, ..Round::new(self.copy().env().random(), phase) }
     }
 
     /// A lake keeps a trace of every table that it has had.
@@ -140,8 +179,7 @@ impl Copier {
         let lake = self.transfer.source.lake().refresh().await?;
         for table in &last.witnesses {
             if !lake.state.catalog.knows(*table) && !self.is_purged(*table).await? {
-                let why = "the backup there is of another lake: back this one up to a new place";
-                return Err(Error::AlreadyExists(why.to_owned()));
+                return Err(another_lake());
             }
         }
         Ok(())
@@ -162,8 +200,24 @@ impl Copier {
         Ok(())
     }
 
+    /// Stages a cut that may be saved as the round after `last`.
+    async fn stage(&mut self, last: &Round) -> Result<Cut> {
+        let cut = self.stage_cut().await?;
+        self.check_agreement(&cut)?;
+        // Only a listing shows the tables of a lake log that was lost before the backup had it.
+        if self.logs[&LogId::Lake].saved() == 0 || !last.checked {
+            verify_agreement(&self.transfer.source).await?;
+        }
+        self.check_inside(&cut.lake.catalog).await?;
+        if Descent::of(&self.transfer, Some(last)).await? != self.descent {
+            let why = "the lake was a backup, and was taken over while it was copied: try again";
+            return Err(Error::Unavailable(why.to_owned()));
+        }
+        Ok(cut)
+    }
+
     /// Stages each log as far as it has got, which may take days, and then all up to one cut.
-    async fn stage(&mut self, is_fresh: bool) -> Result<Cut> {
+    async fn stage_cut(&mut self) -> Result<Cut> {
         let lake = self.transfer.source.lake().refresh().await?;
         let mut behind = BTreeSet::from_iter(tables(&lake.state.catalog).map(LogId::from));
         behind.insert(LogId::Lake);
@@ -171,10 +225,11 @@ impl Copier {
         // A table that the lake log has since forgotten must go in the same round.
         behind.extend(tables(&self.logs[&LogId::Lake].state().catalog).map(LogId::from));
         self.open(behind.clone(), true).await?;
+        self.find_strays().await?;
         let (mut troubled, mut last) = (BTreeSet::new(), None);
         for attempt in 0..MOST_CUTS {
             let logs = self.logs.values_mut().filter(|log| behind.contains(&log.id));
-            each(Vec::from_iter(logs.map(|log| log.catch_up(is_fresh || attempt > 0)))).await?;
+            each(Vec::from_iter(logs.map(|log| log.catch_up(self.descent)))).await?;
             let (mut cut, mentioned) = self.cut().await?;
             let known = tables(&cut.lake.catalog).map(LogId::from).chain(mentioned.keys().copied());
             self.open(known.collect(), false).await?;
@@ -229,8 +284,9 @@ impl Copier {
     /// Stages the lake log to its head. Gives that as a cut, with the tables that it has told of.
     async fn cut(&mut self) -> Result<(Cut, Mentioned)> {
         let log = self.logs.get_mut(&LogId::Lake).ok_or_else(|| overtaken(LogId::Lake))?;
-        log.catch_up(true).await?;
-        let mentioned = log.mentioned.iter().map(|(table, at)| ((*table).into(), *at)).collect();
+        log.catch_up(self.descent).await?;
+        let mentioned =
+            log.told.mentioned.iter().map(|(table, at)| ((*table).into(), *at)).collect();
         let lake = log.state().clone();
         let kept = lake.checkpoints.iter().find(|it| it.number >= lake.fence.checkpoint);
         let trimmed = kept.filter(|_| lake.fence.checkpoint > 0).map_or(0, |it| it.position);
@@ -246,18 +302,47 @@ impl Copier {
     }
 
     /// Saves what is staged as the round after `last`, if there is anything. None if another came first.
-    async fn save(&mut self, number: u64, last: &Round, cut: &Cut) -> Result<Option<(u64, Round)>> {
+    async fn save(
+        &mut self,
+        number: u64,
+        last: &Round,
+        cut: &Cut,
+        time: Time,
+    ) -> Result<Option<(u64, Round)>> {
         let is_moved = |log: &&LogCopy| log.state().position > log.saved();
         let moved = self.logs.values().filter(is_moved);
         each(Vec::from_iter(moved.map(|log| self.check_unwritten(log)))).await?;
-        let steps = self.logs.values_mut().filter_map(LogCopy::take_step).collect();
-        let round = self.round(Phase::Saved, &cut.lake.catalog, steps);
-        if round.steps.is_empty() && last.phase == Phase::Saved {
+        let mut steps = Vec::from_iter(self.logs.values_mut().filter_map(LogCopy::take_step));
+        let stopped = self.stopped(last, &cut.lake.catalog);
+        // Such a log will never note its last verdicts, so the lake log must keep them.
+        if stopped.iter().any(|(it, _)| self.logs[&(*it).into()].state().undecided().count() > 0) {
+            let lake = steps.iter_mut().filter(|step| step.log == LogId::Lake);
+            lake.for_each(|step| step.cleaning = Cleaning::Nothing);
+        }
+        let is_recent = last.time.is_some_and(|last| time.since(last) < IDLE_EVERY);
+        let time = last.time.max(Some(time.max(cut.newest)));
+        let round = Round { steps, stopped, time, ..self.round(Phase::Saved, &cut.lake.catalog) };
+        let is_same = round.steps.is_empty() && round.origin == last.origin;
+        if is_same && is_recent && self.base == Some(number) {
             return Ok((self.last_round().await?.0 == number).then_some((number, round)));
         }
         let (key, bytes) = (round_key(number + 1), codec::encode(&round));
         let claim = self.copy().claim(&key, bytes, Hedging::Normal).await?;
         Ok(matches!(claim, Claim::Won).then_some((number + 1, round)))
+    }
+
+    /// The tables whose copies go no further, here or in the backup that is being copied.
+    fn stopped(&self, last: &Round, catalog: &Catalog) -> Vec<(TableId, Time)> {
+        let time = |table: TableId| match &self.logs[&table.into()] {
+            log if log.is_stopped => last.time_of(log.id).or(Some(log.state().newest_time())),
+            _ => self.stopped_in_source(table),
+        };
+        catalog.dropped.keys().filter_map(|table| Some((*table, time(*table)?))).collect()
+    }
+
+    fn stopped_in_source(&self, table: TableId) -> Option<Time> {
+        let (_, round) = self.transfer.source.objects().known_round()?;
+        round.stopped.iter().find(|(it, _)| *it == table).map(|(_, time)| *time)
     }
 
     /// Release 0.1.0 writes to a backup without ending it.
@@ -285,8 +370,11 @@ impl Copier {
         each(Vec::from_iter(places)).await?;
         let clean = async |step: &Step| {
             drop(transfer.pace.turn(REQUESTS_TO_CLEAN, 0).await);
-            transfer
-                .note_deleted(clean_backup(&transfer.copy, step.log, step.cleaning).await?.bytes);
+            match clean_backup(&transfer.copy, number, step.log, step.cleaning).await {
+                // Only a later round can get past that damage, and the run fails unless one does.
+                Err(Error::Corrupt { .. }) if self.damage.is_some() => {}
+                report => transfer.note_deleted(report?.bytes),
+            }
             Ok(())
         };
         let due = round.steps.iter().filter(|step| step.cleaning > Cleaning::Nothing);
@@ -294,63 +382,12 @@ impl Copier {
         if !self.copy().bucket().is_folder() {
             sleep_until(began + APART).await;
         }
-        let done = Round { steps: Vec::new(), witnesses: round.witnesses.clone(), ..*round };
+        let done = Round { steps: Vec::new(), ..round.clone() };
         self.copy().put(&round_key(number), codec::encode(&done), Hedging::Idle).await
-    }
-
-    /// Deletes the tables that have been purged, and what was staged in vain.
-    async fn tidy(&mut self, catalog: &Catalog) -> Result<()> {
-        let table = |log: &LogId| if let LogId::Table(table) = log { Some(*table) } else { None };
-        let mut unknown = BTreeSet::from_iter(self.logs.keys().filter_map(table));
-        if self.listed.is_none_or(|at| at.elapsed() > LIST_EVERY) {
-            unknown.extend(table_folders(self.copy()).await?);
-            self.listed = Some(Instant::now());
-        }
-        tables(catalog).for_each(|table| _ = unknown.remove(&table));
-        let purge = async |table| {
-            if self.is_purged(table).await? {
-                drop(self.transfer.pace.turn(REQUESTS_TO_CLEAN, 0).await);
-                self.transfer
-                    .note_deleted(purge_from_backup(&self.transfer.copy, table).await?.bytes);
-            }
-            Ok(())
-        };
-        each(Vec::from_iter(unknown.iter().map(|table| purge(*table)))).await?;
-        self.delete_staged().await?;
-        self.logs.retain(|log, _| table(log).is_none_or(|table| !unknown.contains(&table)));
-        self.logs.values_mut().for_each(|log| log.mentioned.clear());
-        Ok(())
-    }
-
-    /// Leaves only what a rival may need for the next round.
-    async fn delete_staged(&self) -> Result<()> {
-        let (mut after, mut purged) = (None, BTreeMap::new());
-        loop {
-            let (page, mut doomed) =
-                (self.copy().list(STAGED, after.as_deref()).await?, Vec::new());
-            let Some(last) = page.last() else { return Ok(()) };
-            after = Some(last.key.clone());
-            for listed in page {
-                let key = listed.key.strip_prefix(STAGED).unwrap_or_default();
-                let log = layout::table_of(key).map_or(LogId::Lake, LogId::from);
-                let is_needless = match (self.logs.get(&log), log) {
-                    (Some(log), _) => {
-                        layout::segment_at(key).is_none_or(|(_, at)| at <= log.saved())
-                    }
-                    (None, LogId::Table(table)) => match purged.get(&table) {
-                        Some(is_purged) => *is_purged,
-                        None => *purged.entry(table).or_insert(self.is_purged(table).await?),
-                    },
-                    (None, LogId::Lake) => false,
-                };
-                doomed.extend(is_needless.then_some(listed.key));
-            }
-            self.copy().delete_slowly(&doomed).await?;
-        }
     }
 }
 
 /// Those that have a name, or await their purge.
-fn tables(catalog: &Catalog) -> impl Iterator<Item = TableId> {
+pub fn tables(catalog: &Catalog) -> impl Iterator<Item = TableId> {
     catalog.names.values().chain(catalog.dropped.keys()).copied()
 }
