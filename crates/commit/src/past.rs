@@ -105,7 +105,10 @@ impl Writer {
             {
                 return found;
             }
-            if self.objects().is_backup() {
+            if reads == 0 && Box::pin(self.ask_to_close_first(&open, time)).await {
+                continue;
+            }
+            if Box::pin(self.is_at_backup()).await? {
                 // Only a round that was known before the read is sure to be in it.
                 if Box::pin(self.round_covers(round, &open, time)).await? {
                     return found;
@@ -113,14 +116,20 @@ impl Writer {
                 Box::pin(self.require_copied(&open, time)).await?;
                 continue;
             }
-            if reads == 0 && Box::pin(self.ask_to_close_first(&open, time)).await {
-                continue;
-            }
             if !Box::pin(self.close_all(open, time)).await? {
                 return Err(not_yet_past());
             }
         }
         Err(still_open())
+    }
+
+    /// Whether the lake is a backup, which any record would end.
+    pub async fn is_at_backup(&self) -> Result<bool> {
+        // A process that has its heads from a relay has read no bookmark, and only those tell of it.
+        if self.logs().has_remote() && !self.objects().has_read_a_bookmark() {
+            self.logs().lake().bookmark().await?;
+        }
+        self.objects().is_still_backup().await
     }
 
     /// Whether a backup has these logs up to a time, as of one of its rounds.
@@ -161,7 +170,7 @@ impl Writer {
     /// False if the time has yet to come.
     async fn close_all(&self, logs: BTreeSet<LogId>, time: Time) -> Result<bool> {
         // A record would end it. Only its original can close its times.
-        if Box::pin(self.objects().is_still_backup()).await? {
+        if Box::pin(self.is_at_backup()).await? {
             return Ok(true);
         }
         // A denial may pass. But one that has lasted once is not waited out again.

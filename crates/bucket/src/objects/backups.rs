@@ -29,6 +29,7 @@ pub struct Backups {
     is_copier: bool,
     /// Whether it is one, and has not been ended.
     is_live: AtomicBool,
+    has_read_a_bookmark: AtomicBool,
     last: Mutex<Option<Numbered>>,
     ending: tokio::sync::Mutex<()>,
 }
@@ -47,6 +48,11 @@ impl Objects {
     /// The same, as of this call. In any other lake it makes no request.
     pub async fn is_still_backup(&self) -> Result<bool> {
         Ok(self.is_backup() && self.last_round().await?.is_some() && self.is_backup())
+    }
+
+    /// Whether this handle has had the chance to find that its lake is a backup.
+    pub fn has_read_a_bookmark(&self) -> bool {
+        self.backups.has_read_a_bookmark.load(Ordering::SeqCst) || self.known_round().is_some()
     }
 
     /// The last round and its number, as of this call. Its steps may have been done since it was read.
@@ -107,7 +113,12 @@ impl Objects {
     pub(super) fn tells_of_backup(&self, key: &str, found: Option<&Object>) -> bool {
         let is_flagged =
             |it: &Object| codec::decode::<Flagged>(&it.bytes).is_ok_and(|it| it.backup);
-        key.ends_with("/end") && found.is_some_and(is_flagged) && self.backups.last.lock().is_none()
+        let Some(bookmark) = found.filter(|_| key.ends_with("/end")) else { return false };
+        if !is_flagged(bookmark) {
+            self.backups.has_read_a_bookmark.store(true, Ordering::SeqCst);
+            return false;
+        }
+        self.backups.last.lock().is_none()
     }
 
     /// The last round, unless the first copy is unfinished.
