@@ -57,7 +57,7 @@ pub async fn decided(view: TableView, asked: Time) -> Result<(TableView, Time)> 
     let closed = Time((asked + LEAD_ALLOWED).0 / 1000 * 1000 + 999);
     lake.writer().close_table(table.id(), closed).await?;
     let head = lake.logs().settled(&lake.logs().log(table.id())).await?;
-    if !head.state.queue.is_empty() {
+    if !head.state.queue.is_empty() && !lake.writer().is_at_backup().await? {
         // A record is answered once all that is ahead of it has a verdict (R6).
         let _ = lake.writer().record(table.id().into(), Action::Nothing).await?;
     } else if head.state.table.mark.version == view.version() {

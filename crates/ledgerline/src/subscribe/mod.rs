@@ -120,14 +120,17 @@ impl Subscription {
     fn save_skipped(&mut self) {
         let (given, passed) = (self.given, self.passed.0.version);
         let is_new = |(saved, task): &(_, Task<()>)| *saved < passed && task.is_finished();
-        // A record would end a backup, which its reader has not asked for.
         if given < passed
-            && !self.table.lake.logs().objects().is_backup()
             && self.skipping.as_ref().is_none_or(is_new)
             && let Some(Ok(mut named)) = self.named.clone().map(Mutex::try_lock_owned)
             && named.version() >= given
         {
-            self.skipping = Some((passed, Task::spawn(async move { named.save(passed).await })));
+            let writer = self.table.lake.writer().clone();
+            // A record would end a backup, which its reader has not asked for.
+            let save = async move {
+                if writer.is_at_backup().await? { Ok(()) } else { named.save(passed).await }
+            };
+            self.skipping = Some((passed, Task::spawn(save)));
         }
     }
 
