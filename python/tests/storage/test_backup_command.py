@@ -43,7 +43,10 @@ def test_it_names_the_tables_whose_files_it_leaves_outside(lake, folder, table, 
     lake.import_files("old", tmp_path / "old")
     lake.adopt("hive", tmp_path / "old")
     for _ in range(2):
-        assert run_json("--lake", folder, "backup", tmp_path / "copy")["outside"] == ["hive", "old"]
+        with pytest.raises(ll.InvalidInputError, match="leave_outside"):
+            lake.backup(tmp_path / "copy")
+        report = run_json("--lake", folder, "backup", tmp_path / "copy", "--leave-outside")
+        assert report["outside"] == ["hive", "old"]
     assert not list((tmp_path / "copy").rglob("*.parquet"))
     for name in "hive", "old":
         assert ids(ll.open(tmp_path / "copy").table(name).scan()) == [1, 2]

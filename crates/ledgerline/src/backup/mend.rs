@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use ledgerline_cleanup::verify;
 use ledgerline_data::{Source, check_file};
@@ -60,14 +61,10 @@ impl Transfer {
             Ok(_) | Err(Error::Corrupt { .. }) => drop(turn),
             Err(error) => return Err(error),
         }
-        // Readers and cleaners turn to a file's own key if its segment or pack does not hold it. So
-        // that object stays as it is, and with it the files that are sound there.
+        // A segment or pack stays as it is, and with it the files that are sound there.
         if file.place().is_some() {
             let _turn = self.pace.turn(2, file.bytes).await;
-            for (_, bytes) in self.source.objects().read_shared(table, vec![&file]).await? {
-                self.store(&key, bytes).await?;
-            }
-            return Ok(());
+            return self.make_up_for(table, &[file], &Bytes::new()).await;
         }
         self.copy_object(&key, &Contents::File(file.into())).await
     }

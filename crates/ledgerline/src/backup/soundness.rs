@@ -6,7 +6,7 @@ use ledgerline_data::{Source, check_file};
 use ledgerline_format::backup::has_sound_frames;
 use ledgerline_format::{Action, DataFile, Record, Segment};
 
-use crate::{Error, Result};
+use crate::{Error, Result, TableId};
 
 /// An object that never changes: its key, and what it must hold.
 pub type Wanted = (String, Contents);
@@ -19,7 +19,7 @@ pub enum Contents {
     /// This data file.
     File(Box<DataFile>),
     /// These data files, each at its place (R17).
-    Shared(Vec<DataFile>),
+    Shared(TableId, Vec<DataFile>),
 }
 
 impl Contents {
@@ -32,7 +32,7 @@ impl Contents {
     pub async fn check(&self, objects: &Objects, key: &str, bytes: &Bytes) -> Result<()> {
         let is_sound = match self {
             Self::Frames => has_sound_frames(bytes),
-            Self::Shared(files) => files.iter().all(|file| file.cut_from(bytes, 0).is_some()),
+            Self::Shared(_, files) => files.iter().all(|file| file.cut_from(bytes, 0).is_some()),
             Self::File(file) if file.place().is_some() => file.is_all_of(bytes),
             Self::File(file) => {
                 let source = Source { objects: objects.clone(), key: key.to_owned() };

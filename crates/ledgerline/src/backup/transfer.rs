@@ -8,6 +8,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use ledgerline_bucket::{Hedging, Objects, Pace, Policy};
 use ledgerline_commit::Writer;
+use ledgerline_format::DataFile;
 use ledgerline_format::backup::hash_address;
 use ledgerline_log::Logs;
 use ledgerline_manifest::Shape;
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::soundness::{Contents, Wanted};
 use super::{BackupOptions, BackupReport};
-use crate::{Error, Result, Via};
+use crate::{Error, Result, TableId, Via};
 
 const AT_ONCE: usize = 64;
 
@@ -103,8 +104,34 @@ impl Transfer {
     pub async fn copy_object(&self, key: &str, contents: &Contents) -> Result<()> {
         let _turn = self.pace.turn(2, contents.length().unwrap_or(0)).await;
         let bytes = self.fetch(key, contents.length()).await?;
-        contents.check(self.source.objects(), key, &bytes).await?;
-        self.store(key, bytes).await
+        match (contents.check(self.source.objects(), key, &bytes).await, contents) {
+            (Ok(()), _) => self.store(key, bytes).await,
+            (Err(_), Contents::Shared(table, files)) => {
+                self.make_up_for(*table, files, &bytes).await?;
+                self.copy.objects().create(key, bytes).await.map(drop)
+            }
+            (damage, _) => damage,
+        }
+    }
+
+    /// Copies to their own keys the files that a segment or pack does not hold as it should, since
+    /// readers and cleaners then turn there. Fails unless the original has them.
+    pub async fn make_up_for(
+        &self,
+        table: TableId,
+        files: &[DataFile],
+        shared: &Bytes,
+    ) -> Result<()> {
+        for file in files {
+            let Some(key) = file.location.key(table).filter(|_| file.cut_from(shared, 0).is_none())
+            else {
+                continue;
+            };
+            for (_, bytes) in self.source.objects().read_shared(table, vec![file]).await? {
+                self.store(&key, bytes).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Says whether all that lies in the backup was checked when it was copied.

@@ -126,20 +126,15 @@ impl LogCopy {
 
     /// Checks the files that a segment carries, and gives the packs that it names.
     pub(super) async fn shared_by(&self, segment: &Segment, bytes: &Bytes) -> Result<Vec<Wanted>> {
-        let (mut packs, mut wanted) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for file in Vec::from_iter(added_by(segment)) {
-            let Some(place) = file.place() else { continue };
-            if place.pack.is_some() {
-                packs.entry(place.key(self.table())).or_default().push(file.clone());
-            } else if file.cut_from(bytes, 0).is_none() {
-                // This fails unless the file is sound at its own key, to which readers then turn.
-                let found = self.transfer.source.objects().read_shared(self.table(), vec![file]);
-                let own = |(key, _)| (key, Contents::File(file.clone().into()));
-                wanted.extend(found.await?.into_iter().map(own));
+        let (table, mut packs) = (self.table(), BTreeMap::<_, Vec<_>>::new());
+        for file in added_by(segment) {
+            if let Some(place) = file.place() {
+                packs.entry(place.key(table)).or_default().push(file.clone());
             }
         }
-        wanted.extend(packs.into_iter().map(|(key, files)| (key, Contents::Shared(files))));
-        Ok(wanted)
+        let carried = packs.remove(&layout::segment(self.id, segment.position));
+        self.transfer.make_up_for(table, &carried.unwrap_or_default(), bytes).await?;
+        Ok(packs.into_iter().map(|(key, files)| (key, Contents::Shared(table, files))).collect())
     }
 
     pub(super) fn files_of(&self, change: &Change) -> impl Iterator<Item = Wanted> {

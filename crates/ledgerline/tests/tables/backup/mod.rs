@@ -1,6 +1,8 @@
 //! Backups: what they hold, what they cost, and what they refuse.
 
+mod damage;
 mod kills;
+mod pauses;
 
 use std::time::Duration;
 

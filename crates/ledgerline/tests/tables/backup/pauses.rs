@@ -1,0 +1,74 @@
+//! Copiers that are paused at any point, while the lake and its backup go on without them.
+
+use std::pin::pin;
+
+use super::*;
+
+async fn purge(lake: &Lake, name: &str) {
+    lake.drop_table(name).await.unwrap();
+    sleep(30 * SECOND).await;
+    assert_eq!(lake.vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap().tables_purged, 1);
+}
+
+/// Pauses a copier so far into a round that has a log to trim and a table to erase. Says whether that
+/// round was over by then.
+async fn pause_after(seed: u64, span: Duration) -> bool {
+    let (sites, is_taken_over) = (Sites::new(Profile::S3, seed), seed.is_multiple_of(2));
+    let lake = open(&sites.home);
+    let kept = create(&lake, "kept", SECOND, seed % 4 < 2).await;
+    fill(&kept, 0..10).await;
+    fill(&create(&lake, "early", SECOND, true).await, 0..2).await;
+    sites.back_up().await.unwrap();
+    kept.overwrite(rows(&[(0, 0)]), None).await.unwrap();
+    purge(&lake, "early").await;
+
+    let mut copier = sites.copier();
+    let mut paused = pin!(copier.run(&|_, _| ()));
+    if timeout(span, &mut paused).await.is_ok() {
+        return true;
+    }
+    fill(&create(&lake, "late", SECOND, false).await, 0..2).await;
+    fill(&kept, 1..3).await;
+    sites.back_up().await.unwrap();
+    for name in ["kept", "late"].into_iter().filter(|_| is_taken_over) {
+        fill(&open(&sites.away).table(name).await.unwrap(), 50..51).await;
+    }
+    purge(&lake, "late").await;
+    let _ = paused.await;
+
+    let copy = open(&sites.away);
+    copy.verify(|_, _| ()).await.unwrap();
+    assert_eq!(count(&sites.away, "kept").await, 3 + usize::from(is_taken_over));
+    if is_taken_over || copy.tables().await.unwrap().len() == 2 {
+        assert_eq!(count(&sites.away, "late").await, 2 + usize::from(is_taken_over));
+    }
+    false
+}
+
+#[test]
+fn a_copier_that_wakes_destroys_nothing() {
+    let span = |seed| Duration::from_millis(40 * seed);
+    let runs = on_each_seed(0..160, |seed| simulate(Box::pin(pause_after(seed, span(seed)))));
+    let over = runs.iter().filter(|(_, was_over)| *was_over).count();
+    assert!((1..120).contains(&over), "the pauses do not span a round: {over} came after it");
+}
+
+#[test]
+fn a_full_sweep_empties_what_was_staged_in_a_backup_that_is_taken_over() {
+    on_seeds(async |sites| {
+        let table = create(&open(&sites.home), "t", DAY, true).await;
+        sites.back_up().await.unwrap();
+        fill(&table, 0..3).await;
+        let bucket = sites.away.bucket();
+        bucket.script(|verb, key| {
+            (verb == Verb::Create && key == "backup/rounds/2").then_some(Fault::Rejected)
+        });
+        let place = open_over(&sites.away, bucket);
+        let mut copier = table.lake().backup_to(&place, BackupOptions::default()).unwrap();
+        copier.run(&|_, _| ()).await.unwrap_err();
+        assert!(!keys(&sites.away.memory, "backup/staged/").await.is_empty());
+        let full = VacuumOptions { full: true, ..VacuumOptions::default() };
+        open(&sites.away).vacuum(full, |_, _| ()).await.unwrap();
+        assert_eq!(keys(&sites.away.memory, "backup/staged/").await, [""; 0]);
+    });
+}

@@ -1,0 +1,27 @@
+# Making backups safe from clones, pauses and damage
+
+A copier could overwrite another lake's backup, erase by a stale catalog, and copy damage. These options were weighed by reasoning, and only the chosen ones were built.
+
+## Telling a lake from its clone
+
+| Option | Verdict |
+|---|---|
+| A record of identity in the lake log | Older releases would take the new record for damage |
+| Always demand an unbroken chain of segments | Any backup that is older than a retention could not be continued |
+| The id of the round that ended a backup | Chosen. Every clone that `backup` has made already has one, and older releases pass over the new fields of a round |
+
+A clone that another tool makes has no such id. Its address differs, and then the chain of segments is demanded.
+
+## Fencing a paused copier
+
+A bucket has no conditional delete, so a look at the rounds just before a delete fences nothing: the pause may come between the two.
+Instead the copier deletes only what is garbage in every future of its saved round. That takes only the order of its reads: a table must be seen gone before the cut that does not know it.
+
+## Damage
+
+Reading the whole backup in each run would find all damage, but a run would cost as much as the first. So objects are checked in memory on their way, and a round says that all before it were.
+A backup without that mark is verified once. A damaged file within a segment is mended at its own key, since the original may have trimmed that segment, or damaged another file in it.
+
+## Files outside the lake
+
+Copies would need every reader, engine and cleaner to look for an imported file in a second place, and an adopted file's seal is its date, which a copy lacks. The copier refuses instead, until it is told to leave them.
