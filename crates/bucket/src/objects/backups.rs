@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_format::backup::{Flagged, Phase, Round, Step, round_key, staged_key};
-use ledgerline_format::{Error, Floor, Hint, LogId, Position, Result, codec, layout};
+use ledgerline_format::backup::{Flagged, Phase, Round, STAGED, Step, round_key, staged_key};
+use ledgerline_format::{Error, Floor, Hint, LogId, Position, Result, Time, codec, layout};
 use parking_lot::Mutex;
 
 use super::{Hedging, Objects};
@@ -29,6 +29,7 @@ pub struct Backups {
     is_copier: bool,
     /// Whether it is one, and has not been ended.
     is_live: AtomicBool,
+    has_read_a_bookmark: AtomicBool,
     last: Mutex<Option<Numbered>>,
     ending: tokio::sync::Mutex<()>,
 }
@@ -42,6 +43,16 @@ impl Objects {
     /// Whether this lake has been found to be a backup that nobody has written to.
     pub fn is_backup(&self) -> bool {
         self.backups.is_live.load(Ordering::SeqCst)
+    }
+
+    /// The same, as of this call. In any other lake it makes no request.
+    pub async fn is_still_backup(&self) -> Result<bool> {
+        Ok(self.is_backup() && self.last_round().await?.is_some() && self.is_backup())
+    }
+
+    /// Whether this handle has had the chance to find that its lake is a backup.
+    pub fn has_read_a_bookmark(&self) -> bool {
+        self.backups.has_read_a_bookmark.load(Ordering::SeqCst) || self.known_round().is_some()
     }
 
     /// The last round and its number, as of this call. Its steps may have been done since it was read.
@@ -65,11 +76,49 @@ impl Objects {
         Ok(known.clone())
     }
 
+    /// The store's date on a round.
+    pub async fn round_date(&self, number: u64) -> Result<Time> {
+        let key = round_key(number);
+        let found = self.fetch(&key, Some(0..1), Hedging::Normal).await?;
+        Ok(found.ok_or_else(|| Error::missing(&key))?.modified)
+    }
+
+    /// The last round that this handle has seen. Makes no request.
+    pub fn known_round(&self) -> Option<Numbered> {
+        self.backups.last.lock().clone()
+    }
+
+    /// Deletes the staged objects whose keys, without [`STAGED`], pass a test.
+    pub async fn delete_staged(&self, is_needless: &(dyn Fn(&str) -> bool + Sync)) -> Result<()> {
+        let mut after = None;
+        loop {
+            let page = self.list(STAGED, after.as_deref()).await?;
+            let Some(last) = page.last() else { return Ok(()) };
+            after = Some(last.key.clone());
+            let mut doomed = Vec::from_iter(page.into_iter().map(|it| it.key));
+            doomed.retain(|key| key.strip_prefix(STAGED).is_some_and(is_needless));
+            self.delete_slowly(&doomed).await?;
+        }
+    }
+
+    /// In a backup that has been ended, deletes what copiers staged for rounds that were never saved.
+    pub async fn delete_staged_if_ended(&self) -> Result<()> {
+        match self.last_round().await? {
+            Some((_, last)) if last.phase == Phase::Ended => self.delete_staged(&|_| true).await,
+            _ => Ok(()),
+        }
+    }
+
     /// Whether this object shows that there may be rounds, of which the handle knows nothing yet.
     pub(super) fn tells_of_backup(&self, key: &str, found: Option<&Object>) -> bool {
         let is_flagged =
             |it: &Object| codec::decode::<Flagged>(&it.bytes).is_ok_and(|it| it.backup);
-        key.ends_with("/end") && found.is_some_and(is_flagged) && self.backups.last.lock().is_none()
+        let Some(bookmark) = found.filter(|_| key.ends_with("/end")) else { return false };
+        if !is_flagged(bookmark) {
+            self.backups.has_read_a_bookmark.store(true, Ordering::SeqCst);
+            return false;
+        }
+        self.backups.last.lock().is_none()
     }
 
     /// The last round, unless the first copy is unfinished.
@@ -129,8 +178,8 @@ impl Objects {
                 let steps =
                     Vec::from_iter(last.steps.iter().map(|it| copier.place(it, &pace, &|_| ())));
                 stream::iter(steps).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
-                let (id, witnesses, steps) = (self.env.random(), Vec::new(), Vec::new());
-                let ended = codec::encode(&Round { id, phase: Phase::Ended, witnesses, steps });
+                let ended = Round::new(self.env.random(), Phase::Ended);
+                let ended = codec::encode(&Round { stopped: last.stopped.clone(), ..ended });
                 copier.claim(&round_key(number + 1), ended, Hedging::Normal).await?;
             }
             Ok(())

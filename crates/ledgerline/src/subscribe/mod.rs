@@ -125,7 +125,12 @@ impl Subscription {
             && let Some(Ok(mut named)) = self.named.clone().map(Mutex::try_lock_owned)
             && named.version() >= given
         {
-            self.skipping = Some((passed, Task::spawn(async move { named.save(passed).await })));
+            let writer = self.table.lake.writer().clone();
+            // A record would end a backup, which its reader has not asked for.
+            let save = async move {
+                if writer.is_at_backup().await? { Ok(()) } else { named.save(passed).await }
+            };
+            self.skipping = Some((passed, Task::spawn(save)));
         }
     }
 

@@ -1,18 +1,19 @@
 //! Copying what a log refers to: data files, sets, checkpoints and the snapshots of pins.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Change, Checkpoint, Commit, DataFile, FileName, IdSet, Manifest, Pinned, Root, Ruling,
-    State, Undecided, codec,
+    Segment, State, Undecided, codec,
 };
 use ledgerline_log::Head;
 
 use super::{LogCopy, unfit};
 use crate::backup::cut::Cut;
-use crate::backup::transfer::Wanted;
+use crate::backup::soundness::{Contents, Wanted, added_by};
 use crate::{Error, Result};
 
 const FILES_AT_ONCE: usize = 4096;
@@ -117,7 +118,23 @@ impl LogCopy {
     /// None for a file that lies outside the lake, or comes with its segment or pack (R17).
     fn own_key(&self, file: &DataFile) -> Option<Wanted> {
         let is_apart = file.place().is_none_or(|place| self.floors.cover(place.position));
-        Some((file.location.key(self.table()).filter(|_| is_apart)?, Some(file.bytes)))
+        Some((
+            file.location.key(self.table()).filter(|_| is_apart)?,
+            Contents::File(file.clone().into()),
+        ))
+    }
+
+    /// Checks the files that a segment carries, and gives the packs that it names.
+    pub(super) async fn shared_by(&self, segment: &Segment, bytes: &Bytes) -> Result<Vec<Wanted>> {
+        let (table, mut packs) = (self.table(), BTreeMap::<_, Vec<_>>::new());
+        for file in added_by(segment) {
+            if let Some(place) = file.place() {
+                packs.entry(place.key(table)).or_default().push(file.clone());
+            }
+        }
+        let carried = packs.remove(&layout::segment(self.id, segment.position));
+        self.transfer.make_up_for(table, &carried.unwrap_or_default(), bytes).await?;
+        Ok(packs.into_iter().map(|(key, files)| (key, Contents::Shared(table, files))).collect())
     }
 
     pub(super) fn files_of(&self, change: &Change) -> impl Iterator<Item = Wanted> {
@@ -126,11 +143,11 @@ impl LogCopy {
     }
 
     pub(super) fn sets_of(&self, change: &Change) -> impl Iterator<Item = Wanted> {
-        change.set_files().map(|name| (layout::file(self.id, Area::Sets, name), None))
+        change.set_files().map(|name| (layout::file(self.id, Area::Sets, name), Contents::Frames))
     }
 
     fn piece(&self, name: FileName) -> Wanted {
-        (layout::file(self.id, Area::Checkpoints, name), None)
+        (layout::file(self.id, Area::Checkpoints, name), Contents::Frames)
     }
 }
 
