@@ -1,5 +1,6 @@
 //! The end of a table that was dropped, or whose creation never finished.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_bucket::{Hedging, Listed};
@@ -20,29 +21,30 @@ const CREATION_GRACE: Duration = Duration::from_secs(3600);
 const FILLING_GRACE: Duration = Duration::from_hours(24);
 
 impl Sweep<'_> {
-    /// Purges a dropped table, once its retention is over and its last pin is released. Says
-    /// whether it did.
+    /// Purges a dropped table, once no version before the drop is wanted and its last pin is
+    /// released. Says whether it did.
     pub async fn finish_dropped(
         &mut self,
         table: TableId,
-        head: &Head,
+        head: &Arc<Head>,
         lapsed: &[Pin],
     ) -> Result<bool> {
         let dropped = &head.state.table;
-        let retention = dropped.definition.as_ref().map_or(Duration::MAX, |it| it.retention);
+        let Some(definition) = &dropped.definition else { return Ok(false) };
         let is_held = |head: &Head| head.state.table.pins.values().any(|pin| !lapsed.contains(pin));
         // Pins are refused only once the log itself has noted the drop. The note also dates it for good.
         let noted = self.note_verdicts(&self.log, |_| !self.options.dry_run).await?;
         if is_held(head)
             || is_held(&noted)
-            || self.oldest_due(table, head, retention).await? < dropped.mark.version
+            || Box::pin(self.oldest_wanted(table, head, definition)).await? < dropped.mark.version
         {
             return Ok(false);
         }
         // Once the log has this fence it refuses an undrop, and after an undrop it refuses this (R22).
-        let revision = dropped.definition.as_ref().map(|it| it.revision);
-        let fence = Fence { oldest: dropped.mark.version, revision, ..Fence::default() };
-        if !self.raise_fence(fence).await? {
+        let (oldest, revision) = (dropped.mark.version, Some(definition.revision));
+        let subscribers = Some(dropped.subscribers_before(oldest));
+        let fence = Fence { oldest, revision, subscribers, ..Fence::default() };
+        if !self.raise_fence(fence).await? || !Box::pin(self.hand_back_places(table, head)).await? {
             return Ok(false);
         }
         self.erase(Some(&self.log.refresh().await?.state)).await?;

@@ -1,9 +1,12 @@
-//! Keeping the versions that named subscribers have yet to get through, up to a limit (R20).
+//! Keeping what named subscribers need: their places, and up to a limit the versions after those (R20).
+
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_format::place::PlaceKey;
 use ledgerline_format::subscriber::Subscriber;
 use ledgerline_format::{Definition, Error, Result, TableId, Version};
-use ledgerline_log::Head;
+use ledgerline_log::{Head, Output, Place, Standing};
 
 use crate::sweep::Sweep;
 
@@ -17,25 +20,59 @@ impl Sweep<'_> {
         head: &Head,
         definition: &Definition,
     ) -> Result<Version> {
-        let due = self.oldest_due(table, head, definition.retention).await?;
-        let behind = head.state.table.subscribers.iter().filter(|(_, it)| it.version < due);
-        let places = Vec::from_iter(behind.map(|(name, it)| self.place(table, name, *it)));
-        let mut places: Vec<_> =
-            stream::iter(places).buffered(PLACES_AT_ONCE).try_collect().await?;
-        places.retain(|place| (head.state.fence.oldest..due).contains(place));
-        if places.is_empty() {
+        let (state, due) = (&head.state, self.oldest_due(table, head, definition.retention).await?);
+        let behind = state.table.subscribers.iter().filter(|(_, it)| it.version < due);
+        let spans = Vec::from_iter(behind.map(|(name, it)| self.span(table, name, *it)));
+        let spans: Vec<_> = stream::iter(spans).buffered(PLACES_AT_ONCE).try_collect().await?;
+        // Nobody needs the version before a drop in order to be given that drop.
+        let end = state.table.mark.version.saturating_sub((!state.table.exists()).into()).min(due);
+        let first_from = |limit: Version| {
+            let open = spans.iter().flatten().filter(|(_, most)| *most >= limit);
+            open.map(|(least, _)| limit.max(*least)).filter(|place| *place < end).min()
+        };
+        if first_from(state.fence.oldest).is_none() {
             return Ok(due);
         }
         let longest = definition.retention.saturating_add(definition.subscriber_hold());
         let limit = self.oldest_due(table, head, longest).await?;
-        Ok(places.into_iter().filter(|place| *place >= limit).min().unwrap_or(due))
+        Ok(first_from(limit.max(state.fence.oldest)).unwrap_or(due))
     }
 
-    async fn place(&self, table: TableId, name: &str, record: Subscriber) -> Result<Version> {
-        match self.logs.place(table, name, record).await {
+    /// The least and the most that a place may be.
+    async fn span(
+        &self,
+        table: TableId,
+        name: &str,
+        record: Subscriber,
+    ) -> Result<Option<(Version, Version)>> {
+        match self.logs.place(table, name, record).await.map(|place| place.standing()) {
+            Ok(Standing::At(reached)) => Ok(Some((reached.version, reached.version))),
+            Ok(Standing::Ended) => Ok(None),
             // Damage to another table must not stop the cleanup of this one.
-            Err(Error::Corrupt { .. } | Error::Unsupported(_)) => Ok(record.version),
-            place => Ok(place?.version()),
+            Ok(Standing::Lost) | Err(Error::Corrupt { .. } | Error::Unsupported(_)) => {
+                Ok(Some((record.version, Version::MAX)))
+            }
+            Err(error) => Err(error),
         }
+    }
+
+    /// Hands the places in a table that is dropped for good back to their records. False if one of
+    /// those changed meanwhile, which leaves the purge to the next run.
+    pub async fn hand_back_places(&self, output: TableId, head: &Arc<Head>) -> Result<bool> {
+        let keys = head.state.table.places().into_iter();
+        let edits = Vec::from_iter(keys.map(|key| self.hand_back(output, head, key)));
+        let saved: Vec<_> = stream::iter(edits).buffered(PLACES_AT_ONCE).try_collect().await?;
+        Ok(!saved.contains(&false))
+    }
+
+    async fn hand_back(&self, output: TableId, head: &Arc<Head>, key: PlaceKey) -> Result<bool> {
+        let Some(record) = self.logs.owner(output, &key).await? else { return Ok(true) };
+        let place = Place { key, record, output: Output::Dropped(head.clone()) };
+        let edit = match place.standing() {
+            Standing::At(reached) => place.edit(Some(Subscriber::at(record.id, reached))),
+            Standing::Ended => place.edit(None),
+            Standing::Lost => return Ok(true),
+        };
+        Ok(self.options.dry_run || self.writer.record(place.key.table.into(), edit).await?.is_ok())
     }
 }

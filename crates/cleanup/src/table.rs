@@ -156,7 +156,8 @@ impl Sweep<'_> {
         }
         // The fence in a checkpoint dates the files that no later commit can name.
         let oldest = if is_over { due } else { 0 };
-        if !self.raise_fence(Fence { oldest, ..self.fence_by(definition) }).await? {
+        let subscribers = Some(state.table.subscribers_before(oldest));
+        if !self.raise_fence(Fence { oldest, subscribers, ..self.fence_by(definition) }).await? {
             return Ok(());
         }
         match self.writer.checkpoint(&self.log, &*self.log.refresh().await?).await {
@@ -180,14 +181,15 @@ impl Sweep<'_> {
         if let Err(error) = self.scrub_if_due(head, due, definition).await {
             self.excuse(error, head).await?;
         }
-        while Box::pin(self.round(table, due, definition)).await? {}
+        while Box::pin(self.round(table, head, due, definition)).await? {}
         Ok(())
     }
 
-    /// Says whether there is more to do.
+    /// Says whether there is more to do. `due` was chosen by the subscribers in `weighed`.
     async fn round(
         &mut self,
         table: TableId,
+        weighed: &Head,
         due: Version,
         definition: &Definition,
     ) -> Result<bool> {
@@ -195,7 +197,8 @@ impl Sweep<'_> {
         let state = &before.state;
         let most = state.swept.oldest.saturating_add(VERSIONS_PER_ROUND);
         let oldest = if self.options.dry_run { due } else { due.min(most) }.max(state.fence.oldest);
-        let fence = self.fence_by(definition);
+        let subscribers = Some(weighed.state.table.subscribers_before(oldest));
+        let fence = Fence { subscribers, ..self.fence_by(definition) };
         let fence = Fence { stamp: fence.stamp.max(state.fence.stamp), oldest, ..fence };
         let mut released = Vec::from_iter(state.table.released.values().cloned());
         if self.options.dry_run {

@@ -36,7 +36,9 @@ impl Writer {
         self.logs().view(table, Target::Version(last)).await?;
         let next = Definition { revision: definition.revision + 1, ..definition.clone() };
         let (operation, definition) = (Operation::Undrop, Some(Arc::new(next)));
-        let edit = Edit::blind(table, name, Some(Change { operation, definition, ..change }));
+        let offsets = self.logs().shedding_places(table, &state.table).await;
+        let change = Change { operation, definition, offsets, ..change };
+        let edit = Edit::blind(table, name, Some(change));
         let naming = Naming::undrop(table, state.table.named_at, name);
         self.commit_inspected(vec![edit], Some(naming), None).await
     }

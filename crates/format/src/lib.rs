@@ -37,6 +37,7 @@ pub mod note;
 mod offsets;
 mod opening;
 mod pairs;
+pub mod place;
 mod receipt;
 mod record;
 mod redo;

@@ -76,7 +76,8 @@ impl Table {
         }
     }
 
-    pub(crate) fn move_offsets(&mut self, Offsets { writer, moves }: &Offsets) {
+    /// Sets each offset to where its move ends.
+    pub fn move_offsets(&mut self, Offsets { writer, moves }: &Offsets) {
         let mut held = self.offsets.remove(writer).unwrap_or_default();
         for (source, Move { to, .. }) in moves {
             match to {

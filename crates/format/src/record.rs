@@ -189,6 +189,10 @@ pub struct Fence {
     /// The log refuses the fence unless that definition is still in force. A state does not keep it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<u32>,
+    /// The [checksum](crate::Table::subscribers_before) of the subscribers before `oldest` whose places
+    /// it was chosen by. The log refuses the fence if it has others. A state does not keep it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub subscribers: Option<u64>,
 }
 
 /// How far cleanup has finished, so that the next run need not look there.
@@ -267,7 +271,7 @@ pub enum Refusal {
     #[error("there is no table named {0:?}")]
     NameGone(String),
     /// Another checkpoint with the same parent came first, or another edit of a namespace, or a new
-    /// definition came before a fence.
+    /// definition or subscriber came before a fence, or an undrop before the move of a place.
     #[error("another came first")]
     Outrun,
     /// Another compactor has some of the files.

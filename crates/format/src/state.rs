@@ -434,7 +434,7 @@ impl State {
             Action::Claim { name, epoch } => {
                 self.table.streams.entry(name.clone()).or_default().epoch = *epoch;
             }
-            Action::Subscriber(edit) => self.table.edit_subscriber(edit),
+            Action::Subscriber(edit) => self.table.edit_subscriber(edit, self.position),
             Action::Bar(key) => drop(self.table.barred.insert(*key)),
             Action::Reserve(reservation) => self.table.reserved.make(reservation, self.time),
             Action::NamePin(name, pin) => {
@@ -452,7 +452,7 @@ impl State {
             stamp: self.fence.stamp.max(to.stamp),
             oldest: self.fence.oldest.max(to.oldest),
             checkpoint: self.fence.checkpoint.max(to.checkpoint),
-            revision: None,
+            ..Fence::default()
         };
         (self.fence, self.fenced_at) = (fence, self.time);
         let ahead = FileName { stamp: fence.stamp, origin: 0, number: 0 }..;

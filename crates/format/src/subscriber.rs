@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::conflict::Reason;
 use crate::feature::SUBSCRIBERS;
-use crate::{Definition, Refusal, Table, TableId, Version};
+use crate::place::Reached;
+use crate::{Definition, Fence, Position, Refusal, State, Table, TableId, Time, Version};
 
 /// How many named subscribers a table may have. Each of its checkpoints has them all.
 pub const MOST_SUBSCRIBERS: usize = 4096;
@@ -28,20 +29,36 @@ pub struct Subscriber {
     pub id: u64,
     /// It is done with this version, and perhaps with later ones.
     pub version: Version,
-    /// The table whose offsets may say so.
+    /// The time of that version's commit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time: Option<Time>,
+    /// The table in which its place moves, if not in this record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub output: Option<TableId>,
+    /// The latest version of the output that a writer of this record had read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen: Option<Version>,
+    /// The offset that the output must have reached for `version` to count.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<Version>,
 }
 
 impl Subscriber {
-    /// How the sources begin of all the subscribers that a table has had by this name.
-    pub fn source_prefix(table: TableId, name: &str) -> String {
-        format!("{table}/{name}")
+    /// One that has no output.
+    pub fn at(id: u64, Reached { version, time }: Reached) -> Self {
+        Self { id, version, time, output: None, seen: None, follows: None }
     }
 
-    /// The source of its offset, given the table that it follows.
-    pub fn source(&self, table: TableId, name: &str) -> String {
-        format!("{}/{:016x}", Self::source_prefix(table, name), self.id)
+    /// The commit that it names.
+    pub fn reached(&self) -> Reached {
+        Reached { version: self.version, time: self.time }
+    }
+
+    /// Whether it is the record that someone has read. An older release drops the other fields from
+    /// requests and checkpoints, so they cannot be expected to be equal.
+    pub fn is_still(&self, read: &Self) -> bool {
+        (self.id, self.version, self.output) == (read.id, read.version, read.output)
+            && (read.seen.is_none() || self.seen <= read.seen)
     }
 }
 
@@ -64,20 +81,46 @@ impl Definition {
     }
 }
 
-impl Table {
+impl State {
     pub(crate) fn check_subscriber(&self, edit: &SubscriberEdit) -> Result<(), Refusal> {
-        let has_feature = self.definition.as_ref().is_some_and(|it| it.has_feature(SUBSCRIBERS));
-        if self.subscribers.get(&edit.name) != edit.from.as_ref() {
-            return Err(Refusal::Conflict(self.mark.version, Reason::Sequence));
+        let table = &self.table;
+        match (table.subscribers.get(&edit.name), edit.from, edit.to) {
+            (Some(held), Some(from), _) if held.is_still(&from) => {}
+            (None, None, Some(new)) if new.version < self.fence.oldest => {
+                return Err(Refusal::NotRetained(new.version));
+            }
+            (None, None, _) => {}
+            _ => return Err(Refusal::Conflict(table.mark.version, Reason::Sequence)),
         }
-        let has_room = edit.from.is_some() || self.subscribers.len() < MOST_SUBSCRIBERS;
+        let has_feature = table.definition.as_ref().is_some_and(|it| it.has_feature(SUBSCRIBERS));
+        let has_room = edit.from.is_some() || table.subscribers.len() < MOST_SUBSCRIBERS;
         match has_feature && has_room && (1..=LONGEST_NAME).contains(&edit.name.len()) {
             true => Ok(()),
             false => Err(Refusal::Malformed),
         }
     }
 
-    pub(crate) fn edit_subscriber(&mut self, SubscriberEdit { name, to, .. }: &SubscriberEdit) {
+    /// Whether a fence's cleaner knew of every subscriber whose versions it may expire.
+    pub(crate) fn has_weighed_subscribers(&self, fence: &Fence) -> bool {
+        let behind = self.table.subscribers_before(fence.oldest);
+        fence.oldest <= self.fence.oldest || fence.subscribers.is_none_or(|it| it == behind)
+    }
+}
+
+impl Table {
+    /// A checksum of the subscribers whose records are short of this version.
+    pub fn subscribers_before(&self, version: Version) -> u64 {
+        let behind = self.subscribers.values().filter(|it| it.version < version);
+        behind.fold(0, |sum, it| sum.wrapping_add(it.id))
+    }
+
+    pub(crate) fn edit_subscriber(&mut self, edit: &SubscriberEdit, position: Position) {
+        let SubscriberEdit { name, from, to } = edit;
+        if from.is_none_or(|it| it.seen.is_none())
+            && from.iter().chain(to).any(|it| it.output.is_some())
+        {
+            self.subscribers_at = Some(position);
+        }
         match to {
             Some(subscriber) => self.subscribers.insert(name.clone(), *subscriber),
             None => self.subscribers.remove(name),

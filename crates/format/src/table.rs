@@ -78,6 +78,10 @@ pub struct Table {
     /// The named subscribers.
     #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
     pub subscribers: OrdMap<String, Subscriber>,
+    /// The position of the last record of a subscriber that its output may know nothing of. An
+    /// abridged state keeps it. None says nothing, since an older release's checkpoint drops it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub subscribers_at: Option<Position>,
     /// The pins in force, by id.
     #[serde(with = "pairs")]
     pub pins: OrdMap<u64, Pin>,

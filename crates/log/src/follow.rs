@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
-use ledgerline_format::{Commit, Error, Mark, Position, Result, TableId, Version, layout};
+use ledgerline_format::{
+    Commit, Error, Mark, Operation, Position, Result, TableId, Version, layout,
+};
 use tokio::time::{Instant, sleep_until};
 
 use crate::read::dropped;
-use crate::{Head, Log, Logs};
+use crate::{Head, Log, Logs, Target};
 
 /// The pause between two looks is this share of the time for which looks have found nothing.
 const BACKOFF: u32 = 4;
@@ -48,6 +50,16 @@ fn lost(version: Version) -> Error {
         "version {version} was lost with the end of its table's log: read the table whole, and \
          subscribe again"
     ))
+}
+
+/// A purged log cannot say what came after a version, so `NotFound` would pass for a normal end.
+pub fn purged_under_follower(error: Error, after: Version) -> Error {
+    match error {
+        Error::NotFound(_) => Error::Expired(format!(
+            "the table was dropped and is gone, with any changes after version {after}"
+        )),
+        error => error,
+    }
 }
 
 /// Waits for a log to move. It hears at once what its own process writes or reads, and polls for the rest.
@@ -108,6 +120,8 @@ impl Poller {
 pub struct Follower {
     table: TableId,
     after: Mark,
+    /// Whether that commit is a drop that it has given.
+    is_after_drop: bool,
     poller: Poller,
     /// The rest of the way to the last head that it took from the bucket.
     backlog: Option<BoxStream<'static, Result<Vec<Commit>>>>,
@@ -122,7 +136,7 @@ impl Logs {
 
     /// Follows a table from one of its commits. Makes no request.
     pub fn follow(&self, table: TableId, after: Mark) -> Follower {
-        Follower { table, after, poller: self.poller(table), backlog: None }
+        Follower { table, after, is_after_drop: false, poller: self.poller(table), backlog: None }
     }
 }
 
@@ -136,14 +150,20 @@ impl Follower {
             let problem = format!("the commits after version {} have a gap", self.after.version);
             return Err(Error::corrupt(&layout::home(self.table.into()), problem));
         }
-        self.after = commits.last().map_or(self.after, |last| last.mark);
+        if let Some(last) = commits.last() {
+            self.after = last.mark;
+            self.is_after_drop = last.change.operation == Operation::Drop;
+        }
         Ok(commits)
     }
 
     async fn fetch(&mut self) -> Result<Vec<Commit>> {
+        let (Mark { version, time, .. }, is_after_drop) = (self.after, self.is_after_drop);
+        let explain =
+            |error| if is_after_drop { error } else { purged_under_follower(error, version) };
         loop {
             if let Some(mut backlog) = self.backlog.take()
-                && let Some(commits) = backlog.try_next().await?
+                && let Some(commits) = backlog.try_next().await.map_err(explain)?
             {
                 self.backlog = Some(backlog);
                 return Ok(commits);
@@ -153,9 +173,15 @@ impl Follower {
             {
                 return Ok(commits);
             }
-            let Mark { version, .. } = self.after;
-            let head = self.poller.head_after(version).await?;
+            let head = self.poller.head_after(version).await.map_err(explain)?;
             head.check_followable(self.after)?;
+            if version <= head.tail.start() && version < head.state.table.mark.version {
+                // The head does not reach back to that version, and so cannot tell whose it is now.
+                let then = self.poller.logs.view(self.table, Target::Version(version)).await;
+                if then.map_err(explain)?.mark.time != time {
+                    return Err(lost(version));
+                }
+            }
             match head.state.table.mark.version {
                 latest if latest < version => return Err(lost(version)),
                 latest if latest == version => return Ok(Vec::new()),

@@ -22,12 +22,12 @@ mod remote;
 mod segment;
 
 pub use carried::Carried;
-pub use follow::{Follower, Poller};
+pub use follow::{Follower, Poller, purged_under_follower};
 pub use guard::{Look, Loss, long_away};
 pub use ledgerline_manifest::PieceSource;
 pub use log::{Base, Log};
 pub use logs::Logs;
-pub use places::{Output, Place};
+pub use places::{Output, Place, Standing};
 pub use read::{
     Closer, Cut, Description, Floors, Head, Limit, Lookup, Need, Observed, Reach, Replay, Run,
     Target, View, check_name, trimmed,

@@ -1,65 +1,182 @@
 //! Reading a named subscriber's place (R20).
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use ledgerline_format::subscriber::{Subscriber, WRITER};
-use ledgerline_format::{Error, Result, TableId, Version};
+use ledgerline_format::place::{PlaceKey, Reached};
+use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
+use ledgerline_format::{
+    Action, Error, Offsets, Position, Result, Table, TableId, Version, layout,
+};
 
-use crate::Logs;
+use crate::{Head, Logs};
 
 /// How far a named subscriber has got.
 #[derive(Clone, Debug)]
 pub struct Place {
+    /// Whose it is.
+    pub key: PlaceKey,
     /// What the table that it follows says.
     pub record: Subscriber,
-    /// What its output says.
-    pub offset: Option<Version>,
-    /// The offsets that earlier subscribers of its name have left there, by source.
-    pub leftovers: BTreeMap<String, u64>,
-    /// What has become of its output.
+    /// The output that this names, as it was read afterwards.
     pub output: Output,
 }
 
-/// What has become of a subscriber's output.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A subscriber's output.
+#[derive(Clone, Debug)]
 pub enum Output {
-    /// It has none, or that table is in use.
-    Live,
-    /// Its offset can no longer move.
-    Dropped,
-    /// Its offset has gone with it.
-    Purged,
+    /// It has none, so its record holds its place.
+    None,
+    /// Its place moves in this table.
+    Live(Arc<Head>),
+    /// Its place must go back to its record before it moves.
+    Dropped(Arc<Head>),
+    /// That table can never be read again.
+    Gone,
+}
+
+/// Where a subscriber stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It is done with this commit.
+    At(Reached),
+    /// It is unsubscribed, and its record has yet to be removed.
+    Ended,
+    /// Its output is gone, or has lost commits that its record counts on.
+    Lost,
 }
 
 impl Place {
-    /// That of a subscriber which has no offset.
-    pub fn new(record: Subscriber) -> Self {
-        Self { record, offset: None, leftovers: BTreeMap::new(), output: Output::Live }
+    fn output_table(&self) -> Option<&Table> {
+        match &self.output {
+            Output::Live(head) | Output::Dropped(head) => Some(&head.state.table),
+            Output::None | Output::Gone => None,
+        }
     }
 
-    /// The last version that it is known to be done with.
-    pub fn version(&self) -> Version {
-        self.record.version.max(self.offset.unwrap_or(0))
+    fn offset(&self) -> Option<Reached> {
+        self.output_table()?.reached(&self.key)
+    }
+
+    /// What its record and its output say together.
+    pub fn standing(&self) -> Standing {
+        let (offset, recorded) = (self.offset(), self.record.reached());
+        match offset {
+            Some(Reached::ENDED) => Standing::Ended,
+            _ if matches!(self.output, Output::Gone) => Standing::Lost,
+            _ if offset.map(|it| it.version) < self.record.follows => Standing::Lost,
+            _ => Standing::At(offset.map_or(recorded, |it| it.max(recorded))),
+        }
+    }
+
+    /// The last version that it is known to have been done with, unless it is unsubscribed.
+    pub fn version(&self) -> Option<Version> {
+        match self.standing() {
+            Standing::At(reached) => Some(reached.version),
+            Standing::Lost => Some(self.record.version),
+            Standing::Ended => None,
+        }
+    }
+
+    /// Its record, with the version of its output that was read.
+    pub fn renewed(&self) -> Subscriber {
+        let seen = self.output_table().map(|it| it.mark.version);
+        Subscriber { seen: seen.max(self.record.seen), ..self.record }
+    }
+
+    /// Its record, once that has passed commits which change no row.
+    pub fn skipped_to(&self, Reached { version, time }: Reached) -> Subscriber {
+        Subscriber { version, time, follows: self.offset().map(|it| it.version), ..self.renewed() }
+    }
+
+    /// The same, once these moves are saved in its output. It keeps only what the next move needs.
+    pub fn after(self, moves: Option<&Offsets>) -> Option<Self> {
+        let mut head = Head::default();
+        head.state.table = self.output_table()?.clone();
+        moves.into_iter().for_each(|moves| head.state.table.move_offsets(moves));
+        Some(Self { output: Output::Live(head.into()), ..self })
+    }
+
+    /// Replaces its record, unless that has changed, or been renewed by a later read of its output.
+    pub fn edit(&self, to: Option<Subscriber>) -> Action {
+        let (name, from) = (self.key.name.clone(), Some(self.renewed()));
+        Action::Subscriber(Box::new(SubscriberEdit { name, from, to }))
     }
 }
 
 impl Logs {
-    /// The place of the subscriber that `table` records under this name.
-    pub async fn place(&self, table: TableId, name: &str, record: Subscriber) -> Result<Place> {
-        let Some(output) = record.output else { return Ok(Place::new(record)) };
-        let head = match self.settled(&self.log(output)).await {
-            Ok(head) if head.state.table.definition.is_some() => head,
-            Ok(_) | Err(Error::NotFound(_)) => {
-                return Ok(Place { output: Output::Purged, ..Place::new(record) });
+    /// What a table records under this name, even if it is dropped. `NotFound` once it is purged.
+    pub async fn subscriber(&self, table: TableId, name: &str) -> Result<Option<Subscriber>> {
+        Ok(self.log(table).refresh().await?.state.table.subscribers.get(name).copied())
+    }
+
+    /// The record of the subscriber that has this offset in `output`, if that is still its place.
+    pub async fn owner(&self, output: TableId, key: &PlaceKey) -> Result<Option<Subscriber>> {
+        let head = self.unless_gone(key.table).await?;
+        let record = head.and_then(|it| it.state.table.subscribers.get(&key.name).copied());
+        Ok(record.filter(|it| (it.id, it.output) == (key.id, Some(output))))
+    }
+
+    /// The moves that rid a dropped table of the places that are known to have left it. An older
+    /// release would go on moving those after an undrop.
+    pub async fn shedding_places(&self, output: TableId, table: &Table) -> Option<Arc<Offsets>> {
+        let mut left = Vec::new();
+        for key in table.places() {
+            if table.reached(&key) != Some(Reached::ENDED)
+                && self.owner(output, &key).await == Ok(None)
+            {
+                left.push(key);
             }
-            Err(error) => return Err(error),
+        }
+        (!left.is_empty()).then(|| Arc::new(table.removing_places(left)))
+    }
+
+    /// The place of the subscriber that `table` has recorded under this name.
+    pub async fn place(&self, table: TableId, name: &str, record: Subscriber) -> Result<Place> {
+        let key = PlaceKey { table, name: name.to_owned(), id: record.id };
+        let output = self.output(record.output).await?;
+        // A purge first hands the place back to the record.
+        if let Output::Gone = output
+            && let Some(record) = self.subscriber(table, name).await?
+            && record.id == key.id
+        {
+            return Ok(Place { key, record, output: self.output(record.output).await? });
+        }
+        Ok(Place { key, record, output })
+    }
+
+    /// A place as it was left, with its output's latest version, if nothing that its next move would
+    /// miss has happened since. Unlike [`Self::place`], a relay can answer this.
+    pub async fn undisturbed(&self, mut place: Place, subscribers_at: Position) -> Option<Place> {
+        let (source, output) = (self.log(place.key.table), self.log(place.record.output?));
+        let (source, output) =
+            futures::try_join!(self.glance(&source), self.glance(&output)).ok()?;
+        let Output::Live(known) = &mut place.output else { return None };
+        let (known, now) = (&mut Arc::make_mut(known).state.table, &output.state.table);
+        known.mark = now.mark;
+        let is_same = now.exists() && now.defined_at == known.defined_at;
+        (is_same && source.state.table.subscribers_at == Some(subscribers_at)).then_some(place)
+    }
+
+    async fn output(&self, output: Option<TableId>) -> Result<Output> {
+        let Some(output) = output else { return Ok(Output::None) };
+        Ok(match self.unless_gone(output).await? {
+            Some(head) if head.state.table.exists() => Output::Live(head),
+            Some(head) => Output::Dropped(head),
+            None => Output::Gone,
+        })
+    }
+
+    async fn unless_gone(&self, table: TableId) -> Result<Option<Arc<Head>>> {
+        let position = match self.settled(&self.log(table)).await {
+            Ok(head) if head.state.table.definition.is_some() => return Ok(Some(head)),
+            Err(Error::NotFound(_)) => return Ok(None),
+            head => head?.state.position,
         };
-        let (state, prefix) = (&head.state.table, Subscriber::source_prefix(table, name));
-        let mut leftovers =
-            BTreeMap::from_iter(state.offsets.get(WRITER).cloned().unwrap_or_default());
-        leftovers.retain(|source, _| source.rsplit_once('/').is_some_and(|it| it.0 == prefix));
-        let offset = leftovers.remove(&record.source(table, name));
-        let output = if state.dropped { Output::Dropped } else { Output::Live };
-        Ok(Place { record, offset, leftovers, output })
+        // A backup has no log of a table that was purged. Any other that is missing may be put back.
+        let catalog = &self.lake().refresh().await?.state.catalog;
+        match catalog.names.values().chain(catalog.dropped.keys()).any(|it| *it == table) {
+            true => Err(Error::missing(&layout::segment(table.into(), position + 1))),
+            false => Ok(None),
+        }
     }
 }

@@ -107,7 +107,7 @@ impl Log {
 
     pub fn fence(&mut self, stamp: Time, oldest: Version) {
         let revision = self.state.table.definition.as_ref().map(|it| it.revision);
-        self.record(Action::Fence(Fence { stamp, oldest, checkpoint: 0, revision })).unwrap();
+        self.record(Action::Fence(Fence { stamp, oldest, revision, ..Fence::default() })).unwrap();
     }
 
     pub fn note(&mut self, verdict: Verdict) {

@@ -173,7 +173,14 @@ impl Changes {
         let this = self.clone();
         let explain = move |error| {
             let this = this.clone();
-            async move { Err(this.explain(error).await) }
+            async move {
+                let error = this.explain(error).await;
+                // Only a subscription's changes come with their commits.
+                Err(match this.commits {
+                    Some(_) => ledgerline_log::purged_under_follower(error, this.after),
+                    None => error,
+                })
+            }
         };
         streams.try_buffered(COMMITS_AT_ONCE).try_flatten().or_else(explain).boxed()
     }
@@ -278,7 +285,7 @@ impl Changes {
     }
 }
 
-fn may_change_rows(Commit { change, .. }: &Commit) -> bool {
+pub(crate) fn may_change_rows(Commit { change, .. }: &Commit) -> bool {
     change.changes_rows() || !change.operation.keeps_rows() && !change.add.is_empty()
 }
 

@@ -2,10 +2,12 @@
 
 mod done;
 mod named;
+mod names;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledgerline_data::Task;
 use ledgerline_format::{Commit, Mark};
@@ -14,7 +16,7 @@ use tokio::sync::Mutex;
 
 pub(crate) use self::named::Done;
 use self::named::Named;
-use crate::changes::new_bytes;
+use crate::changes::{may_change_rows, new_bytes};
 use crate::{Changes, Error, Operation, Result, Shape, Table, TableView, Target, Version};
 
 /// The commits of one [`Changes`] add no more than this, unless the first does alone.
@@ -43,8 +45,10 @@ pub struct Subscription {
     table: Table,
     old_rows: bool,
     named: Option<Arc<Mutex<Named>>>,
-    /// The last save of its place that it began by itself, and of which version.
-    skipping: Option<(Version, Task<()>)>,
+    /// The last save of its place that it began by itself, until it has looked at the outcome.
+    skipping: Option<Task<()>>,
+    /// The version which that was to save, unless it is worth another try.
+    skipped: Version,
     /// The last version of the last changes that it gave.
     given: Version,
     /// The last commit that it has dealt with, and the table's columns then.
@@ -64,8 +68,9 @@ impl Table {
         let (start, named) = match options.name {
             None => (table.start_after(options.after).await?, None),
             Some(name) => {
-                let named = Box::pin(Named::open(&table, name, options.after)).await?;
-                (named.start().await?, Some(Arc::new(named.into())))
+                let (record, start) = Box::pin(table.resume(&name, options.after)).await?;
+                let named = Named::new(table.clone(), name, record, start.version());
+                (start, Some(Arc::new(named.into())))
             }
         };
         Ok(Subscription {
@@ -73,6 +78,7 @@ impl Table {
             old_rows: options.old_rows,
             named,
             skipping: None,
+            skipped: 0,
             given: start.version(),
             passed: (start.log_view().mark, start.shape().clone()),
             waiting: VecDeque::new(),
@@ -100,6 +106,7 @@ impl Subscription {
     pub async fn next(&mut self) -> Result<Changes> {
         loop {
             while !self.waiting.is_empty() {
+                Box::pin(self.stop_at_drop()).await?;
                 if let Some(changes) = self.take()? {
                     return Ok(changes);
                 }
@@ -118,24 +125,46 @@ impl Subscription {
     /// Moves its place past the commits that it did not give, if it is done with all before them.
     /// Otherwise a quiet table's last compaction would make that place expire.
     fn save_skipped(&mut self) {
-        let (given, passed) = (self.given, self.passed.0.version);
-        let is_new = |(saved, task): &(_, Task<()>)| *saved < passed && task.is_finished();
-        if given < passed
-            && self.skipping.as_ref().is_none_or(is_new)
+        let (given, passed) = (self.given, self.passed.0);
+        let outcome = self.skipping.take_if(|it| it.is_finished()).and_then(Task::now_or_never);
+        if let Some(Err(Error::Unavailable(_) | Error::Indeterminate(_))) = outcome {
+            self.skipped = 0;
+        }
+        if given.max(self.skipped) < passed.version
+            && self.skipping.is_none()
             && let Some(Ok(mut named)) = self.named.clone().map(Mutex::try_lock_owned)
             && named.version() >= given
         {
-            self.skipping = Some((passed, Task::spawn(async move { named.save(passed).await })));
+            self.skipped = passed.version;
+            self.skipping = Some(Task::spawn(async move { named.skip(passed).await }));
         }
+    }
+
+    /// Fails if only a drop is waiting, and that still stands.
+    async fn stop_at_drop(&mut self) -> Result<()> {
+        let only = self.waiting.front().filter(|_| self.waiting.len() == 1);
+        let drop = only.filter(|it| it.change.operation == Operation::Drop);
+        let Some(drop) = drop.map(|it| it.mark) else { return Ok(()) };
+        let logs = self.table.lake.logs();
+        match logs.settled(&logs.log(self.table.id)).await {
+            Ok(head) if head.state.table.mark != drop => return Ok(()),
+            Ok(_) | Err(Error::NotFound(_)) => {}
+            Err(error) => return Err(error),
+        }
+        // Its caller may now exit. A place that stays short of the drop only delays the purge.
+        self.save_skipped();
+        if let Some(skipping) = self.skipping.take() {
+            skipping.await.ok();
+        }
+        Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name())))
     }
 
     async fn fetch(&mut self) -> Result<()> {
         let task = self.fetching.get_or_insert_with(|| {
             let anew = || self.table.lake.logs().follow(self.table.id, self.passed.0);
             let mut follower = self.follower.take().unwrap_or_else(anew);
-            let table = self.table.clone();
             Task::spawn(async move {
-                let commits = past_undone_drops(&table, &mut follower).await;
+                let commits = follower.next().await;
                 Ok((follower, commits))
             })
         });
@@ -152,15 +181,14 @@ impl Subscription {
     fn take(&mut self) -> Result<Option<Changes>> {
         let commits = Vec::from_iter(self.waiting.iter().take(self.batch_length()).cloned());
         let (Some(last), count) = (commits.last().cloned(), commits.len()) else { return Ok(None) };
-        if last.change.operation == Operation::Drop && self.waiting.len() == count {
-            return Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name())));
-        }
+        let quiet = commits.iter().take_while(|it| !may_change_rows(it)).count().min(count - 1);
         last.change.definition.iter().try_for_each(|next| next.check_readable())?;
         let mut changes = Changes::of(&self.table, self.given, &self.passed.1, commits)?;
         if let Some(changes) = &mut changes {
-            let (skipped, through) = ((self.given, self.passed.0.version), changes.through());
-            changes.done = self.named.clone().map(|named| Done { named, skipped, through });
-            self.given = through;
+            let skipped = (self.given, self.passed.0.version + quiet as u64);
+            changes.done =
+                self.named.clone().map(|named| Done { named, skipped, through: last.mark });
+            self.given = last.mark.version;
         }
         let redefined = last.change.definition.clone().map(Shape::new);
         self.waiting.drain(..count);
@@ -180,18 +208,4 @@ impl Subscription {
         };
         self.waiting.iter().take_while(fits).count().max(1)
     }
-}
-
-/// A follower's next commits. They end with a drop only if that still stands.
-async fn past_undone_drops(table: &Table, follower: &mut Follower) -> Result<Vec<Commit>> {
-    let (logs, mut commits) = (table.lake.logs(), follower.next().await?);
-    while let Some(last) = commits.last().filter(|it| it.change.operation == Operation::Drop) {
-        match logs.settled(&logs.log(table.id)).await {
-            Ok(head) if head.state.table.mark.version > last.mark.version => {}
-            Ok(_) | Err(Error::NotFound(_)) => break,
-            Err(error) => return Err(error),
-        }
-        commits.extend(follower.next().await?);
-    }
-    Ok(commits)
 }

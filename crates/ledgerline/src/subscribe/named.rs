@@ -1,234 +1,206 @@
-//! A named subscriber, and the saving of its place (R20).
+//! One process's hold on a subscriber's name, and the saving of its place (R20).
 //!
-//! Each save says where the place must stand, so of two processes with one name only one gets on.
+//! A place has one home at a time: its record, or else the output that the record names. Every way of
+//! saving moves it there from where it stood, so of two processes with one name only one gets on.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
-use ledgerline_commit::explain;
-use ledgerline_format::subscriber::{LONGEST_NAME, MOST_SUBSCRIBERS, Subscriber, SubscriberEdit};
-use ledgerline_format::{Action, Refusal, feature};
-use ledgerline_log::{Output, Place};
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use ledgerline_format::place::Reached;
+use ledgerline_format::subscriber::Subscriber;
+use ledgerline_format::{Mark, Position};
+use ledgerline_log::{Output, Place, Standing, purged_under_follower};
+use tokio::sync::Mutex;
 
-use crate::{Error, Move, Reason, Result, Table, TableId, TableView, Version, invalid};
-
-const BEGIN_AGAIN: &str = "Unsubscribe it, and say where it is to begin again";
+use super::names::{ATTEMPTS, contended, lost, moves_in_output};
+use crate::{Error, Lake, Offsets, Reason, Result, Table, TableId, Version};
 
 /// One process's hold on a name.
 #[derive(Debug)]
 pub(crate) struct Named {
     table: Table,
     name: String,
-    /// As this process found it, or last saved it.
-    place: Place,
-    /// Whoever has recorded a version up to this, no other process need have done any work.
+    /// As this process last read or wrote it.
+    record: Subscriber,
+    /// Where this process found the place, or last left it.
+    version: Version,
+    /// Whoever has moved the place up to this, no other process need have done any work.
     harmless: Version,
+    /// The table's `subscribers_at` when the record was last read.
+    subscribers_at: Option<Position>,
+    /// The place as this process's last move in its output leaves it, should that be saved.
+    left: Option<Place>,
 }
 
 /// Says that a subscriber is done with some changes, and with all before them.
 #[derive(Clone, Debug)]
 pub(crate) struct Done {
     pub(super) named: Arc<Mutex<Named>>,
-    /// The versions after the first of these, up to the second, changed no row.
+    /// The changes follow the first of these versions, and change no row until after the second.
     pub(super) skipped: (Version, Version),
-    pub(super) through: Version,
-}
-
-impl Table {
-    /// Its named subscribers, each with the last version that it is done with.
-    pub async fn subscribers(&self) -> Result<BTreeMap<String, Version>> {
-        let records = self.head().await?.state.table.subscribers.clone();
-        let places = records.into_iter().map(async |(name, record)| {
-            let place = self.lake.logs().place(self.id, &name, record).await?;
-            Result::<_>::Ok((name, place.version()))
-        });
-        Ok(try_join_all(Vec::from_iter(places)).await?.into_iter().collect())
-    }
-
-    /// Forgets a named subscriber. It holds nothing back, and the name may begin anywhere again.
-    pub async fn unsubscribe(&self, name: &str) -> Result<()> {
-        let none =
-            || Error::NotFound(format!("{:?} has no subscriber named {name:?}", self.name()));
-        let mut record = Some(self.subscriber(name).await?.ok_or_else(none)?);
-        while record.is_some() && !self.edit_subscriber(name, record, None).await? {
-            record = self.subscriber(name).await?;
-        }
-        Ok(())
-    }
-
-    async fn subscriber(&self, name: &str) -> Result<Option<Subscriber>> {
-        Ok(self.head().await?.state.table.subscribers.get(name).copied())
-    }
-
-    /// False if the table no longer has `from`.
-    async fn edit_subscriber(
-        &self,
-        name: &str,
-        from: Option<Subscriber>,
-        to: Option<Subscriber>,
-    ) -> Result<bool> {
-        let edit = Action::Subscriber(Box::new(SubscriberEdit { name: name.to_owned(), from, to }));
-        match Box::pin(self.lake.writer().record(self.id.into(), edit)).await {
-            Ok(Ok(_)) => Ok(true),
-            Ok(Err(Refusal::Conflict(..))) => Ok(false),
-            Ok(Err(Refusal::Malformed)) => Err(invalid(format!(
-                "{:?} takes {MOST_SUBSCRIBERS} named subscribers at most: unsubscribe some",
-                self.name()
-            ))),
-            Ok(Err(refusal)) => Err(explain(self.name(), refusal)),
-            Err(Error::Unavailable(why)) => Err(Error::Indeterminate(format!(
-                "the subscriber {name:?} may or may not have been changed: make the call again ({why})"
-            ))),
-            Err(error) => Err(error),
-        }
-    }
+    pub(super) through: Mark,
 }
 
 impl Named {
-    /// Finds a name's place. A new name is first saved at `after`, or else at the latest version.
-    pub(super) async fn open(table: &Table, name: String, after: Option<Version>) -> Result<Self> {
-        if !(1..=LONGEST_NAME).contains(&name.len()) {
-            return Err(invalid(format!(
-                "a subscriber's name takes from 1 to {LONGEST_NAME} bytes"
-            )));
-        }
-        let record = loop {
-            if let Some(record) = table.subscriber(&name).await? {
-                break record;
-            }
-            let start = table.start_after(after).await?;
-            if !table.definition().await?.has_feature(feature::SUBSCRIBERS) {
-                let table = table.name();
-                return Err(Error::Unsupported(format!(
-                    "{table:?} is in an older format, which has no named subscribers: run \
-                     `ledgerline upgrade {table}`"
-                )));
-            }
-            let id = table.lake.logs().objects().env().random();
-            let record = Subscriber { id, version: start.version(), output: None };
-            if table.edit_subscriber(&name, None, Some(record)).await? {
-                break record;
-            }
-        };
-        let place = table.lake.logs().place(table.id, &name, record).await?;
-        if place.output == Output::Purged {
-            return Err(Error::Expired(format!(
-                "the place of the subscriber {name:?} was saved in a table that is gone. {BEGIN_AGAIN}"
-            )));
-        }
-        Ok(Self { table: table.clone(), name, place, harmless: 0 })
-    }
-
-    /// The table at its place.
-    pub(super) async fn start(&self) -> Result<TableView> {
-        let (name, version) = (&self.name, self.version());
-        self.table.start_after(Some(version)).await.map_err(|error| match error {
-            Error::Expired(why) => Error::Expired(format!(
-                "the subscriber {name:?} stopped at version {version}, and {why}. {BEGIN_AGAIN}"
-            )),
-            error => error,
-        })
+    pub(super) fn new(table: Table, name: String, record: Subscriber, version: Version) -> Self {
+        Self { table, name, record, version, harmless: version, subscribers_at: None, left: None }
     }
 
     pub(super) fn version(&self) -> Version {
-        self.place.version()
+        self.version
     }
 
     pub(super) fn table(&self) -> &Table {
         &self.table
     }
 
-    /// Saves its place in the table that it follows.
-    pub(super) async fn save(&mut self, through: Version) -> Result<()> {
-        while self.version() < through {
-            self.record(Subscriber { version: through, ..self.place.record }).await?;
+    /// Lets another process have moved the place past the commits that these changes skip.
+    pub(super) fn allow_skipped(&mut self, done: &Done) {
+        if self.version.max(self.harmless) >= done.skipped.0 {
+            self.harmless = self.harmless.max(done.skipped.1);
         }
-        Ok(())
     }
 
-    /// Tries to change its record. If that has changed harmlessly, it takes up the new one instead.
-    async fn record(&mut self, wanted: Subscriber) -> Result<()> {
-        let (known, harmless) = (self.place.record, self.harmless.max(self.version()));
-        // The edit may land even if this call fails, or is cancelled.
-        self.harmless = harmless.max(wanted.version);
-        let mut now = wanted;
-        if !self.table.edit_subscriber(&self.name, Some(known), Some(wanted)).await? {
+    /// Saves its place by itself. A commit that this takes has the labels of `lake`.
+    pub(super) async fn save(&mut self, lake: &Lake, through: Mark) -> Result<()> {
+        self.advance(Some(lake), through.into()).await
+    }
+
+    /// Records that the commits from its place up to this one change no row. That claims no work, so
+    /// it needs no commit in the output, which another subscriber would have to skip in turn.
+    pub(super) async fn skip(&mut self, through: Mark) -> Result<()> {
+        self.advance(None, through.into()).await
+    }
+
+    async fn advance(&mut self, committing: Option<&Lake>, to: Reached) -> Result<()> {
+        if self.version >= to.version {
+            return Ok(());
+        }
+        for _ in 0..ATTEMPTS {
+            let place = Box::pin(self.movable_place(None)).await?;
+            if self.version >= to.version {
+                return Ok(());
+            }
+            // The move may land even if this call fails, or is cancelled.
+            let harmless = self.harmless;
+            self.harmless = harmless.max(to.version);
+            let commit = committing.zip(moves_in_output(&place, to));
+            let left = place.clone().after(commit.as_ref().map(|(_, (_, moves))| moves));
+            let has_moved = match commit {
+                Some((lake, moves)) => Box::pin(lake.move_place(&place.key, moves)).await?,
+                None => self.edit(&place, place.skipped_to(to)).await?,
+            };
+            if has_moved {
+                (self.version, self.left) = (to.version, left);
+                return Ok(());
+            }
             self.harmless = harmless;
-            let found = self.table.subscriber(&self.name).await?;
-            let found = found.filter(|it| it.id == known.id && it.version <= harmless);
-            now = found.ok_or_else(|| self.outrun())?;
+            self.record = self.read_record().await?;
         }
-        if now.output != known.output {
-            self.place = Place::new(now);
-        }
-        self.place.record = now;
-        Ok(())
+        Err(contended(&self.name))
     }
 
-    /// The table that holds its offset, which is the first `written` if it has none yet, and the moves that save
-    /// its place there.
+    /// Its output, which is `written` if it has none, and the moves that save its place there. No
+    /// process may be done with any of the changes from `first` on.
     pub(super) async fn moves(
         &mut self,
-        through: Version,
-        written: &[TableId],
-    ) -> Result<(TableId, BTreeMap<String, Move>)> {
-        let output = loop {
-            match self.place.record.output {
-                _ if self.version() >= through => return Err(self.outrun()),
-                Some(output) if written.contains(&output) || self.has_output().await? => {
-                    break output;
-                }
-                _ => {}
-            }
-            let (version, output) = (self.version(), written.first().copied());
-            self.record(Subscriber { version, output, ..self.place.record }).await?;
-        };
-        if self.place.offset.is_none() {
-            self.place.leftovers = self.read_place().await?.leftovers;
-        }
-        let Place { record, offset, leftovers, .. } = self.place.clone();
-        let own =
-            (record.source(self.table.id, &self.name), Move { from: offset, to: Some(through) });
-        let leftovers =
-            leftovers.into_iter().map(|(it, at)| (it, Move { from: Some(at), to: None }));
-        Ok((output, leftovers.chain([own]).collect()))
+        first: &Done,
+        through: Mark,
+        written: TableId,
+    ) -> Result<(TableId, Offsets)> {
+        let place = Box::pin(self.movable_place(Some(written))).await?;
+        let moves = moves_in_output(&place, through.into());
+        let moves = moves.filter(|_| self.version <= first.skipped.1);
+        let (output, moves) = moves.ok_or_else(|| self.outrun())?;
+        self.left = place.after(Some(&moves));
+        Ok((output, moves))
     }
 
     /// Those moves have been saved.
-    pub(super) fn note_moved(&mut self, through: Version) {
-        self.place = Place { offset: Some(through), ..Place::new(self.place.record) };
+    pub(super) fn note_moved(&mut self, through: Mark) {
+        self.version = through.version;
     }
 
-    /// False if its output has been dropped, with the offset where this process left it.
-    async fn has_output(&self) -> Result<bool> {
-        let now = self.read_place().await?;
-        if now.output == Output::Dropped && now.offset != self.place.offset {
-            return Err(self.outrun());
+    /// Its place, once that lies in a live output, or in its record if no output is `wanted`.
+    async fn movable_place(&mut self, wanted: Option<TableId>) -> Result<Place> {
+        for _ in 0..ATTEMPTS {
+            let Some((mut place, reached)) = self.read_place().await? else { continue };
+            let seen = place.record.seen.unwrap_or(0);
+            let next = match &place.output {
+                Output::None if wanted.is_none() => return Ok(place),
+                Output::None => Subscriber { output: wanted, ..place.record },
+                // This shuts out whoever saw the output dropped, and is about to take the place away.
+                Output::Live(head) if head.state.may_have_come_back_after(seen) => place.renewed(),
+                Output::Live(_) => return Ok(place),
+                _ if place.record.output == wanted => {
+                    let why = "a table that the transaction writes to was dropped";
+                    return Err(Error::NotFound(why.to_owned()));
+                }
+                Output::Dropped(_) | Output::Gone => Subscriber::at(place.key.id, reached),
+            };
+            if !self.edit(&place, next).await? {
+                self.record = self.read_record().await?;
+            } else if next.output == place.record.output {
+                place.record = next;
+                return Ok(place);
+            }
         }
-        Ok(now.output == Output::Live)
+        Err(contended(&self.name))
     }
 
-    async fn read_place(&self) -> Result<Place> {
-        self.table.lake.logs().place(self.table.id, &self.name, self.place.record).await
-    }
-
-    fn outrun(&self) -> Error {
-        Error::conflict(self.table.name(), self.version(), Reason::Sequence)
-    }
-}
-
-impl Done {
-    pub(super) async fn lock(&self) -> OwnedMutexGuard<Named> {
-        let mut named = self.named.clone().lock_owned().await;
-        if named.version() >= self.skipped.0 {
-            named.harmless = named.harmless.max(self.skipped.1);
+    /// Fails unless the place is where this process left it. None if its record has changed.
+    ///
+    /// The record is read last, so what was read of the output is from when that held the place.
+    async fn read_place(&mut self) -> Result<Option<(Place, Reached)>> {
+        if let Some(known) = Box::pin(self.known_place()).await {
+            return Ok(Some(known));
         }
-        named
+        let place = self.table.lake.logs().place(self.table.id, &self.name, self.record).await?;
+        if place.record.output.is_some() {
+            self.record = self.read_record().await?;
+            if !self.record.is_still(&place.renewed()) {
+                return Ok(None);
+            }
+        }
+        match place.standing() {
+            Standing::At(at)
+                if (self.version..=self.harmless.max(self.version)).contains(&at.version) =>
+            {
+                self.version = at.version;
+                Ok(Some((place, at)))
+            }
+            Standing::At(_) | Standing::Ended => Err(self.outrun()),
+            Standing::Lost => Err(lost(&self.name)),
+        }
     }
 
-    pub(super) async fn save(self) -> Result<()> {
-        self.lock().await.save(self.through).await
+    /// Spares a steady subscriber the reads of both logs. If a twin has moved on, the move is refused.
+    async fn known_place(&mut self) -> Option<(Place, Reached)> {
+        let place = Place { record: self.record, ..self.left.take()? };
+        match place.standing() {
+            Standing::At(at) if at.version == self.version => {
+                Some((self.table.lake.logs().undisturbed(place, self.subscribers_at?).await?, at))
+            }
+            _ => None,
+        }
+    }
+
+    async fn read_record(&mut self) -> Result<Subscriber> {
+        let head = self.table.lake.logs().log(self.table.id).refresh().await;
+        let table = &head.map_err(|error| purged_under_follower(error, self.version))?.state.table;
+        self.subscribers_at = table.subscribers_at;
+        let found = table.subscribers.get(&self.name).copied();
+        found.filter(|it| it.id == self.record.id).ok_or_else(|| self.outrun())
+    }
+
+    async fn edit(&mut self, place: &Place, to: Subscriber) -> Result<bool> {
+        let is_saved = self.table.edit_subscriber(&self.name, place.edit(Some(to))).await?;
+        if is_saved {
+            self.record = to;
+        }
+        Ok(is_saved)
+    }
+
+    pub(super) fn outrun(&self) -> Error {
+        Error::conflict(self.table.name(), self.version, Reason::Sequence)
     }
 }

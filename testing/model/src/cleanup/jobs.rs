@@ -104,6 +104,7 @@ impl Cleanup {
                     oldest: mark.version,
                     checkpoint: world.covering(mark.version)?.number,
                     revision: Some(0),
+                    subscribers: None,
                 })
             }
         })

@@ -1,5 +1,6 @@
 //! Subscribers. Some follow any table, and rivals share one name, whose place holds back expiry (R20).
 
+use ledgerline_format::place::Reached;
 use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
 use ledgerline_format::{Action, Error, Result, TableId, Version};
 use ledgerline_log::{Follower, Target};
@@ -96,7 +97,7 @@ impl Client {
 
     /// Before any cleaner has run, so that the place holds from the start.
     pub async fn name_subscriber(&self) -> Result<()> {
-        let first = Subscriber { id: 1, version: 0, output: None };
+        let first = Subscriber::at(1, Reached { version: 0, time: None });
         self.edit_subscriber(None, Some(first)).await.map(drop)
     }
 

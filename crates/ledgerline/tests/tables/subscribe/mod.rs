@@ -1,7 +1,9 @@
 //! Following a table. `model/replica.rs` checks what each kind of write gives a subscriber.
 
 mod named;
+mod places;
 mod relayed;
+mod twins;
 
 use std::time::Duration;
 

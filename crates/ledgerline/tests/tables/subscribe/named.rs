@@ -7,18 +7,18 @@ use ledgerline::{Reason, Token};
 use super::*;
 
 /// The subscriber "billing" of a table, in a new process.
-async fn billing(world: &World, table: &str) -> Result<Subscription> {
+pub async fn billing(world: &World, table: &str) -> Result<Subscription> {
     let (after, name) = (Some(0), Some("billing".to_owned()));
     let table = world.lake().table(table).await?;
     table.subscribe(SubscribeOptions { after, name, old_rows: false }).await
 }
 
-async fn place(world: &World) -> u64 {
+pub async fn place(world: &World) -> u64 {
     billing(world, "t").await.unwrap().version()
 }
 
 /// Writes a row to each output, and has that save the places after these changes.
-async fn save(lake: &Lake, changes: &[&Changes], outputs: &[&Table]) -> Result<Vec<String>> {
+pub async fn save(lake: &Lake, changes: &[&Changes], outputs: &[&Table]) -> Result<Vec<String>> {
     let transaction = lake.transaction(Isolation::default());
     changes.iter().try_for_each(|changes| changes.done_with(&transaction))?;
     for output in outputs {
@@ -28,12 +28,12 @@ async fn save(lake: &Lake, changes: &[&Changes], outputs: &[&Table]) -> Result<V
 }
 
 /// Commits a row, and gives the changes that the subscription then has.
-async fn one_more(table: &Table, subscription: &mut Subscription) -> Changes {
+pub async fn one_more(table: &Table, subscription: &mut Subscription) -> Changes {
     table.append(rows(&[(0, 0)])).await.unwrap();
     subscription.next().await.unwrap()
 }
 
-fn is_outrun<T>(result: &Result<T>) -> bool {
+pub fn is_outrun<T>(result: &Result<T>) -> bool {
     matches!(result, Err(Error::Conflict { reason: Reason::Sequence, .. }))
 }
 
@@ -82,7 +82,7 @@ async fn of_two_processes_only_one_saves_the_output_of_some_changes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_transaction_that_writes_nothing_new_still_saves_the_place() {
+async fn a_transaction_with_no_writes_saves_the_place_and_a_repeated_batch_does_not() {
     let world = World::new(3);
     let (table, output) = (world.table("t", &[]).await, world.table("a", &[]).await);
     let (lake, mut subscription) = (world.lake(), billing(&world, "t").await.unwrap());
@@ -91,7 +91,10 @@ async fn a_transaction_that_writes_nothing_new_still_saves_the_place() {
 
     let once = output.once(Token { name: "w".to_owned(), epoch: 0, sequence: 2 });
     once.append(rows(&[(2, 0)])).await.unwrap();
-    save(&lake, &[&one_more(&table, &mut subscription).await], &[&once]).await.unwrap();
+    let repeated = one_more(&table, &mut subscription).await;
+    assert!(is_outrun(&save(&lake, &[&repeated], &[&once]).await));
+    assert_eq!(place(&world).await, 1);
+    repeated.done().await.unwrap();
     assert_eq!(place(&world).await, 2);
     save(&lake, &[&one_more(&table, &mut subscription).await], &[&output]).await.unwrap();
     one_more(&table, &mut subscription).await.done().await.unwrap();
@@ -108,7 +111,8 @@ async fn one_transaction_saves_places_in_several_tables() {
     for _ in 0..2 {
         save(&world.lake(), &[&next("t").await, &next("u").await], &[&output]).await.unwrap();
         assert_eq!((place(&world).await, billing(&world, "u").await.unwrap().version()), (1, 2));
-        assert_eq!(output.offsets("ledgerline.subscribers").await.unwrap().len(), 2);
+        // An offset and a date for each, and nothing of those that had the names before.
+        assert_eq!(output.offsets("ledgerline.subscribers").await.unwrap().len(), 4);
         for name in ["t", "u"] {
             world.lake().table(name).await.unwrap().unsubscribe("billing").await.unwrap();
         }
@@ -116,7 +120,7 @@ async fn one_transaction_saves_places_in_several_tables() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_place_outlives_the_drop_of_its_output_and_is_never_guessed() {
+async fn a_place_outlives_the_drop_and_the_purge_of_its_output() {
     let world = World::new(5);
     let (table, lake) = (world.table("t", &[]).await, world.lake());
     for (name, version) in [("a", 1), ("b", 2)] {
@@ -129,8 +133,8 @@ async fn a_place_outlives_the_drop_of_its_output_and_is_never_guessed() {
         sleep(DAY * 64).await;
         lake.vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap();
     }
-    let error = billing(&world, "t").await.unwrap_err();
-    assert!(matches!(&error, Error::Expired(why) if why.contains("table that is gone")), "{error}");
+    assert!(lake.dropped().await.unwrap().is_empty());
+    assert_eq!(place(&world).await, 2);
 }
 
 #[tokio::test(start_paused = true)]

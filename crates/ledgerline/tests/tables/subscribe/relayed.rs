@@ -117,3 +117,25 @@ async fn one_that_is_behind_its_relay_catches_up_from_the_bucket() {
     task.await.unwrap();
     assert!(bucket.take_counts().gets > COMMITS as u64);
 }
+
+#[test]
+fn a_steady_stage_reads_no_log_in_order_to_save_its_place() {
+    let run = async |seed| {
+        let (kit, table) = lake(seed, Via::Auto, TableOptions::default()).await;
+        let (lake, bucket) = process(&kit, Via::Auto);
+        let output = lake.create_table("a", &schema(), &TableOptions::default()).await.unwrap();
+        let options = SubscribeOptions { name: Some("copy".to_owned()), ..Default::default() };
+        let mut stage = lake.table("t").await.unwrap().subscribe(options).await.unwrap();
+        for batch in -4..COMMITS {
+            if batch == 0 {
+                bucket.take_counts();
+            }
+            let changes = named::one_more(&table, &mut stage).await;
+            named::save(&lake, &[&changes], &[&output]).await.unwrap();
+        }
+        bucket.take_counts().gets
+    };
+    for (seed, gets) in on_each_seed(0..6, |seed| simulate(Box::pin(run(seed)))) {
+        assert!(gets < COMMITS as u64 / 2, "seed {seed}: {gets} gets");
+    }
+}

@@ -1,0 +1,192 @@
+//! The names of a table's subscribers: beginning, listing and forgetting them (R20).
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use ledgerline_commit::explain;
+use ledgerline_format::place::{PlaceKey, Reached};
+use ledgerline_format::subscriber::{LONGEST_NAME, MOST_SUBSCRIBERS, Subscriber, SubscriberEdit};
+use ledgerline_format::{Action, Refusal, feature};
+use ledgerline_log::{Output, Place, Standing};
+
+use crate::{
+    Error, Isolation, Lake, Offsets, Reason, Result, Table, TableId, TableView, Version, invalid,
+};
+
+const BEGIN_AGAIN: &str = "Unsubscribe it, and say where it is to begin again";
+/// How often a place is read again because another process has changed it.
+pub(super) const ATTEMPTS: usize = 256;
+
+impl Table {
+    /// Its named subscribers, each with the last version that it is known to be done with.
+    pub async fn subscribers(&self) -> Result<BTreeMap<String, Version>> {
+        let records = self.head().await?.state.table.subscribers.clone();
+        let places = records.into_iter().map(async |(name, record)| {
+            let place = self.lake.logs().place(self.id, &name, record).await?;
+            Result::<_>::Ok(place.version().map(|version| (name, version)))
+        });
+        Ok(try_join_all(Vec::from_iter(places)).await?.into_iter().flatten().collect())
+    }
+
+    /// Forgets a named subscriber. It holds nothing back, the processes that have its name can save
+    /// no more, and the name may begin anywhere again.
+    pub async fn unsubscribe(&self, name: &str) -> Result<()> {
+        let none =
+            || Error::NotFound(format!("{:?} has no subscriber named {name:?}", self.name()));
+        let mut place = self.place(name).await?.ok_or_else(none)?;
+        for _ in 0..ATTEMPTS {
+            if Box::pin(self.end_subscriber(&place)).await? {
+                return Ok(());
+            }
+            match self.place(name).await? {
+                Some(now) if now.key == place.key => place = now,
+                _ => return Ok(()),
+            }
+        }
+        Err(contended(name))
+    }
+
+    /// A name's record, and the table at its place. A new name is first saved at `after`, or else at
+    /// the latest version.
+    pub(super) async fn resume(
+        &self,
+        name: &str,
+        after: Option<Version>,
+    ) -> Result<(Subscriber, TableView)> {
+        if !(1..=LONGEST_NAME).contains(&name.len()) {
+            return Err(invalid(format!(
+                "a subscriber's name takes from 1 to {LONGEST_NAME} bytes"
+            )));
+        }
+        for _ in 0..ATTEMPTS {
+            let Some(place) = self.place(name).await? else {
+                match self.begin_subscriber(name, after).await? {
+                    Some(begun) => return Ok(begun),
+                    None => continue,
+                }
+            };
+            match place.standing() {
+                Standing::At(at) => return Ok((place.record, self.view_of_place(name, at).await?)),
+                Standing::Ended => self.edit_subscriber(name, place.edit(None)).await?,
+                Standing::Lost => return Err(lost(name)),
+            };
+        }
+        Err(contended(name))
+    }
+
+    async fn place(&self, name: &str) -> Result<Option<Place>> {
+        match self.head().await?.state.table.subscribers.get(name) {
+            Some(record) => {
+                Box::pin(self.lake.logs().place(self.id, name, *record)).await.map(Some)
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// None if another process came first.
+    async fn begin_subscriber(
+        &self,
+        name: &str,
+        after: Option<Version>,
+    ) -> Result<Option<(Subscriber, TableView)>> {
+        let start = self.start_after(after).await?;
+        if !self.definition().await?.has_feature(feature::SUBSCRIBERS) {
+            let table = self.name();
+            return Err(Error::Unsupported(format!(
+                "{table:?} is in an older format, which has no named subscribers: run \
+                 `ledgerline upgrade {table}`"
+            )));
+        }
+        let id = self.lake.logs().objects().env().random();
+        let record = Subscriber::at(id, start.log_view().mark.into());
+        let edit = SubscriberEdit { name: name.to_owned(), from: None, to: Some(record) };
+        match self.edit_subscriber(name, Action::Subscriber(Box::new(edit))).await {
+            Err(Error::Expired(_)) if after.is_none() => Ok(None),
+            is_saved => Ok(is_saved?.then_some((record, start))),
+        }
+    }
+
+    async fn view_of_place(&self, name: &str, at: Reached) -> Result<TableView> {
+        const LOST: &str = "that commit was lost with the end of its table's log";
+        let Reached { version, time } = at;
+        let why = match self.start_after(Some(version)).await {
+            Ok(view) if time.is_some_and(|it| it != view.log_view().mark.time) => LOST.to_owned(),
+            Err(Error::NotFound(_)) => self.head().await.map(|_| LOST.to_owned())?,
+            Err(Error::Expired(why)) => why,
+            view => return view,
+        };
+        Err(Error::Expired(format!(
+            "the subscriber {name:?} stopped at version {version}, and {why}. {BEGIN_AGAIN}"
+        )))
+    }
+
+    /// Ends a place where it lies, and then removes its record. False if either has changed.
+    async fn end_subscriber(&self, place: &Place) -> Result<bool> {
+        if place.standing() != Standing::Ended
+            && let Some(moves) = moves_in_output(place, Reached::ENDED)
+        {
+            match self.lake.move_place(&place.key, moves).await {
+                // A table that cannot take this offset takes none from the subscriber either.
+                Ok(true) | Err(Error::InvalidInput(_)) => {}
+                other => return other,
+            }
+        }
+        self.edit_subscriber(&place.key.name, place.edit(None)).await
+    }
+
+    /// False if the table no longer has the record that the edit replaces.
+    pub(super) async fn edit_subscriber(&self, name: &str, edit: Action) -> Result<bool> {
+        match Box::pin(self.lake.writer().record(self.id.into(), edit)).await {
+            Ok(Ok(_)) => Ok(true),
+            Ok(Err(Refusal::Conflict(..))) => Ok(false),
+            Ok(Err(Refusal::Malformed)) => Err(invalid(format!(
+                "{:?} takes {MOST_SUBSCRIBERS} named subscribers at most: unsubscribe some",
+                self.name()
+            ))),
+            Ok(Err(refusal)) => Err(explain(self.name(), refusal)),
+            Err(Error::Unavailable(why)) => Err(in_doubt(name, &why)),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+impl Lake {
+    /// Commits the moves of a place, and no rows. False if it no longer stands where they begin.
+    pub(super) async fn move_place(
+        &self,
+        key: &PlaceKey,
+        (output, offsets): (TableId, Offsets),
+    ) -> Result<bool> {
+        let transaction = self.transaction(Isolation::default());
+        transaction.move_places(output, offsets).await?;
+        match Box::pin(transaction.commit_tables()).await {
+            Ok(_) => Ok(true),
+            Err(Error::Conflict { reason: Reason::Sequence, .. } | Error::NotFound(_)) => Ok(false),
+            Err(Error::CommitUnknown(_)) => Err(in_doubt(&key.name, "its commit got no answer")),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// The table in which a place moves, and the moves that take it to a commit, if it has such a table.
+pub(super) fn moves_in_output(place: &Place, to: Reached) -> Option<(TableId, Offsets)> {
+    let Output::Live(head) = &place.output else { return None };
+    Some((place.record.output?, head.state.table.moving_place(&place.key, to)))
+}
+
+pub(super) fn lost(name: &str) -> Error {
+    Error::Expired(format!(
+        "the place of the subscriber {name:?} was saved in a table that is gone, or that has lost \
+         its last commits. {BEGIN_AGAIN}"
+    ))
+}
+
+pub(super) fn contended(name: &str) -> Error {
+    Error::Unavailable(format!("others keep changing the subscriber {name:?}; try again"))
+}
+
+fn in_doubt(name: &str, why: &str) -> Error {
+    Error::Indeterminate(format!(
+        "the subscriber {name:?} may or may not have been changed: make the call again ({why})"
+    ))
+}
