@@ -253,6 +253,7 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
         require(is_readable(state, version), Refusal::NotRetained(version))?;
     }
     table.check_offsets(change)?;
+    change.offsets.iter().try_for_each(|offsets| state.check_places(offsets))?;
     if let Some(version) = change.resolves {
         // The rows that another has marked since may be compacted away, and must not die twice.
         let outrun = Refusal::Conflict(table.last_resolve, Reason::SameRow);
@@ -319,6 +320,7 @@ fn check_fence(state: &State, fence: &Fence) -> Result<(), Obstacle> {
         require(!state.queue.is_empty(), Refusal::Malformed)?;
         return Err(Obstacle::Blocked(None));
     }
+    require(state.has_weighed_subscribers(fence), Refusal::Outrun)?;
     let in_force = state.table.definition.as_ref().map(|definition| definition.revision);
     Ok(require(fence.revision == in_force, Refusal::Outrun)?)
 }
@@ -368,7 +370,7 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
         }
         Action::Subscriber(edit) => {
             await_definition(state)?;
-            state.table.check_subscriber(edit)
+            state.check_subscriber(edit)
         }
         Action::Reserve(wanted) => {
             require(state.table.exists(), Refusal::NoTable)?;
