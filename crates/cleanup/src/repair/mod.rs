@@ -6,6 +6,7 @@
 
 mod ends;
 mod names;
+mod places;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -90,6 +91,7 @@ impl Repair {
             self.withdraw_lost_parts().await?;
         }
         self.check_pins().await?;
+        self.check_places().await?;
         if accept_dates { self.accept_dates().await } else { Ok(()) }
     }
 
