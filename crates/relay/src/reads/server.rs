@@ -173,8 +173,6 @@ impl Reads {
             LogId::Lake => None,
             LogId::Table(table) => self.known_log(table).await.map(|_| Some(table))?,
         };
-        // The answer will need it, once the caller has fetched the watchword.
-        self.open_soon(log);
         let reads = self.clone();
         let is_there = async move {
             let Some(table) = table else { return Ok(()) };
