@@ -52,18 +52,24 @@ record ChangesTable(LakeTable table) implements SupportsRead {
       implements Scan, Batch {
     @Override
     public Batch toBatch() {
+      Usage.CHANGES.check(options.given());
       return this;
     }
 
     @Override
     public LakeStream toMicroBatchStream(String checkpoint) {
+      Usage.CHANGE_STREAM.check(options.given());
+      return stream();
+    }
+
+    private LakeStream stream() {
       return new LakeStream(table, options, readSchema, true);
     }
 
     @Override
     public InputPartition[] planInputPartitions() {
       long through = options.count("endingVersion").orElseGet(() -> query.view(table).version());
-      return toMicroBatchStream(null).between(LakeStream.after(options).orElse(0L), through);
+      return stream().between(LakeStream.after(options).orElse(0L), through);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.AlreadyExistsException;
+import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.NotFoundException;
 import dev.ledgerline.TableView;
 import java.time.Instant;
@@ -72,7 +73,7 @@ public final class LakeCatalog implements StagingTableCatalog, SupportsNamespace
   public Table loadTable(Identifier table, String version) throws NoSuchTableException {
     TableView view =
         version.matches("\\d{1,18}")
-            ? find(table).at(Long.parseLong(version))
+            ? numbered(table, version)
             : address.lake().pinned(version).table(nameOf(table));
     return new LakeTable(address, view, true);
   }
@@ -82,6 +83,23 @@ public final class LakeCatalog implements StagingTableCatalog, SupportsNamespace
     Instant time = DateTimeUtils.microsToInstant(micros);
     TableView view = address.lake().snapshot(List.of(nameOf(table)), time).table(table.name());
     return new LakeTable(address, view, true);
+  }
+
+  /** Spark passes a number and a name alike as text, so one that could be either is refused. */
+  private TableView numbered(Identifier table, String digits) throws NoSuchTableException {
+    long version = Long.parseLong(digits);
+    TableView pinned;
+    try {
+      pinned = address.lake().pinned(digits).table(nameOf(table));
+    } catch (NotFoundException none) {
+      return find(table).at(version);
+    }
+    if (pinned.version() != version) {
+      throw new InvalidInputException(
+          "%s is both a version and a pin of version %d: use TIMESTAMP AS OF, or another pin"
+              .formatted(digits, pinned.version()));
+    }
+    return pinned;
   }
 
   private LakeTable latest(Identifier table) throws NoSuchTableException {

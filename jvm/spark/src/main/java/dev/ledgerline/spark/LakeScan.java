@@ -16,7 +16,7 @@ import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
 import org.apache.spark.sql.types.StructType;
 
 /** Some rows and columns of a table, at its query's snapshot. */
-final class LakeScan implements Batch, SupportsReportStatistics {
+final class LakeScan implements Batch, SupportsReportStatistics, Read.Source {
   private final LakeTable table;
   private final Query query;
   private final Options options;
@@ -39,6 +39,11 @@ final class LakeScan implements Batch, SupportsReportStatistics {
     this.columns = columns;
     this.predicates = predicates;
     this.range = range;
+  }
+
+  @Override
+  public Read read() {
+    return new Read(table, query, range);
   }
 
   private <T> T with(TableView found, Function<dev.ledgerline.Scan, T> work) {
@@ -67,6 +72,7 @@ final class LakeScan implements Batch, SupportsReportStatistics {
   public synchronized InputPartition[] planInputPartitions() {
     if (partitions == null) {
       partitions = with(query.view(table), Part::of);
+      Lineage.noteParts(partitions, read());
     }
     return partitions;
   }
@@ -88,11 +94,13 @@ final class LakeScan implements Batch, SupportsReportStatistics {
 
   @Override
   public Batch toBatch() {
+    Usage.READ.check(options.given());
     return this;
   }
 
   @Override
   public MicroBatchStream toMicroBatchStream(String checkpoint) {
+    Usage.STREAM.check(options.given());
     return new LakeStream(table, options, columns, false);
   }
 

@@ -80,14 +80,15 @@ final class LakeScanBuilder
   @Override
   public Scan build() {
     Where range = conditions.convert(pushed).orElseThrow();
-    query.noteRead(table, range);
-    return isCount
-        ? new Count(table, query)
-        : new LakeScan(table, query, options, columns, List.of(pushed), range);
+    if (isCount) {
+      Usage.READ.check(options.given());
+      return new Count(new Read(table, query, range));
+    }
+    return new LakeScan(table, query, options, columns, List.of(pushed), range);
   }
 
   /** The log knows how many rows a table has. */
-  private record Count(LakeTable table, Query query) implements LocalScan {
+  private record Count(Read read) implements LocalScan, Read.Source {
     @Override
     public StructType readSchema() {
       return new StructType().add("count", DataTypes.LongType, false);
@@ -95,7 +96,7 @@ final class LakeScanBuilder
 
     @Override
     public InternalRow[] rows() {
-      try (TableView view = query.view(table).plannedBy(table.planned, List.of())) {
+      try (TableView view = read.view().plannedBy(read.table().planned, List.of())) {
         return new InternalRow[] {new GenericInternalRow(new Object[] {view.scan().count()})};
       }
     }

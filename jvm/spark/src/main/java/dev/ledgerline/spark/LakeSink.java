@@ -29,7 +29,7 @@ import scala.jdk.javaapi.CollectionConverters;
  * to, and a run goes on only if the table's last sequence is that of its first batch or the one
  * before.
  */
-final class LakeSink implements StreamingWrite {
+final class LakeSink implements StreamingWrite, Inputs.Owner {
   private static final int HASH_BITS = 28;
 
   /** The epoch of each run that has claimed its writer, which shuts out all earlier runs. */
@@ -39,15 +39,27 @@ final class LakeSink implements StreamingWrite {
   private final LakeTable table;
   private final StreamExecution run;
   private final String writer;
-  private final LakeWrite write;
+  private final Inputs inputs;
+  private final Function<Supplier<Token>, LakeWrite> job;
+  private LakeWrite write;
   private Token token;
 
   LakeSink(
-      LakeTable table, String query, Options options, Function<Supplier<Token>, LakeWrite> job) {
+      LakeTable table,
+      String query,
+      Options options,
+      Inputs inputs,
+      Function<Supplier<Token>, LakeWrite> job) {
     this.table = table;
     run = SparkSession.active().sharedState().activeStreamingQueries().get(UUID.fromString(query));
     writer = "spark-" + query + options.text("replayAs").map(it -> "-" + it).orElse("");
-    write = job.apply(() -> token);
+    this.inputs = inputs;
+    this.job = job;
+  }
+
+  @Override
+  public Inputs inputs() {
+    return inputs;
   }
 
   @Override
@@ -55,12 +67,14 @@ final class LakeSink implements StreamingWrite {
     if (!(run instanceof MicroBatchExecution)) {
       throw Definitions.lacks("exactly-once sink for continuous queries: use another trigger");
     }
+    write = job.apply(() -> token);
     return write.tasks();
   }
 
+  /** As for a job, two attempts at a task may both upload. */
   @Override
   public boolean useCommitCoordinator() {
-    return write.useCommitCoordinator();
+    return false;
   }
 
   @Override
@@ -107,8 +121,7 @@ final class LakeSink implements StreamingWrite {
     return batch << HASH_BITS | hash.getValue() >> (Integer.SIZE - HASH_BITS);
   }
 
+  /** As for a job, cleanup takes the files. */
   @Override
-  public void abort(long batch, WriterCommitMessage[] shares) {
-    write.abort(shares);
-  }
+  public void abort(long batch, WriterCommitMessage[] shares) {}
 }

@@ -4,6 +4,7 @@ import dev.ledgerline.Commit;
 import dev.ledgerline.Destination;
 import dev.ledgerline.EditPlan;
 import dev.ledgerline.EditPlan.Operation;
+import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Staged;
 import dev.ledgerline.TableOptions;
 import dev.ledgerline.TableView;
@@ -117,14 +118,25 @@ final class LakeTable
 
   @Override
   public RowLevelOperationBuilder newRowLevelOperationBuilder(RowLevelOperationInfo info) {
+    requirePresent();
     return () -> new RowChange(this, info.command());
   }
 
   @Override
   public boolean truncateTable() {
+    requirePresent();
+    Usage.TRUNCATION.check(CaseInsensitiveStringMap.empty());
     var plan = new EditPlan(Operation.OVERWRITE, null, false, false, null);
     LakeWrite.settle(address, () -> commit(plan, open().latest(), List.of()));
     return true;
+  }
+
+  void requirePresent() {
+    if (isPast) {
+      throw new InvalidInputException(
+          "a view of version %d of \"%s\" cannot be written to: write to the table itself"
+              .formatted(loaded.version(), this));
+    }
   }
 
   Commit commit(EditPlan plan, TableView read, List<Staged> shares) {

@@ -1,6 +1,5 @@
 package dev.ledgerline.spark;
 
-import dev.ledgerline.Commit;
 import dev.ledgerline.CommitUnknownException;
 import dev.ledgerline.LedgerlineException;
 import java.util.function.Function;
@@ -11,7 +10,7 @@ import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 
 /** A job whose tasks upload rows, and whose driver then saves them all as one commit. */
-record LakeWrite(RowWriter.Factory tasks, Function<WriterCommitMessage[], Commit> save)
+record LakeWrite(RowWriter.Factory tasks, Function<WriterCommitMessage[], ?> save)
     implements DeltaBatchWrite {
   @Override
   public DeltaWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
@@ -36,7 +35,7 @@ record LakeWrite(RowWriter.Factory tasks, Function<WriterCommitMessage[], Commit
   /**
    * Finds out the outcome of a commit whose reply was lost, since a job that fails is run again.
    */
-  static Commit settle(Address address, Supplier<Commit> commit) {
+  static Object settle(Address address, Supplier<?> commit) {
     try {
       return commit.get();
     } catch (CommitUnknownException unknown) {

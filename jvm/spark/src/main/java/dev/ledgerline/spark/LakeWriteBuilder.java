@@ -4,8 +4,13 @@ import dev.ledgerline.Destination;
 import dev.ledgerline.EditPlan;
 import dev.ledgerline.EditPlan.Operation;
 import dev.ledgerline.InvalidInputException;
+import dev.ledgerline.Isolation;
+import dev.ledgerline.Staged;
+import dev.ledgerline.Table;
 import dev.ledgerline.TableView;
 import dev.ledgerline.Token;
+import dev.ledgerline.Transaction;
+import dev.ledgerline.TransactionTable;
 import dev.ledgerline.Where;
 import dev.ledgerline.spark.RowWriter.Share;
 import java.util.List;
@@ -32,6 +37,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
   private final LakeTable table;
   private final LogicalWriteInfo info;
   private final Options options;
+  private final Inputs inputs;
   private boolean overwrites;
   private Where range;
   private Partitions dynamic;
@@ -40,6 +46,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     this.table = table;
     this.info = info;
     options = new Options(info.options());
+    inputs = new Inputs(table);
   }
 
   static LakeWriteBuilder of(LakeTable table, LogicalWriteInfo info) {
@@ -49,6 +56,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
       }
     }
 
+    table.requirePresent();
     table.planned.check(table.address.lake(), SparkTypes.toArrow(info.schema().asNullable()));
     return table.settings.key().isEmpty()
         ? new LakeWriteBuilder(table, info)
@@ -82,61 +90,123 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
 
   @Override
   public Write build() {
-    Query query = overwrites ? Query.using(table) : Query.planning(table.address);
-    return new Write() {
-      @Override
-      public BatchWrite toBatch() {
-        return job(query, options.choice(DUPLICATES, REFUSE, REPLACE, KEEP), options::token);
-      }
+    if (overwrites) {
+      options.isDynamic().ifPresent(this::applyMode);
+    }
+    return new Planned(overwrites ? Query.using(table) : null);
+  }
 
-      @Override
-      public StreamingWrite toStreaming() {
-        String duplicates = options.choice(DUPLICATES, REPLACE, REFUSE, KEEP);
-        return new LakeSink(table, info.queryId(), options, token -> job(query, duplicates, token));
-      }
+  private void applyMode(boolean isDynamic) {
+    if (isDynamic ? range != null : dynamic != null) {
+      throw new InvalidInputException(
+          "the option partitionOverwriteMode contradicts this overwrite: "
+              + "leave it out, and set spark.sql.sources.partitionOverwriteMode");
+    } else if (isDynamic) {
+      overwriteDynamicPartitions();
+    }
+  }
 
-      @Override
-      public String description() {
-        return table.name();
-      }
-    };
+  private final class Planned implements Write, Inputs.Owner {
+    /** Null unless it overwrites. */
+    private final Query query;
+
+    Planned(Query query) {
+      this.query = query;
+    }
+
+    @Override
+    public Inputs inputs() {
+      return inputs;
+    }
+
+    @Override
+    public BatchWrite toBatch() {
+      Usage.WRITE.check(info.options());
+      return job(query, options.choice(DUPLICATES, REFUSE, REPLACE, KEEP), options::token);
+    }
+
+    @Override
+    public StreamingWrite toStreaming() {
+      Usage.SINK.check(info.options());
+      String duplicates = options.choice(DUPLICATES, REPLACE, REFUSE, KEEP);
+      return new LakeSink(
+          table, info.queryId(), options, inputs, token -> job(query, duplicates, token));
+    }
+
+    @Override
+    public String description() {
+      return table.name();
+    }
   }
 
   private LakeWrite job(Query query, String duplicates, Supplier<Token> token) {
     Destination to = table.planned;
     boolean hasKey = !table.settings.key().isEmpty();
-    Optional<Where> read = query.read(table);
     if (overwrites) {
       return overwriting(query, !duplicates.equals(KEEP), token);
     } else if (hasKey && duplicates.equals(REPLACE)) {
-      return blind(lake -> to.stageChanges(lake, null), token);
-    } else if (!duplicates.equals(REFUSE) || !hasKey && read.isEmpty()) {
-      return blind(to::stage, token);
+      return upserting(token);
+    } else if (duplicates.equals(KEEP) || !hasKey && inputs.range().isEmpty()) {
+      return plain(tasks(to::stage), table::open, token);
     }
     // Spark turns a merge that only inserts into an append that reads its own table.
+    Optional<Where> read = inputs.range();
     Operation operation = read.isPresent() ? Operation.MERGE : Operation.APPEND;
     var plan = new EditPlan(operation, read.orElse(null), true, options.yields(), null);
     return new LakeWrite(
-        new RowWriter.Factory(table.address, lake -> to.stageEdits(lake, plan), info.schema()),
+        tasks(lake -> to.stageEdits(lake, plan)),
         shares -> {
-          TableView view = read.isPresent() ? query.view(table) : table.open().latest();
+          TableView view = inputs.oldest().orElseGet(() -> table.open().latest());
           return table.commit(plan.once(token.get()), view, Share.staged(shares));
         });
   }
 
-  private LakeWrite blind(RowWriter.Staging staging, Supplier<Token> token) {
+  private LakeWrite upserting(Supplier<Token> token) {
+    Destination to = table.planned;
+    var tasks = tasks(lake -> to.stageChanges(lake, null)).without(inputs.leftOut());
+    if (inputs.range().isPresent() && table.settings.isolation() == Isolation.SERIALIZABLE) {
+      return new LakeWrite(tasks, shares -> serializably(Share.staged(shares), token.get()));
+    }
+    return plain(
+        tasks,
+        () -> inputs.oldest().map(it -> table.open().since(it.version())).orElseGet(table::open),
+        token);
+  }
+
+  /** No row may have changed before the transaction's view, which guards the read from then on. */
+  private Object serializably(List<Staged> shares, Token token) {
+    try (Transaction transaction = table.address.lake().transaction(Isolation.SERIALIZABLE)) {
+      TransactionTable joined = transaction.join(table.open());
+      try (TableView view = joined.view()) {
+        view.scan().count();
+        inputs.requireCurrent(view);
+      }
+      Optional.ofNullable(token).map(joined::once).orElse(joined).commit(shares);
+      return transaction.commit();
+    }
+  }
+
+  private RowWriter.Factory tasks(RowWriter.Staging staging) {
+    return new RowWriter.Factory(table.address, staging, info.schema());
+  }
+
+  private static LakeWrite plain(
+      RowWriter.Factory tasks, Supplier<Table> target, Supplier<Token> token) {
     return new LakeWrite(
-        new RowWriter.Factory(table.address, staging, info.schema()),
-        shares ->
-            Optional.ofNullable(token.get())
-                .map(table.open()::once)
-                .orElseGet(table::open)
-                .commit(Share.staged(shares)));
+        tasks,
+        shares -> {
+          Table to = target.get();
+          return Optional.ofNullable(token.get())
+              .map(to::once)
+              .orElse(to)
+              .commit(Share.staged(shares));
+        });
   }
 
   private LakeWrite overwriting(Query query, boolean checksKeys, Supplier<Token> token) {
     Destination to = table.planned;
     TableView view = query.view(table);
+    inputs.requireCurrent(view);
     var plan = new EditPlan(Operation.OVERWRITE, range, checksKeys, false, null);
     Partitions partitions = dynamic == null ? Partitions.NONE : dynamic;
     return new LakeWrite(

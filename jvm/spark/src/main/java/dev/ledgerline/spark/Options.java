@@ -3,13 +3,15 @@ package dev.ledgerline.spark;
 import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Token;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** The options of a read or a write. SQL has no place for some, so the session may give those. */
 record Options(CaseInsensitiveStringMap given) {
-  private static final String IN_SESSION = "spark.ledgerline.";
+  static final String IN_SESSION = "spark.ledgerline.";
 
   Optional<String> text(String name) {
     return Optional.ofNullable(given.get(name));
@@ -31,6 +33,26 @@ record Options(CaseInsensitiveStringMap given) {
           name + " must be one of " + List.of(words) + ", not " + chosen);
     }
     return chosen;
+  }
+
+  /** The names of the options by which Spark itself loads a table of the past. */
+  static Stream<String> timeTravel() {
+    return Stream.of(SQLConf.TIME_TRAVEL_VERSION_KEY(), SQLConf.TIME_TRAVEL_TIMESTAMP_KEY())
+        .map(it -> SQLConf.get().getConf(it));
+  }
+
+  /** Whether an overwrite is to replace only the partitions that it has rows for, if it says. */
+  Optional<Boolean> isDynamic() {
+    return text("partitionOverwriteMode")
+        .map(
+            mode ->
+                switch (mode.toLowerCase(Locale.ROOT)) {
+                  case "dynamic" -> true;
+                  case "static" -> false;
+                  default ->
+                      throw new InvalidInputException(
+                          "partitionOverwriteMode must be static or dynamic, not " + mode);
+                });
   }
 
   boolean yields() {

@@ -55,6 +55,7 @@ final class PendingTable implements StagedTable, SupportsWrite {
             new Write() {
               @Override
               public BatchWrite toBatch() {
+                Usage.CREATION.check(info.options());
                 return new LakeWrite(
                     new RowWriter.Factory(address, staging, info.schema()),
                     shares -> to.create(address.lake(), Share.staged(shares)));

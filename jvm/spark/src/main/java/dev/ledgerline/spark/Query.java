@@ -2,13 +2,10 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.Snapshot;
 import dev.ledgerline.TableView;
-import dev.ledgerline.Where;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import org.apache.spark.sql.catalyst.QueryPlanningTracker;
@@ -25,7 +22,6 @@ final class Query {
 
   private final Address address;
   private final Set<String> names = new HashSet<>();
-  private final Map<String, List<Where>> reads = new HashMap<>();
   private Snapshot snapshot;
   private volatile boolean isFixed;
 
@@ -71,17 +67,5 @@ final class Query {
   synchronized TableView view(LakeTable table) {
     isFixed = true;
     return preview(table);
-  }
-
-  synchronized void noteRead(LakeTable table, Where range) {
-    if (!table.isPast) {
-      reads.computeIfAbsent(table.name(), it -> new ArrayList<>()).add(range);
-    }
-  }
-
-  /** The rows of a table that its scans ask for, if it has any. */
-  synchronized Optional<Where> read(LakeTable table) {
-    return Optional.ofNullable(reads.get(table.name()))
-        .map(it -> Where.or(it.toArray(Where[]::new)));
   }
 }

@@ -39,16 +39,19 @@ final class RowChange implements SupportsDelta {
 
   @Override
   public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
-    return table.newScanBuilder(options);
+    // These are the options of the statement, which its write checks.
+    return table.newScanBuilder(CaseInsensitiveStringMap.empty());
   }
 
   @Override
   public DeltaWriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-    return new Builder(table, Operation.valueOf(command.name()), info, Query.using(table));
+    return new Builder(
+        table, Operation.valueOf(command.name()), info, Query.using(table), new Inputs(table));
   }
 
-  private record Builder(LakeTable table, Operation operation, LogicalWriteInfo info, Query query)
-      implements DeltaWriteBuilder, DeltaWrite {
+  private record Builder(
+      LakeTable table, Operation operation, LogicalWriteInfo info, Query query, Inputs inputs)
+      implements DeltaWriteBuilder, DeltaWrite, Inputs.Owner {
     @Override
     public DeltaWrite build() {
       return this;
@@ -56,8 +59,10 @@ final class RowChange implements SupportsDelta {
 
     @Override
     public DeltaBatchWrite toBatch() {
+      Usage.ROW_CHANGE.check(info.options());
+      inputs.requireCurrent(query.view(table));
       // Spark drops a scan that can give no rows.
-      Where read = query.read(table).orElse(Where.or());
+      Where read = inputs.range().orElse(Where.or());
       var options = new Options(info.options());
       var plan = new EditPlan(operation, read, true, options.yields(), options.token());
       Destination to = table.planned;

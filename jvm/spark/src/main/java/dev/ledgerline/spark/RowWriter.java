@@ -9,21 +9,26 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.ProjectingInternalRow;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.catalyst.expressions.JoinedRow;
 import org.apache.spark.sql.connector.write.DeltaWriter;
 import org.apache.spark.sql.connector.write.DeltaWriterFactory;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Uploads one task's rows. Nothing of a task counts unless Spark hands its result to the driver.
  */
 final class RowWriter implements DeltaWriter<InternalRow> {
   private final Upload upload;
+  private final ProjectingInternalRow given;
   private final RowBuffer inserts;
   private final RowBuffer updates;
   private final RowBuffer deletes;
@@ -56,10 +61,25 @@ final class RowWriter implements DeltaWriter<InternalRow> {
   }
 
   record Factory(
-      Address address, Staging staging, StructType row, StructType id, Partitions partitions)
+      Address address,
+      Staging staging,
+      StructType row,
+      StructType id,
+      Partitions partitions,
+      Set<String> leftOut)
       implements DeltaWriterFactory, StreamingDataWriterFactory {
+    Factory(
+        Address address, Staging staging, StructType row, StructType id, Partitions partitions) {
+      this(address, staging, row, id, partitions, Set.of());
+    }
+
     Factory(Address address, Staging staging, StructType row) {
       this(address, staging, row, new StructType(), Partitions.NONE);
+    }
+
+    /** The same, but its inserts lack these columns. */
+    Factory without(Set<String> columns) {
+      return new Factory(address, staging, row, id, partitions, columns);
     }
 
     @Override
@@ -75,7 +95,17 @@ final class RowWriter implements DeltaWriter<InternalRow> {
 
   private RowWriter(Factory task) {
     upload = task.staging.apply(task.address.lake());
-    inserts = new RowBuffer(task.row, upload);
+    StructField[] fields = task.row.fields();
+    List<Integer> places =
+        IntStream.range(0, fields.length)
+            .filter(at -> !task.leftOut.contains(fields[at].name()))
+            .boxed()
+            .toList();
+    var columns = new StructType(places.stream().map(at -> fields[at]).toArray(StructField[]::new));
+    given =
+        new ProjectingInternalRow(
+            columns, CollectionConverters.asScala(List.<Object>copyOf(places)).toIndexedSeq());
+    inserts = new RowBuffer(columns, upload);
     updates = new RowBuffer(task.row.add(LakeTable.ROW_ID, task.id), upload);
     deletes = new RowBuffer(new StructType().add(LakeTable.ROW_ID, task.id), upload);
     partitions = task.partitions.collector(task.row);
@@ -85,7 +115,8 @@ final class RowWriter implements DeltaWriter<InternalRow> {
   public void insert(InternalRow row) {
     isEmpty = false;
     partitions.add(row);
-    inserts.add(row);
+    given.project(row);
+    inserts.add(given);
   }
 
   @Override

@@ -1,0 +1,97 @@
+package dev.ledgerline.spark;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.execution.ExternalRDD;
+import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+
+/** Finds the scans that a plan's rows come from, through caches, checkpoints and RDDs. */
+final class Lineage {
+  /** The reads behind what has no plan: the RDD of a checkpoint, or a part of a scan. */
+  private static final Map<Object, List<Read>> NOTED =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  private Lineage() {}
+
+  static void noteParts(InputPartition[] parts, Read read) {
+    for (InputPartition part : parts) {
+      NOTED.put(part, List.of(read));
+    }
+  }
+
+  /** Spark analyzes a checkpoint's frame within the execution of the frame that it copies. */
+  static void noteCheckpoint(SparkSession session, LogicalPlan plan) {
+    if (plan instanceof LogicalRDD copy) {
+      String id = session.sparkContext().getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
+      var origin = id == null ? null : SQLExecution.getQueryExecution(Long.parseLong(id));
+      if (origin != null && origin.analyzed().output().equals(copy.output())) {
+        NOTED.putIfAbsent(copy.rdd(), of(origin.optimizedPlan()));
+      }
+    }
+  }
+
+  static List<Read> of(LogicalPlan plan) {
+    var reads = new ArrayList<Read>();
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    var waiting = new ArrayDeque<Object>(List.of(plan));
+    while (!waiting.isEmpty()) {
+      Object node = waiting.remove();
+      if (node instanceof Read read) {
+        reads.add(read);
+      } else {
+        sources(node).stream().filter(seen::add).forEach(waiting::add);
+      }
+    }
+    return reads;
+  }
+
+  private static List<Object> sources(Object node) {
+    var found = new ArrayList<Object>();
+    if (node instanceof DataSourceV2ScanRelation it && it.scan() instanceof Read.Source scan) {
+      found.add(scan.read());
+    } else if (node instanceof InMemoryRelation it) {
+      found.add(it.cachedPlan());
+    } else if (node instanceof LogicalRDD it) {
+      found.add(it.rdd());
+    } else if (node instanceof ExternalRDD<?> it) {
+      found.add(it.rdd());
+    } else if (node instanceof LogicalPlan it) {
+      found.addAll(asJava(it.children()));
+      found.addAll(asJava(it.subqueries()));
+    } else if (node instanceof AdaptiveSparkPlanExec it) {
+      found.add(it.inputPlan());
+    } else if (node instanceof SparkPlan it) {
+      found.addAll(asJava(it.children()));
+      found.addAll(asJava(it.logicalLink().toList()));
+    } else if (node instanceof DataSourceRDD it) {
+      for (var partition : it.partitions()) {
+        found.addAll(asJava(((DataSourceRDDPartition) partition).inputPartitions()));
+      }
+    } else if (node instanceof RDD<?> it) {
+      found.addAll(NOTED.getOrDefault(it, List.of()));
+      asJava(it.dependencies()).forEach(parent -> found.add(parent.rdd()));
+    } else if (node instanceof Part it) {
+      found.addAll(NOTED.getOrDefault(it, List.of()));
+    }
+    return found;
+  }
+}

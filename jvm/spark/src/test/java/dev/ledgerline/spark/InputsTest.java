@@ -1,0 +1,136 @@
+package dev.ledgerline.spark;
+
+import static org.apache.spark.sql.functions.lit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.Alteration;
+import dev.ledgerline.Fixtures;
+import dev.ledgerline.Isolation;
+import dev.ledgerline.Table;
+import dev.ledgerline.TableOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Test;
+
+class InputsTest extends WithSpark {
+  private static final String ADD_ONE = "SELECT id, kg + 1 AS kg FROM t";
+  private static final String INSERT_FIVE =
+      "MERGE INTO t USING (SELECT 5L AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id, kg) VALUES (s.id, meanwhile(s.id))";
+
+  @Test
+  void anUpsertKeepsWhatItLeavesOutAndStoresTheNullsThatItGives() throws Exception {
+    sql("CREATE TABLE t (id BIGINT PRIMARY KEY, depot STRING, kg INT, s STRUCT<a: INT, b: INT>)");
+    sql("INSERT INTO t SELECT id, 'oslo', 0, struct(1, 2) FROM range(7)");
+    sql("SET spark.ledgerline.onDuplicateKey = replace");
+    sql("INSERT INTO t (kg, id) VALUES (1, 0), (1, 9)");
+    sql("WITH s AS (SELECT 1 AS id, 1 AS kg) INSERT INTO t BY NAME SELECT * FROM s");
+    spark.sql("SELECT id, 1 AS kg FROM range(2, 3)").cache().writeTo("t").append();
+    spark.sql("SELECT 3 AS ID, 1 AS KG").write().mode("append").saveAsTable("t");
+    sql("INSERT INTO t (id, depot) SELECT 4, NULL");
+    spark.range(5, 6).withColumn("depot", lit(null).cast("string")).writeTo("t").append();
+    refuses("INSERT INTO t BY NAME SELECT 6 AS id, named_struct('a', 7) AS s", "CANNOT_FIND_DATA");
+    assertThat(sql("SELECT * FROM t"))
+        .containsExactly(
+            "0 oslo 1 [1,2]",
+            "1 oslo 1 [1,2]",
+            "2 oslo 1 [1,2]",
+            "3 oslo 1 [1,2]",
+            "4 null 0 [1,2]",
+            "5 null 0 [1,2]",
+            "6 oslo 0 [1,2]",
+            "9 null 1 null");
+  }
+
+  @Test
+  void anUpsertStoresANullThatAlreadyHasItsType() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    sql("ALTER TABLE t ADD COLUMN depot STRING");
+    sql("UPDATE t SET depot = 'oslo'");
+    sql("INSERT INTO t WITH (onDuplicateKey = 'replace') (id, kg) SELECT 1, DEFAULT");
+    assertThat(Fixtures.rows(table)).containsExactly("1 null oslo");
+  }
+
+  @Test
+  void anUpsertThatReadsItsTableLosesNoRacingWrite() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    sql("SET spark.ledgerline.onDuplicateKey = replace");
+    String add = "INSERT INTO t SELECT 1, meanwhile(sum(kg)) + 1 FROM t";
+    meanwhile(() -> write(table::upsert, 1, 100));
+    refuses(add, "ConflictException");
+    meanwhile(() -> write(table::upsert, 5, 55));
+    refuses(INSERT_FIVE, "ConflictException");
+    meanwhile(() -> write(table::upsert, 5, 5));
+    sql(add);
+    assertThat(Fixtures.rows(table)).containsExactly("1 156", "5 5");
+
+    table.alter(List.of(Alteration.isolation(Isolation.SERIALIZABLE)));
+    meanwhile(() -> write(table::upsert, 5, 3));
+    refuses(add, "conflicts");
+    sql(add);
+    assertThat(Fixtures.rows(table)).containsExactly("1 160", "5 3");
+  }
+
+  @Test
+  void aMergeWithNoKeyInsertsNothingTwice() {
+    Table table = table("t", TableOptions.DEFAULT, 1, 10);
+    sql("SET spark.ledgerline.onDuplicateKey = replace");
+    meanwhile(() -> write(table::append, 5, 55));
+    refuses(INSERT_FIVE, "ConflictException");
+    sql("DELETE FROM t WHERE id = 5");
+    sql("CACHE TABLE t");
+    write(table::append, 5, 56);
+    refuses(INSERT_FIVE, "ConflictException");
+    sql("REFRESH TABLE t");
+    sql(INSERT_FIVE);
+    assertThat(Fixtures.rows(table)).containsExactly("1 10", "5 56");
+  }
+
+  @Test
+  void aCopyOfATableUndoesNoWriteThatItMissed() {
+    spark.sparkContext().setCheckpointDir(folder.resolve("checkpoints").toString());
+    Map<String, UnaryOperator<Dataset<Row>>> copies =
+        Map.of(
+            "cache", Dataset::cache,
+            "two caches", it -> it.repartition(2).cache().distinct().cache(),
+            "checkpoint", Dataset::checkpoint,
+            "lazy checkpoint", it -> it.distinct().localCheckpoint(false),
+            "RDD", it -> spark.createDataFrame(it.javaRDD(), it.schema()));
+    copies.forEach(
+        (name, copy) -> {
+          Table table = table("t", Fixtures.KEYED, 1, 10);
+          copy.apply(spark.sql(ADD_ONE)).createOrReplaceTempView("copy");
+          assertThat(sql("SELECT * FROM copy")).containsExactly("1 11");
+          write(table::upsert, 1, 500);
+          String label = " -- " + name;
+          refuses("INSERT OVERWRITE t SELECT * FROM copy" + label, "unpersist");
+          refuses("REPLACE TABLE t AS SELECT * FROM copy" + label, "unpersist");
+          refuses("UPDATE t SET kg = (SELECT max(kg) FROM copy)" + label, "unpersist");
+          refuses(
+              "MERGE INTO t USING copy ON t.id = copy.id WHEN MATCHED THEN UPDATE SET *" + label,
+              "unpersist");
+          refuses(
+              "INSERT INTO t WITH (onDuplicateKey = 'replace') SELECT * FROM copy" + label,
+              "ConflictException");
+          spark.catalog().clearCache();
+          copy.apply(spark.sql(ADD_ONE)).createOrReplaceTempView("copy");
+          assertThat(sql("SELECT * FROM copy")).containsExactly("1 501");
+          table.alter(List.of(Alteration.property("team", "ops")));
+          sql("INSERT OVERWRITE t SELECT * FROM copy");
+          assertThat(Fixtures.rows(table)).as(name).containsExactly("1 501");
+          sql("DROP TABLE t");
+        });
+  }
+
+  @Test
+  void anOverwriteOfARangeClaimsItsKeys() {
+    Table table = table("t", Fixtures.KEYED, 1, 10, 2, 20);
+    meanwhile(() -> write(table::upsert, 7, 5));
+    refuses(
+        "INSERT INTO t REPLACE WHERE kg > 15 SELECT 7, meanwhile(id) FROM range(70, 71)",
+        "ConflictException");
+    assertThat(Fixtures.rows(table)).containsExactly("1 10", "2 20", "7 5");
+  }
+}

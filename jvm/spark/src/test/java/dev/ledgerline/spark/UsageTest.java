@@ -1,0 +1,97 @@
+package dev.ledgerline.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.Fixtures;
+import dev.ledgerline.Table;
+import java.util.List;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Test;
+
+class UsageTest extends WithSpark {
+  private DataFrameWriter<Row> overwrite(long kg, String option, String value) {
+    return spark
+        .sql("SELECT 1L AS id, " + kg + "L AS kg")
+        .write()
+        .mode("overwrite")
+        .option(option, value);
+  }
+
+  @Test
+  void aDynamicOverwriteKeepsOtherPartitions() {
+    sql("CREATE TABLE t (id BIGINT, kg BIGINT) PARTITIONED BY (id)");
+    sql("INSERT INTO t VALUES (1, 10), (2, 20)");
+    overwrite(11, "partitionOverwriteMode", "dynamic").insertInto("t");
+    overwrite(12, "PARTITIONOVERWRITEMODE", "DYNAMIC").saveAsTable("t");
+    sql("SET spark.sql.sources.partitionOverwriteMode = dynamic");
+    assertThatThrownBy(() -> overwrite(13, "partitionOverwriteMode", "static").insertInto("t"))
+        .hasStackTraceContaining("contradicts");
+    assertThat(sql("SELECT * FROM t")).containsExactly("1 12", "2 20");
+  }
+
+  @Test
+  void whatIsNotHonouredIsRefusedByName() {
+    final Table table = table("t", Fixtures.KEYED, 1, 10, 2, 20);
+    for (String name :
+        List.of("replaceWhere", "overwrite-mode", "txnAppId", "branch", "replayAs")) {
+      assertThatThrownBy(() -> overwrite(0, name, "x").saveAsTable("t"))
+          .hasStackTraceContaining("the option " + name);
+    }
+    assertThatThrownBy(() -> overwrite(0, "writer", "w").option("sequence", 0).saveAsTable("u"))
+        .hasStackTraceContaining("sequence or writer");
+    refuses("SELECT * FROM t WITH (endingVersion = 1)", "the option endingVersion");
+    refuses("SELECT count(*) FROM t WITH (readChangeFeed = true)", "the option readChangeFeed");
+    refuses(
+        "SELECT * FROM lake.default.t.changes WITH (startingTimestamp = '2020')",
+        "the option startingTimestamp");
+    for (String name :
+        List.of(
+            "spark.wap.branch",
+            "spark.databricks.delta.write.txnAppId",
+            "spark.ledgerline.writer")) {
+      spark.conf().set(name, "x");
+      refuses("INSERT INTO t VALUES (3, 30)", "the setting " + name);
+      refuses("TRUNCATE TABLE t", "the setting " + name);
+      spark.conf().unset(name);
+    }
+    assertThat(table.version()).isEqualTo(1);
+    assertThat(lake.tables()).containsExactly("t");
+    overwrite(11, "compression", "zstd").option("mergeSchema", true).saveAsTable("t");
+    assertThat(Fixtures.rows(table)).containsExactly("1 11");
+  }
+
+  @Test
+  void aStreamRefusesWhatItDoesNotHonour() {
+    table("t", Fixtures.KEYED, 1, 10);
+    Table copy = table("copy", Fixtures.KEYED);
+    for (var writer :
+        List.of(
+            spark.readStream().option("branch", "b").table("t").writeStream(),
+            spark.readStream().table("t").writeStream().option("branch", "b"))) {
+      writer.option("checkpointLocation", folder.resolve("checkpoint").toString());
+      assertThatThrownBy(() -> writer.toTable("copy").awaitTermination(30_000))
+          .hasStackTraceContaining("the option branch");
+    }
+    assertThat(copy.version()).isZero();
+  }
+
+  @Test
+  void aViewOfThePastTakesNoWrite() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    write(table::append, 2, 20);
+    spark.read().option("versionAsOf", 1).table("t").createOrReplaceTempView("old");
+    assertThat(sql("SELECT * FROM old")).containsExactly("1 10");
+    for (String statement :
+        List.of(
+            "DELETE FROM old",
+            "DELETE FROM old WHERE id = 1",
+            "UPDATE old SET kg = 0",
+            "INSERT INTO old VALUES (3, 30)",
+            "INSERT OVERWRITE old VALUES (3, 30)")) {
+      refuses(statement, "cannot be written to");
+    }
+    assertThat(table.version()).isEqualTo(2);
+  }
+}
