@@ -299,8 +299,11 @@ impl Draft {
             _ if checks_keys && !is_claimed => return Err(invalid("these edits lack their keys")),
             Operation::Append if tally.named == 0 => drop(self.appended.take_if(|_| !is_claimed)),
             Operation::Overwrite if tally.named == 0 => {
+                // A racing write may put one of its keys outside a range, so only then are they claimed.
+                if range.is_none() {
+                    tally.written.clear();
+                }
                 self.replace_range(Staged::of(&self.table, Vec::new()), range).await?;
-                tally.written.clear();
             }
             Operation::Update | Operation::Merge if tally.named > tally.removed.len() => {
                 return Err(invalid("a row would be changed twice: it matches several rows"));
