@@ -15,12 +15,15 @@ const MOST_ENCLOSED_BYTES: u64 = 768 << 10;
 const MOST_SET_BYTES: usize = 64 << 10;
 
 impl Writer {
-    /// Uploads the files of those edits for which one request has no room.
+    /// Uploads the files of those edits for which one request has no room, or whose table wants none carried.
     pub(crate) async fn upload_excess(&self, edits: &mut [Edit]) -> Result<()> {
         let (mut room, mut uploads) = (MOST_ENCLOSED_BYTES, Vec::new());
         for Edit { table, change, .. } in edits {
             let Some(change) = change else { continue };
-            match room.checked_sub(change.enclosed_bytes()) {
+            let is_unwanted = change.enclosed().next().is_some()
+                && (self.logs().log(*table).last_definition())
+                    .is_some_and(|it| it.turns_off("carry-files"));
+            match room.checked_sub(change.enclosed_bytes()).filter(|_| !is_unwanted) {
                 Some(left) => room = left,
                 None => uploads.push(self.upload(*table, Arc::make_mut(change))),
             }

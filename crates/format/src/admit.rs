@@ -129,7 +129,9 @@ fn check_left_out(state: &State, change: &Change) -> Result<(), Obstacle> {
         return Ok(());
     };
     let must_read = Refusal::Conflict(table.mark.version, Reason::ReadChanged);
-    require(!table.may_have_values_in(left_out), must_read)?;
+    // Once a name has passed to another field, it leaves out other fields than those that it lists.
+    let is_listed = change.by_key.iter().all(|it| it.revision >= definition.reads_from_revision);
+    require(is_listed && !table.may_have_values_in(left_out), must_read)?;
     let ids = BTreeSet::from_iter(left_out.among(definition).iter().map(|field| field.id));
     let mut ahead = queued_changes(state).filter(|_| !ids.is_empty());
     let filler = ahead.find(|(_, theirs)| theirs.fills(definition).any(|id| ids.contains(&id)));
@@ -260,14 +262,8 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     }
     let follows =
         |next: &Arc<Definition>| next.revision.checked_sub(1) == Some(definition.revision);
-    let fits = change.definition.as_ref().is_none_or(follows)
-        && change.add.iter().all(|file| definition.accepts(file))
-        && change.by_key.as_ref().is_none_or(|by_key| {
-            // A file that was written again no longer tells the names that its values were given by.
-            let unchecked = by_key.revision.saturating_add(1)..definition.reads_from_revision;
-            definition.accepts_keys(by_key.revision)
-                && !change.add.iter().any(|file| unchecked.contains(&file.revision))
-        });
+    let fits =
+        change.definition.as_ref().is_none_or(follows) && definition.keeps_meaning_of(change);
     require(fits, Refusal::Conflict(table.defined_at, Reason::Definition))?;
     let keeps = change.definition.as_ref().is_none_or(|next| next.keeps_features_of(definition));
     require(keeps, Refusal::Malformed)

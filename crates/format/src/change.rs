@@ -13,7 +13,8 @@ use crate::layout::{self, Area};
 use crate::note::{Author, Note};
 use crate::{
     Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, LeftOut,
-    List, Offsets, Position, RequestId, RowId, SetEdit, Table, TableId, Time, Version, Within,
+    List, Offsets, Position, Premise, RequestId, RowId, SetEdit, Table, TableId, Time, Version,
+    Within,
 };
 
 /// Where a data file lies.
@@ -286,6 +287,9 @@ pub struct Change {
     /// rows can change what it read.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_row_by_row: bool,
+    /// In a request: it is refused unless this is true of the table's definition.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub premise: Option<Arc<Premise>>,
 }
 
 impl From<Vec<DataFile>> for Change {

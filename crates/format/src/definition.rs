@@ -102,11 +102,12 @@ impl Definition {
         file.revision >= self.reverted_at && !self.former_names.iter().any(is_misread)
     }
 
-    /// Whether the names that the key's columns had at a revision mean no other fields now.
+    /// Whether the names that the key's columns had at a revision mean no other fields now, and
+    /// those that they have now meant no others then.
     pub fn accepts_keys(&self, revision: u32) -> bool {
         let is_misread = |former: &FormerName| {
-            self.key.contains(&former.id)
-                && named(&self.fields, 0, former).is_some_and(|field| field.id != former.id)
+            let now = named(&self.fields, 0, former).filter(|field| field.id != former.id);
+            now.is_some_and(|field| self.key.contains(&former.id) || self.key.contains(&field.id))
                 && self.held_at(former, revision)
         };
         revision >= self.reads_from_revision

@@ -49,7 +49,7 @@ impl Table {
         deleted: Option<&str>,
     ) -> Result<Staged> {
         let rows = rows.into();
-        self.stage_by_key(Stager::new(self, None).await?.uploading(), rows, deleted).await
+        self.stage_by_key(Stager::for_others(self).await?, rows, deleted).await
     }
 }
 

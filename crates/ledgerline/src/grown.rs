@@ -1,15 +1,18 @@
 //! The columns that a write with `merge_schema` needs, before any commit has saved them.
 
+use std::collections::BTreeSet;
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, Fields};
 use futures::{TryStreamExt, stream};
 use ledgerline_data::{Shape, Spool, evolve, merge, slices};
+use ledgerline_format::Premise;
 use serde::{Deserialize, Serialize};
 
 use crate::draft::omissions::NOTES_COLUMN;
-use crate::{Definition, Result, Rows, invalid};
+use crate::{Definition, Missing, Result, Rows, invalid};
 
 /// A definition to write by, and the saved one that it was made from.
 ///
@@ -58,6 +61,8 @@ impl Grown {
 pub(crate) struct Gathered {
     spool: Spool,
     pub columns: Vec<Fields>,
+    /// The names of those that have no type.
+    untyped: BTreeSet<String>,
 }
 
 impl Gathered {
@@ -67,18 +72,37 @@ impl Gathered {
             let name = field.name().as_str();
             !field.data_type().is_null() && name != NOTES_COLUMN && Some(name) != deleted
         };
-        let (mut spool, mut columns) = (Spool::default(), Vec::new());
+        let (mut spool, mut columns, mut untyped) = (Spool::default(), Vec::new(), BTreeSet::new());
         while let Some(batch) = rows.batches.try_next().await? {
-            let fields = batch.schema_ref().fields().iter().filter(is_column).cloned().collect();
+            let given = batch.schema_ref().fields().iter();
+            let nulls = given.clone().filter(|field| field.data_type().is_null());
+            untyped.extend(nulls.map(|field| field.name().clone()));
+            let fields = given.filter(is_column).cloned().collect();
             if columns.last() != Some(&fields) {
                 columns.push(fields);
             }
             slices(&batch).filter(|it| it.num_rows() > 0).try_for_each(|it| spool.push(it))?;
         }
-        Ok(Self { spool, columns })
+        Ok(Self { spool, columns, untyped })
     }
 
-    /// The rows again. A new column with no type has only nulls, so it is left out and loses nothing.
+    /// A name that they give would be added again if its field lost it. A null that is left out for
+    /// want of a column would replace a value if there were one.
+    pub fn premise(&self, grown: &Grown, missing: Missing) -> Premise {
+        let is_given = |name: &str| self.columns.iter().any(|it| it.find(name).is_some());
+        let given = grown.saved.fields.iter().filter(|column| is_given(&column.name));
+        let fields = given.flat_map(|column| evolve::all_fields(from_ref(column)));
+        let is_left_out = |name: &&String| {
+            missing == Missing::Keep && grown.definition.fields.iter().all(|it| it.name != **name)
+        };
+        Premise {
+            named: fields.map(|field| (field.id, grown.saved.revision)).collect(),
+            no_column: self.untyped.iter().filter(is_left_out).cloned().collect(),
+            ..Premise::default()
+        }
+    }
+
+    /// The rows again. A new column with no type has only nulls, so it is left out.
     pub fn rows(self, shape: Shape) -> Rows {
         let trim = move |batch: RecordBatch| {
             let is_kept = |at: &usize| {

@@ -16,6 +16,8 @@ use crate::{Result, invalid};
 
 /// The most that is kept of a write's rows, in case it must be made again.
 const KEPT_BYTES: usize = 64 << 20;
+/// A write is made again this often at most, if definitions keep overtaking it.
+const MOST_REMAKES: usize = 4;
 const NO_ROWS: &str = "this stream or iterator gave no rows, perhaps because it has been read \
                        already: make it again, or pass allow_empty=True to overwrite with none";
 
@@ -87,17 +89,20 @@ impl Rows {
         });
         let has_ended = Arc::new(AtomicBool::new(false));
         let ending = has_ended.clone();
-        let result = write(Self::stream(stream::poll_fn(move |context| {
+        let mut result = write(Self::stream(stream::poll_fn(move |context| {
             let next = batches.poll_next_unpin(context);
             ending.store(matches!(next, Poll::Ready(None)), Relaxed);
             next
         })))
         .await;
         let whole = kept.lock().take().filter(|_| has_ended.load(Relaxed));
-        match (result, whole) {
-            (Err(error), Some(batches)) if is_out_of_date(&error) => write(batches.into()).await,
-            (result, _) => result,
+        for batches in whole.iter().cycle().take(MOST_REMAKES) {
+            if !result.as_ref().is_err_and(is_out_of_date) {
+                break;
+            }
+            result = write(batches.clone().into()).await;
         }
+        result
     }
 }
 

@@ -6,12 +6,15 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Hedging;
+use ledgerline_data::evolve::all_fields;
 use ledgerline_data::{Folder, Predicate, Shape, WriteOptions, Writer, key_hashes, slices};
 use ledgerline_format::codec;
-use ledgerline_format::{DataFile, KeySet, Location};
+use ledgerline_format::{DataFile, KeySet, Location, Premise};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::draft::omissions::{Missing, Omissions, loosened};
+use crate::draft::premise::rounded;
 use crate::draft::staged::StagedKeys;
 use crate::grown::{Gathered, Grown};
 use crate::{Expression, Result, Rows, Table, TableId, invalid};
@@ -41,6 +44,9 @@ pub struct Staged {
     /// Present if its files have columns that its commit must add or widen.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) grown: Option<Grown>,
+    /// What its commit must find true of the table's definition.
+    #[serde(default, skip_serializing_if = "Premise::is_empty")]
+    pub(crate) premise: Premise,
 }
 
 /// A change by key or of columns has a kind of its own, so that no older release takes it for a plain append.
@@ -53,8 +59,8 @@ codec::kinds!(b'W' => Staged, b'w' => StagedChanges);
 impl Staged {
     /// Files that this table's handle has uploaded.
     pub(crate) fn of(table: &Table, files: Vec<DataFile>) -> Self {
-        let by = Some(table.lake.handle());
-        Self { table: table.id, files, by, keys: None, by_key: None, grown: None }
+        let (by, premise) = (Some(table.lake.handle()), Premise::default());
+        Self { table: table.id, files, by, keys: None, by_key: None, grown: None, premise }
     }
 
     /// How many rows it holds.
@@ -121,6 +127,10 @@ pub(crate) struct Stager {
     may_enclose: bool,
     /// Present if the shape is not saved yet.
     pub grown: Option<Grown>,
+    /// Whether any rows or keys have gone by the shape.
+    is_used: bool,
+    /// What they have taken from it. Its clones add to the same one.
+    pub premise: Arc<Mutex<Premise>>,
 }
 
 impl Stager {
@@ -142,7 +152,16 @@ impl Stager {
             may_be_stale,
             may_enclose: true,
             grown: None,
+            is_used: false,
+            premise: Arc::default(),
         })
+    }
+
+    /// For rows that another handle may commit. It reads the definition, since no refusal would
+    /// tell this one of a change.
+    pub async fn for_others(table: &Table) -> Result<Self> {
+        let shape = Shape::new(table.definition().await?);
+        Ok(Self::new(table, Some(shape)).await?.uploading())
     }
 
     /// Has it keep to a definition that may not be saved yet.
@@ -163,7 +182,9 @@ impl Stager {
             None if self.may_be_stale => Grown::of(Box::pin(self.table.definition()).await?),
             None => Grown::of(self.shape.definition().clone()),
         };
-        let stager = self.growing(start.with(&gathered.columns)?);
+        let grown = start.with(&gathered.columns)?;
+        self.premise.lock().extend(gathered.premise(&grown, rows.missing));
+        let stager = self.growing(grown);
         let rows = gathered.rows(stager.shape.clone()).missing(rows.missing);
         Ok((stager, rows))
     }
@@ -179,8 +200,8 @@ impl Stager {
         rows: Rows,
         inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
     ) -> Result<Staged> {
-        let (stager, rows) = self.merging(rows, None).await?;
-        Ok(stager.stage_by_key(rows.missing(Missing::Null), inspect).await?.0)
+        let (stager, rows) = self.merging(rows.missing(Missing::Null), None).await?;
+        Ok(stager.stage_by_key(rows, inspect).await?.0)
     }
 
     /// The same, and notes what the rows leave out if that is to be kept.
@@ -190,15 +211,15 @@ impl Stager {
         mut inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
     ) -> Result<(Staged, Arc<Omissions>)> {
         let (mut writer, mut files) = (self.writer()?, Vec::new());
-        let mut omissions = Omissions::default();
+        let (mut omissions, is_unchecked) = (Omissions::default(), self.may_be_stale);
         let mut keys = (!self.shape.definition().key.is_empty()).then(Vec::new);
         while let Some(batch) = batches.try_next().await? {
             for mut slice in slices(&batch) {
                 let keeps = missing == Missing::Keep;
                 let notes = keeps.then(|| Omissions::take_notes(&self.shape, &mut slice)).flatten();
                 let mut shaped = self.shape.conform(&slice);
-                if shaped.is_err() && std::mem::take(&mut self.may_be_stale) {
-                    self.shape = Shape::new(self.table.definition().await?);
+                if shaped.is_err() && self.may_be_stale {
+                    self.refresh().await?;
                     files = std::mem::replace(&mut writer, self.writer()?).finish().await?;
                     shaped = self.shape.conform(&slice);
                 }
@@ -210,6 +231,7 @@ impl Stager {
                     shaped = self.shape.conform(&slice);
                 }
                 let shaped = shaped?;
+                self.note_use(&slice, &shaped);
                 omissions.remember(&self.shape, &shaped, kinds.unwrap_or_default())?;
                 inspect(&self.shape, &shaped)?;
                 keys.take_if(|keys| keys.len() + shaped.num_rows() > MOST_LISTED_KEYS);
@@ -221,8 +243,15 @@ impl Stager {
         }
         files.extend(writer.finish().await?);
         let keys = keys.map(KeySet::from_iter);
-        let staged =
-            Staged { table: self.table.id, files, keys, by: None, by_key: None, grown: self.grown };
+        if is_unchecked {
+            let definition = self.shape.definition();
+            let ids = all_fields(&definition.fields).into_iter().map(|field| field.id);
+            let filled =
+                ids.filter(|id| files.iter().any(|it| definition.may_be_filled_in(*id, it)));
+            self.premise.lock().filled.extend(filled);
+        }
+        let (table, grown, premise) = (self.table.id, self.grown, self.premise.lock().clone());
+        let staged = Staged { table, files, keys, by: None, by_key: None, grown, premise };
         Ok((staged, Arc::new(omissions)))
     }
 
@@ -232,7 +261,7 @@ impl Stager {
         range: Option<Expression>,
         rows: Rows,
     ) -> Result<(Staged, Option<Predicate>)> {
-        let (stager, rows) = self.merging(rows, None).await?;
+        let (stager, rows) = self.merging(rows.missing(Missing::Null), None).await?;
         let now = stager.table.lake.logs().objects().now();
         let range = range.map(|range| range.condition(&stager.shape, now)).transpose()?;
         let check = |_: &_, batch: &_| require_within(range.as_ref(), batch);
@@ -241,12 +270,32 @@ impl Stager {
 
     /// The key's columns of a user's rows, in the table's types.
     pub async fn keys_of(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let keys = self.shape.conform_key(batch);
-        if keys.is_err() && std::mem::take(&mut self.may_be_stale) {
-            self.shape = Shape::new(self.table.definition().await?);
-            return self.shape.conform_key(batch);
+        let mut keys = self.shape.conform_key(batch);
+        if keys.is_err() && self.may_be_stale {
+            self.refresh().await?;
+            keys = self.shape.conform_key(batch);
         }
-        keys
+        let names = batch.schema_ref().fields().iter().map(|field| field.name());
+        let columns = &self.shape.definition().fields;
+        let unknown = names.filter(|name| columns.iter().all(|column| column.name != **name));
+        self.premise.lock().no_key.extend(unknown.cloned());
+        keys.inspect(|keys| self.note_use(batch, keys))
+    }
+
+    /// Takes up the latest shape. The rows so far stay as they are, so their names must mean the same in it.
+    async fn refresh(&mut self) -> Result<()> {
+        let names_of = self.is_used.then(|| self.shape.definition().revision);
+        self.premise.lock().extend(Premise { names_of, ..Premise::default() });
+        (self.shape, self.may_be_stale) = (Shape::new(self.table.definition().await?), false);
+        Ok(())
+    }
+
+    /// Notes that some rows were fitted to the shape.
+    fn note_use(&mut self, given: &RecordBatch, shaped: &RecordBatch) {
+        let is_saved = |id: &_| self.grown.as_ref().is_none_or(|it| *id < it.saved.next_column);
+        let rounded = rounded(&self.shape, given, shaped).into_iter().filter(is_saved);
+        self.premise.lock().rounded.extend(rounded);
+        self.is_used = true;
     }
 
     pub fn writer(&self) -> Result<Writer> {

@@ -133,7 +133,7 @@ impl Table {
 
     /// Uploads rows without adding them. Commit them, from any process, within the grace period.
     pub async fn stage(&self, rows: impl Into<Rows>) -> Result<Staged> {
-        let (rows, stager) = (rows.into(), Stager::new(self, None).await?.uploading());
+        let (rows, stager) = (rows.into(), Stager::for_others(self).await?);
         let staged = stager.stage(rows, |_, _| Ok(())).await?;
         Ok(Staged { by: Some(self.lake.handle()), ..staged })
     }

@@ -14,6 +14,7 @@ use ledgerline_format::{
 use super::Draft;
 use super::offsets::upgrade_again;
 use super::partial::{Refilling, Tries};
+use super::premise::check_only_read;
 use super::redo::{alone, yielding};
 use super::rows::MOST_BOUNDS;
 use super::since::commit_in_doubt;
@@ -33,6 +34,7 @@ pub async fn commit_one(draft: Draft) -> Result<Commit> {
 /// Commits all the drafts or none. Gives the commit of each table that was written to.
 pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, Commit)>>> {
     Box::pin(async move {
+        check_only_read(&drafts).await?;
         drafts.retain(|draft| draft.operation.is_some() || !draft.reads.lock().is_empty());
         let Some(written) = drafts.iter().position(|draft| draft.operation.is_some()) else {
             // One table is read at one version, and so at one instant.
@@ -73,8 +75,14 @@ pub(super) fn commit_as_they_are(
         try_join_all(drafts.iter_mut().map(Draft::take_up_offsets)).await?;
         let mut way = Way::Plain;
         loop {
+            let known = Vec::from_iter(drafts.iter().map(Draft::known_properties));
             let result = match way {
-                Way::Plain => writer.commit(drafts.iter().map(Draft::edit).try_collect()?).await,
+                Way::Plain => {
+                    let edits =
+                        drafts.iter().zip(&known).map(|(it, known)| it.edit_knowing(*known));
+                    let edits = edits.try_collect()?;
+                    writer.commit(edits).await
+                }
                 Way::InDoubt => Box::pin(commit_in_doubt(&writer, &drafts)).await,
                 Way::Locked => {
                     Box::pin(writer.commit_locked(&mut Refilling(&writer, &mut drafts))).await
@@ -84,6 +92,13 @@ pub(super) fn commit_as_they_are(
                 Ok(saved) => return Ok(results(drafts, saved).await),
                 Err(error) => error,
             };
+            if is_out_of_date(&error) {
+                join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
+                // Properties say how rows are stored, and not what they mean.
+                if !drafts.iter().map(Draft::known_properties).eq(known) {
+                    continue;
+                }
+            }
             if Box::pin(upgrade_again(&mut drafts, &error)).await? {
                 continue;
             }
@@ -108,10 +123,6 @@ pub(super) fn commit_as_they_are(
                     if drafts.iter().any(Draft::lacks_claims) =>
                 {
                     try_join_all(drafts.iter_mut().map(Draft::claim_taken)).await?;
-                }
-                _ if is_out_of_date(&error) => {
-                    join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
-                    return Err(error);
                 }
                 _ => {
                     return Err(drafts
@@ -244,6 +255,7 @@ impl Draft {
             note: self.note.clone(),
             offsets: self.offsets.clone().map(Arc::new),
             definition: self.upgrade.clone().or_else(|| self.new_definition()),
+            premise: self.whole_premise(),
             ..Change::default()
         }))
     }

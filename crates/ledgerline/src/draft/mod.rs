@@ -10,6 +10,7 @@ mod keyed;
 mod offsets;
 pub mod omissions;
 mod partial;
+pub mod premise;
 pub mod redo;
 mod rows;
 mod since;
@@ -20,7 +21,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_data::Keys;
-use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet, LogId};
+use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet, LogId, Premise};
 use ledgerline_log::{Cut, View};
 use tokio::sync::OnceCell;
 
@@ -92,6 +93,8 @@ pub struct Draft {
     grown: Option<Grown>,
     /// The oldest revision that its values were given by. A file that is written again forgets that.
     oldest_revision: u32,
+    /// What its writes have taken from the definitions that they went by.
+    premise: Premise,
     overlay: Arc<Overlay>,
     /// The rows of the removed files that were live, and those that were dead.
     removed_live: IdSet,
@@ -109,6 +112,8 @@ pub struct Draft {
     must_fill: bool,
     /// The version from which its commit has copied old values.
     filled_at: Option<Version>,
+    /// That version's revision, by whose names it chose the values.
+    filled_by: Option<u32>,
     /// The keys of all its writes by key.
     by_key: Vec<Arc<Keys>>,
     /// The keys of the rows that it appends without claiming them. None if they are many, or not all known.
@@ -146,6 +151,7 @@ impl Draft {
             upgrade: None,
             grown: None,
             oldest_revision: u32::MAX,
+            premise: Premise::default(),
             overlay: Arc::default(),
             removed_live: IdSet::new(),
             removed_dead: IdSet::new(),
@@ -156,6 +162,7 @@ impl Draft {
             given: Vec::new(),
             must_fill: false,
             filled_at: None,
+            filled_by: None,
             by_key: Vec::new(),
             appended: Some(Vec::new()),
             spent: Vec::new(),
@@ -262,12 +269,6 @@ impl Draft {
         Ok(view)
     }
 
-    /// Whether a definition would read its writes as they were meant.
-    pub fn fits(&self, definition: &Definition) -> bool {
-        let files = self.overlay.added.iter().map(|live| &live.file);
-        all_fit(definition, files, self.unread.iter().map(|(_, revision)| *revision))
-    }
-
     /// Fails unless a version would read these files, and keys of these revisions, as they were meant.
     fn check_fit<'a>(
         &self,
@@ -309,7 +310,8 @@ impl Draft {
     /// Appends staged rows, whose columns it must have [adopted](Self::adopt).
     fn add(&mut self, staged: Vec<Staged>) -> Result<()> {
         self.check_ours(&staged)?;
-        for Staged { keys, .. } in &staged {
+        for Staged { keys, premise, .. } in &staged {
+            self.premise.extend(premise.clone());
             self.appended = self.appended.take().zip(keys.as_ref()).and_then(|(mut all, more)| {
                 all.extend(more.as_slice());
                 (all.len() <= MOST_LISTED_KEYS).then_some(all)

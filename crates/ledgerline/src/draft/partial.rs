@@ -125,6 +125,7 @@ impl Draft {
     async fn fill_from_latest(&mut self) -> Result<()> {
         let latest = self.table.lake.logs().view(self.table.id, Target::Latest).await?;
         self.filled_at = Some(latest.mark.version);
+        self.filled_by = Some(latest.definition.revision);
         // It does not keep the columns that its own commit adds.
         let columns = self.with_own_columns(latest.clone()).definition;
         self.keeping = Some(Keeping::of(&self.given, &columns));

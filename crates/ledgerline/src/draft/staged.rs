@@ -50,7 +50,7 @@ impl Table {
         }
         let names = self.lake.writer().data_names(self.id).await?;
         let by_key = Some(StagedKeys { chunks, name: all.is_empty().then(names) });
-        Ok(Staged { by_key, grown: write.grown, ..Staged::of(self, all) })
+        Ok(Staged { by_key, grown: write.grown, premise: write.premise, ..Staged::of(self, all) })
     }
 }
 
@@ -84,7 +84,8 @@ impl Draft {
                 omissions: chunk.omissions,
             };
             let chunks = chunks.into_iter().map(written).collect();
-            let write = KeyedWrite { operation: Operation::Merge, chunks, grown: one.grown };
+            let (grown, premise) = (one.grown, one.premise);
+            let write = KeyedWrite { operation: Operation::Merge, chunks, grown, premise };
             Box::pin(draft.add_by_key(write, since)).await?;
         }
         *self = draft;

@@ -1,8 +1,11 @@
 //! One table of a transaction, and the writes to it that may have to be made again.
 //!
 //! A write that reads nothing goes by the last definition that its process has seen, as it does
-//! outside a transaction. The commit is refused if that would misplace a value. So the rows of small
+//! outside a transaction. The commit is refused if that would change its meaning. The rows of small
 //! writes are kept until the definition has been checked, and a large write checks it first.
+//!
+//! Nothing tells whether such a write came before a change that it missed or after it. So it is made
+//! again only if its names mean the same either way.
 
 use arrow::array::RecordBatch;
 use arrow::error::ArrowError;
@@ -14,7 +17,7 @@ use itertools::Itertools;
 
 use crate::draft::{Draft, Keyed, KeyedWrite, Terms};
 use crate::stage::Stager;
-use crate::{Error, Missing, Result, Rows, Shape, Staged, Table, Target, Time, invalid};
+use crate::{Missing, Result, Rows, Shape, Staged, Table, invalid};
 
 /// The most that is kept of the rows for one table.
 const KEPT_BYTES: usize = 4 << 20;
@@ -88,8 +91,8 @@ fn encode(batch: &RecordBatch) -> Result<Bytes, ArrowError> {
 /// How to make a write again.
 #[derive(Debug)]
 pub enum Kept {
-    /// From its rows, by the columns that the table had at this time.
-    Rows(Blind, Copied, Time),
+    /// From its rows.
+    Rows(Blind, Copied),
     /// As it was, since its caller staged it.
     Staged(Vec<Staged>),
 }
@@ -128,7 +131,7 @@ impl Member {
             self.settle().await?;
         }
         add_to(&mut self.draft, made, terms).await?;
-        if let Some(Kept::Rows(_, copied, _)) = &kept {
+        if let Some(Kept::Rows(_, copied)) = &kept {
             self.kept_bytes += copied.batches.iter().map(Bytes::len).sum::<usize>();
         }
         self.kept.extend(kept.map(|kept| (kept, terms.clone())));
@@ -144,30 +147,24 @@ impl Member {
         Ok(false)
     }
 
-    /// Reads the definition, and makes the writes again if it would misread them.
+    /// Reads the definition, and makes the writes again if that answers a change of it.
     pub async fn check(&mut self) -> Result<bool> {
         let latest = self.table.lake.writer().latest_definition(self.table.id).await?;
-        let is_stale = self.has_kept() && !self.draft.fits(&latest);
+        let is_stale = self.has_kept() && self.draft.needs_remaking_for(&latest);
         if is_stale {
-            self.draft = Box::pin(self.redo()).await?;
+            self.draft = Box::pin(self.redo(Shape::new(latest))).await?;
         }
         (self.is_checked, self.kept) = (true, Vec::new());
         Ok(is_stale)
     }
 
-    async fn redo(&self) -> Result<Draft> {
+    async fn redo(&self, shape: Shape) -> Result<Draft> {
         let mut draft = self.draft.emptied();
         for (kept, terms) in &self.kept {
             let made = match kept {
-                Kept::Rows(how, copied, time) => {
-                    // A wrong clock can only pick columns that get it refused, or later ones.
-                    let then =
-                        self.table.lake.logs().view(self.table.id, Target::AsOf(*time)).await;
-                    let shape = match then {
-                        Err(Error::NotFound(_) | Error::Expired(_)) => None,
-                        then => Some(Shape::new(then?.definition)),
-                    };
-                    how.stage(Stager::new(&self.table, shape).await?, copied.rows()?).await?
+                Kept::Rows(how, copied) => {
+                    let stager = Stager::new(&self.table, Some(shape.clone())).await?;
+                    how.stage(stager, copied.rows()?).await?
                 }
                 Kept::Staged(staged) => Made::Files(staged.clone()),
             };

@@ -13,12 +13,13 @@ use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
 use ledgerline_format::{Attached, KeySet, Missed, Reach, feature};
 
 use super::{Revised, Trail};
+use crate::alter::is_out_of_date;
 use crate::draft::commit::{commit_as_they_are, results};
 use crate::draft::rows::{Editor, duplicate_key};
 use crate::draft::{CHUNK_BYTES, Draft};
 use crate::{
-    Alone, Commit, Error, Extent, NotRedone, Reason, Result, Statement, Table, TableId, TableView,
-    Target, Version, invalid,
+    Alone, Commit, Error, Extent, NotRedone, Operation, Reason, Result, Statement, Table, TableId,
+    TableView, Target, Version, invalid,
 };
 
 /// The claims of so many rows are too long for a segment.
@@ -35,9 +36,14 @@ pub async fn commit(
         let drafts = [draft].into_iter().chain(sources).collect();
         commit_as_they_are(drafts).await.map_err(|error| match error {
             Error::Conflict { reason, .. } if reason.is_over_rows() => error.not_redone(why),
+            _ if is_out_of_date(&error) => error.not_redone(why),
             error => error,
         })
     };
+    // A merge may take every column that its source and its table share.
+    if draft.operation == Some(Operation::Merge) {
+        draft.depend_on_all_fields();
+    }
     let has_room =
         |trail: &Trail| trail.causes.is_some() && draft.overlay.killed.len() <= Trail::most_rows();
     let trail = draft.trail.take().filter(has_room).ok_or(NotRedone::TooLarge);
@@ -45,6 +51,9 @@ pub async fn commit(
         Ok(both) => both,
         Err(why) => return as_it_is(draft, sources, why).await,
     };
+    if !run.is_last {
+        draft.depend_on_all_fields();
+    }
     let (table, writer) = (draft.table.clone(), draft.table.lake.writer().clone());
     // Writers of 0.1.0 do not wait for a lock, and may write to a table that lacks this feature.
     let is_shared = !draft.base.iter().all(|it| it.definition.has_feature(feature::OWN_KILLS));
@@ -66,6 +75,7 @@ pub async fn commit(
         {
             why
         }
+        Err(error) if is_out_of_date(&error) => return Err(error.not_redone(NotRedone::Rewritten)),
         Err(error) => return Err(error),
     };
     let revised = work.revised.ok_or_else(never_begun)?;

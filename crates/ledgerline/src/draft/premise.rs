@@ -1,0 +1,117 @@
+//! Gathers what a write takes from its table's definition, for the committer to check.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::future::try_join_all;
+use ledgerline_commit::Edit;
+use ledgerline_data::Shape;
+use ledgerline_data::evolve::{all_fields, children_mut};
+use ledgerline_format::{ColumnId, Field, Premise, Type};
+
+use super::Draft;
+use crate::{Definition, Isolation, Result};
+
+impl Draft {
+    /// That of its writes, and of the version that it has read or copied values from.
+    pub(super) fn whole_premise(&self) -> Option<Arc<Premise>> {
+        let mut premise = self.premise.clone();
+        premise.extend(Premise { names_of: self.filled_by, ..Premise::default() });
+        if let Some(seen) = self.base.as_ref().map(|base| &base.definition) {
+            // An expression's values are cast before they are written, so any may have been rounded.
+            let written = if self.overlay.added.is_empty() { &[] } else { &seen.fields[..] };
+            premise.extend(Premise {
+                names_of: Some(seen.revision),
+                rounded: narrow_floats(written).collect(),
+                reads_unchecked: self.has_unchecked_reads(),
+                ..Premise::default()
+            });
+        }
+        (!premise.is_empty()).then(|| Arc::new(premise))
+    }
+
+    /// Has it refused unless the table still has just the fields that it read.
+    pub(super) fn depend_on_all_fields(&mut self) {
+        self.premise.fields_of = self.base.as_ref().map(|base| base.definition.revision);
+    }
+
+    /// Whether a definition would refuse its writes, though each of their names means what it did.
+    /// Making them again is then right, whether they came before that definition or after it.
+    pub fn needs_remaking_for(&self, latest: &Definition) -> bool {
+        let revisions = self.unread.iter().map(|(_, revision)| *revision);
+        latest.keeps_names_of(revisions.fold(self.oldest_revision, u32::min))
+            && !self.premise.holds_in(latest)
+    }
+
+    /// The hash of its table's properties as last seen, if it has read nothing that would tell of others.
+    pub(super) fn known_properties(&self) -> Option<u64> {
+        let known = self.table.lake.logs().log(self.table.id).last_definition();
+        known.filter(|_| self.base.is_none()).map(|it| it.hash_of_properties())
+    }
+
+    /// Its edit, which is refused if the table has other properties than these.
+    pub(super) fn edit_knowing(&self, properties: Option<u64>) -> Result<Edit> {
+        let mut edit = self.edit()?;
+        if let Some(change) = edit.change.as_mut().filter(|_| properties.is_some()) {
+            let premise = Arc::make_mut(change).premise.get_or_insert_default();
+            Arc::make_mut(premise).properties = properties;
+        }
+        Ok(edit)
+    }
+
+    fn has_unchecked_reads(&self) -> bool {
+        let isolation = self.base.as_ref().map(|it| it.definition.isolation.max(self.isolation));
+        isolation == Some(Isolation::WriteSerializable)
+    }
+}
+
+/// Fails if a table that was only read has become serializable since. No committer hears of such a read.
+pub(super) async fn check_only_read(drafts: &[Draft]) -> Result<()> {
+    if !drafts.iter().any(Draft::has_written) {
+        return Ok(());
+    }
+    let only_read = drafts.iter().filter(|it| !it.has_written() && it.has_unchecked_reads());
+    try_join_all(Vec::from_iter(only_read.map(require_unserializable))).await.map(drop)
+}
+
+async fn require_unserializable(draft: &Draft) -> Result<()> {
+    match draft.table.definition().await {
+        Ok(now) if now.isolation == Isolation::Serializable => Err(draft.redefined().await?),
+        Ok(_) | Err(crate::Error::NotFound(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+/// The fields in which `shaped` would hold other numbers if they were `float64`.
+pub(crate) fn rounded(shape: &Shape, given: &RecordBatch, shaped: &RecordBatch) -> Vec<ColumnId> {
+    let mut ids = Vec::new();
+    for column in shape.definition().fields.iter().filter(|it| has_narrow_floats(it)) {
+        let name = &column.name;
+        let arrays = given.column_by_name(name).zip(shaped.column_by_name(name));
+        let Some((given, shaped)) = arrays.filter(|(a, b)| a.data_type() != b.data_type()) else {
+            continue;
+        };
+        let mut wide = column.clone();
+        widen_floats(&mut wide);
+        let wide = Shape::new(Arc::new(Definition { fields: vec![wide], ..Definition::default() }));
+        if wide.conform_column(name, given) != wide.conform_column(name, shaped) {
+            ids.extend(narrow_floats(std::slice::from_ref(column)));
+        }
+    }
+    ids
+}
+
+fn has_narrow_floats(field: &Field) -> bool {
+    narrow_floats(std::slice::from_ref(field)).next().is_some()
+}
+
+fn narrow_floats(fields: &[Field]) -> impl Iterator<Item = ColumnId> {
+    all_fields(fields).into_iter().filter(|it| it.kind == Type::Float32).map(|it| it.id)
+}
+
+fn widen_floats(field: &mut Field) {
+    if field.kind == Type::Float32 {
+        field.kind = Type::Float64;
+    }
+    children_mut(&mut field.kind).into_iter().for_each(widen_floats);
+}
