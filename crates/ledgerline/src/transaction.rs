@@ -5,7 +5,6 @@ mod names;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use futures::future::{join_all, try_join_all};
@@ -25,9 +24,6 @@ use crate::{
     Apart, Commit, Edit, Editing, Error, Expression, Isolation, Lake, Note, Offsets, OnConflict,
     Result, Rows, Scan, Snapshot, Staged, Table, TableId, TableView, Time, Token, Version, invalid,
 };
-
-/// Commits in quick succession are dated a microsecond apart, and so may run ahead of any clock.
-const DATED_AHEAD: Duration = Duration::from_millis(1);
 
 /// Empty once the transaction has ended.
 type Slot = Arc<tokio::sync::Mutex<Option<Member>>>;
@@ -395,10 +391,8 @@ impl TransactionTable {
             (rows, copied) = Copied::of(rows).await?;
             if let Some(copied) = copied {
                 let stager = self.member().await?.draft.stager().await?;
-                let logs = self.table.lake.logs();
-                let now = logs.objects().now().max(logs.observed().newest()) + DATED_AHEAD;
                 let made = how.stage(stager, rows).await?;
-                let kept = Some(Kept::Rows(how.clone(), copied.clone(), now));
+                let kept = Some(Kept::Rows(how.clone(), copied.clone()));
                 let added = self.member().await?.add(made, &self.terms, kept).await;
                 if !added.as_ref().is_err_and(is_out_of_date) {
                     return added;

@@ -12,7 +12,7 @@ use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use ledgerline_data::{Batches, KeyCollector, Keys, key_hashes, slices};
-use ledgerline_format::{DataFile, IdSet, LeftOut};
+use ledgerline_format::{DataFile, IdSet, LeftOut, Premise};
 
 use super::omissions::{Missing, Omissions};
 use super::partial::Given;
@@ -56,6 +56,7 @@ pub(crate) struct KeyedWrite {
     pub(super) chunks: Vec<Written>,
     /// Present if it went by columns that are not saved yet, until a draft has taken it in.
     pub(super) grown: Option<Grown>,
+    pub(super) premise: Premise,
 }
 
 impl KeyedWrite {
@@ -72,7 +73,7 @@ impl Keyed<'_> {
             Self::Delete => (stager, rows),
             Self::Apply { deleted } => stager.merging(rows, deleted).await?,
         };
-        let grown = stager.grown.clone();
+        let (grown, premise) = (stager.grown.clone(), stager.premise.clone());
         let (operation, chunks) = match self {
             Self::Upsert => (Operation::Upsert, vec![upserts(stager, rows).await?]),
             Self::Delete => (Operation::Delete, vec![deletes(stager, rows).await?]),
@@ -87,7 +88,7 @@ impl Keyed<'_> {
                 }
             }
         };
-        Ok(KeyedWrite { operation, chunks, grown })
+        Ok(KeyedWrite { operation, chunks, grown, premise: premise.lock().clone() })
     }
 }
 
@@ -111,6 +112,7 @@ impl Draft {
         if let Some(version) = since {
             self.check_exists(version).await?;
         }
+        let premise = std::mem::take(&mut change.premise);
         if change.chunks.len() == 1 && self.grown.is_none() && change.grown.is_none() {
             self.replace(change).await?;
         } else {
@@ -119,6 +121,7 @@ impl Draft {
             draft.replace(change).await?;
             *self = draft;
         }
+        self.premise.extend(premise);
         self.since = self.since.into_iter().chain(since).min();
         Ok(())
     }
