@@ -268,11 +268,12 @@ async fn large_merges_conflict_exactly_when_they_share_a_key() {
 async fn a_writer_that_missed_the_reuse_of_a_name_is_refused_once_and_an_append_never() {
     let world = World::new(1);
     let stale = world.table("t", &[&[(1, 10)]]).await;
+    let staged = stale.stage(rows(&[(2, 20)])).await.unwrap();
     let table = world.lake().table("t").await.unwrap();
     table.drop_column("kg").await.unwrap();
     table.add_column(&Field::new("kg", DataType::Int64, true)).await.unwrap();
     table.delete(sql("true")).await.unwrap();
-    let refused = stale.commit([stale.stage(rows(&[(2, 20)])).await.unwrap()]).await;
+    let refused = stale.commit([staged]).await;
     assert!(matches!(refused, Err(Error::Conflict { reason: Reason::Definition, .. })));
     table.drop_column("kg").await.unwrap();
     table.add_column(&Field::new("kg", DataType::Int64, true)).await.unwrap();
@@ -284,6 +285,7 @@ async fn a_writer_that_missed_the_reuse_of_a_name_is_refused_once_and_an_append_
 
     table.drop_column("kg").await.unwrap();
     table.add_column(&Field::new("kg", DataType::Int64, true)).await.unwrap();
+    crate::transactions::assert_refused_once(&stale).await;
     let transaction = stale.lake().transaction(ledgerline::Isolation::default());
     transaction.join(&stale).unwrap().append(rows(&[(3, 30)])).await.unwrap();
     transaction.commit().await.unwrap();

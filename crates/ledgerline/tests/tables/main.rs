@@ -28,6 +28,7 @@ mod short_lived;
 mod since;
 mod splits;
 mod staged;
+mod stale_writers;
 mod status;
 mod subscribe;
 mod transactions;

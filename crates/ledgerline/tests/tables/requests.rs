@@ -59,9 +59,11 @@ async fn a_transaction_that_only_adds_staged_rows_reads_nothing_before_its_commi
     let table = warm(&world, "t").await;
     let transaction = table.lake().transaction(Isolation::Serializable);
     let joined = transaction.join(&table).unwrap();
-    let add = async { joined.commit([table.stage(rows(&[(1, 10)])).await?]).await };
-    let trace = trace(&world, add).await;
-    assert_eq!((trace.len(), count(&trace, Verb::Put, "/data/")), (1, 1));
+    let staged = table.stage(rows(&[(1, 10)])).await.unwrap();
+    assert_eq!(trace(&world, joined.commit([staged])).await.len(), 0);
+    let described = trace(&world, table.definition()).await.len();
+    let trace = trace(&world, table.stage(rows(&[(1, 10)]))).await;
+    assert_eq!((trace.len(), count(&trace, Verb::Put, "/data/")), (described + 1, 1));
 }
 
 #[tokio::test(start_paused = true)]

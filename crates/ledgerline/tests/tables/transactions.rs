@@ -31,11 +31,20 @@ async fn stale_tables(world: &World) -> (Lake, [Table; 2]) {
     (lake, tables)
 }
 
+/// A transaction cannot tell whether its write came before the reuse of a name or after it.
+pub async fn assert_refused_once(stale: &Table) {
+    let transaction = stale.lake().transaction(Isolation::default());
+    transaction.join(stale).unwrap().append(rows(&[(99, 99)])).await.unwrap();
+    let refused = transaction.commit().await;
+    assert!(matches!(refused, Err(Error::Conflict { reason: Reason::Definition, .. })));
+}
+
 #[tokio::test(start_paused = true)]
-async fn writes_that_went_by_old_columns_are_made_again_in_their_order() {
+async fn a_transaction_that_went_by_old_columns_is_refused_and_the_next_is_saved() {
     for reads_them in [false, true] {
         let world = World::new(1);
         let (lake, [a, b]) = stale_tables(&world).await;
+        assert_refused_once(&a).await;
         let transaction = lake.transaction(Isolation::default());
         let joined = transaction.join(&a).unwrap();
         joined.append(rows(&[(1, 10), (2, 20), (3, 30)])).await.unwrap();
@@ -80,9 +89,9 @@ async fn a_write_that_is_too_large_to_keep_reads_the_columns_first() {
     let (lake, [a, _]) = stale_tables(&world).await;
     let transaction = lake.transaction(Isolation::default());
     let joined = transaction.join(&a).unwrap();
-    joined.append(rows(&[(-1, 1)])).await.unwrap();
     let many = Vec::from_iter((0..40).map(|id| rows(&[(id, 1)])));
     joined.append(Rows::from(many)).await.unwrap();
+    joined.append(rows(&[(-1, 1)])).await.unwrap();
     transaction.commit().await.unwrap();
     assert_eq!(latest(&a).await, Vec::from_iter((-1..40).map(|id| (id, 1))));
 }

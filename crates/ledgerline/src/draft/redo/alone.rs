@@ -36,12 +36,12 @@ pub async fn commit(
         let drafts = [draft].into_iter().chain(sources).collect();
         commit_as_they_are(drafts).await.map_err(|error| match error {
             Error::Conflict { reason, .. } if reason.is_over_rows() => error.not_redone(why),
-            _ if is_out_of_date(&error) => error.not_redone(why),
+            _ if is_out_of_date(&error) => error.not_redone(NotRedone::Rewritten),
             error => error,
         })
     };
-    // A merge may take every column that its source and its table share.
-    if draft.operation == Some(Operation::Merge) {
+    // A last run is judged as a transaction is, but a merge may take every column that its source has.
+    if !run.is_last || draft.operation == Some(Operation::Merge) {
         draft.depend_on_all_fields();
     }
     let has_room =
@@ -51,9 +51,6 @@ pub async fn commit(
         Ok(both) => both,
         Err(why) => return as_it_is(draft, sources, why).await,
     };
-    if !run.is_last {
-        draft.depend_on_all_fields();
-    }
     let (table, writer) = (draft.table.clone(), draft.table.lake.writer().clone());
     // Writers of 0.1.0 do not wait for a lock, and may write to a table that lacks this feature.
     let is_shared = !draft.base.iter().all(|it| it.definition.has_feature(feature::OWN_KILLS));
