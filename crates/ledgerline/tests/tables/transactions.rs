@@ -175,7 +175,7 @@ async fn names_that_go_together_are_looked_up_together() {
 }
 
 #[test]
-fn a_change_of_columns_that_has_only_just_returned_refuses_no_append() {
+fn a_change_of_columns_that_has_only_just_returned_refuses_one_transaction_and_not_the_next() {
     let runs = on_each_seed(1..41, |seed| {
         simulate(async {
             let world = World::new(seed);
@@ -183,6 +183,7 @@ fn a_change_of_columns_that_has_only_just_returned_refuses_no_append() {
             let profile = if seed % 2 == 0 { Profile::S3 } else { Profile::None };
             world.bucket.set(|faults| faults.profile = profile);
             reuse_kg(&world, "a").await;
+            assert_refused_once(&stale).await;
             let transaction = stale.lake().transaction(Isolation::default());
             transaction.join(&stale)?.append(rows(&[(2, 20)])).await?;
             transaction.commit().await
