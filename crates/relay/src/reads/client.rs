@@ -282,15 +282,18 @@ impl Reader {
 
     /// Finds out early if a relay that keeps a read waiting has been given up by its peers.
     async fn doubt(&self, relay: &Member, query: &Query) -> Infallible {
-        let (sent, is_reached) = (Instant::now(), self.state.lock().reaches == Some(true));
-        if is_reached && !matches!(query, Query::Commits { .. }) {
+        let sent = Instant::now();
+        sleep(FIRST_PING_AFTER).await;
+        // Another relay may give this process its first answer while this call waits.
+        while self.state.lock().reaches != Some(true) {
             sleep(FIRST_PING_AFTER).await;
-            if !self.relays.would_be_told_of(relay)
-                && self.relays.listed().len() > 1
-                && self.relays.contact(relay).is_in_doubt_since(sent)
-            {
-                Box::pin(self.relays.ping_and_listen(relay)).await;
-            }
+        }
+        if !matches!(query, Query::Commits { .. })
+            && !self.relays.would_be_told_of(relay)
+            && self.relays.listed().len() > 1
+            && self.relays.contact(relay).is_in_doubt_since(sent)
+        {
+            Box::pin(self.relays.ping_and_listen(relay)).await;
         }
         std::future::pending().await
     }

@@ -255,24 +255,14 @@ async fn a_table_that_has_only_been_created_answers_for_its_trimmed_log() {
 
 /// Does what a later release would: gives the table a writer feature.
 async fn upgrade(world: &World, table: TableId) {
-    let Process { logs, writer, .. } = world.process(Via::Direct);
-    let state = logs.log(table).refresh().await.unwrap().state.clone();
-    let last = logs.log(table).segment(state.position, Hedging::Normal).await.unwrap().unwrap();
+    let Process { writer, .. } = world.process(Via::Direct);
     let writer_features = vec!["hovercraft".to_owned()];
     let definition = Definition { revision: 1, writer_features, ..ledgerline_kit::definition() };
     let definition = Some(Arc::new(definition));
     let alter = Change { operation: Operation::Alter, definition, ..Change::default() };
     let own = writer.commit(vec![edit(table, alter.clone())]).await;
     assert!(matches!(own, Err(Error::Unsupported(_))), "{own:?}");
-
-    let state = logs.log(table).refresh().await.unwrap().state.clone();
-    let id = "1-1-1-1".parse::<CommitId>().unwrap().request;
-    let records =
-        vec![Record::Accepted { id, action: Action::Change(alter.into()), part: None, time: None }];
-    let (position, parent) = (state.position + 1, state.segment);
-    let segment = Segment { position, parent, id: 1, records, ..last };
-    let key = layout::segment(table.into(), position);
-    world.memory.put(&key, codec::encode(&segment)).await.unwrap();
+    world.commit_as_a_later_release(table, alter).await;
 }
 
 #[tokio::test(start_paused = true)]

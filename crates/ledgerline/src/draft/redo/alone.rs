@@ -13,12 +13,13 @@ use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
 use ledgerline_format::{Attached, KeySet, Missed, Reach, feature};
 
 use super::{Revised, Trail};
+use crate::alter::is_out_of_date;
 use crate::draft::commit::{commit_as_they_are, results};
 use crate::draft::rows::{Editor, duplicate_key};
 use crate::draft::{CHUNK_BYTES, Draft};
 use crate::{
-    Alone, Commit, Error, Extent, NotRedone, Reason, Result, Statement, Table, TableId, TableView,
-    Target, Version, invalid,
+    Alone, Commit, Error, Extent, NotRedone, Operation, Reason, Result, Statement, Table, TableId,
+    TableView, Target, Version, invalid,
 };
 
 /// The claims of so many rows are too long for a segment.
@@ -35,9 +36,14 @@ pub async fn commit(
         let drafts = [draft].into_iter().chain(sources).collect();
         commit_as_they_are(drafts).await.map_err(|error| match error {
             Error::Conflict { reason, .. } if reason.is_over_rows() => error.not_redone(why),
+            _ if is_out_of_date(&error) => error.not_redone(NotRedone::Rewritten),
             error => error,
         })
     };
+    // A last run is judged as a transaction is, but a merge may take every column that its source has.
+    if !run.is_last || draft.operation == Some(Operation::Merge) {
+        draft.depend_on_all_fields();
+    }
     let has_room =
         |trail: &Trail| trail.causes.is_some() && draft.overlay.killed.len() <= Trail::most_rows();
     let trail = draft.trail.take().filter(has_room).ok_or(NotRedone::TooLarge);
@@ -66,6 +72,7 @@ pub async fn commit(
         {
             why
         }
+        Err(error) if is_out_of_date(&error) => return Err(error.not_redone(NotRedone::Rewritten)),
         Err(error) => return Err(error),
     };
     let revised = work.revised.ok_or_else(never_begun)?;

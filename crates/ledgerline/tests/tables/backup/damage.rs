@@ -6,7 +6,6 @@ use bytes::Bytes;
 use ledgerline::Via;
 use ledgerline_format::backup::{Round, round_key};
 use ledgerline_format::{Definition, codec};
-use ledgerline_kit::edit;
 
 use super::*;
 
@@ -40,7 +39,7 @@ async fn write_each_kind(table: &Table) {
         };
     table.upsert(scattered(100..6000)).await.unwrap();
     fill(table, 0..8).await;
-    let appends = (2..40).map(|lot| table.append(scattered(lot * 5000..(lot + 1) * 5000)));
+    let appends = (2..130).map(|lot| table.append(scattered(lot * 5000..(lot + 1) * 5000)));
     futures::future::try_join_all(appends).await.unwrap();
     table.lake().snapshot(None, None).await.unwrap().pin("p", DAY).await.unwrap();
     fill(&create(table.lake(), "apart", DAY, false).await, 0..1).await;
@@ -152,8 +151,12 @@ fn a_table_with_an_unknown_feature_is_refused() {
         let mut next = Definition::clone(head.state.table.definition.as_ref().unwrap());
         next.revision += 1;
         next.writer_features.push("holograms".to_owned());
-        let change = Change { definition: Some(Arc::new(next)), ..Change::default() };
-        process.writer.commit(vec![edit(table, change)]).await.unwrap();
+        let change = Change {
+            operation: ledgerline::Operation::Alter,
+            definition: Some(Arc::new(next)),
+            ..Change::default()
+        };
+        sites.home.commit_as_a_later_release(table, change).await;
         for mut copier in [copier, sites.copier()] {
             assert!(matches!(copier.run(&|_, _| ()).await, Err(Error::Unsupported(_))));
         }

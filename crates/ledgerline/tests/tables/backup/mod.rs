@@ -85,10 +85,10 @@ fn a_later_backup_copies_only_what_is_new_and_an_open_handle_sees_it() {
         fill(&table, 0..100).await;
         table.lake().close().await;
         assert!(sites.back_up().await.unwrap().objects > 200);
-        assert_eq!(sites.back_up().await.unwrap().objects, 0);
+        let second = sites.back_up().await.unwrap();
+        assert_eq!(second.objects, 0);
         let copy = open(&sites.away).table("t").await.unwrap();
-        let then = copy.lake().logs().objects().now() - SECOND;
-        assert_eq!(copy.view(Target::AsOf(then)).await.unwrap().version(), 100);
+        assert_eq!(copy.view(Target::AsOf(second.time)).await.unwrap().version(), 100);
 
         fill(&open(&sites.home).table("t").await.unwrap(), 100..101).await;
         sleep(60 * SECOND).await;
