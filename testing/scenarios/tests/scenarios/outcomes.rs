@@ -9,7 +9,7 @@ use ledgerline_bucket::{Bucket, Hedging};
 use ledgerline_commit::Sent;
 use ledgerline_format::{
     Action, Change, CommitId, Definition, Error, Fence, Filter, Floor, LogId, NamespaceEdit,
-    OUTCOME_MEMORY, Operation, Record, Segment, TableId, Token, codec, layout,
+    OUTCOME_MEMORY, Operation, Record, TableId, Token, codec, layout,
 };
 use ledgerline_kit::{Process, World, edit};
 use ledgerline_log::Target;
