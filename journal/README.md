@@ -123,3 +123,12 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [benchmark.md](benchmark.md): a runner that neither measures itself nor flatters the system.
 - [whole-call.md](whole-call.md): timing the whole call, expiry during a run of one minute, and an audit of 100 million changing rows.
 - [unfinished-features.md](unfinished-features.md): six features that were built, what was wrong with each, and where they lie.
+
+## Designs that ended bugs
+
+- [backup-safety.md](backup-safety.md): making backups safe from clones, pauses and damage.
+- [places.md](places.md): one home for a subscriber's place.
+- [premises.md](premises.md): premises: writes by a definition that is out of date.
+- [reads-in-turn.md](reads-in-turn.md): a transaction that reads tables in turn.
+- [relay-rights.md](relay-rights.md): rights to single tables through a relay.
+- [spark-extension.md](spark-extension.md): an extension for Spark.

@@ -363,3 +363,45 @@ One that is marked open may be so only in part, and its file says which.
 - [The command could crash as it ended](command-crashed-at-exit.md)
 - [Commits collapse under heavy load, and three tests hid it behind one seed](collapse-under-load.md)
 - [A leader whose clock stood still wrote no more boards, and could not close](board-under-a-still-clock.md)
+
+## Found in `7a2b1bb6`
+
+- [A fast clock put a transaction's value in another column](a-clock-chose-a-transactions-columns.md)
+- [A null under a reused name erased the renamed column](a-null-under-a-reused-name.md)
+- [A statement did not start again after a change of columns](a-statement-overtaken-by-columns.md)
+- [A worker that only staged never recovered from a reused name](a-worker-that-only-stages.md)
+- [`apply` dropped a key's earlier partial rows, and revived deleted values](apply-dropped-earlier-rows.md)
+- [A backup copied damaged rows, and kept them after the lake was mended](backup-copied-damage.md)
+- [A backup copied and cleaned tables with unknown features](backup-ignored-unknown-features.md)
+- [A backup reported success without imported and adopted rows](backup-lacked-outside-files.md)
+- [A backup reported success without a lost segment or log](backup-passed-over-lost-logs.md)
+- [A clone overwrote its original's backup](clone-overwrote-a-backup.md)
+- [Dropping a damaged table shut its sound backup](damaged-drop-shut-its-backup.md)
+- [Damage to an output let a vacuum expire its subscriber's unread versions](damaged-output-ended-a-hold.md)
+- [A delete took its keys from the key's old name](keys-by-an-old-name.md)
+- [A later part of a frame changed the values of earlier ones](later-part-changed-a-frame.md)
+- [A write with merge_schema lost a null or a value in a race](merge-schema-beside-other-changes.md)
+- [A NaN within a list of a pandas frame was stored as null](nan-in-a-list-became-null.md)
+- [The index of ids in a pandas file was stored as nulls](pandas-index-in-no-column.md)
+- [A paused copier erased a live table](paused-copier-erased-a-live-table.md)
+- [After a repair, a named subscriber skipped new commits](place-skipped-commits-after-repair.md)
+- [A subscription ended normally with commits missing, once its table was purged](purge-ended-a-subscription-early.md)
+- [The purge of an output lost a subscriber's place](purge-lost-a-place.md)
+- [Reading a backup could end it, or give a past that later changed](reads-of-a-backup.md)
+- [Whoever could read the list of relays got every table's rows](relay-gave-rows-to-outsiders.md)
+- [A named writer's repeat moved a subscriber's place past rows that nobody saved](replay-moved-a-place.md)
+- [A revoked writer committed for an hour, and a pass opened every table](revoked-writer-went-on.md)
+- [An open writer rounded to a type that had been widened](rounding-after-a-widening.md)
+- [A writer beside a relay never heard of new properties or dropped columns](settings-unheard-beside-a-relay.md)
+- [Spark's `replace` ignored what the write had read](spark-blind-replace.md)
+- [A write from Spark's cache undid other writes](spark-cached-frames.md)
+- [Spark's options were ignored, so an overwrite took the whole table](spark-ignored-options.md)
+- [Spark's overwrite of a range put a key in two rows](spark-range-overwrite-keys.md)
+- [Spark's upsert stored nulls in the columns that it left out](spark-upsert-nulled-columns.md)
+- [A delete from Spark's view of an old version emptied the table](spark-write-to-the-past.md)
+- [Erased rows stayed in a backup that was taken over](staged-rows-outlived-a-takeover.md)
+- [A transaction saw a line without its order, deleted it as an orphan, and committed](transaction-read-two-moments.md)
+- [Two processes with one subscriber's name both saved a batch](twin-subscribers-both-saved.md)
+- [A subscription ended at a drop that had been undone](undone-drop-ended-a-subscription.md)
+- [A vacuum that was under way expired a place that had just been saved](vacuum-passed-a-new-place.md)
+- [Write skew was saved in a table that had become serializable](write-skew-after-raising-isolation.md)
