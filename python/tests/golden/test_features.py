@@ -46,6 +46,6 @@ def test_the_backup_can_be_continued(opened):
     lake = opened(URI)
     lake.table("source").append(rows(4))
     lake.undrop_table("dropped").append(rows(2))
-    lake.backup(BACKUP)
+    lake.backup(BACKUP, leave_outside=True)
     assert transcript(opened(BACKUP)) == transcript(lake)
     opened(BACKUP).verify()

@@ -67,7 +67,7 @@ def main(name):
             steps = write.expire_some, write.change_rows, write.use_many_types, write.import_files
             for step in *steps, write.race, subscribe, drop_tables, undo_and_keep, adopt_folder:
                 step(lake)
-                lake.backup(BACKUP)
+                lake.backup(BACKUP, leave_outside=True)
             (folder / "expected.json").write_text(json.dumps(transcript(lake), indent=1) + "\n")
         time.sleep(LISTING_LAG)
         write.save(folder, write.download())
