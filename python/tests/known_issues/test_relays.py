@@ -1,0 +1,99 @@
+"""Handles that work through a relay."""
+
+import contextlib
+import datetime as dt
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import ledgerline as ll
+from conftest import SCHEMA, rows
+from gateway import s3_error
+
+from known_issues import known
+
+
+def found(uri):
+    with ll.open(uri, via="direct") as lake:
+        lake.create_table("t", SCHEMA)
+
+
+@known("it sees no file that is newer than its own last read of the log", strict=False)
+def test_a_full_compaction_rewrites_every_file_with_a_dropped_column(uri, relay):
+    found(uri)
+    relay()
+    writer, job = (ll.open(uri).table("t") for _ in range(2))
+    job.compact()
+    for id in range(20):
+        writer.append(rows(id))
+    for _ in range(45):  # These bring a checkpoint, with no new file after it.
+        writer.delete("id = -1")
+    time.sleep(1)
+    direct = ll.open(uri, via="direct").table("t")
+    old = set(direct.scan().files())
+    job.drop_column("depot")
+    job.compact(effort="full")
+    assert not old & set(direct.scan().files())
+
+
+@known("it takes the lake for empty, and does not close the time", strict=False)
+def test_a_read_at_a_past_time_is_repeatable_for_the_handle_that_began_the_lake(uri, relay):
+    holding, held, released = (threading.Event() for _ in range(3))
+
+    def stall_the_verdict(method, path, forward):
+        if method == "PUT" and "/lake/log/" in path and holding.is_set():
+            held.set()
+            released.wait(3)
+            released.set()
+        return forward()
+
+    def read():
+        with contextlib.suppress(ll.NotFoundError):
+            return lake.snapshot(["final"], as_of=moment).table("final").scan().count()
+
+    relay(stall_the_verdict)
+    lake = ll.open(uri, via="relay")
+    lake.create_table("draft", SCHEMA).append(rows(1))
+    other = ll.open(uri, via="relay")
+    other.table("draft").append(rows(2))
+    lake.table("draft").scan().count()
+    holding.set()
+    with ThreadPoolExecutor() as pool:
+        rename = pool.submit(other.rename_table, "draft", "final")
+        held.wait(20)
+        time.sleep(0.1)
+        moment = dt.datetime.now().astimezone()
+        time.sleep(0.1)
+        first = read()
+        released.set()
+        rename.result()
+    assert read() == first
+
+
+@known("a pin ignores an undrop that the table has yet to note", ll.NotFoundError, strict=False)
+def test_a_table_can_be_pinned_as_soon_as_it_is_undropped(uri, relay):
+    found(uri)
+    relay()
+    analyst, operator = ll.open(uri), ll.open(uri, via="direct")
+    analyst.table("t").append(rows(1))
+    for attempt in range(3):
+        operator.drop_table("t")
+        operator.undrop_table("t")
+        analyst.snapshot(["t"]).pin(f"safe-{attempt}")
+
+
+@known("it answers pings as if well", (ll.CommitUnknownError, ll.UnavailableError), strict=False)
+def test_commits_go_past_a_relay_whose_puts_fail(uri, relay):
+    sick = threading.Event()
+
+    def fail_puts(method, path, forward):
+        return s3_error(500, "InternalError") if sick.is_set() and method == "PUT" else forward()
+
+    found(uri)
+    relay(fail_puts)
+    table = ll.open(uri, timeout=6).table("t")
+    table.append(rows(1))
+    sick.set()
+    with contextlib.suppress(ll.LedgerlineError):  # This may be the one that finds it out.
+        table.append(rows(2))
+    table.append(rows(3))
