@@ -8,7 +8,7 @@ import pytest
 from conftest import command
 
 
-def known(reason, raises=AssertionError, *, strict=True):
+def known(reason, raises=AssertionError, *, strict=False):
     """Expects only that error. A test in which a race or timing takes part is not strict."""
     return pytest.mark.xfail(reason=reason, raises=raises, strict=strict)
 

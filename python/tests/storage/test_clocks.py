@@ -445,7 +445,9 @@ def test_a_join_in_a_transaction_holds_what_was_committed_before_it_began(folder
     assert ids(transaction.sql("SELECT id FROM a JOIN z USING (id)")) == [1]
     assert ids(transaction.table("a").scan()) == [1]
     transaction.sql("DELETE FROM z WHERE id NOT IN (SELECT id FROM a UNION SELECT 2)")
-    transaction.commit()
+    # By its date, the row of `a` came after the one that the first query missed.
+    with pytest.raises(ll.ConflictError):
+        transaction.commit()
     assert ids(ll.open(folder).table("z").scan()) == [1, 2]
 
 

@@ -31,7 +31,8 @@ enum Usage {
           fanout-enabled target-file-size-bytes write-format delete-granularity
           use-table-distribution-and-ordering split-size lookback file-open-cost batch-size
           vectorization-enabled locality maxFilesPerTrigger maxBytesPerTrigger
-          streaming-max-files-per-micro-batch streaming-max-rows-per-micro-batch""");
+          streaming-max-files-per-micro-batch streaming-max-rows-per-micro-batch
+          """);
 
   /** These ask for what is done anyway. */
   private static final Set<String> DEFAULTS =
@@ -40,7 +41,8 @@ enum Usage {
           dataChange=true failOnDataLoss=true readChangeFeed=false ignoreChanges=false
           ignoreDeletes=false skipChangeCommits=false ignoreMissingFiles=false
           ignoreCorruptFiles=false streaming-skip-delete-snapshots=false
-          streaming-skip-overwrite-snapshots=false""");
+          streaming-skip-overwrite-snapshots=false
+          """);
 
   private static final Set<String> OWN_SETTINGS =
       Set.of(Options.IN_SESSION + "onDuplicateKey", Options.IN_SESSION + "onConflict");
@@ -49,7 +51,8 @@ enum Usage {
       names(
           """
           spark.wap.branch spark.wap.id
-          spark.databricks.delta.write.txnAppId spark.databricks.delta.write.txnVersion""");
+          spark.databricks.delta.write.txnAppId spark.databricks.delta.write.txnVersion
+          """);
 
   private final String what;
   private final Set<String> taken;
