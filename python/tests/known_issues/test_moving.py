@@ -2,18 +2,18 @@
 
 import contextlib
 import json
-import os
 from datetime import date, datetime
 from pathlib import Path
 
 import ledgerline as ll
 import pyarrow as pa
+import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.types import StringType
 
-from known_issues import known, or_refused, run, values
+from known_issues import endpoint, known, or_refused, run, values
 
 NOON = datetime(2027, 1, 5, 12)
 
@@ -121,16 +121,24 @@ def test_the_files_of_a_job_that_never_committed_are_not_adopted(lake, source):
 
 
 @known("its seal covers only its last 128 KiB")
-def test_a_damaged_adopted_file_gives_no_wrong_row(lake, folder, source):
-    ids = range(10**12, 10**12 + 100_000)
-    file = put(source / "a.parquet", {"id": ids}, compression="none", use_dictionary=False)
-    lake.adopt("t", source)
+def test_a_damaged_adopted_file_gives_no_wrong_row(uri, proxy, source):
+    ids, is_damaged = range(10**12, 10**12 + 100_000), []
     good, bad = (it.to_bytes(8, "little") for it in (ids[500], ids[500] ^ 1 << 20))
-    before = file.stat()
-    file.write_bytes(file.read_bytes().replace(good, bad))
-    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+    file = put(source / "a.parquet", {"id": ids}, compression="none", use_dictionary=False)
+
+    def rot(method, path, forward):
+        status, headers, body = forward()
+        is_hit = is_damaged and path.endswith("/a.parquet")
+        return status, headers, body.replace(good, bad) if is_hit else body
+
+    options = proxy(rot)
+    store = pyarrow.fs.S3FileSystem(endpoint_override=endpoint(), region="us-east-1")
+    with store.open_output_stream(f"{uri.removeprefix('s3://')}-old/a.parquet") as stream:
+        stream.write(file.read_bytes())
+    ll.open(uri, options).adopt("t", f"{uri}-old")
+    is_damaged.append(True)
     with contextlib.suppress(ll.CorruptError):
-        assert set(values(ll.open(folder, cache=0).table("t"), "id")) - set(ids) == set()
+        assert set(values(ll.open(uri, options, cache=0).table("t"), "id")) - set(ids) == set()
 
 
 @known("they are written as bare integers")
