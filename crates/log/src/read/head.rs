@@ -36,6 +36,8 @@ const FAR: u64 = 32;
 const WORTH_A_ROOT: u64 = 16;
 /// A log may have become busy in this time, so the hint is worth a request.
 const STALE: Duration = Duration::from_secs(2);
+/// A log that went quiet longer ago than this has a bookmark at its end.
+const WAKEFUL: Duration = Duration::from_secs(10);
 /// Commits older than the newest checkpoint are kept within these limits, for conflict checks.
 const SPARE_COMMITS: usize = 4096;
 const SPARE_TIME: Duration = Duration::from_secs(30);
@@ -357,7 +359,14 @@ impl Log {
             return Err(self.missing_segment(head.state.position.saturating_add(1)));
         }
         let is_marked = bookmark.is_some_and(|it| it.position >= head.state.position);
-        let width = if is_marked { width_to(head.state.position, bookmark) } else { 8 };
+        // A hint's pace is an average, so it hides that a quiet log has just become busy.
+        let has_woken = hint.is_some_and(|hint| {
+            self.width_after(hint) == 0
+                && head.state.time.since(hint.checkpoint.mark.time) < LIVELY
+                && self.objects.now().since(head.state.time) < WAKEFUL
+        });
+        let guess = if has_woken { FAR } else { 8 };
+        let width = if is_marked { width_to(head.state.position, bookmark) } else { guess };
         let head = if ended { head } else { self.walk(head, width).await? };
         self.require_hinted(&head, hint).await.map(|()| head)
     }

@@ -53,7 +53,6 @@ async fn lose_a_relay(seed: u64) -> Result<(), String> {
 }
 
 #[test]
-#[should_panic(expected = "1 seeds missed the limit")] // A known issue: see the README.
 fn readers_soon_leave_a_relay_that_its_peer_has_given_up() {
     crate::meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, true).await;

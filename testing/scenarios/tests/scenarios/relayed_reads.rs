@@ -15,7 +15,7 @@ use ledgerline_log::Target;
 use ledgerline_relay::Via;
 use tokio::time::sleep;
 
-use crate::thin::{COLD_READ, is_of_a_table, make_busy, quiet_lake, read_only, requests, version};
+use crate::thin::{cold_reader, is_of_a_table, make_busy, quiet_lake, version};
 use crate::{at_most, meets_its_limit_on_every_seed};
 
 /// A process that has found the relays, and fails the test if it reads a log.
@@ -30,7 +30,7 @@ async fn thin(world: &World) -> Process {
 }
 
 #[test]
-fn a_cold_read_of_an_old_version_makes_few_requests() {
+fn a_cold_read_of_an_old_version_makes_four_requests_at_most() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, true).await;
         make_busy(&world, table).await;
@@ -40,11 +40,11 @@ fn a_cold_read_of_an_old_version_makes_few_requests() {
         for version in [0, 2, covered - 1, covered, covered + 1] {
             let expected = direct.logs.view(table, Target::Version(version)).await.unwrap();
             for target in [Target::Version(version), Target::AsOf(expected.mark.time)] {
-                let reader = read_only(&world);
+                let (reader, check) = cold_reader(&world);
                 let view = reader.writer.view_named("t", target).await.unwrap();
                 assert_eq!(view.mark, expected.mark);
                 assert_eq!(view.files(&Filter::ALL).await, expected.files(&Filter::ALL).await);
-                at_most(COLD_READ, requests(&reader), "requests")?;
+                check()?;
             }
         }
         Ok(())
@@ -155,11 +155,12 @@ fn only_the_lake_logs_relay_reads_that_log_for_a_busy_tables_readers() {
 fn a_relay_closes_a_quiet_tables_distant_past_for_a_reader_that_could() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, _) = quiet_lake(seed, true).await;
-        let (reader, time) = (read_only(&world), world.env().now() - Duration::from_mins(2));
+        let ((reader, check), time) =
+            (cold_reader(&world), world.env().now() - Duration::from_mins(2));
         let view = reader.writer.view_named("t", Target::AsOf(time)).await.unwrap();
         assert_eq!(view.mark.version, 3);
         assert!(view.reach.commits >= time);
-        at_most(COLD_READ, requests(&reader), "requests")
+        check()
     });
 }
 

@@ -59,8 +59,22 @@ pub async fn make_busy(world: &World, table: TableId) {
     sleep(Duration::from_secs(6)).await;
 }
 
-/// Four requests, and the watchwords of the lake and of the table. A slow one is sent twice.
-pub const COLD_READ: u64 = 7;
+/// A new process that may only get, and a check that it has made four requests at most, apart from
+/// getting the watchwords of the lake and of one table.
+pub fn cold_reader(world: &World) -> (Process, impl Fn() -> Result<(), String> + use<>) {
+    let (reader, (asked, keys)) = (world.newcomer(), std::sync::mpsc::channel());
+    reader.bucket.script(move |verb, key| {
+        assert_eq!(verb, Verb::Get, "{key}");
+        asked.send(key.to_owned()).ok().and(None)
+    });
+    (reader, move || {
+        let (words, others): (Vec<_>, Vec<_>) =
+            keys.try_iter().partition(|key| key.ends_with("/watchword"));
+        // A slow one is sent twice.
+        at_most(3, words.len() as u64, "gets of watchwords")?;
+        at_most(4, others.len() as u64, "other requests")
+    })
+}
 
 /// Whether a key is of a table's, other than what proves the right to read it.
 pub fn is_of_a_table(key: &str) -> bool {
@@ -105,21 +119,21 @@ fn a_new_writer_reads_no_log_and_writes_nothing_but_its_pass() {
 }
 
 #[test]
-fn a_cold_read_and_its_plan_make_few_requests() {
+fn a_cold_read_and_its_plan_make_four_requests_at_most() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, true).await;
-        let quiet = read_only(&world);
+        let (quiet, check) = cold_reader(&world);
         assert_eq!(quiet.writer.table_id("t").await, Ok(table));
         let view = quiet.logs.view(table, Target::Latest).await.unwrap();
         assert_eq!(view.files(&Filter::ALL).await.unwrap().len(), 3);
-        at_most(COLD_READ, requests(&quiet), "requests for a quiet table")?;
+        check()?;
 
         make_busy(&world, table).await;
-        let busy = read_only(&world);
+        let (busy, check) = cold_reader(&world);
         let view = busy.writer.view_named("t", Target::Latest).await.unwrap();
         assert!(!view.base.manifest.runs.is_empty());
         assert_eq!(view.files(&Filter::ALL).await.unwrap().len() as u64, view.mark.version);
-        at_most(COLD_READ, requests(&busy), "requests for a busy table")
+        check()
     });
 }
 
@@ -245,7 +259,8 @@ fn unhedged_a_new_handles_append_to_a_quiet_table_is_two_dozen_requests_in_all()
         assert_eq!(me.writer.table_id("t").await, Ok(table));
         me.append(&[table]).await.unwrap();
         sleep(Duration::from_secs(10)).await;
-        at_most(24, relays.load(Relaxed) + requests(&me), "requests")
+        // The watchword is got, put and got, and the relay looks at the log before it writes one.
+        at_most(16 + 3 + 5, relays.load(Relaxed) + requests(&me), "requests")
     });
 }
 
