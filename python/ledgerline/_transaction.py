@@ -47,6 +47,7 @@ class Transaction:
         elif table._lake._handle.address() != self._lake._handle.address():
             raise InvalidInputError("a transaction cannot span two lakes")
         table = Table(self._lake, table._id, table.name)
+        self._handle.open(table._handle)
         return TransactionTable(self._handle, table, self._sources)
 
     def sql(

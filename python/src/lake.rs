@@ -293,6 +293,10 @@ impl Transaction {
         Ok(run(py, self.0.get()?.table(name))?.table().id().0)
     }
 
+    fn open(&self, table: &Table) -> PyResult<()> {
+        self.join(table).map(drop)
+    }
+
     fn view(&self, py: Python<'_>, table: &Table) -> PyResult<View> {
         run(py, self.join(table)?.view()).map(View::new)
     }

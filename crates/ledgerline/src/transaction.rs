@@ -18,7 +18,7 @@ use self::member::{Blind, Copied, Kept, Made, Member};
 pub(crate) use self::names::Habits;
 use self::names::Names;
 pub(crate) use self::reads::RecentTables;
-use self::reads::fit_to_shown;
+use self::reads::fit_to_reads;
 use crate::alter::is_out_of_date;
 use crate::draft::{self, Draft, SharedCut, Terms, together};
 use crate::stage::Stager;
@@ -183,6 +183,9 @@ impl Transaction {
         }
         self.cut_for(names).await?;
         let tables = try_join_all(names.iter().map(|name| self.table(name))).await?;
+        if tables.iter().any(|it| Some(it.table.name()) != target) {
+            Box::pin(fit_to_reads(&tables, true)).await?;
+        }
         let apart = self.fix_versions(&tables).await?;
         let views = try_join_all(tables.iter().map(TransactionTable::view_to_change)).await?;
         // A write from tables that are apart is judged by its effect.
@@ -234,7 +237,7 @@ impl Transaction {
     }
 
     async fn fix_versions(&self, tables: &[TransactionTable]) -> Result<Option<Apart>> {
-        Box::pin(fit_to_shown(tables)).await?;
+        Box::pin(fit_to_reads(tables, false)).await?;
         let (cut, mut held) = (self.cut.get(&self.lake).await?, drafts_of(tables).await?);
         let mut drafts = Vec::from_iter(held.iter_mut().map(|draft| &mut **draft));
         Box::pin(together::read_together(cut, &mut drafts)).await
@@ -360,6 +363,7 @@ impl TransactionTable {
 
     /// The table with the transaction's writes so far.
     pub async fn view(&self) -> Result<TableView> {
+        Box::pin(fit_to_reads(std::slice::from_ref(self), true)).await?;
         self.view_to_change().await.inspect(|_| self.cut.note_shown(self.table.id))
     }
 
@@ -531,7 +535,7 @@ impl TransactionTable {
 
     /// The same, at a version that fits the rows which the transaction has shown.
     async fn fitted_draft(&self) -> Result<MappedMutexGuard<'_, Draft>> {
-        Box::pin(fit_to_shown(std::slice::from_ref(self))).await?;
+        Box::pin(fit_to_reads(std::slice::from_ref(self), false)).await?;
         self.draft().await
     }
 

@@ -88,3 +88,27 @@ def test_statements_that_show_no_rows_are_not_refused_for_being_apart(folder, se
         sell(2)
         transaction.table("lines").delete("id = 1")
     assert [ids(lake.table(name).scan()) for name in ("orders", "lines")] == [[2], [2]]
+
+
+@EACH_READ
+def test_what_is_shown_fits_what_an_earlier_delete_read(folder, sell, read):
+    sell(1)
+    with ll.open(folder).transaction() as transaction:
+        orders, _ = map(transaction.table, ("orders", "lines"))
+        orders.delete("id = 1")
+        sell(2)
+        assert read(transaction, "lines") == [1]
+    with pytest.raises(ll.ConflictError), ll.open(folder).transaction() as transaction:
+        transaction.table("orders").delete("id = 2")
+        sell(3)
+        assert read(transaction, "lines") == [1, 2, 3]
+
+
+def test_a_table_that_is_passed_as_a_handle_counts_as_opened(lake):
+    tables = [lake.create_table(f"t{number}", SCHEMA) for number in range(12)]
+    with lake.transaction() as transaction:
+        opened = [transaction.table(table) for table in reversed(tables)]
+        assert ids(opened[0].scan()) == []
+        for table in reversed(tables):
+            table.append(rows(1))
+        assert [ids(table.scan()) for table in opened] == [[]] * 12

@@ -70,7 +70,9 @@ impl SharedCut {
         self.in_turn.as_ref().map(|it| it.lock().shown.clone()).unwrap_or_default()
     }
 
-    pub fn has_shown(&self) -> bool {
-        !self.shown().is_empty()
+    /// Whether the next table has to fit any that have been read.
+    pub fn must_fit(&self, will_be_shown: bool) -> bool {
+        let may_have_read = self.in_turn.is_some() && self.fixed().is_some();
+        may_have_read && (will_be_shown || !self.shown().is_empty())
     }
 }

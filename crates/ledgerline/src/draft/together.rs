@@ -137,14 +137,16 @@ pub async fn read_together(cut: &Cut, drafts: &mut [&mut Draft]) -> Result<Optio
     Ok(conflict.zip(around).map(|(conflict, around)| Apart { conflict, around, is_by_choice }))
 }
 
-/// Fails if a table whose rows were shown lacks a commit from before one that was read elsewhere.
+/// Fails if one table lacks a commit from before one that was read in another, and either was shown.
 pub async fn check_one_snapshot(cut: &SharedCut, drafts: Vec<&Draft>) -> Result<()> {
     let read =
         Vec::from_iter(drafts.into_iter().filter_map(|it| Some((it, it.base.as_ref()?.mark))));
     let shown = cut.shown();
     let mut doubtful = Vec::new();
-    for &(draft, mark) in read.iter().filter(|(it, _)| shown.contains(&it.table.id)) {
+    for &(draft, mark) in &read {
         let apart = read.iter().filter(|(other, _)| !draft.together.contains(&other.table.id));
+        let is_shown = |draft: &Draft| shown.contains(&draft.table.id);
+        let apart = apart.filter(|(other, _)| is_shown(draft) || is_shown(other));
         let latest = apart.map(|(_, other)| other.time).max().filter(|time| *time > mark.time);
         doubtful.extend(latest.map(|latest| (&draft.table, mark, latest)));
     }

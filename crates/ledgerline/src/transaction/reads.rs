@@ -33,13 +33,17 @@ impl RecentTables {
     }
 }
 
-/// Chooses versions for those of these tables that have none, to fit the rows already shown.
-pub(super) async fn fit_to_shown(wanted: &[TransactionTable]) -> Result<()> {
+/// Chooses versions for those of these tables that have none, to fit what has been read.
+///
+/// It matters only once rows have been shown, or if some of these `will_be_shown`.
+pub(super) async fn fit_to_reads(wanted: &[TransactionTable], will_be_shown: bool) -> Result<()> {
     let mut unread = BTreeSet::new();
     for table in wanted {
         unread.extend((!table.draft().await?.is_fixed()).then_some(table.table.id));
     }
-    let Some(first) = wanted.first().filter(|it| !unread.is_empty() && it.cut.has_shown()) else {
+    let Some(first) =
+        wanted.first().filter(|it| !unread.is_empty() && it.cut.must_fit(will_be_shown))
+    else {
         return Ok(());
     };
     let (slots, mut members) = (first.slots.lock().clone().unwrap_or_default(), Vec::new());
@@ -49,6 +53,9 @@ pub(super) async fn fit_to_shown(wanted: &[TransactionTable]) -> Result<()> {
     let drafts = members.iter_mut().flat_map(|it| it.as_mut()).map(|it| &mut it.draft);
     let drafts = drafts.filter(|it| it.has_read() || unread.contains(&it.table_id()));
     let mut drafts = Vec::from_iter(drafts);
+    if !drafts.iter().any(|it| it.has_read()) {
+        return Ok(());
+    }
     let cut = first.cut.get(&first.table.lake).await?;
     Box::pin(together::read_together(cut, &mut drafts)).await.map(drop)
 }
