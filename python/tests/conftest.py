@@ -7,12 +7,14 @@ import subprocess
 import sys
 import threading
 import time
+import uuid
 from pathlib import Path
 
 import ledgerline as ll
 import pyarrow as pa
 import pytest
 import requests
+from gateway import gateway
 
 # Nearly every test starts a lake. Those that are about starting one take this away.
 os.environ["LEDGERLINE_CREATE"] = "1"
@@ -159,3 +161,37 @@ def catalog(shared_cluster, tmp_path):
 
     with Catalog(f"s3://corvid/{tmp_path.name}") as catalog:
         yield catalog
+
+
+def endpoint():
+    """One node of the store."""
+    return os.environ["AWS_ENDPOINT_URL"].split(",")[0]
+
+
+@pytest.fixture
+def uri(shared_cluster):
+    return f"s3://corvid/{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+def proxy(shared_cluster):
+    """Starts a gateway to the store with a hook, and gives the options that lead through it."""
+    with contextlib.ExitStack() as stack:
+        yield lambda hook: {"endpoint": stack.enter_context(gateway(endpoint(), hook))}
+
+
+@pytest.fixture
+def relay(uri, proxy):
+    """Starts a relay, whose requests pass through a hook if one is given."""
+    with contextlib.ExitStack() as stack:
+
+        def start(hook=None):
+            with pytest.MonkeyPatch.context() as patch:
+                if hook:
+                    patch.setenv("AWS_ENDPOINT_URL", proxy(hook)["endpoint"])
+                server = Server("--lake", uri, "relay", "--listen", "127.0.0.1:0")
+            stack.enter_context(server)
+            stack.callback(server.process.kill)
+            server.wait_until_healthy()
+
+        yield start

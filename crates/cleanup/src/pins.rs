@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::Hedging;
 use ledgerline_commit::{Sent, Writer, explain};
 use ledgerline_format::layout::{self, Area};
@@ -121,8 +121,15 @@ pub async fn unpin(writer: &Writer, name: &str) -> Result<()> {
     let named = lake.state.catalog.pins.get(name).ok_or_else(|| no_such_pin(name))?;
     Sent::begin_steps();
     // The name goes last, so that a second call can finish what a first one began.
-    let unpinned = release(writer, named).and_then(|()| forget(writer, name, named)).await;
-    unpinned.map_err(|error| match error {
+    let unpinned = async {
+        // A maker that died amid a renewal has left its earlier pins too.
+        if let Some(id) = named.renews {
+            release(writer, &NamedPin { id, ..named.clone() }).await?;
+        }
+        release(writer, named).await?;
+        forget(writer, name, named).await
+    };
+    unpinned.await.map_err(|error| match error {
         Error::Unavailable(why) => Error::Indeterminate(format!(
             "the pin {name:?} may be partly released: unpin it again ({why})"
         )),

@@ -98,9 +98,8 @@ impl Writer {
                 check_present(self.objects(), time, asked, newest)?;
             }
             // A reader does not found a lake.
-            let is_no_lake = self.logs().lake().cached().is_some_and(|it| it.state.position == 0);
             if open.is_empty()
-                || is_no_lake && views.is_empty()
+                || views.is_empty() && Box::pin(self.is_no_lake()).await?
                 || is_to_come(time, self.objects().now_or_later())
             {
                 return found;
@@ -121,6 +120,13 @@ impl Writer {
             }
         }
         Err(still_open())
+    }
+
+    /// Reads through a relay never replace a cached head, so an empty one is read again.
+    async fn is_no_lake(&self) -> Result<bool> {
+        let lake = self.logs().lake();
+        Ok(lake.cached().is_some_and(|it| it.state.position == 0)
+            && lake.refresh().await?.state.position == 0)
     }
 
     /// Whether the lake is a backup, which any record would end.

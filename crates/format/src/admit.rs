@@ -308,6 +308,11 @@ fn await_definition(state: &State) -> Result<(), Obstacle> {
     queued.map_or(Ok(()), |(entry, _)| Err(Obstacle::Blocked(entry.undecided())))
 }
 
+/// The sender may have seen the verdict of an undrop that this log has yet to note.
+fn await_undrop(state: &State) -> Result<(), Obstacle> {
+    if state.table.dropped { await_definition(state) } else { Ok(()) }
+}
+
 /// A cleaner may have paused since it read the retention and grace that it chose its fence by (R2).
 fn check_fence(state: &State, fence: &Fence) -> Result<(), Obstacle> {
     await_definition(state)?;
@@ -337,6 +342,7 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             Refusal::Malformed,
         ),
         Action::Pin(pin) => {
+            await_undrop(state)?;
             require(state.table.definition.is_some() || !state.queue.is_empty(), Refusal::NoTable)?;
             require(!state.table.dropped, Refusal::NoTable)?;
             if state.table.pins.values().any(|other| other.snapshot == pin.snapshot) {
@@ -369,6 +375,7 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             state.check_subscriber(edit)
         }
         Action::Reserve(wanted) => {
+            await_undrop(state)?;
             require(state.table.exists(), Refusal::NoTable)?;
             require(state.table.reserved.allow(wanted, state.time, tail), Refusal::Taken)
         }
@@ -379,8 +386,9 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
         Action::NamePin(name, pin) => {
             require(pin.named_by.is_none_or(|by| by >= state.fence.stamp), Refusal::BehindFence)?;
             require(is_valid_name(name), Refusal::Malformed)?;
-            let is_free = state.catalog.pins.get(name).is_none_or(|it| Some(it.id) == pin.renews);
-            require(is_free, Refusal::NameTaken(name.clone()))
+            // A renewal must not bring back a pin that has been released.
+            let holder = state.catalog.pins.get(name).map(|it| it.id);
+            require(holder == pin.renews, Refusal::NameTaken(name.clone()))
         }
         _ => Ok(()),
     }?)

@@ -11,8 +11,6 @@ use serde::Serialize;
 use crate::{Error, Lake, Result, Snapshot, TableView, Time, Version};
 
 const TABLES_AT_ONCE: usize = 64;
-/// More than a reader's clock is ever wrong by.
-const CLOCK_DOUBT: Duration = Duration::from_hours(1);
 
 /// A named snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -39,10 +37,6 @@ impl Snapshot {
         let pin = cleanup::pin(self.lake.writer(), name, &views.collect(), lifetime).await?;
         Ok(Pin::new(name.to_owned(), pin))
     }
-
-    fn is_held_by(&self, pin: u64) -> bool {
-        self.tables.values().any(|it| it.view.base.pin.as_ref().is_some_and(|it| it.id == pin))
-    }
 }
 
 impl Lake {
@@ -65,16 +59,7 @@ impl Lake {
             return self.open_pin(pin, cleanup::pin_named(logs, pin).await?, names).await;
         };
         let open_guess = self.open_pin(pin, guess.clone(), names);
-        let (named, opened) = if guess.expires > logs.objects().now() + CLOCK_DOUBT {
-            // Until it expires, a name is freed only after its pins. So any of them vouches for it.
-            match open_guess.await {
-                Ok(snapshot) if snapshot.is_held_by(guess.id) => return Ok(snapshot),
-                Err(error @ Error::Unavailable(_)) => return Err(error),
-                opened => (cleanup::pin_named(logs, pin).await, opened),
-            }
-        } else {
-            futures::join!(cleanup::pin_named(logs, pin), open_guess)
-        };
+        let (named, opened) = futures::join!(cleanup::pin_named(logs, pin), open_guess);
         match named? {
             named if named == guess => opened,
             named => self.open_pin(pin, named, names).await,
