@@ -405,3 +405,18 @@ One that is marked open may be so only in part, and its file says which.
 - [A subscription ended at a drop that had been undone](undone-drop-ended-a-subscription.md)
 - [A vacuum that was under way expired a place that had just been saved](vacuum-passed-a-new-place.md)
 - [Write skew was saved in a table that had become serializable](write-skew-after-raising-isolation.md)
+- [A cast of a JSON string to a number gave null](cast-of-a-json-string.md)
+- [A dict's Series were paired by position, and a set in any order](columns-in-different-orders.md)
+- [An empty list removed what was sought in it](empty-list-parameter.md)
+- [A Python integer over 2^63 was refused for `uint64`](large-unsigned-integer.md)
+- [A log that had just become busy took too many rounds to open](log-that-has-just-woken.md)
+- [`-$n` was a decimal for a negative integer](negated-parameter.md)
+- [A frame in parts rounded floats in maps and in some lists](nested-floats-in-parts.md)
+- [`to_pandas` cut a nested time's nanoseconds](nested-time-cut-for-pandas.md)
+- [A read at a past time changed, for the handle that began the lake](past-read-of-the-founder.md)
+- [Just after an undrop, a table could not be pinned or compacted](pin-after-undrop.md)
+- [A pin's name gave its old snapshot](pin-name-gave-old-snapshot.md)
+- [Polars never matched a UUID with its text](polars-never-matched-a-uuid.md)
+- [A released pin came back](released-pin-came-back.md)
+- [A JSON row that gave a name twice kept its last value](repeated-json-name.md)
+- [A transaction that changed one table and then showed another was saved on no snapshot](shown-after-a-write.md)

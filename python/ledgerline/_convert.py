@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from fractions import Fraction
-from itertools import compress
+from itertools import compress, pairwise
 from typing import Any, Protocol, TypeAlias
 
 from . import _native
@@ -138,8 +138,13 @@ def _to_arrow(rows: Any) -> Any:
                 raise InvalidInputError(
                     f"the column {name!r} must be a list of values: put a single row in a list"
                 )
+        _check_order(rows)
         given = {name: _column(name, values) for name, values in rows.items()}
-        table, given = _with_uuids(pa.table, given)
+        try:
+            table, given = _with_uuids(pa.table, given)
+        except OverflowError:
+            given = {name: _unsigned_if_needed(values) for name, values in given.items()}
+            table, given = _with_uuids(pa.table, given)
         return _checked(table, given.values())
     if is_row_list(rows):
         columns = dict.fromkeys(name for row in rows for name in row)
@@ -147,6 +152,31 @@ def _to_arrow(rows: Any) -> Any:
             return pa.table({"": pa.nulls(len(rows))}).select([]) if rows else pa.table({})
         return _to_arrow({name: [row.get(name) for row in rows] for name in columns})
     raise _not_rows(rows)
+
+
+def _check_order(columns: Mapping[str, Any]) -> None:
+    """Values are paired into rows by position, so the columns must agree on an order."""
+    indexes = {name: it.index for name, it in columns.items() if is_a(it, "pandas", "Series")}
+    for (one, index), (other, others) in pairwise(indexes.items()):
+        if not index.equals(others):
+            raise InvalidInputError(
+                f"the Series {one!r} and {other!r} have different indexes: make a DataFrame to "
+                "pair them by index, or pass their `.array` to pair them by position"
+            )
+    for name, values in columns.items():
+        if isinstance(values, set | frozenset) and len(values) > 1 and len(columns) > 1:
+            raise InvalidInputError(f"the column {name!r} is a set, which has no order")
+
+
+def _unsigned_if_needed(values: Any) -> Any:
+    """pyarrow takes Python's integers for signed ones."""
+    import pyarrow as pa
+
+    if not isinstance(values, Sized):
+        raise InvalidInputError("an integer is too large for int64: give the columns as lists")
+    if not isinstance(values, list | tuple) or set(map(type, values)) - {int, type(None)}:
+        return values
+    return pa.array(values, pa.uint64()) if any(it and it >= 2**63 for it in values) else values
 
 
 def _with_uuids(to_table: Callable[[Any], Any], columns: Any) -> tuple[Any, Any]:

@@ -24,7 +24,6 @@ if TYPE_CHECKING:
 
 
 def lazy_frame(scan: Scan) -> polars.LazyFrame:
-    import polars
     from polars.io.plugins import register_io_source
 
     from . import _polars
@@ -48,7 +47,7 @@ def lazy_frame(scan: Scan) -> polars.LazyFrame:
                 return
 
     no_rows = pyarrow.Table.from_batches([], schema)
-    return register_io_source(read, schema=polars.DataFrame(no_rows).schema)
+    return register_io_source(read, schema=_polars.frame(no_rows).schema)
 
 
 def relation(scan: Scan, connection: duckdb.DuckDBPyConnection) -> duckdb.DuckDBPyRelation:

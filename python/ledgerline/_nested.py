@@ -14,15 +14,29 @@ import pandas
 import pyarrow as pa
 
 
-def lacks_numbers(array: Any, is_within: bool = False) -> bool:
+def lacks_numbers(array: Any) -> bool:
     """Whether it has a null within its values, in a place that a number could take."""
+    leaves = _leaves(array) if array.type.num_fields else []
+    return any(_takes_numbers(leaf.type) and leaf.null_count for leaf in leaves)
+
+
+def check_times_of_day(array: Any) -> None:
+    """Fails if one has nanoseconds, which Python's `time` would drop."""
+    for leaf in _leaves(array):
+        if leaf.type == pa.time64("ns"):
+            leaf.cast(pa.time64("us"))
+
+
+def _leaves(array: Any) -> list[Any]:
     if isinstance(array, pa.ChunkedArray):
-        return any(map(lacks_numbers, array.chunks))
-    if pa.types.is_struct(array.type):
-        return any(lacks_numbers(member, True) for member in array.drop_null().flatten())
-    if array.type.num_fields == 1:
-        return lacks_numbers(array.values, True)
-    return is_within and _takes_numbers(array.type) and array.null_count > 0
+        parts = array.chunks
+    elif pa.types.is_struct(array.type):
+        parts = array.drop_null().flatten()
+    elif array.type.num_fields == 1:
+        parts = [array.values]
+    else:
+        return [array]
+    return [leaf for part in parts for leaf in _leaves(part)]
 
 
 def with_nans(array: Any, cells: Any) -> Any:

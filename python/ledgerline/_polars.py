@@ -4,6 +4,9 @@ import polars
 import pyarrow
 import pyarrow.compute
 
+from . import _native
+from ._convert import is_uuid
+from ._read import _has_uuids_within, _Stream
 from .errors import InvalidInputError
 
 
@@ -12,7 +15,18 @@ def frame(rows: pyarrow.Table | pyarrow.RecordBatch) -> polars.DataFrame:
     for name, values in zip(rows.schema.names, rows.columns, strict=True):
         if not all(map(_fits_polars, getattr(values, "chunks", [values]))):
             raise InvalidInputError(f"the column {name!r} has a duration too long for Polars")
+    if any(map(_has_uuids, rows.schema.types)):
+        # It has no type for them, and would compare their bytes with a filter's text.
+        return polars.DataFrame(_Stream(_native.spell_uuids(rows.__arrow_c_stream__())))
     return polars.DataFrame(rows)
+
+
+def needs_care(kind: pyarrow.DataType) -> bool:
+    return has_seconds(kind) or _has_uuids(kind)
+
+
+def _has_uuids(kind: pyarrow.DataType) -> bool:
+    return is_uuid(kind) or _has_uuids_within(kind)
 
 
 def has_seconds(kind: pyarrow.DataType) -> bool:

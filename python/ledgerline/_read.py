@@ -103,6 +103,7 @@ class Result:
             if _has_uuids_within(field.type) or (
                 not is_mapped(field.type) and _nested.lacks_numbers(rows.column(at))
             ):
+                _nested.check_times_of_day(rows.column(at))
                 objects[at] = pandas.Series(rows.column(at).to_pylist(**as_dicts), dtype=object)
                 rows = rows.set_column(at, field.name, pyarrow.nulls(len(rows)))
         if any(_would_be_rounded(column) for column in rows.columns):
@@ -118,7 +119,7 @@ class Result:
 
         from . import _polars
 
-        if any(map(_polars.has_seconds, self.schema.types)):
+        if any(map(_polars.needs_care, self.schema.types)):
             return _polars.frame(self.to_arrow())
         return polars.DataFrame(_Stream(self._source.collect()))
 

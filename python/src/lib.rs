@@ -33,7 +33,7 @@ mod _native {
     #[pymodule_export]
     use crate::lake::{Lake, Snapshot, Transaction, wait_for_closing};
     #[pymodule_export]
-    use crate::read::{Cursor, Source, View, schema_metadata};
+    use crate::read::{Cursor, Source, View, schema_metadata, spell_uuids};
     #[pymodule_export]
     use crate::runtime::prepare_to_fork;
     #[pymodule_export]

@@ -8,10 +8,12 @@ use arrow::ipc::root_as_footer;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ledgerline::{Batches, Changes, Scan, TableView};
 use ledgerline_data::memory::Allowance;
+use ledgerline_data::uuids::with_uuids_spelt;
 use ledgerline_expr::sql;
+use ledgerline_ffi::Receiver;
 use pyo3::prelude::*;
 
-use crate::capsule::{Capsule, export_schema, export_stream};
+use crate::capsule::{Capsule, export_schema, export_stream, import_stream};
 use crate::errors::{invalid, raise};
 use crate::feed::Feed;
 use crate::interrupt::{Interrupts, is_unknown_to_python};
@@ -213,6 +215,17 @@ fn in_memory<'py>(
     schema: &SchemaRef,
 ) -> PyResult<Capsule<'py>> {
     export_stream(py, RecordBatchIterator::new(batches.into_iter().map(Ok), schema.clone()))
+}
+
+/// The same rows, with the text of their UUIDs.
+#[pyfunction]
+pub fn spell_uuids<'py>(py: Python<'py>, rows: &Capsule<'_>) -> PyResult<Capsule<'py>> {
+    let batches: Result<Vec<_>, _> = import_stream(rows, &mut Receiver::default(), true)?
+        .map(|batch| with_uuids_spelt(&batch?))
+        .collect();
+    let batches = batches.map_err(invalid)?;
+    let schema = batches[0].schema();
+    in_memory(py, batches, &schema)
 }
 
 /// The metadata of an Arrow file's schema, in order. pyarrow keeps only one value for each key.

@@ -1,24 +1,13 @@
 //! Values for which Arrow's writers would print something else, and say nothing.
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
+use arrow::array::{Array, ArrayRef, AsArray, make_array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, FieldRef, Float64Type, Int64Type, Schema};
+use arrow::datatypes::{DataType, FieldRef, Float64Type, Int64Type};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use ledgerline_data::uuids;
 
 const PLAIN: FormatOptions<'static> = FormatOptions::new();
-
-/// The same rows with the text of their UUIDs, which would be printed as plain bytes.
-pub fn with_uuids_spelt(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
-    let fields = Vec::from_iter(batch.schema_ref().fields().iter().map(|it| uuids::as_text(it)));
-    let columns = batch.columns().iter().zip(&fields);
-    let columns = columns.map(|(values, field)| uuids::spelt(values, field.data_type()));
-    let columns = columns.collect::<Result<_, _>>()?;
-    let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(Schema::new(fields).into(), columns, &rows)
-}
 
 /// Fails at a time that is beyond the calendar, where a writer would print a complaint as its value.
 pub fn check_times(array: &ArrayRef) -> Result<(), ArrowError> {

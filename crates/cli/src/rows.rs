@@ -14,12 +14,13 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Error};
 use ledgerline_data::compute;
+use ledgerline_data::uuids::with_uuids_spelt;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 
 use crate::context::Context;
-use crate::export::{NamedFloats, check_times, with_uuids_spelt};
+use crate::export::{NamedFloats, check_times};
 use crate::failure::{Failure, Result};
 use crate::files::extension;
 use crate::output::grid;

@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, FixedSizeBinaryBuilder, StringArray, make_array};
-use arrow::datatypes::{DataType, Field};
+use arrow::array::{
+    Array, ArrayRef, AsArray, FixedSizeBinaryBuilder, RecordBatch, RecordBatchOptions, StringArray,
+    make_array,
+};
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use uuid::Uuid;
 
@@ -85,4 +88,14 @@ pub fn spelt(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let parts = parts.map(|(it, to)| Ok(spelt(&make_array(it.clone()), to.data_type())?.to_data()));
     let parts = parts.collect::<Result<_>>()?;
     data.into_builder().data_type(to.clone()).child_data(parts).build().map(make_array)
+}
+
+/// The same rows with the text of their UUIDs, for one who would take them for plain bytes.
+pub fn with_uuids_spelt(batch: &RecordBatch) -> Result<RecordBatch> {
+    let fields = Vec::from_iter(batch.schema_ref().fields().iter().map(|it| as_text(it)));
+    let columns = batch.columns().iter().zip(&fields);
+    let columns = columns.map(|(values, field)| spelt(values, field.data_type()));
+    let columns = columns.collect::<Result<_>>()?;
+    let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    RecordBatch::try_new_with_options(Schema::new(fields).into(), columns, &rows)
 }

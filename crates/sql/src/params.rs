@@ -66,15 +66,25 @@ impl<'a> Binder<'a> {
     }
 
     fn bind_expr(&mut self, expr: &mut Expr) -> Result<()> {
-        if let Expr::InList { list, negated, .. } = expr
+        if let Expr::InList { expr: sought, list, negated } = expr
             && let [Expr::Value(only)] = &list[..]
             && let Some(value) = self.value_of(only)?
             && let Expr::Array(ast::Array { elem, .. }) = constant(&value, 0)?
         {
             *list = elem;
             if list.is_empty() {
-                *expr = Expr::value(Value::Boolean(*negated));
+                // The left side stays, for it may be an aggregate or hold a parameter.
+                *expr = Expr::Nested(Box::new(Expr::BinaryOp {
+                    left: Expr::IsNull(Expr::Nested(sought.clone()).into()).into(),
+                    op: if *negated { ast::BinaryOperator::Or } else { ast::BinaryOperator::And },
+                    right: Expr::value(Value::Boolean(*negated)).into(),
+                }));
             }
+        } else if let Expr::UnaryOp { expr: operand, .. } = expr
+            && matches!(**operand, Expr::Value(ValueWithSpan { value: Value::Placeholder(_), .. }))
+        {
+            // The planner would join the sign to the text of a number that has one already.
+            **operand = Expr::Nested(operand.clone());
         } else if let Expr::Value(value) = expr
             && let Some(value) = self.value_of(value)?
         {

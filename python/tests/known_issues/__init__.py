@@ -1,7 +1,6 @@
 """The README's known issues. Each test asserts the right behaviour, and is expected to fail."""
 
 import contextlib
-import os
 import subprocess
 
 import ledgerline as ll
@@ -12,11 +11,6 @@ from conftest import command
 def known(reason, raises=AssertionError, *, strict=True):
     """Expects only that error. A test in which a race or timing takes part is not strict."""
     return pytest.mark.xfail(reason=reason, raises=raises, strict=strict)
-
-
-def endpoint():
-    """One node of the store."""
-    return os.environ["AWS_ENDPOINT_URL"].split(",")[0]
 
 
 def or_refused():

@@ -10,10 +10,11 @@ import pyarrow as pa
 import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
+from conftest import endpoint
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.types import StringType
 
-from known_issues import endpoint, known, or_refused, run, values
+from known_issues import known, or_refused, run, values
 
 NOON = datetime(2027, 1, 5, 12)
 

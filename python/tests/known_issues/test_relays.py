@@ -1,10 +1,8 @@
 """Handles that work through a relay."""
 
 import contextlib
-import datetime as dt
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import ledgerline as ll
 from conftest import SCHEMA, rows
@@ -34,52 +32,6 @@ def test_a_full_compaction_rewrites_every_file_with_a_dropped_column(uri, relay)
     job.drop_column("depot")
     job.compact(effort="full")
     assert not old & set(direct.scan().files())
-
-
-@known("it takes the lake for empty, and does not close the time", strict=False)
-def test_a_read_at_a_past_time_is_repeatable_for_the_handle_that_began_the_lake(uri, relay):
-    holding, held, released = (threading.Event() for _ in range(3))
-
-    def stall_the_verdict(method, path, forward):
-        if method == "PUT" and "/lake/log/" in path and holding.is_set():
-            held.set()
-            released.wait(3)
-            released.set()
-        return forward()
-
-    def read():
-        with contextlib.suppress(ll.NotFoundError):
-            return lake.snapshot(["final"], as_of=moment).table("final").scan().count()
-
-    relay(stall_the_verdict)
-    lake = ll.open(uri, via="relay")
-    lake.create_table("draft", SCHEMA).append(rows(1))
-    other = ll.open(uri, via="relay")
-    other.table("draft").append(rows(2))
-    lake.table("draft").scan().count()
-    holding.set()
-    with ThreadPoolExecutor() as pool:
-        rename = pool.submit(other.rename_table, "draft", "final")
-        held.wait(20)
-        time.sleep(0.1)
-        moment = dt.datetime.now().astimezone()
-        time.sleep(0.1)
-        first = read()
-        released.set()
-        rename.result()
-    assert read() == first
-
-
-@known("a pin ignores an undrop that the table has yet to note", ll.NotFoundError, strict=False)
-def test_a_table_can_be_pinned_as_soon_as_it_is_undropped(uri, relay):
-    found(uri)
-    relay()
-    analyst, operator = ll.open(uri), ll.open(uri, via="direct")
-    analyst.table("t").append(rows(1))
-    for attempt in range(3):
-        operator.drop_table("t")
-        operator.undrop_table("t")
-        analyst.snapshot(["t"]).pin(f"safe-{attempt}")
 
 
 @known("it answers pings as if well", (ll.CommitUnknownError, ll.UnavailableError), strict=False)

@@ -15,7 +15,7 @@ use super::kernel::Kernel;
 use super::lists::Spelt;
 use super::spans::{Months, WithUnits, to_duration};
 use super::uuids::{self, Otherwise};
-use super::{bytes, days, zones};
+use super::{bytes, days, json, zones};
 
 /// A timestamp in UTC, or in no zone.
 pub fn timestamp(unit: TimeUnit, is_zoned: bool) -> DataType {
@@ -106,6 +106,9 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     }
     if to.is_nested() && within(&from, to, &reads_in_zone) {
         return plan_err!("{from} cannot become {to}: cast its times to TIMESTAMPTZ");
+    }
+    if !to.is_string() && !to.is_binary() {
+        json::unquote(value)?;
     }
     read_times(value, &from, to);
     uuids::read(value, &from, to, if is_lenient { Otherwise::Null } else { Otherwise::Fail })?;

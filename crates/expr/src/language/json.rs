@@ -8,10 +8,13 @@ use arrow::array::{
 };
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, exec_datafusion_err};
+use datafusion::execution::FunctionRegistry;
+use datafusion::logical_expr::Expr;
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::function::{Function, is_text};
+use super::session;
 
 pub const EXTRACT: &str = "json_extract";
 pub const EXTRACT_STRING: &str = "json_extract_string";
@@ -41,6 +44,16 @@ pub fn functions() -> [Function; 7] {
             run: json_valid,
         },
     ]
+}
+
+/// Has an extraction give plain text, so that a cast reads the JSON string `"5"` as it does `5`.
+pub fn unquote(value: &mut Expr) -> Result<()> {
+    if let Expr::ScalarFunction(call) = value
+        && call.name() == EXTRACT
+    {
+        call.func = session().udf(EXTRACT_STRING)?;
+    }
+    Ok(())
 }
 
 fn text_and_path(given: &[DataType]) -> Option<Vec<DataType>> {

@@ -24,6 +24,26 @@ pub fn filled(known: &Field, later: &Field) -> Field {
     Field::clone(&foreign::union(&known, &later, |known, _| known.is_null())[0])
 }
 
+/// Whether a float would be rounded, or a number read from text, at any depth.
+fn may_be_inexact(from: &DataType, to: &DataType) -> bool {
+    let within = |from: &Field, to: &Field| may_be_inexact(from.data_type(), to.data_type());
+    match (from, to) {
+        _ if from == to => false,
+        (DataType::Map(from, _), DataType::Map(to, _)) => within(from, to),
+        // A map's key and value go by position, and other members by name.
+        (DataType::Struct(from), DataType::Struct(to)) => {
+            from.iter().enumerate().any(|(at, own)| {
+                let member = to.find(own.name()).map(|it| it.1).or(to.get(at));
+                member.is_some_and(|member| within(own, member))
+            })
+        }
+        _ => match conform::item_of(from).zip(conform::item_of(to)) {
+            Some((from, to)) => within(&from, &to),
+            None => from.is_floating() && to.is_floating() || from.is_string() && to.is_numeric(),
+        },
+    }
+}
+
 /// The same values in the type of `field`, or an error. The members of a struct go by their names.
 pub fn converted(given: &ArrayRef, field: &Field) -> Result<ArrayRef> {
     let (name, from, to) = (field.name(), given.data_type(), field.data_type());
@@ -66,9 +86,7 @@ pub fn converted(given: &ArrayRef, field: &Field) -> Result<ArrayRef> {
             // is only that of whichever part came first.
             let (made, may_differ) = match typed(field).1 {
                 Some(shape) => {
-                    let is_rounded = from.is_floating() && to.is_floating();
-                    let is_parsed = from.is_string() && to.is_numeric();
-                    (cast(&shape.conform_column(name, given)?, to)?, is_rounded || is_parsed)
+                    (cast(&shape.conform_column(name, given)?, to)?, may_be_inexact(from, to))
                 }
                 None if from.is_nested() || from.is_numeric() != to.is_numeric() => {
                     return Err(misfit());
