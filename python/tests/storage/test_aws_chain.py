@@ -267,3 +267,25 @@ def test_handles_share_one_token_and_a_forked_child_fetches_its_own(aws):
     child.start()
     child.join()
     assert child.exitcode == 0 and aws.asked["instance"] == 2
+
+
+def test_empty_keys_in_the_options_hide_none_of_the_environments(aws):
+    aws.offer("environment")
+    aws.offer("file")
+    assert aws.key_of(aws.open(access_key_id="", secret_access_key="")) == "environment-1"
+
+
+def test_a_handle_keeps_the_profile_that_it_was_opened_with(aws):
+    handles = {}
+    for name in "reader", "writer":
+        aws.patch.setenv("AWS_CONFIG_FILE", aws.write(name, f"[default]\n{keys_of(name)}"))
+        handles[name] = aws.open()
+    assert [aws.key_of(lake) for lake in handles.values()] == list(handles)
+
+
+def test_a_handle_takes_nothing_from_a_container_address_that_came_later(aws):
+    aws.offer("container")
+    lake = aws.open()
+    aws.patch.setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", f"{aws.url}/container/other")
+    with pytest.raises(ll.InvalidInputError, match="has changed since"):
+        lake.tables()

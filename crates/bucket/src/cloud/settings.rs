@@ -78,7 +78,9 @@ impl Key for Azure {
 
 /// The environment's settings, and after them the caller's.
 pub fn settings<K: Key>(options: &[(String, String)]) -> Result<Vec<(K, String)>> {
-    let given = parse::<K>(options)?;
+    let mut given = parse::<K>(options)?;
+    // An empty one, as from a template, must not hide the environment's.
+    given.retain(|(key, value)| !key.is_credential() || !value.is_empty());
     let is_set = |value: &str| !value.is_empty() && !value.eq_ignore_ascii_case("false");
     let credentials = given.iter().filter(|(key, value)| key.is_credential() && is_set(value));
     let credentials = Vec::from_iter(credentials.map(|(key, _)| key));

@@ -37,6 +37,8 @@ const REQUEST: Duration = Duration::from_secs(5);
 /// A `credential_process` may wait for a person.
 const FETCH: Duration = Duration::from_secs(60);
 
+const CONTAINER_ADDRESSES: [&str; 2] =
+    ["AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI"];
 const TOKEN_LIFE: &str = "x-aws-ec2-metadata-token-ttl-seconds";
 const NONE_FOUND: &str =
     "there are no AWS credentials in the options, the environment or a profile";
@@ -65,7 +67,7 @@ pub fn fetch(origin: &Origin) -> Result<Credentials, Failure> {
             Source::Instance { .. } => "the machine's role".to_owned(),
             Source::Container => "the container's role".to_owned(),
             Source::WebIdentity { .. } => "the web identity".to_owned(),
-            Source::Profile(name) => format!("the AWS profile {name:?}"),
+            Source::Profile(name, _) => format!("the AWS profile {name:?}"),
         };
         let failure = if may_pass.load(Relaxed) { Failure::Transient } else { Failure::Rejected };
         failure(format!("{source} gave no credentials: {why}"))
@@ -80,9 +82,9 @@ async fn ask(origin: &Origin, may_pass: Arc<AtomicBool>) -> Fallible<Credentials
         .with_retry_config(RetryConfig::disabled())
         .with_http_client(http_client_fn(move |_, _| http.clone()));
     let provider: Box<dyn ProvideCredentials> = match origin.source.clone() {
-        Source::Profile(name) => {
+        Source::Profile(name, paths) => {
             let provider = ProfileFileCredentialsProvider::builder().configure(&config);
-            Box::new(provider.profile_name(name).build())
+            Box::new(provider.profile_files(paths.read()).profile_name(name).build())
         }
         Source::WebIdentity { token_file, role: role_arn, session: session_name, .. } => {
             let web_identity_token_file = token_file.into();
@@ -90,7 +92,16 @@ async fn ask(origin: &Origin, may_pass: Arc<AtomicBool>) -> Fallible<Credentials
             let provider = WebIdentityTokenCredentialsProvider::builder().configure(&config);
             Box::new(provider.static_configuration(identity).build())
         }
-        Source::Container => Box::new(EcsCredentialsProvider::builder().configure(&config).build()),
+        Source::Container => {
+            // The library takes its address only from the environment as it is now.
+            for name in CONTAINER_ADDRESSES {
+                let then = origin.variables.iter().find(|it| it.0 == name).map(|it| &it.1);
+                if then != std::env::var_os(name).as_ref() {
+                    return Err(format!("{name} has changed since the lake was opened").into());
+                }
+            }
+            Box::new(EcsCredentialsProvider::builder().configure(&config).build())
+        }
         Source::Instance { endpoint } => {
             let mut client = imds::Client::builder().configure(&config).max_attempts(1);
             if let Some(endpoint) = endpoint {

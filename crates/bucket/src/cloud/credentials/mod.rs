@@ -2,6 +2,7 @@
 //! a profile that fails must not turn into the machine's role. See journal/credentials.md.
 
 mod fetch;
+mod files;
 mod renewal;
 
 use std::sync::{Arc, Weak};
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::settings::{Key, invalid, settings};
 use crate::open::{is_switched_on, switch};
+use files::ProfilePaths;
 use renewal::Renewed;
 
 const REGION: &str = "us-east-1";
@@ -31,7 +33,7 @@ const PROFILE_CREDENTIALS: [&str; 8] = [
 
 #[derive(Clone, PartialEq)]
 enum Source {
-    Profile(String),
+    Profile(String, ProfilePaths),
     WebIdentity { token_file: String, role: String, session: String, endpoint: Option<String> },
     Container,
     Instance { endpoint: Option<String> },
@@ -101,7 +103,7 @@ fn choose(
         if let (None, Some(its)) = (endpoint, profile.get("endpoint_url")) {
             add("endpoint", its);
         }
-        Source::Profile(profile.name().to_owned())
+        Source::Profile(profile.name().to_owned(), ProfilePaths::now())
     } else if let Some(token_file) = get(S3Key::WebIdentityTokenFile) {
         let lacking = || invalid("AWS_WEB_IDENTITY_TOKEN_FILE needs AWS_ROLE_ARN beside it");
         let role = get(S3Key::RoleArn).ok_or_else(lacking)?;
