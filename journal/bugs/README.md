@@ -420,3 +420,8 @@ One that is marked open may be so only in part, and its file says which.
 - [A released pin came back](released-pin-came-back.md)
 - [A JSON row that gave a name twice kept its last value](repeated-json-name.md)
 - [A transaction that changed one table and then showed another was saved on no snapshot](shown-after-a-write.md)
+- [A handle renewed its credentials from another's profile](credentials-of-another-handle.md)
+- [Empty keys in the options hid the environment's](empty-keys-in-options.md)
+- [A console called itself unwell when the lake's log was damaged](health-of-a-damaged-lake.md)
+- [`status` missed a maintainer that could delete nothing](status-missed-failing-vacuums.md)
+- [`status` called a lake well whose tables could not be read](status-missed-tables.md)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline::{Lake, Status};
+use ledgerline::{Lake, Status, TableFindings};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -14,7 +14,7 @@ const USABLE: Duration = Duration::from_secs(40);
 pub struct Watch {
     lake: Lake,
     last: watch::Sender<Option<(Arc<Status>, Instant)>>,
-    judging: Arc<Mutex<()>>,
+    judging: Arc<Mutex<TableFindings>>,
 }
 
 impl Watch {
@@ -29,14 +29,17 @@ impl Watch {
     /// The last one, if it is of any use. Unless it is fresh, this also has the next one made.
     pub fn last(&self) -> Option<Arc<Status>> {
         if self.within(FRESH).is_none()
-            && let Ok(alone) = self.judging.clone().try_lock_owned()
+            && let Ok(mut findings) = self.judging.clone().try_lock_owned()
         {
             let (lake, last) = (self.lake.clone(), self.last.clone());
             // A task of its own, so that it ends even if every caller gives up.
             tokio::spawn(async move {
-                let status = lake.status().await.unwrap_or_else(|error| Status::unreadable(&error));
+                let status = lake
+                    .status_after(&mut findings)
+                    .await
+                    .unwrap_or_else(|error| Status::unreadable(&error));
                 last.send_replace(Some((Arc::new(status), Instant::now())));
-                drop(alone);
+                drop(findings);
             });
         }
         self.within(USABLE)

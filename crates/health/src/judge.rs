@@ -199,7 +199,8 @@ impl TableHealth {
         (self.error.is_some(), files.saturating_add(self.unresolved_keys))
     }
 
-    fn problem(&self, is_maintained: bool) -> Option<Problem> {
+    /// What is wrong with it, given whether a maintainer is running.
+    pub fn problem(&self, is_maintained: bool) -> Option<Problem> {
         let Self { name, small_files, unresolved_keys, .. } = self;
         if let Some(error) = &self.error {
             let detail = format!("Table {name:?} cannot be read: {error}");

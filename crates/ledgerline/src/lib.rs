@@ -106,6 +106,7 @@ pub use snapshot::Snapshot;
 pub use split::Split;
 pub use stage::Staged;
 pub use statement::{Alone, Extent, Run, Statement};
+pub use status::TableFindings;
 pub use subscribe::{SubscribeOptions, Subscription};
 pub use table::{Commit, Table};
 pub use transaction::{Transaction, TransactionTable};

@@ -1,26 +1,43 @@
 //! Gathering what a lake's health is judged by.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use ledgerline_format::Catalog;
 use ledgerline_health::{Heard, Status, TableHealth, reports};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::{Error, Lake, Result, Table, Target};
+use crate::{Error, Lake, Result, Table, TableId, Target};
 
-/// So many of the tables that servers call busy are examined, and as many of the newest.
+/// So many of the tables that servers call busy are examined each time, and as many of the newest.
 const EXAMINED: usize = 32;
-/// For the lake's log with the reports, and again for the tables.
+/// For the lake's log with the reports, and again for each table.
 const PATIENCE: Duration = Duration::from_secs(20);
+const TABLES_AT_ONCE: usize = 128;
+/// How long it counts that a table was found well.
+const FINDING_LIFE: Duration = Duration::from_mins(10);
+
+/// What [`Lake::status_after`] has lately found of each table.
+#[derive(Debug, Default)]
+pub struct TableFindings(BTreeMap<TableId, (Instant, TableHealth)>);
 
 impl Lake {
-    /// Whether the lake is well, and if not, why. It only reads, and opens 64 tables at most.
+    /// Whether the lake is well, and if not, why. It only reads, and opens every table.
     ///
     /// A bucket that does not answer is one of the problems. A wrong address or key is an error.
     pub fn status(&self) -> BoxFuture<'_, Result<Status>> {
+        Box::pin(async move { self.status_after(&mut TableFindings::default()).await })
+    }
+
+    /// The same, for a caller that asks often. Of the tables that it has found well within ten
+    /// minutes, only the 64 that are likeliest to be unwell are opened again.
+    pub fn status_after<'a>(
+        &'a self,
+        TableFindings(found): &'a mut TableFindings,
+    ) -> BoxFuture<'a, Result<Status>> {
         Box::pin(async move {
             let (log, objects) = (self.logs().lake(), self.logs().objects());
             let read = soon(async { futures::try_join!(log.refresh(), reports(objects)) });
@@ -31,26 +48,41 @@ impl Lake {
                 read => read?,
             };
             heard.sort_by_key(|it| it.age);
-            let tables = self.likely_worst(&lake.state.catalog, &heard);
-            let examined = join_all(Vec::from_iter(tables.iter().map(Table::health))).await;
-            Ok(Status::judge(&heard, lake.state.catalog.names.len(), examined))
+            let (names, worst) =
+                (&lake.state.catalog.names, likely_worst(&lake.state.catalog, &heard));
+            found.retain(|id, (at, it)| {
+                let holds = at.elapsed() < FINDING_LIFE && names.get(&it.name) == Some(id);
+                holds && it.problem(false).is_none() && !worst.contains(id)
+            });
+            let unknown = names.iter().filter(|(_, id)| !found.contains_key(id));
+            let tables = Vec::from_iter(unknown.map(|(name, id)| self.table_by_id(*id, name)));
+            let looks = stream::iter(tables)
+                .map(|table| async move { (table.id, (Instant::now(), table.health().await)) });
+            found.extend(looks.buffer_unordered(TABLES_AT_ONCE).collect::<Vec<_>>().await);
+            let examined = found.values().map(|(_, health)| health.clone()).collect();
+            Ok(Status::judge(&heard, names.len(), examined))
         })
-    }
-
-    fn likely_worst(&self, catalog: &Catalog, heard: &[Heard]) -> Vec<Table> {
-        // Every server's first comes before any server's second.
-        let ranked = heard.iter().flat_map(|it| it.report.busiest.iter().enumerate());
-        let ranked = ranked.sorted_by_key(|(rank, _)| *rank).map(|(_, table)| table);
-        let busy = BTreeSet::from_iter(ranked.unique().take(EXAMINED));
-        let (busy, rest): (Vec<_>, Vec<_>) =
-            catalog.names.iter().partition(|(_, table)| busy.contains(table));
-        let others = 2 * EXAMINED - busy.len();
-        let newest = rest.into_iter().k_largest_by_key(others, |(_, id)| catalog.named_at(**id));
-        busy.into_iter().chain(newest).map(|(name, id)| self.table_by_id(*id, name)).collect()
     }
 }
 
+fn likely_worst(catalog: &Catalog, heard: &[Heard]) -> BTreeSet<TableId> {
+    // Every server's first comes before any server's second.
+    let ranked = heard.iter().flat_map(|it| it.report.busiest.iter().enumerate());
+    let ranked = ranked.sorted_by_key(|(rank, _)| *rank).map(|(_, table)| table);
+    let busy = BTreeSet::from_iter(ranked.unique().take(EXAMINED));
+    let (busy, rest): (Vec<_>, Vec<_>) =
+        catalog.names.iter().partition(|(_, table)| busy.contains(table));
+    let others = 2 * EXAMINED - busy.len();
+    let newest = rest.into_iter().k_largest_by_key(others, |(_, id)| catalog.named_at(**id));
+    busy.into_iter().chain(newest).map(|(_, id)| *id).collect()
+}
+
 impl Table {
+    async fn is_named(&self) -> Result<bool> {
+        let lake = self.lake.logs().lake().refresh().await?;
+        Ok(lake.state.catalog.names.values().any(|id| *id == self.id))
+    }
+
     async fn health(&self) -> TableHealth {
         let well = TableHealth { name: self.name().to_owned(), ..TableHealth::default() };
         let examine = async {
@@ -63,6 +95,10 @@ impl Table {
         };
         match soon(examine).await {
             Ok(health) => health,
+            Err(Error::NotFound(_)) if !matches!(soon(self.is_named()).await, Ok(false)) => {
+                let error = "the lake names it, but its log is missing or says that it was dropped";
+                TableHealth { error: Some(error.to_owned()), ..well }
+            }
             // It has just been dropped, or cleanup has overtaken the look.
             Err(Error::NotFound(_) | Error::Expired(_)) => well,
             Err(error) => TableHealth { error: Some(error.to_string()), ..well },

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::{MethodRouter, get};
-use ledgerline_format::Result;
+use ledgerline_format::{Error, Result};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
@@ -26,7 +26,11 @@ pub fn health(is_healthy: bool) -> (StatusCode, &'static str) {
 
 /// The answer to `/health` of a server that is well if a read of the bucket soon succeeds.
 pub async fn health_by<T>(read: impl Future<Output = Result<T>>) -> (StatusCode, &'static str) {
-    health(matches!(tokio::time::timeout(HEALTH_TIMEOUT, read).await, Ok(Ok(_))))
+    // Damage is an answer from the bucket too, and no restart would mend it.
+    health(matches!(
+        tokio::time::timeout(HEALTH_TIMEOUT, read).await,
+        Ok(Ok(_) | Err(Error::Corrupt { .. }))
+    ))
 }
 
 /// An answer to `/health` with the same status, and a line for each cause of trouble.

@@ -142,6 +142,8 @@ pub struct TableState {
     rests_until: Time,
     /// No vacuum is due before this.
     first_vacuum: Time,
+    /// A vacuum that fails after its fence seems done to the schedule.
+    owes_vacuum: bool,
     file_backlog: Option<Box<FileBacklog>>,
     has_many_keys: bool,
 }
@@ -160,6 +162,7 @@ impl TableState {
             is_new,
             rests_until,
             first_vacuum: Time::default(),
+            owes_vacuum: false,
             seen: None,
             file_backlog: None,
             has_many_keys: false,
@@ -222,6 +225,7 @@ impl TableState {
             self.has_many_keys =
                 !definition.key.is_empty() && head.state.table.next_row >= MANY_KEYS;
             let (busy, done) = oneshot::channel();
+            let owes_vacuum = &mut self.owes_vacuum;
             let Self { table, compactor, resolver, is_thorough, rests_until, file_backlog, .. } =
                 self;
             let has_key = !definition.key.is_empty();
@@ -241,6 +245,7 @@ impl TableState {
                     is_thorough: *is_thorough,
                     rests_until,
                     first_vacuum,
+                    owes_vacuum,
                 };
                 let tidied = Box::pin(tidying.run(&definition, &places.any, report)).await;
                 let indexed = match (has_key, *is_thorough) {
@@ -291,6 +296,7 @@ struct Tidying<'a> {
     is_thorough: bool,
     rests_until: &'a mut Time,
     first_vacuum: Time,
+    owes_vacuum: &'a mut bool,
 }
 
 impl Tidying<'_> {
@@ -310,9 +316,12 @@ impl Tidying<'_> {
         let latest = logs.log(self.table.id).recent(Duration::MAX).await?;
         let (due, objects) = (schedule::vacuum_at(&latest, definition), logs.objects());
         if self.is_thorough
+            || *self.owes_vacuum
             || objects.now_or_earlier() >= due.max(*self.rests_until).max(self.first_vacuum)
         {
-            report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
+            let vacuumed = self.table.vacuum(VacuumOptions::default()).await;
+            *self.owes_vacuum = vacuumed.is_err();
+            report.vacuum += vacuumed?;
             let now = objects.now_or_earlier();
             *self.rests_until = now + now.since(objects.now_to_expire_by()).min(REST_IN_DOUBT);
         }

@@ -161,11 +161,14 @@ fn one_that_hangs_on_an_old_table_among_many_is_lagging_and_few_requests_show_it
         sleep(60 * SECOND).await;
 
         let (lake, bucket) = process(&world, "");
-        let status = lake.status().await.unwrap();
-        assert_eq!(Problem::causes(&status.problems), [MaintainerLagging]);
-        assert_eq!((status.tables, status.tables_examined), (301, 64));
-        let gets = bucket.take_counts().gets;
-        assert!(gets < 64 * 20, "{gets}");
+        let findings = &mut ledgerline::TableFindings::default();
+        for opened in [301, 64] {
+            let status = lake.status_after(findings).await.unwrap();
+            assert_eq!(Problem::causes(&status.problems), [MaintainerLagging]);
+            assert_eq!((status.tables, status.tables_examined), (301, 301));
+            let gets = bucket.take_counts().gets;
+            assert!(gets < opened * 20, "{gets}");
+        }
     });
 }
 
