@@ -425,3 +425,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A console called itself unwell when the lake's log was damaged](health-of-a-damaged-lake.md)
 - [`status` missed a maintainer that could delete nothing](status-missed-failing-vacuums.md)
 - [`status` called a lake well whose tables could not be read](status-missed-tables.md)
+- [A relay that could not write stalled every commit, and called itself healthy](relay-that-cannot-write.md)

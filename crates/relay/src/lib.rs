@@ -21,6 +21,7 @@ mod known;
 mod lookout;
 mod membership;
 mod news;
+mod own_writes;
 mod pacer;
 mod pings;
 mod reads;

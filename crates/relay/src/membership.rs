@@ -38,6 +38,8 @@ pub(super) struct Membership {
     is_listed: AtomicBool,
     /// Whether any call or ping has arrived.
     was_reached: AtomicBool,
+    /// Whether all its puts fail, though its gets do not.
+    pub cannot_write: AtomicBool,
     /// Tells that it has just put itself on the roster.
     pub has_joined: Notify,
     /// Tells that it needs a [beacon](crate::beacon).
@@ -56,8 +58,17 @@ struct Record {
 
 impl Membership {
     pub fn new() -> Self {
-        let (is_listed, was_reached, has_joined, is_behind, record) = Default::default();
-        Self { is_listed, was_reached, has_joined, is_behind, record, pacer: Pacer::new() }
+        let (is_listed, was_reached, cannot_write, has_joined, is_behind, record) =
+            Default::default();
+        Self {
+            is_listed,
+            was_reached,
+            cannot_write,
+            has_joined,
+            is_behind,
+            record,
+            pacer: Pacer::new(),
+        }
     }
 
     pub fn note_reached(&self) {
@@ -92,7 +103,11 @@ impl Record {
 impl Relay {
     /// Whether it is on the roster and in touch with the bucket.
     pub fn is_ready(&self) -> bool {
-        self.is_listed() && self.writer().objects().answered_within(CUT_OFF_AFTER)
+        self.may_serve() && self.writer().objects().answered_within(CUT_OFF_AFTER)
+    }
+
+    pub(crate) fn may_serve(&self) -> bool {
+        self.is_listed() && !self.membership.cannot_write.load(Relaxed)
     }
 
     pub(crate) fn is_listed(&self) -> bool {
@@ -121,7 +136,7 @@ impl Relay {
 
     /// Whether it has started, is not leaving, and can reach the bucket.
     pub(crate) async fn is_healthy(&self) -> bool {
-        self.is_ready() || self.is_listed() && self.relays.reaches_bucket(PROBE_TIMEOUT).await
+        self.is_ready() || self.may_serve() && self.relays.reaches_bucket(PROBE_TIMEOUT).await
     }
 
     /// Whether it seems that others cannot reach it at the address that it advertises.
@@ -151,6 +166,7 @@ impl Relay {
             never = self.keep_copies() => match never {},
             never = self.watch_peers() => match never {},
             never = self.keep_beacon() => match never {},
+            never = self.watch_own_writes() => match never {},
             never = self.greet_peers() => match never {},
             never = self.warm_up() => match never {},
             never = self.check_address() => match never {},

@@ -1,4 +1,4 @@
-"""Handles that have their heads from a relay."""
+"""Handles that work through a relay."""
 
 import contextlib
 import datetime as dt
@@ -7,7 +7,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import ledgerline as ll
-from conftest import SCHEMA, rows
+from conftest import SCHEMA, ids, rows
+from gateway import s3_error
 
 
 def test_a_read_at_a_past_time_is_repeatable_for_the_handle_that_began_the_lake(uri, relay):
@@ -54,3 +55,20 @@ def test_a_table_can_be_pinned_as_soon_as_it_is_undropped(uri, relay):
         operator.undrop_table("t")
         analyst.snapshot(["t"]).pin(f"safe-{attempt}")
     assert len(operator.pins()) == 3
+
+
+def test_commits_go_past_a_relay_whose_puts_fail(uri, relay):
+    sick = threading.Event()
+
+    def fail_puts(method, path, forward):
+        return s3_error(500, "InternalError") if sick.is_set() and method == "PUT" else forward()
+
+    with ll.open(uri, via="direct") as lake:
+        lake.create_table("t", SCHEMA)
+    relay(fail_puts)
+    table = ll.open(uri, timeout=20).table("t")
+    table.append(rows(1))
+    sick.set()
+    table.append(rows(2))
+    table.append(rows(3))
+    assert ids(table.scan()) == [1, 2, 3]

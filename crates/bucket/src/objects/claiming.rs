@@ -36,7 +36,7 @@ impl Objects {
             copies: Mutex::default(),
             has_news: Notify::new(),
         });
-        Ok(self.race(key, plan, || claiming.clone().attempt()).await?)
+        Ok(self.race_to_write(key, plan, || claiming.clone().attempt()).await?)
     }
 
     /// Puts if absent, for callers who need not know whose object a contested key holds.
@@ -57,7 +57,7 @@ impl Objects {
                 }
             }
         };
-        Ok(self.race(key, plan, attempt).await?)
+        Ok(self.race_to_write(key, plan, attempt).await?)
     }
 }
 

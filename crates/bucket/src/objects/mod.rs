@@ -2,6 +2,7 @@
 
 mod backups;
 mod claiming;
+mod failed_writes;
 mod planning;
 mod prepare;
 mod presence;
@@ -87,6 +88,7 @@ pub struct Objects {
     writes: Lane,
     is_low_priority: bool,
     last_answer: Arc<Mutex<Option<Instant>>>,
+    write_has_failed: Arc<tokio::sync::Notify>,
     failures: Arc<Mutex<Failures>>,
     /// Tells of each. A `watch` would wake its waiters in a random order, and a seed would not replay.
     has_failed: Arc<Notify>,
@@ -115,6 +117,7 @@ impl Objects {
             writes: Lane::new(Duration::from_millis(60)),
             is_low_priority: false,
             last_answer: Arc::default(),
+            write_has_failed: Arc::default(),
             failures: Arc::default(),
             has_failed: Arc::default(),
             budget: Budget::new(),
@@ -279,7 +282,7 @@ impl Objects {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
             async move { bucket.put(&key, bytes).await }
         };
-        Ok(self.race(key, plan, attempt).await?)
+        Ok(self.race_to_write(key, plan, attempt).await?)
     }
 
     /// Deletes objects.

@@ -84,7 +84,7 @@ impl Service {
     /// Threads that are behind have yet to read the bucket's answers, so those count only once they
     /// have caught up, or hung.
     pub async fn is_healthy(self: &Arc<Self>) -> bool {
-        let is_busy = || self.relay.is_listed() && self.workers_lag.is_passing();
+        let is_busy = || self.relay.may_serve() && self.workers_lag.is_passing();
         if self.relay.is_ready() || is_busy() {
             return true;
         }
