@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use ledgerline_data::Weighed;
-use ledgerline_format::Digest;
 use ledgerline_format::note::{Author, Note};
+use ledgerline_format::{Change, Digest};
 use ledgerline_log::Head;
 use serde::{Serialize, Serializer};
 
@@ -113,6 +113,41 @@ impl Table {
                 return Err(error);
             }
         }
+    }
+
+    /// Whether the table stands restored to a version before this one. Only retained restores count.
+    pub async fn is_undone(&self, version: Version) -> Result<bool> {
+        let head = self.head().await?;
+        let (mut ancestor, floor) = (Version::MAX, version.max(head.state.fence.oldest));
+        for &restore in head.state.table.restores.iter().rev() {
+            if floor < restore
+                && restore <= ancestor
+                && let Operation::Restore(to) = self.change_at(&head, restore).await?.operation
+            {
+                ancestor = to;
+            }
+        }
+        Ok(ancestor < version)
+    }
+
+    /// Whether this version took new files from an adopted source. It stands for all the source's
+    /// commits since the adoption before it, so appended rows may lie among rewritten ones.
+    pub async fn adopts_files(&self, version: Version) -> Result<bool> {
+        let change = self.change_at(&*self.head().await?, version).await?;
+        let adopts = change.definition.as_ref().is_some_and(|definition| {
+            definition.adoption.as_ref().is_some_and(|it| it.revision == definition.revision)
+        });
+        Ok(adopts && !change.add.is_empty())
+    }
+
+    async fn change_at(&self, head: &Head, version: Version) -> Result<Arc<Change>> {
+        let missing = || Error::NotFound(format!("{:?} has no version {version}", self.name()));
+        if version > head.state.table.mark.version {
+            return Err(missing());
+        }
+        let log = self.lake.logs().log(self.id);
+        let mut commits = log.commits(head, version..=version).boxed().try_concat().await?;
+        commits.pop().map(|it| it.change).ok_or_else(missing)
     }
 
     /// Reads only what follows the digests in the cache, if the log still leads through their last.

@@ -223,7 +223,7 @@ impl Table {
     }
 
     /// The log knows a repeat by its token alone, so one with no rows gets the same answer.
-    async fn or_repeat(&self, made: Result<Commit>) -> Result<Commit> {
+    pub(crate) async fn or_repeat(&self, made: Result<Commit>) -> Result<Commit> {
         match self.is_late_repeat(self.token.as_ref(), &made).await? {
             true => Box::pin(self.add(Vec::new())).await,
             false => made,

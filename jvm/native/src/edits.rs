@@ -5,7 +5,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use itertools::Itertools;
 use ledgerline::{
-    Destination, EditPlan, Expression, Lake, OnConflict, Operation, StagedEdits, TableView, Token,
+    Destination, EditPlan, Expression, Isolation, Lake, OnConflict, Operation, Staged, StagedEdits,
+    TableView, Token,
 };
 use serde::Deserialize;
 use serde_json::Value;
@@ -15,6 +16,7 @@ use crate::failure::Result;
 use crate::feed::Feed;
 use crate::handles::{Handle, Held};
 use crate::runtime::Caller;
+use crate::table::Named;
 use crate::values::{Blob, blob, commit};
 
 impl Held for StagedEdits {
@@ -24,10 +26,33 @@ impl Held for StagedEdits {
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Call {
-    Stage { to: Bound, plan: Plan },
-    Receive { lake: Handle<Lake>, share: Blob },
-    Commit { to: Bound, plan: Plan, view: Handle<TableView>, shares: Vec<Handle<StagedEdits>> },
-    Create { to: Bound, shares: Vec<Handle<StagedEdits>> },
+    Stage {
+        to: Bound,
+        plan: Plan,
+    },
+    StageLookups {
+        to: Bound,
+    },
+    Receive {
+        lake: Handle<Lake>,
+        share: Blob,
+    },
+    Commit {
+        to: Bound,
+        plan: Plan,
+        view: Handle<TableView>,
+        shares: Vec<Handle<StagedEdits>>,
+        sources: Vec<Source>,
+    },
+    CommitStaged {
+        table: Named,
+        staged: Vec<Blob>,
+        sources: Vec<Source>,
+    },
+    Create {
+        to: Bound,
+        shares: Vec<Handle<StagedEdits>>,
+    },
 }
 
 /// A destination, and a handle on its lake.
@@ -56,10 +81,27 @@ pub struct Plan {
 impl Plan {
     fn convert(self) -> Result<EditPlan> {
         let Self { operation, range, checks_keys, yields, token } = self;
-        let range = range.map(Given::convert).transpose()?.map(|it| Arc::new(it) as Expression);
+        let range = expression(range)?;
         let on_conflict = if yields { OnConflict::Yield } else { OnConflict::Refuse };
         Ok(EditPlan { operation, range, checks_keys, on_conflict, token })
     }
+}
+
+#[derive(Deserialize)]
+pub struct Source {
+    view: Handle<TableView>,
+    range: Option<Given>,
+    isolation: Isolation,
+}
+
+impl Source {
+    fn convert(self) -> Result<(TableView, Option<Expression>, Isolation)> {
+        Ok((Arc::unwrap_or_clone(self.view.get()?), expression(self.range)?, self.isolation))
+    }
+}
+
+fn expression(range: Option<Given>) -> Result<Option<Expression>> {
+    Ok(range.map(Given::convert).transpose()?.map(|it| Arc::new(it) as Expression))
 }
 
 impl Call {
@@ -71,13 +113,28 @@ impl Call {
                     async move { Ok(blob(to.stage_edits(plan, rows).await?.to_bytes())) }.boxed()
                 }))
             }
+            Self::StageLookups { to: bound } => {
+                let to = bound.get()?;
+                bound.lake.hold(Feed::new(|keys| {
+                    async move { Ok(blob(to.stage_lookups(keys).await?.to_bytes())) }.boxed()
+                }))
+            }
             Self::Receive { lake, share } => {
                 lake.hold(caller.wait(async move { StagedEdits::from_bytes(&share.0) })?)
             }
-            Self::Commit { to, plan, view, shares } => {
+            Self::Commit { to, plan, view, shares, sources } => {
                 let (to, plan, view) = (to.get()?, plan.convert()?, view.get()?);
                 let shares = held(shares)?;
-                caller.wait(async move { to.commit_edits(plan, &view, shares).await.map(commit) })
+                let sources = sources.into_iter().map(Source::convert).try_collect()?;
+                caller.wait(async move {
+                    to.commit_edits_from(sources, plan, &view, shares).await.map(commit)
+                })
+            }
+            Self::CommitStaged { table, staged, sources } => {
+                let table = table.table()?;
+                let staged = staged.iter().map(|it| Staged::from_bytes(&it.0)).try_collect()?;
+                let sources = sources.into_iter().map(Source::convert).try_collect()?;
+                caller.wait(async move { table.commit_from(sources, staged).await.map(commit) })
             }
             Self::Create { to, shares } => {
                 let (to, shares) = (to.get()?, held(shares)?);

@@ -52,6 +52,14 @@ pub enum Call {
         table: Named,
         limit: usize,
     },
+    IsUndone {
+        table: Named,
+        version: Version,
+    },
+    AdoptsFiles {
+        table: Named,
+        version: Version,
+    },
     WriterState {
         table: Named,
         writer: String,
@@ -107,6 +115,14 @@ impl Call {
             Self::History { table, limit } => {
                 let table = table.table()?;
                 caller.wait(async move { Ok(json!(table.history(limit).await?)) })
+            }
+            Self::IsUndone { table, version } => {
+                let table = table.table()?;
+                caller.wait(async move { table.is_undone(version).await.map(Value::from) })
+            }
+            Self::AdoptsFiles { table, version } => {
+                let table = table.table()?;
+                caller.wait(async move { table.adopts_files(version).await.map(Value::from) })
             }
             Self::WriterState { table, writer } => {
                 let table = table.table()?;

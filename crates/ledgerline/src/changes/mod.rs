@@ -271,7 +271,13 @@ impl Changes {
 
     /// Whether a commit's changes are just the rows of its new files.
     fn only_appends(&self, commit: &Commit) -> bool {
-        (commit.change.is_blind() || commit.change.inserts.is_some()) && !self.may_refill(commit)
+        let change = &commit.change;
+        let spares_rows = change.by_key.is_none()
+            && change.kill.is_none()
+            && change.retire.is_none()
+            && change.remove.is_empty()
+            && !matches!(change.operation, Operation::Restore(_));
+        (change.is_blind() || spares_rows) && !self.may_refill(commit)
     }
 
     /// Its columns, for reading rows as a version with this definition showed them.

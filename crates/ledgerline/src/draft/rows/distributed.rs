@@ -9,20 +9,21 @@ use arrow::datatypes::DataType;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{TryStreamExt, future};
+use itertools::Itertools;
 use ledgerline_data::{
     KeyCollector, Keys, ROW_ID_COLUMN, Shape, batch_bounds, gather_ids, key_hashes, row_ids,
 };
-use ledgerline_format::{Bounds, DataFile, Filter, IdSet, KeyHashes, RowId, codec};
+use ledgerline_format::{Bounds, DataFile, Filter, IdSet, KeyHashes, KeySet, RowId, codec};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::unique::{gained, require_absent};
 use super::{MOST_BOUNDS, Removals};
-use crate::draft::{Draft, commit_one};
+use crate::draft::{Draft, commit};
 use crate::view::filter_of;
 use crate::{
-    Commit, Destination, Error, Expression, OnConflict, Operation, Reason, Result, Rows, Staged,
-    TableView, Token, invalid,
+    Commit, Destination, Error, Expression, Isolation, OnConflict, Operation, Reason, Result, Rows,
+    Staged, Table, TableView, Token, invalid,
 };
 
 /// A worker describes up to this many new keys by ranges, and any more by the bounds of their batches.
@@ -43,6 +44,10 @@ pub struct EditPlan {
     /// Has it applied exactly once.
     pub token: Option<Token>,
 }
+
+/// What a statement has read: a version, the rows that it asked for (None for all), and the
+/// isolation that it needs. The table's own applies if it is stricter.
+type Source = (TableView, Option<Expression>, Isolation);
 
 /// One worker's share of a statement.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +72,8 @@ struct Tally {
     repeated: Vec<u128>,
     /// What covers the keys that workers wrote without taking their rows away.
     fresh: Vec<(Filter, Bounds)>,
+    /// The claims of the keys that it has looked for.
+    sought: Vec<u64>,
 }
 
 impl StagedEdits {
@@ -220,9 +227,36 @@ impl Destination {
         })
     }
 
+    /// A share that writes nothing. It claims these keys, which its statement has looked for.
+    pub async fn stage_lookups(&self, mut keys: Rows) -> Result<StagedEdits> {
+        let (shape, mut tally) = (Shape::new(self.definition().clone()), Tally::default());
+        if shape.definition().key.is_empty() {
+            return Err(invalid(format!("{:?} has no key", self.table().name())));
+        }
+        while let Some(batch) = keys.batches.try_next().await? {
+            let hashes = key_hashes(&shape, &shape.conform_key(&batch)?)?;
+            tally.sought.extend(hashes.into_iter().map(KeySet::claim));
+        }
+        Ok(StagedEdits { added: Staged::of(self.table(), Vec::new()), tally })
+    }
+
     /// Commits all the shares of a statement that read `view`. It conflicts as it would in a transaction.
     pub fn commit_edits<'a>(
         &'a self,
+        plan: EditPlan,
+        view: &'a TableView,
+        shares: Vec<StagedEdits>,
+    ) -> BoxFuture<'a, Result<Commit>> {
+        self.commit_edits_from(Vec::new(), plan, view, shares)
+    }
+
+    /// The same, but it is also refused if what it read of a serializable source has changed.
+    ///
+    /// A source is a version, the rows that were asked for (None for all), and the isolation that
+    /// they need. The table's own applies if it is stricter. No table may be given twice.
+    pub fn commit_edits_from<'a>(
+        &'a self,
+        sources: Vec<Source>,
         plan: EditPlan,
         view: &'a TableView,
         shares: Vec<StagedEdits>,
@@ -241,14 +275,11 @@ impl Destination {
                 let (files, tally) = self.gather(shares).await?;
                 let draft = Draft::alone(&table).on_conflict(plan.on_conflict);
                 let mut draft = Draft { start: Some(view.log_view().clone()), ..draft };
+                let others = draft.read_sources(sources).await?;
                 draft.add_edits(plan, files, tally).await?;
-                commit_one(draft).await
+                draft.commit_beside(others).await
             };
-            let made = commit.await;
-            match table.is_late_repeat(table.token.as_ref(), &made).await? {
-                true => table.commit([]).await,
-                false => made,
-            }
+            table.or_repeat(commit.await).await
         })
     }
 
@@ -267,13 +298,14 @@ impl Destination {
         let (mut staged, mut all) = (Vec::new(), Tally::default());
         for StagedEdits { added, tally } in shares {
             staged.push(added);
-            let Tally { removed, named, inserted, taken, written, repeated, fresh } = tally;
+            let Tally { removed, named, inserted, taken, written, repeated, fresh, sought } = tally;
             all.removed |= removed;
             all.named = all.named.saturating_add(named);
             all.inserted = all.inserted.saturating_add(inserted);
             all.taken.extend(taken);
             all.written.extend(written);
             all.fresh.extend(fresh);
+            all.sought.extend(sought);
             all.repeated.extend(repeated);
         }
         Draft::alone(self.table()).check_ours(&staged)?;
@@ -282,7 +314,64 @@ impl Destination {
     }
 }
 
+impl Table {
+    /// As [`Self::commit`], for rows that were worked out from some
+    /// [sources](Destination::commit_edits_from).
+    pub fn commit_from(
+        &self,
+        sources: Vec<Source>,
+        staged: Vec<Staged>,
+    ) -> BoxFuture<'_, Result<Commit>> {
+        Box::pin(async move {
+            self.check_staged(&staged).await?;
+            let commit = async {
+                let mut draft = Draft::alone(self);
+                let others = draft.read_sources(sources).await?;
+                draft.add_staged(staged, self.since).await?;
+                draft.commit_beside(others).await
+            };
+            self.or_repeat(commit.await).await
+        })
+    }
+}
+
 impl Draft {
+    /// Notes what was read of its own table, and gives a draft for each other one.
+    async fn read_sources(&mut self, sources: Vec<Source>) -> Result<Vec<Self>> {
+        let (lake, mut others) = (self.table.lake.clone(), Vec::new());
+        let mut tables = sources.iter().map(|(view, ..)| view.table());
+        if !tables.clone().map(|it| it.id).all_unique()
+            || tables.any(|it| it.lake.address() != lake.address())
+        {
+            return Err(invalid("a statement's sources must be different tables of its own lake"));
+        }
+        for (view, range, isolation) in sources {
+            let draft = if view.table().id == self.table.id {
+                &mut *self
+            } else {
+                others
+                    .push_mut(Self::alone(&lake.table_by_id(view.table().id, view.table().name())))
+            };
+            if draft.start.get_or_insert_with(|| view.log_view().clone()).mark.version
+                != view.version()
+            {
+                return Err(invalid("a statement reads its own table at one version"));
+            }
+            draft.isolation = isolation;
+            let view = draft.view().await?;
+            if view.notes_reads() {
+                view.note_read(&filter_of(view.predicate(range)?.as_ref()));
+            }
+        }
+        Ok(others)
+    }
+
+    async fn commit_beside(self, mut drafts: Vec<Self>) -> Result<Commit> {
+        drafts.insert(0, self);
+        let saved = commit(drafts).await?.pop();
+        saved.map(|(_, commit)| commit).ok_or_else(|| invalid("there is nothing to commit"))
+    }
+
     async fn add_edits(
         &mut self,
         EditPlan { operation, range, checks_keys, .. }: EditPlan,
@@ -321,6 +410,7 @@ impl Draft {
         }
         require_absent(&self.view().await?, &gained).await?;
         tally.written.iter().for_each(|keys| self.keys.extend(keys.claims().as_slice()));
+        self.keys.extend(&tally.sought);
         self.keys.sort();
         if operation == Operation::Append && !gained.hashes().is_empty() {
             let bounds = Vec::from_iter(tally.fresh.into_iter().map(|(_, bounds)| bounds));

@@ -77,12 +77,21 @@ public final class Destination implements Serializable {
         new Feed(call("edits", "stage", lake.handle).with("plan", plan), lake.handle));
   }
 
+  /** Begins a share that writes nothing, but claims the keys that its statement has looked for. */
+  public Upload stageLookups(Lake lake) {
+    return new Upload(new Feed(call("edits", "stage_lookups", lake.handle), lake.handle));
+  }
+
   /** Commits all the shares of a statement that read this view. */
   public Commit commitEdits(Lake lake, EditPlan plan, TableView view, List<Staged> shares) {
-    return commit(
-        call("edits", "commit", lake.handle).with("plan", plan).with("view", view.handle),
-        lake,
-        shares);
+    return commitEdits(lake, plan, view, shares, List.of());
+  }
+
+  /** The same for one that has read these sources, which must be different tables of its lake. */
+  public Commit commitEdits(
+      Lake lake, EditPlan plan, TableView view, List<Staged> shares, List<Source> sources) {
+    Call call = call("edits", "commit", lake.handle).with("plan", plan).with("view", view.handle);
+    return commit(call.with("sources", sources), lake, shares);
   }
 
   /** Creates the table that {@link Lake#reserveTable} gave, with these rows as its version 1. */

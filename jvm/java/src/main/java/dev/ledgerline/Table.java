@@ -46,6 +46,16 @@ public final class Table {
     return Values.list(table.call("table", "history").with("limit", limit).run(), HistoryEntry::of);
   }
 
+  /** Whether it stands restored to a version before this one. Only retained restores count. */
+  public boolean isUndone(long version) {
+    return table.call("table", "is_undone").with("version", version).run().asBoolean();
+  }
+
+  /** Whether this version took new files from an adopted source. */
+  public boolean adoptsFiles(long version) {
+    return table.call("table", "adopts_files").with("version", version).run().asBoolean();
+  }
+
   /** Its latest version, to read. */
   public TableView latest() {
     return TableView.open(table, null, null);
@@ -110,6 +120,12 @@ public final class Table {
   /** Saves staged writes in their order, as one commit. */
   public Commit commit(List<Staged> staged) {
     return Commit.of(table.commit(staged));
+  }
+
+  /** The same for a job that has read these sources, which must be different tables of its lake. */
+  public Commit commit(List<Staged> staged, List<Source> sources) {
+    Call call = table.call("edits", "commit_staged").with("sources", sources);
+    return Commit.of(call.with("staged", staged.stream().map(Staged::toBytes).toList()).run());
   }
 
   /** A handle whose write is applied exactly once, however often it is made. */

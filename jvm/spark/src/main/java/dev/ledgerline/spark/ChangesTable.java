@@ -1,5 +1,7 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.Where;
+import java.util.List;
 import java.util.Set;
 import org.apache.spark.sql.connector.catalog.CatalogV2Util;
 import org.apache.spark.sql.connector.catalog.Column;
@@ -17,6 +19,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 /** A table's inserts, updates and deletes, which Spark knows as {@code lake.default.t.changes}. */
 record ChangesTable(LakeTable table) implements SupportsRead {
   static final String NAME = "changes";
+  private static final String ENDING = "endingVersion";
 
   private StructType rowType() {
     return table
@@ -49,17 +52,26 @@ record ChangesTable(LakeTable table) implements SupportsRead {
   }
 
   private record ChangesScan(LakeTable table, Query query, Options options, StructType readSchema)
-      implements Scan, Batch {
+      implements Scan, Batch, Read.Source {
+    /** Changes up to a given version are of the past. Later commits would add to any others. */
+    @Override
+    public List<Read> reads() {
+      return options.count(ENDING).isPresent()
+          ? List.of()
+          : List.of(new Read(table, query, Where.and()));
+    }
+
     @Override
     public Batch toBatch() {
       Usage.CHANGES.check(options.given());
+      OwnOptions.requireLoaded();
       return this;
     }
 
     @Override
     public LakeStream toMicroBatchStream(String checkpoint) {
       Usage.CHANGE_STREAM.check(options.given());
-      return stream();
+      return stream().joinRun();
     }
 
     private LakeStream stream() {
@@ -68,7 +80,7 @@ record ChangesTable(LakeTable table) implements SupportsRead {
 
     @Override
     public InputPartition[] planInputPartitions() {
-      long through = options.count("endingVersion").orElseGet(() -> query.view(table).version());
+      long through = options.count(ENDING).orElseGet(() -> query.view(table).version());
       return stream().between(LakeStream.after(options).orElse(0L), through);
     }
 

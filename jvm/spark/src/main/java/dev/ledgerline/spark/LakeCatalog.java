@@ -136,6 +136,7 @@ public final class LakeCatalog implements StagingTableCatalog, SupportsNamespace
   public Table createTable(Identifier table, TableInfo info)
       throws TableAlreadyExistsException, NoSuchNamespaceException {
     require(table.namespace());
+    Columns.checkDeclared(info.schema());
     try {
       var made =
           address
@@ -178,7 +179,9 @@ public final class LakeCatalog implements StagingTableCatalog, SupportsNamespace
   @Override
   public Table alterTable(Identifier table, TableChange... changes) throws NoSuchTableException {
     if (changes.length > 0) {
-      find(table).alter(Stream.of(changes).map(Definitions::alteration).toList());
+      LakeTable old = latest(table);
+      Columns.checkChanges(old.rowType, changes);
+      old.open().alter(Stream.of(changes).map(Definitions::alteration).toList());
     }
     return latest(table);
   }

@@ -3,11 +3,13 @@ package dev.ledgerline.spark;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
+import dev.ledgerline.InvalidInputException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
+import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
@@ -16,9 +18,14 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.OverwritePartitionsDynamic;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.ReplaceTableAsSelect;
+import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
 import org.apache.spark.sql.catalyst.plans.logical.WriteDelta;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connector.catalog.CatalogV2Util;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -30,7 +37,8 @@ import scala.runtime.BoxedUnit;
 
 /**
  * Shows a write what Spark tells no catalog: where its rows come from, and which columns it left
- * out. It changes no plan. Spark loads it as a service, if it has the jar when a session starts.
+ * out. It also gives each read {@link OwnOptions its own options}. Spark loads it as a service, if
+ * it has the jar when a session starts.
  */
 public final class LakeExtension implements SparkSessionExtensionsProvider {
   private static final TreeNodeTag<Set<String>> LEFT_OUT = new TreeNodeTag<>("ledgerline.leftOut");
@@ -45,7 +53,16 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
             });
     extensions.injectPlanNormalizationRule(session -> new Analyzed());
     extensions.injectPlannerStrategy(session -> new Optimized());
+    extensions.injectColumnar(session -> new TracedRows.Inserter());
+    extensions.injectHintResolutionRule(OwnOptions::new);
     return BoxedUnit.UNIT;
+  }
+
+  static InvalidInputException missing(String use) {
+    return new InvalidInputException(
+        ("%s cannot be checked without the extension %s: "
+                + "give Spark the jar before the session starts, as with --jars")
+            .formatted(use, LakeExtension.class.getName()));
   }
 
   /** Runs before the optimizer, after which the nulls that Spark filled in look like any others. */
@@ -60,6 +77,11 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
         table.requirePresent();
         // Spark runs it as a truncation, which is given no options.
         Usage.TRUNCATION.check(target.options());
+      } else if (plan instanceof UpdateTable update
+          && update.table().collectLeaves().head() instanceof DataSourceV2Relation target
+          && target.table() instanceof LakeTable table) {
+        // Spark would say that the table itself takes no updates.
+        table.requirePresent();
       }
       asJava(plan.children()).forEach(this::apply);
       return plan;
@@ -86,15 +108,36 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
   private static final class Optimized extends SparkStrategy {
     @Override
     public Seq<SparkPlan> apply(LogicalPlan plan) {
+      if (plan instanceof ReplaceTableAsSelect replace) {
+        checkCaches(replace);
+      }
       Option<?> write = writeOf(plan);
       if (write.isDefined() && write.get() instanceof Inputs.Owner owner) {
         Option<Set<String>> leftOut =
             plan instanceof AppendData ? plan.getTagValue(LEFT_OUT) : Option.apply(Set.of());
         if (leftOut.isDefined()) {
-          owner.inputs().show(Lineage.of(plan), leftOut.get());
+          owner.inputs().show(plan, leftOut.get());
         }
       }
       return asScala(List.<SparkPlan>of()).toList();
+    }
+
+    /**
+     * Spark drops a table's caches before it builds the write that replaces it. That would save
+     * other rows than the job has seen in a stale one.
+     */
+    private static void checkCaches(ReplaceTableAsSelect replace) {
+      if (replace.name() instanceof ResolvedIdentifier name
+          && name.catalog() instanceof LakeCatalog catalog
+          && CatalogV2Util.loadTable(catalog, name.identifier(), Option.empty(), Option.empty())
+                  .getOrElse(() -> null)
+              instanceof LakeTable table) {
+        SparkSession session = SparkSession.active();
+        var rows = QueryExecution.normalize(session, replace.query(), Option.empty());
+        var inputs = new Inputs(table);
+        inputs.show(session.sharedState().cacheManager().useCachedData(rows), Set.of());
+        inputs.requireCurrent(table.loaded);
+      }
     }
 
     @SuppressWarnings("deprecation") // Spark still plans each batch of a stream with that node.

@@ -21,7 +21,7 @@ final class LakeScan implements Batch, SupportsReportStatistics, Read.Source {
   private final Query query;
   private final Options options;
   private final StructType columns;
-  private final List<Predicate> predicates;
+  final List<Predicate> predicates;
   private final Where range;
   private Statistics estimate;
   private InputPartition[] partitions;
@@ -42,8 +42,8 @@ final class LakeScan implements Batch, SupportsReportStatistics, Read.Source {
   }
 
   @Override
-  public Read read() {
-    return new Read(table, query, range);
+  public List<Read> reads() {
+    return List.of(new Read(table, query, range));
   }
 
   private <T> T with(TableView found, Function<dev.ledgerline.Scan, T> work) {
@@ -71,8 +71,8 @@ final class LakeScan implements Batch, SupportsReportStatistics, Read.Source {
   @Override
   public synchronized InputPartition[] planInputPartitions() {
     if (partitions == null) {
-      partitions = with(query.view(table), Part::of);
-      Lineage.noteParts(partitions, read());
+      boolean isCount = columns.isEmpty() && predicates.isEmpty();
+      partitions = with(query.view(table), isCount ? BlankPart::of : Part::of);
     }
     return partitions;
   }
@@ -101,7 +101,7 @@ final class LakeScan implements Batch, SupportsReportStatistics, Read.Source {
   @Override
   public MicroBatchStream toMicroBatchStream(String checkpoint) {
     Usage.STREAM.check(options.given());
-    return new LakeStream(table, options, columns, false);
+    return new LakeStream(table, options, columns, false).joinRun();
   }
 
   @Override

@@ -102,6 +102,12 @@ final class LakeSink implements StreamingWrite, Inputs.Owner {
                   + "Restore the query's latest checkpoint. To write these rows all the same, "
                   + "give the option replayAs a new value")
               .formatted(table, saved >> HASH_BITS, batch));
+    } else if (saved == sequence(batch)
+        && state.version().stream().anyMatch(table.open()::isUndone)) {
+      throw new InvalidInputException(
+          ("a restore of \"%s\" has undone this query's batch %d. To write its rows again, "
+                  + "give the option replayAs a new value")
+              .formatted(table, batch));
     }
   }
 

@@ -20,25 +20,32 @@ import org.apache.spark.sql.connector.read.streaming.ReadLimit;
 import org.apache.spark.sql.connector.read.streaming.ReadMaxBytes;
 import org.apache.spark.sql.connector.read.streaming.SupportsTriggerAvailableNow;
 import org.apache.spark.sql.types.StructType;
+import scala.Option;
 
 /** A table's rows and then its appends, or else its changes. Its offsets are versions. */
 final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow {
   private static final String STARTING = "startingVersion";
 
   /** The offset of a stream that has yet to read the rows that its table began with. */
-  private static final long UNREAD = -1;
+  static final long UNREAD = -1;
 
-  private final LakeTable table;
+  final LakeTable table;
   private final Options options;
   private final StructType columns;
   private final boolean givesChanges;
-  private Long lastAvailable;
+  private Triggers triggers;
 
   LakeStream(LakeTable table, Options options, StructType columns, boolean givesChanges) {
     this.table = table;
     this.options = options;
     this.columns = columns;
     this.givesChanges = givesChanges;
+  }
+
+  /** Makes it a source of the streaming query that this thread is starting. */
+  LakeStream joinRun() {
+    triggers = Triggers.join(this);
+    return this;
   }
 
   /** The version that the first change follows. Version 0 has no rows. */
@@ -53,7 +60,7 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
 
   @Override
   public void prepareForTriggerAvailableNow() {
-    lastAvailable = Interrupts.plainly(table.open()::version);
+    Interrupts.plainly(triggers::stopAtLatest);
   }
 
   @Override
@@ -71,18 +78,25 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
 
   @Override
   public Offset latestOffset(Offset start, ReadLimit limit) {
-    return new Place(table.id(), Interrupts.plainly(() -> end(version(start), limit)));
+    return new Place(table.id(), Interrupts.plainly(() -> triggers.end(this)));
   }
 
-  private long end(long after, ReadLimit limit) {
-    long through = lastAvailable == null ? table.open().version() : lastAvailable;
+  /** The version that its next batch follows, given the end of its last. */
+  long start(Option<Offset> read) {
+    return version(read.isEmpty() ? initialOffset() : deserializeOffset(read.get().json()));
+  }
+
+  /** The last version in this range that its limit allows one batch. */
+  long limited(long after, long through) {
     if (through < after) {
       throw new InvalidInputException(
           "the checkpoint has read version %d of \"%s\", which has only %d: start with a new one"
               .formatted(after, table, through));
-    } else if (after != UNREAD && after < through && limit instanceof ReadMaxBytes most) {
+    } else if (after != UNREAD
+        && after < through
+        && getDefaultReadLimit() instanceof ReadMaxBytes most) {
       try (Changes changes = table.open().changes(after, through, false)) {
-        through = changes.limited(most.maxBytes());
+        return changes.limited(most.maxBytes());
       }
     }
     return through;
@@ -116,6 +130,11 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
         } else if (!options.given().getBoolean("skipChangeCommits", false)) {
           throw new InvalidInputException(
               "version %d of \"%s\" may change rows: read %s.changes, or set skipChangeCommits"
+                  .formatted(other.getAsLong(), table, table));
+        } else if (table.open().adoptsFiles(other.getAsLong())) {
+          throw new InvalidInputException(
+              ("version %d of \"%s\" adopted rewritten files, and to skip it could miss their "
+                      + "source's appends: read %s.changes, or start with a new checkpoint")
                   .formatted(other.getAsLong(), table, table));
         }
         try (Changes appends = changes(after, other.getAsLong() - 1)) {

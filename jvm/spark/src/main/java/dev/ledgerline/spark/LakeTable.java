@@ -5,6 +5,8 @@ import dev.ledgerline.Destination;
 import dev.ledgerline.EditPlan;
 import dev.ledgerline.EditPlan.Operation;
 import dev.ledgerline.InvalidInputException;
+import dev.ledgerline.Isolation;
+import dev.ledgerline.Source;
 import dev.ledgerline.Staged;
 import dev.ledgerline.TableOptions;
 import dev.ledgerline.TableView;
@@ -101,6 +103,7 @@ final class LakeTable
         TableCapability.MICRO_BATCH_READ,
         TableCapability.BATCH_WRITE,
         TableCapability.STREAMING_WRITE,
+        TableCapability.AUTOMATIC_SCHEMA_EVOLUTION,
         TableCapability.TRUNCATE,
         TableCapability.OVERWRITE_BY_FILTER,
         TableCapability.OVERWRITE_DYNAMIC);
@@ -127,8 +130,12 @@ final class LakeTable
     requirePresent();
     Usage.TRUNCATION.check(CaseInsensitiveStringMap.empty());
     var plan = new EditPlan(Operation.OVERWRITE, null, false, false, null);
-    LakeWrite.settle(address, () -> commit(plan, open().latest(), List.of()));
+    LakeWrite.settle(address, () -> commit(plan, open().latest(), List.of(), List.of()));
     return true;
+  }
+
+  boolean isSerializable() {
+    return settings.isolation() == Isolation.SERIALIZABLE;
   }
 
   void requirePresent() {
@@ -139,8 +146,18 @@ final class LakeTable
     }
   }
 
-  Commit commit(EditPlan plan, TableView read, List<Staged> shares) {
-    return planned.commitEdits(address.lake(), plan, read, shares);
+  Commit commit(EditPlan plan, TableView read, List<Staged> shares, List<Source> sources) {
+    return unlessUndone(planned.commitEdits(address.lake(), plan, read, shares, sources));
+  }
+
+  /** A repeat of a batch saves nothing, so it must not succeed if the table has lost that batch. */
+  Commit unlessUndone(Commit commit) {
+    if (commit.replayed() && open().isUndone(commit.version())) {
+      throw new InvalidInputException(
+          "a restore of \"%s\" has undone this batch. To write its rows again, name a new writer"
+              .formatted(this));
+    }
+    return commit;
   }
 
   /** Spark finds its cached copies of a table by this, to use them and to refresh them. */

@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.CommitUnknownException;
+import dev.ledgerline.ConflictException;
 import dev.ledgerline.LedgerlineException;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,6 +39,13 @@ record LakeWrite(RowWriter.Factory tasks, Function<WriterCommitMessage[], ?> sav
   static Object settle(Address address, Supplier<?> commit) {
     try {
       return commit.get();
+    } catch (ConflictException conflict) {
+      if (conflict.reason().equals("read_changed")) {
+        conflict.addSuppressed(
+            new IllegalStateException(
+                "a write from a cache of that table conflicts until unpersist() or REFRESH TABLE"));
+      }
+      throw conflict;
     } catch (CommitUnknownException unknown) {
       try {
         return address

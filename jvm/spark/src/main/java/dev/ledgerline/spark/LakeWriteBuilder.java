@@ -4,13 +4,9 @@ import dev.ledgerline.Destination;
 import dev.ledgerline.EditPlan;
 import dev.ledgerline.EditPlan.Operation;
 import dev.ledgerline.InvalidInputException;
-import dev.ledgerline.Isolation;
-import dev.ledgerline.Staged;
 import dev.ledgerline.Table;
 import dev.ledgerline.TableView;
 import dev.ledgerline.Token;
-import dev.ledgerline.Transaction;
-import dev.ledgerline.TransactionTable;
 import dev.ledgerline.Where;
 import dev.ledgerline.spark.RowWriter.Share;
 import java.util.List;
@@ -157,49 +153,30 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
         tasks(lake -> to.stageEdits(lake, plan)),
         shares -> {
           TableView view = inputs.oldest().orElseGet(() -> table.open().latest());
-          return table.commit(plan.once(token.get()), view, Share.staged(shares));
+          return inputs.commit(plan.once(token.get()), view, Share.staged(shares));
         });
   }
 
   private LakeWrite upserting(Supplier<Token> token) {
     Destination to = table.planned;
     var tasks = tasks(lake -> to.stageChanges(lake, null)).without(inputs.leftOut());
-    if (inputs.range().isPresent() && table.settings.isolation() == Isolation.SERIALIZABLE) {
-      return new LakeWrite(tasks, shares -> serializably(Share.staged(shares), token.get()));
-    }
     return plain(
         tasks,
         () -> inputs.oldest().map(it -> table.open().since(it.version())).orElseGet(table::open),
         token);
   }
 
-  /** No row may have changed before the transaction's view, which guards the read from then on. */
-  private Object serializably(List<Staged> shares, Token token) {
-    try (Transaction transaction = table.address.lake().transaction(Isolation.SERIALIZABLE)) {
-      TransactionTable joined = transaction.join(table.open());
-      try (TableView view = joined.view()) {
-        view.scan().count();
-        inputs.requireCurrent(view);
-      }
-      Optional.ofNullable(token).map(joined::once).orElse(joined).commit(shares);
-      return transaction.commit();
-    }
-  }
-
   private RowWriter.Factory tasks(RowWriter.Staging staging) {
     return new RowWriter.Factory(table.address, staging, info.schema());
   }
 
-  private static LakeWrite plain(
-      RowWriter.Factory tasks, Supplier<Table> target, Supplier<Token> token) {
+  private LakeWrite plain(RowWriter.Factory tasks, Supplier<Table> target, Supplier<Token> token) {
     return new LakeWrite(
         tasks,
         shares -> {
           Table to = target.get();
-          return Optional.ofNullable(token.get())
-              .map(to::once)
-              .orElse(to)
-              .commit(Share.staged(shares));
+          Table once = Optional.ofNullable(token.get()).map(to::once).orElse(to);
+          return inputs.commit(once, Share.staged(shares));
         });
   }
 
@@ -219,7 +196,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
         shares -> {
           Where replaced = dynamic == null ? range : dynamic.range(table, shares);
           var whole = new EditPlan(Operation.OVERWRITE, replaced, checksKeys, false, token.get());
-          return table.commit(whole, view, Share.staged(shares));
+          return inputs.commit(whole, view, Share.staged(shares));
         });
   }
 }

@@ -12,30 +12,29 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.QueryPlan;
+import org.apache.spark.sql.catalyst.plans.logical.EmptyRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.execution.ExternalRDD;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
+import org.apache.spark.sql.execution.adaptive.LogicalQueryStage;
+import org.apache.spark.sql.execution.adaptive.QueryStageExec;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
-import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
-import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 
 /** Finds the scans that a plan's rows come from, through caches, checkpoints and RDDs. */
 final class Lineage {
-  /** The reads behind what has no plan: the RDD of a checkpoint, or a part of a scan. */
-  private static final Map<Object, List<Read>> NOTED =
+  /** The reads behind the RDD of each query and each checkpoint. */
+  private static final Map<RDD<?>, List<Read>> NOTED =
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private Lineage() {}
 
-  static void noteParts(InputPartition[] parts, Read read) {
-    for (InputPartition part : parts) {
-      NOTED.put(part, List.of(read));
-    }
+  static void note(RDD<?> rows, QueryPlan<?> plan) {
+    NOTED.putIfAbsent(rows, of(plan));
   }
 
   /** Spark analyzes a checkpoint's frame within the execution of the frame that it copies. */
@@ -44,12 +43,12 @@ final class Lineage {
       String id = session.sparkContext().getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
       var origin = id == null ? null : SQLExecution.getQueryExecution(Long.parseLong(id));
       if (origin != null && origin.analyzed().output().equals(copy.output())) {
-        NOTED.putIfAbsent(copy.rdd(), of(origin.optimizedPlan()));
+        note(copy.rdd(), origin.optimizedPlan());
       }
     }
   }
 
-  static List<Read> of(LogicalPlan plan) {
+  static List<Read> of(QueryPlan<?> plan) {
     var reads = new ArrayList<Read>();
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     var waiting = new ArrayDeque<Object>(List.of(plan));
@@ -67,30 +66,30 @@ final class Lineage {
   private static List<Object> sources(Object node) {
     var found = new ArrayList<Object>();
     if (node instanceof DataSourceV2ScanRelation it && it.scan() instanceof Read.Source scan) {
-      found.add(scan.read());
+      found.addAll(scan.reads());
     } else if (node instanceof InMemoryRelation it) {
       found.add(it.cachedPlan());
     } else if (node instanceof LogicalRDD it) {
       found.add(it.rdd());
     } else if (node instanceof ExternalRDD<?> it) {
       found.add(it.rdd());
+    } else if (node instanceof LogicalQueryStage it) {
+      found.add(it.logicalPlan());
+    } else if (node instanceof EmptyRelation it) {
+      found.add(it.logical());
     } else if (node instanceof LogicalPlan it) {
       found.addAll(asJava(it.children()));
       found.addAll(asJava(it.subqueries()));
     } else if (node instanceof AdaptiveSparkPlanExec it) {
       found.add(it.inputPlan());
+    } else if (node instanceof QueryStageExec it) {
+      found.add(it.plan());
     } else if (node instanceof SparkPlan it) {
       found.addAll(asJava(it.children()));
       found.addAll(asJava(it.logicalLink().toList()));
-    } else if (node instanceof DataSourceRDD it) {
-      for (var partition : it.partitions()) {
-        found.addAll(asJava(((DataSourceRDDPartition) partition).inputPartitions()));
-      }
     } else if (node instanceof RDD<?> it) {
       found.addAll(NOTED.getOrDefault(it, List.of()));
       asJava(it.dependencies()).forEach(parent -> found.add(parent.rdd()));
-    } else if (node instanceof Part it) {
-      found.addAll(NOTED.getOrDefault(it, List.of()));
     }
     return found;
   }

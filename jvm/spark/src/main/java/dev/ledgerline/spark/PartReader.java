@@ -53,6 +53,9 @@ final class PartReader implements PartitionReader<ColumnarBatch> {
 
     @Override
     public PartitionReader<ColumnarBatch> createColumnarReader(InputPartition part) {
+      if (part instanceof BlankPart blank) {
+        return blank.read();
+      }
       Schema wanted = SparkTypes.toArrow(columns);
       return new PartReader(((Part) part).read(address.lake(), ArrowUtils.rootAllocator(), wanted));
     }

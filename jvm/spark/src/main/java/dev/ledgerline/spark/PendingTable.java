@@ -61,7 +61,10 @@ final class PendingTable implements StagedTable, SupportsWrite {
                     shares -> to.create(address.lake(), Share.staged(shares)));
               }
             },
-        () -> to.create(address.lake(), List.of()));
+        () -> {
+          Columns.checkDeclared(table.schema());
+          to.create(address.lake(), List.of());
+        });
   }
 
   /** An overwrite, so the table keeps its history. No commit can also give it other columns. */
@@ -72,14 +75,26 @@ final class PendingTable implements StagedTable, SupportsWrite {
         || !(asked.partitionBy().isEmpty()
             || asked.partitionBy().equals(old.settings.partitionBy()))
         || !old.properties().entrySet().containsAll(Definitions.properties(asked).entrySet())) {
-      throw new InvalidInputException(
-          "\"" + old + "\" must be replaced with the same columns and settings: alter or drop it");
+      throw differs(old);
     }
     return new PendingTable(
         old.name(),
         old.columns(),
         info -> LakeWriteBuilder.of(old, info).truncate().build(),
-        old::truncateTable);
+        () -> {
+          // Unlike a query's, columns that are declared say whether they may be null.
+          Columns.checkDeclared(table.schema());
+          if (!SparkTypes.toSpark(SparkTypes.toArrow(columns).getFields(), old.settings.key())
+              .equals(old.rowType)) {
+            throw differs(old);
+          }
+          old.truncateTable();
+        });
+  }
+
+  private static InvalidInputException differs(LakeTable old) {
+    return new InvalidInputException(
+        "\"" + old + "\" must be replaced with the same columns and settings: alter or drop it");
   }
 
   @Override

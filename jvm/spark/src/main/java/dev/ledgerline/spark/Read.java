@@ -2,12 +2,13 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.TableView;
 import dev.ledgerline.Where;
+import java.util.List;
 
 /** The rows of a table that a scan asks for, at its query's snapshot. */
 record Read(LakeTable table, Query query, Where range) {
-  /** A scan of a table's rows. */
+  /** A scan of a table's rows or changes. */
   interface Source {
-    Read read();
+    List<Read> reads();
   }
 
   TableView view() {
@@ -16,8 +17,11 @@ record Read(LakeTable table, Query query, Where range) {
 
   /** Whether it meant the present rows of this table, through whichever catalog. */
   boolean isOf(LakeTable other) {
-    return !table.isPast
-        && table.id().equals(other.id())
-        && table.address.lake().address().equals(other.address.lake().address());
+    return table.id().equals(other.id()) && isBeside(other);
+  }
+
+  /** Whether it meant the present rows of any table in the lake of this one. */
+  boolean isBeside(LakeTable other) {
+    return !table.isPast && table.address.lake().address().equals(other.address.lake().address());
   }
 }

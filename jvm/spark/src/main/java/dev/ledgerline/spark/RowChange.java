@@ -73,7 +73,7 @@ final class RowChange implements SupportsDelta {
               info.schema(),
               info.rowIdSchema().orElseThrow(),
               Partitions.NONE),
-          shares -> table.commit(plan, query.view(table), Share.staged(shares)));
+          shares -> inputs.commit(plan, query.view(table), Share.staged(shares)));
     }
 
     @Override

@@ -12,6 +12,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 /** The options that each use of a table takes. Any other is refused, unless it changes no row. */
 enum Usage {
   READ("a read", ""),
+  VIEW("a temporary view", ""),
   STREAM("a stream", "startingVersion maxBytesPerTrigger skipChangeCommits"),
   CHANGES("a read of changes", "startingVersion endingVersion oldRows"),
   CHANGE_STREAM("a stream of changes", "startingVersion maxBytesPerTrigger oldRows"),
@@ -92,7 +93,7 @@ enum Usage {
 
   private void checkSetting(String name, String value) {
     Set<String> foreign =
-        Set.of(READ, STREAM, CHANGES, CHANGE_STREAM).contains(this)
+        Set.of(READ, VIEW, STREAM, CHANGES, CHANGE_STREAM).contains(this)
             ? FOREIGN_READ_SETTINGS
             : FOREIGN_WRITE_SETTINGS;
     boolean isOurs =

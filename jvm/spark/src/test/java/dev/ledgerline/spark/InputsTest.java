@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 class InputsTest extends WithSpark {
@@ -90,7 +89,6 @@ class InputsTest extends WithSpark {
   }
 
   @Test
-  @Disabled("REPLACE TABLE from a cache is not refused")
   void aCopyOfATableUndoesNoWriteThatItMissed() {
     spark.sparkContext().setCheckpointDir(folder.resolve("checkpoints").toString());
     Map<String, UnaryOperator<Dataset<Row>>> copies =
@@ -134,5 +132,51 @@ class InputsTest extends WithSpark {
         "INSERT INTO t REPLACE WHERE kg > 15 SELECT 7, meanwhile(id) FROM range(70, 71)",
         "ConflictException");
     assertThat(Fixtures.rows(table)).containsExactly("1 10", "2 20", "7 5");
+  }
+
+  @Test
+  void aCopyIsTracedWhereverItsPlanReadsTheTable() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    refusesEachStaleCopy(table);
+    sql("SET spark.sql.adaptive.enabled = false");
+    refusesEachStaleCopy(table);
+  }
+
+  private void refusesEachStaleCopy(Table table) {
+    String counted = "SELECT 1L AS id, count(*) AS kg FROM t";
+    String joined = "SELECT /*+ BROADCAST(t) */ id, kg FROM range(9) JOIN t USING (id)";
+    String none = "SELECT * FROM t WHERE id > 9";
+    String nested = "SELECT 1L AS id, (SELECT max(kg) FROM t) AS kg";
+    Map<String, UnaryOperator<Dataset<Row>>> copies =
+        Map.of(
+            "cache", Dataset::cache,
+            "checkpoint", Dataset::localCheckpoint,
+            "RDD", it -> spark.createDataFrame(it.javaRDD(), it.schema()));
+    for (String query :
+        List.of(
+            counted, none, none + " ORDER BY 2", joined, joined + " WHERE kg % 99 = 98", nested)) {
+      copies.forEach(
+          (name, copy) -> {
+            copy.apply(spark.sql(query)).createOrReplaceTempView("copy");
+            sql("SELECT * FROM copy");
+            write(table::upsert, 2, table.version());
+            refuses("INSERT OVERWRITE t TABLE copy -- " + name + " of " + query, "unpersist");
+            spark.catalog().clearCache();
+          });
+    }
+  }
+
+  @Test
+  void aCachedTableIsChangedAsItIsNow() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    sql("CACHE TABLE t");
+    write(table::upsert, 1, 500);
+    sql("UPDATE t SET kg = kg + 1");
+    write(table::upsert, 2, 20);
+    sql(
+        "MERGE INTO t USING (SELECT * FROM range(1, 3)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET kg = kg + 1");
+    write(table::upsert, 3, 1);
+    refuses("DELETE FROM t WHERE kg = (SELECT min(kg) FROM t)", "unpersist");
+    assertThat(Fixtures.rows(table)).containsExactly("1 502", "2 21", "3 1");
   }
 }

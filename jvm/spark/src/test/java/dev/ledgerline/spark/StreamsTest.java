@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
 import dev.ledgerline.TableOptions;
+import dev.ledgerline.Transaction;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.commons.io.FileUtils;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.streaming.DataStreamReader;
@@ -126,5 +129,99 @@ class StreamsTest extends WithSpark {
             sql(
                 "SELECT kg, _change_type, _commit_version FROM lake.default.a.changes WITH (startingVersion = 2, endingVersion = 2, oldRows = false)"))
         .containsExactly("1 upsert 2");
+  }
+
+  @Test
+  void aCommitThatTakesNoRowAwayIsAnAppend() throws Exception {
+    table("a", Fixtures.KEYED, 1, 10);
+    drain(copy("live"));
+    sql("INSERT INTO a SELECT id, 0 FROM range(1, 3) WHERE id NOT IN (SELECT id FROM a)");
+    sql(
+        "MERGE INTO a USING (SELECT 3 AS id, 0 AS kg) s ON a.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT *");
+    sql("INSERT INTO a REPLACE WHERE id = 4 VALUES (4, 0)");
+    sql("DELETE FROM a WHERE id = 9");
+    drain(copy("live"));
+    assertThat(sql("SELECT id FROM b")).containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void anAdoptionThatMayHoldAppendsIsNotSkipped() throws Exception {
+    String files = folder.resolve("files").toString();
+    DataStreamReader reader = spark.readStream().option("skipChangeCommits", true);
+    for (int id = 0; id < 2; id++) {
+      spark.range(id, id + 1).coalesce(1).write().mode("append").parquet(files);
+      command("adopt a " + files);
+      drain(writer(reader.table("a"), "live"));
+    }
+    spark.range(3).coalesce(1).write().mode("overwrite").parquet(files);
+    command("adopt a " + files);
+    assertThatThrownBy(() -> drain(writer(reader.table("a"), "live")))
+        .hasMessageContaining("adopted rewritten files");
+    assertThat(sql("SELECT id FROM b")).containsExactly("0", "1");
+  }
+
+  @Test
+  void aBatchThatARestoreHasUndoneDoesNotPassForSaved() throws Exception {
+    Table source = table("a", TableOptions.DEFAULT, 1, 10);
+    drain(copy("live"));
+    FileUtils.copyDirectory(folder.resolve("live").toFile(), folder.resolve("old").toFile());
+    write(source::append, 2, 20);
+    drain(copy("live"));
+    command("restore b --version 1");
+    assertThatThrownBy(() -> drain(copy("old"))).hasMessageContaining("replayAs");
+    drain(copy("old").option("replayAs", "again"));
+    assertThat(sql("SELECT id FROM b")).containsExactly("1", "2");
+
+    String insert = "INSERT INTO b WITH (writer = 'job', sequence = '1') VALUES (3, 30)";
+    sql(insert);
+    command("restore b --version 4");
+    refuses(insert, "has undone this batch");
+    command("restore b --version 5");
+    sql(insert);
+    assertThat(sql("SELECT id FROM b")).containsExactly("1", "2", "3");
+  }
+
+  private void transfer(long id) {
+    try (Transaction both = lake.transaction()) {
+      write(both.table("x")::append, id, 1);
+      write(both.table("y")::append, id, -1);
+      both.commit();
+    }
+  }
+
+  private DataStreamWriter<Row> summing(DataStreamReader reader, List<Long> sums) {
+    VoidFunction2<Dataset<Row>, Long> sum =
+        (rows, batch) ->
+            sums.add(rows.collectAsList().stream().mapToLong(it -> it.getLong(1)).sum());
+    return writer(reader.table("x").union(reader.table("y")), "live").foreachBatch(sum);
+  }
+
+  @Test
+  void aBatchHasAllOfATransactionOrNone() throws Exception {
+    table("x", TableOptions.DEFAULT);
+    table("y", TableOptions.DEFAULT);
+    var sums = new CopyOnWriteArrayList<Long>();
+    StreamingQuery query = summing(spark.readStream(), sums).start();
+    for (long id = 0; sums.size() < 25 && query.isActive(); id++) {
+      transfer(id);
+    }
+    query.processAllAvailable();
+    assertThat(sums).containsOnly(0L);
+  }
+
+  @Test
+  void aLimitOnBytesCutsNoTransaction() throws Exception {
+    Table busy = table("x", TableOptions.DEFAULT);
+    table("y", TableOptions.DEFAULT);
+    var sums = new CopyOnWriteArrayList<Long>();
+    DataStreamReader reader =
+        spark.readStream().option("startingVersion", 1).option("maxBytesPerTrigger", 1);
+    for (long run = 0; run < 2; run++) {
+      write(busy::append, run, 0);
+      transfer(run);
+      transfer(run);
+      summing(reader, sums).trigger(Trigger.AvailableNow()).start().awaitTermination();
+    }
+    assertThat(sums).hasSize(6).containsOnly(0L);
   }
 }

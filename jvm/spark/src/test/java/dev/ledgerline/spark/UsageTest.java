@@ -8,7 +8,6 @@ import dev.ledgerline.Table;
 import java.util.List;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Row;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 class UsageTest extends WithSpark {
@@ -79,7 +78,21 @@ class UsageTest extends WithSpark {
   }
 
   @Test
-  @Disabled("Spark refuses the UPDATE in other words")
+  void optionsThatAViewWouldDropAreRefused() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    spark.table("t").createOrReplaceTempView("v");
+    sql("CREATE TEMPORARY VIEW c AS TABLE lake.default.t.changes");
+    refuses("SELECT * FROM c WITH (startingVersion = 2)", "the option startingVersion");
+    refuses(
+        "INSERT INTO v WITH (writer = 'w', sequence = '1') VALUES (2, 20)", "sequence or writer");
+    refuses(
+        "INSERT OVERWRITE v WITH (partitionOverwriteMode = 'dynamic') VALUES (2, 20)",
+        "a temporary view cannot");
+    sql("INSERT INTO v VALUES (2, 20)");
+    assertThat(Fixtures.rows(table)).containsExactly("1 10", "2 20");
+  }
+
+  @Test
   void aViewOfThePastTakesNoWrite() {
     Table table = table("t", Fixtures.KEYED, 1, 10);
     write(table::append, 2, 20);

@@ -6,9 +6,12 @@ import dev.ledgerline.Fixtures;
 import dev.ledgerline.Lake;
 import dev.ledgerline.LakeOptions;
 import dev.ledgerline.Rows;
+import dev.ledgerline.Servers;
 import dev.ledgerline.Table;
 import dev.ledgerline.TableOptions;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -107,5 +110,12 @@ abstract class WithSpark {
           return value;
         };
     spark.udf().register("meanwhile", identity, DataTypes.LongType);
+  }
+
+  /** Runs the command on the test's lake. */
+  void command(String words) throws IOException {
+    var arguments = new ArrayList<>(List.of(words.split(" ")));
+    arguments.add("--lake=" + folder.resolve("lake"));
+    Servers.command(arguments.toArray(String[]::new));
   }
 }

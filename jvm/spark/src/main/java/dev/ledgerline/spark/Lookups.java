@@ -1,0 +1,249 @@
+package dev.ledgerline.spark;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import dev.ledgerline.Destination;
+import dev.ledgerline.Staged;
+import dev.ledgerline.spark.RowWriter.Share;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.spark.sql.Column;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.expressions.And;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.BloomFilterMightContain;
+import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.CreateNamedStruct;
+import org.apache.spark.sql.catalyst.expressions.DynamicPruning;
+import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
+import org.apache.spark.sql.catalyst.expressions.EqualTo;
+import org.apache.spark.sql.catalyst.expressions.ExprId;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GetStructField;
+import org.apache.spark.sql.catalyst.expressions.In;
+import org.apache.spark.sql.catalyst.expressions.InSet;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.Or;
+import org.apache.spark.sql.catalyst.plans.logical.Filter;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.OneRowRelation;
+import org.apache.spark.sql.catalyst.plans.logical.WriteDelta;
+import org.apache.spark.sql.classic.ExpressionUtils;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connector.expressions.LiteralValue;
+import org.apache.spark.sql.connector.expressions.NamedReference;
+import org.apache.spark.sql.connector.expressions.filter.Predicate;
+import org.apache.spark.sql.connector.write.RowLevelOperationTable;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import org.apache.spark.sql.functions;
+import org.apache.spark.sql.types.DataType;
+import scala.Option;
+
+/**
+ * The keys that a statement looks for in its own table, by equating the key's columns with
+ * constants or with the other side of a join. It takes each value of a column with each of the
+ * others, so it may list too many.
+ */
+final class Lookups {
+  private static final int MOST_COMBINATIONS = 1 << 20;
+
+  private final LakeTable table;
+  private final List<String> key;
+
+  /** The key's columns, as the statement's scans give them. */
+  private final Map<ExprId, String> columns = new HashMap<>();
+
+  private final List<Value> constants = new ArrayList<>();
+  private final List<Side> sides = new ArrayList<>();
+
+  /** What a column of the key is equated with. */
+  private record Value(String column, Expression expression) {}
+
+  /** Some rows, and the values that each gives. */
+  private record Side(LogicalPlan rows, List<Value> values) {}
+
+  /** Takes an optimized plan, in which subqueries have become joins. */
+  Lookups(LakeTable table, LogicalPlan plan) {
+    this.table = table;
+    key = table.settings.key();
+    visit(plan, plan instanceof WriteDelta);
+  }
+
+  private void visit(LogicalPlan plan, boolean changesRows) {
+    asJava(plan.children()).forEach(child -> visit(child, changesRows));
+    if (plan instanceof DataSourceV2ScanRelation relation
+        && relation.scan() instanceof LakeScan scan
+        && scan.reads().get(0).isOf(table)
+        && (!changesRows || relation.relation().table() instanceof RowLevelOperationTable)) {
+      asJava(relation.output()).stream()
+          .filter(it -> key.contains(it.name()))
+          .forEach(it -> columns.put(it.exprId(), it.name()));
+      scan.predicates.forEach(this::visitPushed);
+    } else if (plan instanceof Filter filter) {
+      visitCondition(filter, filter.condition());
+    } else if (plan instanceof Join join && join.condition().isDefined()) {
+      visitCondition(join, join.condition().get());
+    }
+  }
+
+  private void visitPushed(Predicate predicate) {
+    var parts = predicate.children();
+    for (var part : parts) {
+      if (part instanceof Predicate inner) {
+        if (!predicate.name().equals("NOT")) {
+          visitPushed(inner);
+        }
+      } else if (List.of("=", "<=>", "IN").contains(predicate.name())
+          && parts[0] instanceof NamedReference column
+          && part instanceof LiteralValue<?> it) {
+        constants.add(new Value(column.fieldNames()[0], new Literal(it.value(), it.dataType())));
+      }
+    }
+  }
+
+  private void visitCondition(LogicalPlan node, Expression condition) {
+    var values = new ArrayList<Value>();
+    gather(condition, values);
+    values.stream().filter(it -> it.expression.references().isEmpty()).forEach(constants::add);
+    values.removeIf(it -> it.expression.references().isEmpty());
+    if (node instanceof Join) {
+      for (LogicalPlan side : asJava(node.children())) {
+        var own =
+            values.stream()
+                .filter(it -> it.expression.references().subsetOf(side.outputSet()))
+                .toList();
+        if (!own.isEmpty()) {
+          sides.add(new Side(side, own));
+        }
+      }
+    }
+  }
+
+  private void gather(Expression condition, List<Value> values) {
+    List<Expression> parts = asJava(condition.children());
+    if (condition instanceof EqualTo
+        || condition instanceof EqualNullSafe
+        || condition instanceof In) {
+      for (Expression other : parts.subList(1, parts.size())) {
+        equate(parts.get(0), other, values);
+        equate(other, parts.get(0), values);
+      }
+    } else if (condition instanceof InSet in) {
+      asJava(in.hset())
+          .forEach(it -> equate(in.child(), new Literal(it, in.child().dataType()), values));
+    } else if (condition instanceof And || condition instanceof Or) {
+      parts.forEach(part -> gather(part, values));
+    }
+  }
+
+  private void equate(Expression own, Expression other, List<Value> values) {
+    if (own instanceof Attribute column && columns.containsKey(column.exprId())) {
+      values.add(new Value(columns.get(column.exprId()), other));
+    } else if (own instanceof Cast cast) {
+      equate(cast.child(), other, values);
+    } else if (own instanceof CreateNamedStruct tuple) {
+      List<Expression> fields = asJava(tuple.valExprs());
+      for (int at = 0; at < fields.size(); at++) {
+        equate(fields.get(at), new GetStructField(other, at, Option.empty()), values);
+      }
+    }
+  }
+
+  /** Whether it has a value for each column of the key. */
+  boolean nameKeys() {
+    return !key.isEmpty()
+        && combinations(sides.stream().flatMap(it -> it.values.stream()).toList()) > 0;
+  }
+
+  private List<Expression> choices(String column, List<Value> values) {
+    return Stream.concat(constants.stream(), values.stream())
+        .filter(it -> it.column.equals(column))
+        .map(Value::expression)
+        .distinct()
+        .toList();
+  }
+
+  private double combinations(List<Value> values) {
+    return key.stream().mapToDouble(it -> choices(it, values).size()).reduce(1, (a, b) -> a * b);
+  }
+
+  /**
+   * Runs the joins' other sides again, for shares that claim the keys. Empty if it cannot list
+   * them.
+   */
+  Optional<List<Staged>> stage() {
+    var all = new ArrayList<>(sides);
+    if (combinations(List.of()) > 0) {
+      all.add(new Side(new OneRowRelation(), List.of()));
+    }
+    var shares = new ArrayList<Staged>();
+    for (Side side : all) {
+      double count = combinations(side.values);
+      if (count == 0 || count > MOST_COMBINATIONS) {
+        return Optional.empty();
+      }
+      Dataset<Row> keys = keys(side);
+      if (!isRepeatable(keys.queryExecution().optimizedPlan())) {
+        return Optional.empty();
+      }
+      shares.addAll(upload(keys));
+    }
+    return Optional.of(shares);
+  }
+
+  private Dataset<Row> keys(Side side) {
+    Dataset<Row> rows =
+        org.apache.spark.sql.classic.Dataset.ofRows(SparkSession.active(), side.rows);
+    var named = new ArrayList<Column>();
+    for (String column : key) {
+      DataType type = table.rowType.apply(column).dataType();
+      Column[] choices =
+          choices(column, side.values).stream()
+              .map(it -> ExpressionUtils.column(it).try_cast(type))
+              .toArray(Column[]::new);
+      String alias = LakeTable.ROW_ID + "_key_" + named.size();
+      rows = rows.withColumn(alias, functions.explode(functions.array(choices)));
+      rows = rows.where(functions.col(alias).isNotNull());
+      named.add(functions.col(alias).as(column));
+    }
+    return rows.select(named.toArray(Column[]::new));
+  }
+
+  /** Spark may have narrowed a side to the keys that the table had, which hides the others. */
+  private static boolean isRepeatable(LogicalPlan plan) {
+    return plan.deterministic()
+        && !plan.exists(
+            node ->
+                node.expressions()
+                    .exists(
+                        it ->
+                            it.exists(
+                                part ->
+                                    part instanceof DynamicPruning
+                                        || part instanceof BloomFilterMightContain)));
+  }
+
+  private List<Staged> upload(Dataset<Row> keys) {
+    Destination to = table.planned;
+    var tasks = new RowWriter.Factory(table.address, to::stageLookups, keys.schema());
+    List<Share> shares =
+        keys.queryExecution()
+            .toRdd()
+            .toJavaRDD()
+            .mapPartitions(
+                rows -> {
+                  try (RowWriter writer = tasks.createWriter(0, 0)) {
+                    rows.forEachRemaining(writer::insert);
+                    return List.of(writer.commit()).iterator();
+                  }
+                })
+            .collect();
+    return Share.staged(shares.toArray(Share[]::new));
+  }
+}

@@ -1,0 +1,104 @@
+package dev.ledgerline.spark;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import java.util.HashMap;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.analysis.AnalysisContext;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
+import org.apache.spark.sql.catalyst.plans.logical.InsertIntoStatement;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.catalyst.streaming.StreamingRelationV2;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import scala.Option;
+import scala.PartialFunction;
+
+/**
+ * Gives each read of a lake's table its own options. Spark keeps one relation for each name in a
+ * statement, so all its reads would get the options of the first.
+ */
+final class OwnOptions extends Rule<LogicalPlan> {
+  private final SparkSession session;
+
+  OwnOptions(SparkSession session) {
+    this.session = session;
+  }
+
+  static void requireLoaded() {
+    var rules = SparkSession.active().sessionState().analyzer().hintResolutionRules();
+    if (!rules.exists(it -> it instanceof OwnOptions)) {
+      throw LakeExtension.missing("this read of changes");
+    }
+  }
+
+  @Override
+  public LogicalPlan apply(LogicalPlan plan) {
+    return plan.resolveOperatorsUp(PartialFunction.fromFunction(this::visit));
+  }
+
+  private LogicalPlan visit(LogicalPlan node) {
+    if (node instanceof InsertIntoStatement insert) {
+      checkView(insert.table());
+    } else if (node instanceof V2WriteCommand write) {
+      checkView((LogicalPlan) write.table());
+    }
+    checkView(node);
+    return node instanceof UnresolvedRelation it && needsOwn(it) ? resolve(it) : node;
+  }
+
+  /** Spark drops the options that a temporary view is given. */
+  private void checkView(LogicalPlan node) {
+    var analyzer = session.sessionState().analyzer();
+    if (node instanceof UnresolvedRelation view
+        && !view.clearWritePrivileges().options().isEmpty()
+        && analyzer
+            .getRelationResolution()
+            .lookupTempView(view.multipartIdentifier())
+            .isDefined()) {
+      var plain =
+          view.copy(
+              view.multipartIdentifier(), CaseInsensitiveStringMap.empty(), view.isStreaming());
+      if (analyzer.execute(plain).exists(OwnOptions::isOfLake)) {
+        Usage.VIEW.check(view.clearWritePrivileges().options());
+      }
+    }
+  }
+
+  private static boolean isOfLake(LogicalPlan node) {
+    Option<?> catalog =
+        node instanceof DataSourceV2Relation batch
+            ? batch.catalog()
+            : node instanceof StreamingRelationV2 stream ? stream.catalog() : Option.empty();
+    return catalog.exists(it -> it instanceof LakeCatalog);
+  }
+
+  private boolean needsOwn(UnresolvedRelation read) {
+    var name = read.multipartIdentifier();
+    if (read.options().isEmpty() && !name.last().equals(ChangesTable.NAME)
+        || read.options().containsKey(UnresolvedRelation.REQUIRED_WRITE_PRIVILEGES())) {
+      return false;
+    }
+    var names = session.sessionState().analyzer().getRelationResolution();
+    return names.lookupTempView(name).isEmpty()
+        && names.CatalogAndIdentifier()
+            .unapply(names.expandIdentifier(name))
+            .exists(it -> it._1() instanceof LakeCatalog);
+  }
+
+  /** Resolves it as Spark would, but neither from the statement's cache nor into it. */
+  private LogicalPlan resolve(UnresolvedRelation read) {
+    var cache = asJava(AnalysisContext.get().relationCache());
+    var kept = new HashMap<>(cache);
+    cache.clear();
+    try {
+      var names = session.sessionState().analyzer().getRelationResolution();
+      return names.resolveRelation(read, Option.empty()).getOrElse(() -> read);
+    } finally {
+      cache.clear();
+      cache.putAll(kept);
+    }
+  }
+}

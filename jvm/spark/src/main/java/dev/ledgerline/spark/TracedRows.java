@@ -1,0 +1,135 @@
+package dev.ledgerline.spark;
+
+import static scala.jdk.javaapi.CollectionConverters.asScala;
+
+import java.util.List;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.SortOrder;
+import org.apache.spark.sql.catalyst.plans.physical.Partitioning;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.execution.ColumnarRule;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
+import org.apache.spark.sql.execution.command.DataWritingCommandExec;
+import org.apache.spark.sql.execution.command.ExecutedCommandExec;
+import org.apache.spark.sql.execution.datasources.v2.V2CommandExec;
+import org.apache.spark.sql.execution.exchange.Exchange;
+import scala.collection.Iterator;
+import scala.collection.immutable.IndexedSeq;
+import scala.collection.immutable.Seq;
+
+/**
+ * The top of a query that reads a lake. It passes the rows on, and tells {@link Lineage} what is
+ * behind their RDD. That RDD's parents show neither a broadcast join nor a subquery.
+ */
+public final class TracedRows extends SparkPlan {
+  private static final long serialVersionUID = 1L;
+
+  private final SparkPlan child;
+
+  /** Spark copies a plan by its public constructor. */
+  public TracedRows(SparkPlan child) {
+    this.child = child;
+  }
+
+  /** Spark's last hook into a physical plan, which sees each stage of an adaptive one. */
+  static final class Inserter extends ColumnarRule {
+    @Override
+    public Rule<SparkPlan> postColumnarTransitions() {
+      return new Rule<>() {
+        @Override
+        public SparkPlan apply(SparkPlan plan) {
+          return endsQuery(plan) && !Lineage.of(plan).isEmpty() ? new TracedRows(plan) : plan;
+        }
+      };
+    }
+
+    private static boolean endsQuery(SparkPlan plan) {
+      return !(plan.supportsColumnar()
+          || plan instanceof Exchange
+          || plan instanceof AdaptiveSparkPlanExec
+          || plan instanceof V2CommandExec
+          || plan instanceof DataWritingCommandExec
+          || plan instanceof ExecutedCommandExec);
+    }
+  }
+
+  @Override
+  public RDD<InternalRow> doExecute() {
+    RDD<InternalRow> rows = child.execute();
+    Lineage.note(rows, child);
+    return rows;
+  }
+
+  @Override
+  public InternalRow[] executeCollect() {
+    return child.executeCollect();
+  }
+
+  @Override
+  public InternalRow[] executeTake(int count) {
+    return child.executeTake(count);
+  }
+
+  @Override
+  public InternalRow[] executeTail(int count) {
+    return child.executeTail(count);
+  }
+
+  @Override
+  public Iterator<InternalRow> executeToIterator() {
+    return child.executeToIterator();
+  }
+
+  @Override
+  public Seq<Attribute> output() {
+    return child.output();
+  }
+
+  @Override
+  public Partitioning outputPartitioning() {
+    return child.outputPartitioning();
+  }
+
+  @Override
+  public Seq<SortOrder> outputOrdering() {
+    return child.outputOrdering();
+  }
+
+  @Override
+  public Seq<SparkPlan> children() {
+    return asScala(List.of(child)).toList();
+  }
+
+  @Override
+  public SparkPlan withNewChildrenInternal(IndexedSeq<SparkPlan> children) {
+    return new TracedRows(children.head());
+  }
+
+  @Override
+  public int productArity() {
+    return 1;
+  }
+
+  @Override
+  public Object productElement(int index) {
+    return child;
+  }
+
+  @Override
+  public boolean canEqual(Object other) {
+    return other instanceof TracedRows;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof TracedRows it && child.equals(it.child);
+  }
+
+  @Override
+  public int hashCode() {
+    return child.hashCode();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.ledgerline.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.Alteration;
+import dev.ledgerline.Fixtures;
+import dev.ledgerline.Isolation;
+import dev.ledgerline.Table;
+import dev.ledgerline.TableOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class IsolationTest extends WithSpark {
+  private static final String SIX_AND_SEVEN = "(SELECT meanwhile(id) AS id FROM range(6, 8))";
+
+  private Table serializable(String name, TableOptions options) {
+    Table table = table(name, options, 1, 10);
+    table.alter(List.of(Alteration.isolation(Isolation.SERIALIZABLE)));
+    return table;
+  }
+
+  @Test
+  void everyWriteIsRefusedIfItsSerializableSourceHasChanged() {
+    Table source = serializable("s", TableOptions.DEFAULT);
+    String rows = "SELECT 2L AS id, meanwhile(sum(kg)) AS kg FROM s WHERE id < 5";
+    for (TableOptions options : List.of(TableOptions.DEFAULT, Fixtures.KEYED)) {
+      for (String statement :
+          List.of(
+              "INSERT INTO t %s",
+              "INSERT INTO t WITH (onDuplicateKey = 'keep') %s",
+              "INSERT INTO t WITH (onDuplicateKey = 'replace', writer = 'w', sequence = '1') %s",
+              "INSERT OVERWRITE t %s",
+              "REPLACE TABLE t AS %s",
+              "UPDATE t SET kg = (SELECT kg FROM (%s))",
+              "MERGE INTO t USING (%s) s ON t.id < s.kg WHEN MATCHED THEN DELETE")) {
+        Table target = table("t", options, 1, 10);
+        meanwhile(() -> write(source::append, 2, 20));
+        refuses(statement.formatted(rows), "ConflictException");
+        assertThat(target.version()).isEqualTo(1);
+        meanwhile(() -> write(source::append, 9, 90));
+        sql(statement.formatted(rows));
+        assertThat(target.version()).isEqualTo(2);
+        lake.dropTable("t");
+      }
+    }
+  }
+
+  @Test
+  void aSourceThatIsNotSerializableMayChange() {
+    Table source = table("s", TableOptions.DEFAULT, 1, 10);
+    Table target = table("t", TableOptions.DEFAULT);
+    meanwhile(() -> write(source::append, 2, 20));
+    sql("INSERT INTO t SELECT id, meanwhile(kg) FROM s");
+    assertThat(Fixtures.rows(target)).containsExactly("1 10");
+  }
+
+  @Test
+  void noWayOfReadingASerializableTableEscapesTheCheck() {
+    Table table = serializable("t", Fixtures.KEYED);
+    table("u", Fixtures.KEYED);
+    spark.conf().set("spark.sql.catalog.other", LakeCatalog.class.getName());
+    spark.conf().set("spark.sql.catalog.other.uri", folder.resolve("lake").toUri().toString());
+    for (String source : List.of("t", "lake.default.t.changes", "other.default.t")) {
+      for (String target :
+          List.of("t", "u", "t WITH (onDuplicateKey = 'keep')", "t REPLACE WHERE id = 9")) {
+        meanwhile(() -> write(table::upsert, 2, 20));
+        refuses(
+            "INSERT INTO %s SELECT 9, meanwhile(count(*)) FROM %s".formatted(target, source),
+            "ConflictException");
+      }
+    }
+    meanwhile(() -> write(table::upsert, 2, 20));
+    sql(
+        "INSERT INTO t SELECT 9, meanwhile(count(*)) FROM lake.default.t.changes WITH (endingVersion = 1)");
+    assertThat(Fixtures.rows(table)).containsExactly("1 10", "2 20", "9 1");
+  }
+
+  @Test
+  void aStatementClaimsTheKeysThatItOnlyLookedFor() {
+    for (String form :
+        List.of(
+            "MERGE INTO t USING %s s ON t.id = s.id WHEN MATCHED THEN DELETE",
+            "MERGE INTO t USING %s s ON cast(s.id AS DECIMAL(30)) <=> t.id WHEN MATCHED THEN DELETE",
+            "MERGE INTO t USING %s s ON t.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED AND s.id > 7 THEN INSERT (id) VALUES (s.id)",
+            "DELETE FROM t WHERE id IN %s",
+            "DELETE FROM t WHERE id IN %s OR id = 3",
+            "DELETE FROM t WHERE EXISTS (SELECT * FROM %s s WHERE s.id = t.id)",
+            "DELETE FROM t WHERE id IN (6, 7) AND meanwhile(kg) > 0",
+            "DELETE FROM t WHERE id = 6 OR id = (SELECT max(id) FROM %s)")) {
+      Table table = table("t", Fixtures.KEYED, 5, 50, 6, 60);
+      String statement = form.formatted(SIX_AND_SEVEN);
+      meanwhile(() -> write(table::upsert, 7, 70));
+      refuses(statement, "ConflictException");
+      meanwhile(() -> write(table::upsert, 5, 51, 8, 80));
+      sql(statement);
+      assertThat(Fixtures.rows(table)).as(statement).containsExactly("5 51", "8 80");
+      lake.dropTable("t");
+    }
+  }
+
+  @Test
+  void aKeyMayBePartlyConstant() {
+    sql("CREATE TABLE t (id BIGINT, kg BIGINT, PRIMARY KEY (id, kg))");
+    sql("INSERT INTO t VALUES (6, 1)");
+    Table table = lake.table("t");
+    String merge =
+        "MERGE INTO t USING %s s ON t.id = s.id AND t.kg IN (1, 3) WHEN MATCHED THEN DELETE"
+            .formatted(SIX_AND_SEVEN);
+    meanwhile(() -> write(table::upsert, 7, 3));
+    refuses(merge, "ConflictException");
+    meanwhile(() -> write(table::upsert, 7, 2, 8, 1));
+    sql(merge);
+    assertThat(Fixtures.rows(table)).containsExactly("7 2", "8 1");
+  }
+
+  @Test
+  void keysThatCannotBeListedAgainStandForAll() {
+    Table table = table("t", Fixtures.KEYED, 6, 60);
+    String merge =
+        "MERGE INTO t USING (SELECT id + floor(rand()) AS id FROM "
+            + SIX_AND_SEVEN
+            + ") s ON t.id = s.id WHEN MATCHED THEN DELETE";
+    meanwhile(() -> write(table::upsert, 9, 90));
+    refuses(merge, "ConflictException");
+    sql(merge);
+    assertThat(Fixtures.rows(table)).containsExactly("9 90");
+  }
+}
