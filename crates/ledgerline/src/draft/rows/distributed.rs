@@ -319,13 +319,20 @@ impl Table {
     /// [sources](Destination::commit_edits_from).
     pub fn commit_from(
         &self,
-        sources: Vec<Source>,
+        mut sources: Vec<Source>,
         staged: Vec<Staged>,
     ) -> BoxFuture<'_, Result<Commit>> {
         Box::pin(async move {
             self.check_staged(&staged).await?;
             let commit = async {
                 let mut draft = Draft::alone(self);
+                // It stays blind to its own table, for as long as that is not serializable.
+                sources.retain(|(view, _, isolation)| {
+                    let is_unchecked = view.table().id == self.id
+                        && view.definition().isolation.max(*isolation) != Isolation::Serializable;
+                    draft.premise.reads_unchecked |= is_unchecked;
+                    !is_unchecked
+                });
                 let others = draft.read_sources(sources).await?;
                 draft.add_staged(staged, self.since).await?;
                 draft.commit_beside(others).await

@@ -25,6 +25,9 @@ final class Columns {
     var names = new HashSet<>(List.of(columns.fieldNames()));
     for (TableChange change : changes) {
       if (change instanceof TableChange.AddColumn add) {
+        if (add.defaultValue() != null) {
+          throw Definitions.lacks("default values");
+        }
         String[] path = add.fieldNames();
         checkType(add.dataType());
         checkPath(names, Arrays.copyOf(path, path.length - 1));

@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import org.apache.arrow.vector.types.pojo.Field;
 import dev.ledgerline.Changes;
 import dev.ledgerline.Commit;
 import dev.ledgerline.ConflictException;
@@ -27,7 +28,12 @@ final class Inputs {
   private LogicalPlan plan;
   private List<Read> reads;
   private List<Read> others;
-  private Set<String> leftOut;
+  private Insert insert;
+
+  /** What the optimizer hides of an append: the columns that it leaves out, and whether it is a merge that only inserts. */
+  record Insert(Set<String> leftOut, boolean isMerge) {
+    static final Insert PLAIN = new Insert(Set.of(), false);
+  }
 
   /** A write, to which {@link LakeExtension} shows its inputs before it starts. */
   interface Owner {
@@ -38,12 +44,12 @@ final class Inputs {
     this.table = table;
   }
 
-  void show(LogicalPlan plan, Set<String> leftOut) {
+  void show(LogicalPlan plan, Insert insert) {
     List<Read> all = Lineage.of(plan);
     this.plan = plan;
     others = all.stream().filter(it -> it.isBeside(table) && !it.isOf(table)).toList();
     reads = all.stream().filter(it -> it.isOf(table)).toList();
-    this.leftOut = leftOut;
+    this.insert = insert;
   }
 
   private void requireShown() {
@@ -52,9 +58,9 @@ final class Inputs {
     }
   }
 
-  Set<String> leftOut() {
+  Insert insert() {
     requireShown();
-    return leftOut;
+    return insert;
   }
 
   /** The rows that its scans of its own table ask for, if it has any. */
@@ -90,23 +96,20 @@ final class Inputs {
 
   /** Saves appends or upserts. Only a serializable table minds that they have read it. */
   Commit commit(Table to, List<Staged> shares) {
-    boolean isMinded = range().isPresent() && table.isSerializable();
-    return table.unlessUndone(to.commit(shares, isMinded ? sources(source(reads)) : sources()));
+    List<Source> all = range().isPresent() ? sources(source(reads)) : sources();
+    return table.unlessUndone(to.commit(shares, all));
   }
 
   /** Saves a statement's edits, which were made against this view. */
   Commit commit(EditPlan edits, TableView view, List<Staged> shares) {
-    requireShown();
-    if (table.isSerializable() && !reads.isEmpty()) {
-      var scanned = new Source(view, rangeOf(reads), Isolation.SERIALIZABLE);
-      return table.commit(edits, view, shares, sources(scanned));
-    }
+    Where range = range().orElse(Where.or());
+    List<Source> all = reads.isEmpty() ? sources() : sources(new Source(view, range, Isolation.WRITE_SERIALIZABLE));
     var lookups = new Lookups(table, plan);
-    if (edits.operation() == Operation.OVERWRITE || !lookups.nameKeys()) {
-      return table.commit(edits, view, shares, sources());
+    if (edits.operation() == Operation.OVERWRITE || table.isSerializable() || !lookups.nameKeys()) {
+      return table.commit(edits, view, shares, all);
     }
     // Listing the keys takes another job, which is spared if no row that it scanned has changed.
-    var scanned = new Source(view, edits.range(), Isolation.SERIALIZABLE);
+    var scanned = new Source(view, range, Isolation.SERIALIZABLE);
     try {
       return table.commit(edits, view, shares, sources(scanned));
     } catch (ConflictException changed) {
@@ -115,7 +118,7 @@ final class Inputs {
       }
       List<Staged> claims = lookups.stage().orElseThrow(() -> changed);
       return table.commit(
-          edits, view, Stream.concat(shares.stream(), claims.stream()).toList(), sources());
+          edits, view, Stream.concat(shares.stream(), claims.stream()).toList(), all);
     }
   }
 
@@ -125,6 +128,10 @@ final class Inputs {
     if (read >= view.version()) {
       return;
     }
+    // This fails if a name has passed to another column.
+    TableView copied = oldest().orElseThrow();
+    var names = copied.schema().getFields().stream().map(Field::getName);
+    view.plannedBy(copied.destination(), names.filter(List.of(table.rowType.fieldNames())::contains).toList()).close();
     try (Changes missed = table.open().changes(read, view.version(), false)) {
       if (!missed.splits(Integer.MAX_VALUE).isEmpty()) {
         throw new InvalidInputException(

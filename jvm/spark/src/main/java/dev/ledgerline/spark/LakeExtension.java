@@ -1,5 +1,7 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.spark.Inputs.Insert;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
@@ -41,7 +43,7 @@ import scala.runtime.BoxedUnit;
  * it has the jar when a session starts.
  */
 public final class LakeExtension implements SparkSessionExtensionsProvider {
-  private static final TreeNodeTag<Set<String>> LEFT_OUT = new TreeNodeTag<>("ledgerline.leftOut");
+  private static final TreeNodeTag<Insert> INSERT = new TreeNodeTag<>("ledgerline.insert");
 
   @Override
   public BoxedUnit apply(SparkSessionExtensions extensions) {
@@ -70,7 +72,7 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
       if (plan instanceof AppendData append) {
-        append.setTagValue(LEFT_OUT, leftOut(append));
+        append.setTagValue(INSERT, new Insert(leftOut(append), isMerge(append)));
       } else if (plan instanceof DeleteFromTable delete
           && delete.table().collectLeaves().head() instanceof DataSourceV2Relation target
           && target.table() instanceof LakeTable table) {
@@ -85,6 +87,12 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
       }
       asJava(plan.children()).forEach(this::apply);
       return plan;
+    }
+
+    /** Only the rewrite of a merge reads the very relation that it writes to. */
+    private static boolean isMerge(AppendData append) {
+      var target = ((LogicalPlan) append.table()).outputSet();
+      return append.query().exists(it -> it instanceof Join join && target.subsetOf(join.right().outputSet()));
     }
 
     /** Unlike a null that the job selects, one that is filled in has its column's metadata. */
@@ -113,10 +121,9 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
       }
       Option<?> write = writeOf(plan);
       if (write.isDefined() && write.get() instanceof Inputs.Owner owner) {
-        Option<Set<String>> leftOut =
-            plan instanceof AppendData ? plan.getTagValue(LEFT_OUT) : Option.apply(Set.of());
-        if (leftOut.isDefined()) {
-          owner.inputs().show(plan, leftOut.get());
+        Option<Insert> insert = plan instanceof AppendData ? plan.getTagValue(INSERT) : Option.apply(Insert.PLAIN);
+        if (insert.isDefined()) {
+          owner.inputs().show(plan, insert.get());
         }
       }
       return asScala(List.<SparkPlan>of()).toList();
@@ -135,7 +142,7 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
         SparkSession session = SparkSession.active();
         var rows = QueryExecution.normalize(session, replace.query(), Option.empty());
         var inputs = new Inputs(table);
-        inputs.show(session.sharedState().cacheManager().useCachedData(rows), Set.of());
+        inputs.show(session.sharedState().cacheManager().useCachedData(rows), Insert.PLAIN);
         inputs.requireCurrent(table.loaded);
       }
     }

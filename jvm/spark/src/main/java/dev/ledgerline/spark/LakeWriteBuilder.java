@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import dev.ledgerline.Destination;
 import dev.ledgerline.EditPlan;
 import dev.ledgerline.EditPlan.Operation;
@@ -87,9 +88,18 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
   @Override
   public Write build() {
     if (overwrites) {
-      options.isDynamic().ifPresent(this::applyMode);
+      options.isDynamic().ifPresentOrElse(this::applyMode, this::checkProperties);
     }
     return new Planned(overwrites ? Query.using(table) : null);
+  }
+
+  /** Spark's own tables go by such a property, and keep the partitions that this would replace. */
+  private void checkProperties() {
+    var properties = new Options(new CaseInsensitiveStringMap(table.settings.properties()));
+    if (dynamic == null && properties.isDynamic().orElse(false)) {
+      throw new InvalidInputException(
+          "an overwrite cannot honour the table's property partitionOverwriteMode: give the write that option");
+    }
   }
 
   private void applyMode(boolean isDynamic) {
@@ -118,7 +128,8 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     @Override
     public BatchWrite toBatch() {
       Usage.WRITE.check(info.options());
-      return job(query, options.choice(DUPLICATES, REFUSE, REPLACE, KEEP), options::token);
+      String duplicates = options.choice(DUPLICATES, REFUSE, REPLACE, KEEP);
+      return job(query, inputs.insert().isMerge() ? REFUSE : duplicates, options::token);
     }
 
     @Override
@@ -159,7 +170,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
 
   private LakeWrite upserting(Supplier<Token> token) {
     Destination to = table.planned;
-    var tasks = tasks(lake -> to.stageChanges(lake, null)).without(inputs.leftOut());
+    var tasks = tasks(lake -> to.stageChanges(lake, null)).without(inputs.insert().leftOut());
     return plain(
         tasks,
         () -> inputs.oldest().map(it -> table.open().since(it.version())).orElseGet(table::open),

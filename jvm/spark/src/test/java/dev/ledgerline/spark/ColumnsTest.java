@@ -68,4 +68,11 @@ class ColumnsTest extends WithSpark {
     sql("REPLACE TABLE t (id INT NOT NULL, kg INT, s STRUCT<a: INT>)");
     assertThat(sql("SELECT * FROM t")).isEmpty();
   }
+
+  @Test
+  void aDefaultValueIsRefused() {
+    sql("CREATE TABLE t AS SELECT 1 AS id");
+    refuses("ALTER TABLE t ADD COLUMN kg INT DEFAULT 5", "no default values");
+    assertThat(sql("TABLE t")).containsExactly("1");
+  }
 }

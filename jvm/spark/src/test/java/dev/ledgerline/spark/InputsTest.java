@@ -179,4 +179,26 @@ class InputsTest extends WithSpark {
     refuses("DELETE FROM t WHERE kg = (SELECT min(kg) FROM t)", "unpersist");
     assertThat(Fixtures.rows(table)).containsExactly("1 502", "2 21", "3 1");
   }
+
+  @Test
+  void aMergeThatOnlyInsertsNeitherReplacesNorDoublesARow() {
+    Table table = table("t", Fixtures.KEYED, 5, 50);
+    meanwhile(null);
+    for (String duplicates : List.of("replace", "keep")) {
+      sql("SET spark.ledgerline.onDuplicateKey = " + duplicates);
+      refuses(INSERT_FIVE.replace(" WHEN", " AND t.kg > 99 WHEN"), "duplicate key");
+    }
+    sql("INSERT INTO t SELECT t.* FROM range(9) JOIN t USING (id)");
+    assertThat(Fixtures.rows(table)).containsExactly("5 50", "5 50");
+  }
+
+  @Test
+  void aCopyBringsBackNoDroppedColumn() {
+    final Table table = table("t", Fixtures.KEYED, 1, 10);
+    spark.table("t").localCheckpoint().createOrReplaceTempView("copy");
+    sql("ALTER TABLE t DROP COLUMN kg");
+    sql("ALTER TABLE t ADD COLUMN kg BIGINT");
+    refuses("INSERT OVERWRITE t TABLE copy", "the column \"kg\"");
+    assertThat(Fixtures.rows(table)).containsExactly("1 null");
+  }
 }

@@ -109,4 +109,16 @@ class UsageTest extends WithSpark {
     }
     assertThat(table.version()).isEqualTo(2);
   }
+
+  @Test
+  void aPropertyThatAsksForDynamicOverwritesIsNotPassedOver() {
+    for (String clause : List.of("OPTIONS", "TBLPROPERTIES")) {
+      sql("CREATE TABLE t (id BIGINT, kg BIGINT) PARTITIONED BY (id) %s (partitionOverwriteMode 'dynamic')".formatted(clause));
+      sql("INSERT INTO t VALUES (1, 10), (2, 20)");
+      refuses("INSERT OVERWRITE t VALUES (1, 11)", "property partitionOverwriteMode");
+      overwrite(12, "partitionOverwriteMode", "dynamic").insertInto("t");
+      assertThat(sql("TABLE t")).containsExactly("1 12", "2 20");
+      sql("DROP TABLE t");
+    }
+  }
 }
