@@ -1,6 +1,5 @@
 package dev.ledgerline.spark;
 
-import org.apache.arrow.vector.types.pojo.Field;
 import dev.ledgerline.Changes;
 import dev.ledgerline.Commit;
 import dev.ledgerline.ConflictException;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 
 /** What a write has read in its lake, and the columns that it leaves out. */
@@ -30,7 +30,10 @@ final class Inputs {
   private List<Read> others;
   private Insert insert;
 
-  /** What the optimizer hides of an append: the columns that it leaves out, and whether it is a merge that only inserts. */
+  /**
+   * What the optimizer hides of an append: the columns that it leaves out, and whether it is a
+   * merge that only inserts.
+   */
   record Insert(Set<String> leftOut, boolean isMerge) {
     static final Insert PLAIN = new Insert(Set.of(), false);
   }
@@ -103,7 +106,10 @@ final class Inputs {
   /** Saves a statement's edits, which were made against this view. */
   Commit commit(EditPlan edits, TableView view, List<Staged> shares) {
     Where range = range().orElse(Where.or());
-    List<Source> all = reads.isEmpty() ? sources() : sources(new Source(view, range, Isolation.WRITE_SERIALIZABLE));
+    List<Source> all =
+        reads.isEmpty()
+            ? sources()
+            : sources(new Source(view, range, Isolation.WRITE_SERIALIZABLE));
     var lookups = new Lookups(table, plan);
     if (edits.operation() == Operation.OVERWRITE || table.isSerializable() || !lookups.nameKeys()) {
       return table.commit(edits, view, shares, all);
@@ -131,7 +137,10 @@ final class Inputs {
     // This fails if a name has passed to another column.
     TableView copied = oldest().orElseThrow();
     var names = copied.schema().getFields().stream().map(Field::getName);
-    view.plannedBy(copied.destination(), names.filter(List.of(table.rowType.fieldNames())::contains).toList()).close();
+    view.plannedBy(
+            copied.destination(),
+            names.filter(List.of(table.rowType.fieldNames())::contains).toList())
+        .close();
     try (Changes missed = table.open().changes(read, view.version(), false)) {
       if (!missed.splits(Integer.MAX_VALUE).isEmpty()) {
         throw new InvalidInputException(

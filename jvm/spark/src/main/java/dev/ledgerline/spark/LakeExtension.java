@@ -1,11 +1,10 @@
 package dev.ledgerline.spark;
 
-import dev.ledgerline.spark.Inputs.Insert;
-import org.apache.spark.sql.catalyst.plans.logical.Join;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import dev.ledgerline.InvalidInputException;
+import dev.ledgerline.spark.Inputs.Insert;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +15,7 @@ import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.OverwritePartitionsDynamic;
@@ -92,7 +92,9 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
     /** Only the rewrite of a merge reads the very relation that it writes to. */
     private static boolean isMerge(AppendData append) {
       var target = ((LogicalPlan) append.table()).outputSet();
-      return append.query().exists(it -> it instanceof Join join && target.subsetOf(join.right().outputSet()));
+      return append
+          .query()
+          .exists(it -> it instanceof Join join && target.subsetOf(join.right().outputSet()));
     }
 
     /** Unlike a null that the job selects, one that is filled in has its column's metadata. */
@@ -121,7 +123,8 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
       }
       Option<?> write = writeOf(plan);
       if (write.isDefined() && write.get() instanceof Inputs.Owner owner) {
-        Option<Insert> insert = plan instanceof AppendData ? plan.getTagValue(INSERT) : Option.apply(Insert.PLAIN);
+        Option<Insert> insert =
+            plan instanceof AppendData ? plan.getTagValue(INSERT) : Option.apply(Insert.PLAIN);
         if (insert.isDefined()) {
           owner.inputs().show(plan, insert.get());
         }

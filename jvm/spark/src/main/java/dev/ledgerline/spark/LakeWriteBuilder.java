@@ -1,6 +1,5 @@
 package dev.ledgerline.spark;
 
-import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import dev.ledgerline.Destination;
 import dev.ledgerline.EditPlan;
 import dev.ledgerline.EditPlan.Operation;
@@ -23,6 +22,7 @@ import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
 import org.apache.spark.sql.internal.connector.SupportsStreamingUpdateAsAppend;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** An insert or an overwrite, by a job or by each batch of a stream. */
 class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite {
@@ -98,7 +98,8 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     var properties = new Options(new CaseInsensitiveStringMap(table.settings.properties()));
     if (dynamic == null && properties.isDynamic().orElse(false)) {
       throw new InvalidInputException(
-          "an overwrite cannot honour the table's property partitionOverwriteMode: give the write that option");
+          "an overwrite cannot honour the table's property partitionOverwriteMode: "
+              + "give the write that option");
     }
   }
 

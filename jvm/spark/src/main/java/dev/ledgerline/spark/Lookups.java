@@ -72,7 +72,10 @@ final class Lookups {
   Lookups(LakeTable table, LogicalPlan plan) {
     this.table = table;
     key = table.settings.key();
-    visit(plan, plan instanceof WriteDelta);
+    // A stream's batch only inserts, and cannot be run again.
+    if (!plan.isStreaming()) {
+      visit(plan, plan instanceof WriteDelta);
+    }
   }
 
   private void visit(LogicalPlan plan, boolean changesRows) {

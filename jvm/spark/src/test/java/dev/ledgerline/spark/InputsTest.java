@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 class InputsTest extends WithSpark {
@@ -200,5 +201,16 @@ class InputsTest extends WithSpark {
     sql("ALTER TABLE t ADD COLUMN kg BIGINT");
     refuses("INSERT OVERWRITE t TABLE copy", "the column \"kg\"");
     assertThat(Fixtures.rows(table)).containsExactly("1 null");
+  }
+
+  @Test
+  @Disabled("A known issue: an RDD's own checkpoint forgets its parents")
+  void anRddThatCutItsLineageUndoesNoWrite() {
+    final Table table = table("t", Fixtures.KEYED, 1, 10);
+    var rows = spark.table("t").javaRDD();
+    rows.rdd().localCheckpoint().count();
+    spark.createDataFrame(rows, spark.table("t").schema()).createOrReplaceTempView("copy");
+    write(table::upsert, 1, 500);
+    refuses("INSERT OVERWRITE t TABLE copy", "unpersist");
   }
 }

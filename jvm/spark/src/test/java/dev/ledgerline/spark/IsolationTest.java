@@ -130,7 +130,8 @@ class IsolationTest extends WithSpark {
   void aTableThatHasBecomeSerializableRefusesAnUncheckedRead() {
     Table table = table("t", Fixtures.KEYED, 1, 10);
     meanwhile(() -> table.alter(List.of(Alteration.isolation(Isolation.SERIALIZABLE))));
-    String upsert = "INSERT INTO t WITH (onDuplicateKey = 'replace') SELECT 1, meanwhile(sum(kg)) + 1 FROM t";
+    String upsert =
+        "INSERT INTO t WITH (onDuplicateKey = 'replace') SELECT 1, meanwhile(sum(kg)) + 1 FROM t";
     refuses(upsert, "ConflictException");
     sql(upsert);
     assertThat(Fixtures.rows(table)).containsExactly("1 11");

@@ -71,4 +71,20 @@ class ReadsTest extends WithSpark {
     assertThat(sql("SELECT * FROM t VERSION AS OF '1'")).containsExactly("1 10");
     refuses("SELECT * FROM t VERSION AS OF '2026'", "both a version and a pin");
   }
+
+  @Test
+  void tracingLeavesSparksOwnPlansWorking() {
+    table("t", Fixtures.KEYED, 1, 10, 2, 20);
+    for (boolean adapts : List.of(true, false)) {
+      spark.conf().set("spark.sql.adaptive.enabled", adapts);
+      String files = folder.resolve("files-" + adapts).toString();
+      spark.table("t").repartition(2).write().partitionBy("id").parquet(files);
+      spark.read().parquet(files).createOrReplaceTempView("files");
+      String query =
+          "SELECT f.kg, (SELECT max(kg) FROM t) FROM files f JOIN t ON f.id = t.id WHERE t.kg < (SELECT max(kg) FROM t) ORDER BY 1 LIMIT 5";
+      assertThat(sql(query)).containsExactly("10 20");
+      assertThat(sql("EXPLAIN FORMATTED " + query).get(0)).contains("BatchScan");
+      assertThat(spark.sql(query).cache().toLocalIterator().next().getLong(0)).isEqualTo(10);
+    }
+  }
 }

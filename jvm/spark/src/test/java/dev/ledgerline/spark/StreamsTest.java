@@ -224,4 +224,16 @@ class StreamsTest extends WithSpark {
     }
     assertThat(sums).hasSize(6).containsOnly(0L);
   }
+
+  @Test
+  void aStreamThatLooksUpItsKeysRunsBesideWritesOfOthers() throws Exception {
+    table("a", TableOptions.DEFAULT, 1, 11, 2, 20);
+    Table target = table("b", Fixtures.KEYED, 1, 10);
+    meanwhile(() -> write(target::upsert, 3, 30));
+    Dataset<Row> fresh = spark.readStream().table("a").join(spark.table("b"), "id", "anti");
+    drain(
+        writer(fresh.selectExpr("id", "meanwhile(kg) AS kg"), "live")
+            .option("onDuplicateKey", "refuse"));
+    assertThat(Fixtures.rows(target)).containsExactly("1 10", "2 20", "3 30");
+  }
 }

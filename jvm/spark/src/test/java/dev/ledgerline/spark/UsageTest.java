@@ -113,7 +113,9 @@ class UsageTest extends WithSpark {
   @Test
   void aPropertyThatAsksForDynamicOverwritesIsNotPassedOver() {
     for (String clause : List.of("OPTIONS", "TBLPROPERTIES")) {
-      sql("CREATE TABLE t (id BIGINT, kg BIGINT) PARTITIONED BY (id) %s (partitionOverwriteMode 'dynamic')".formatted(clause));
+      sql(
+          "CREATE TABLE t (id BIGINT, kg BIGINT) PARTITIONED BY (id) %s (partitionOverwriteMode 'dynamic')"
+              .formatted(clause));
       sql("INSERT INTO t VALUES (1, 10), (2, 20)");
       refuses("INSERT OVERWRITE t VALUES (1, 11)", "property partitionOverwriteMode");
       overwrite(12, "partitionOverwriteMode", "dynamic").insertInto("t");
