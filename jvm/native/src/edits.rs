@@ -47,6 +47,7 @@ pub enum Call {
     CommitStaged {
         table: Named,
         staged: Vec<Blob>,
+        upserted: Option<usize>,
         sources: Vec<Source>,
     },
     Create {
@@ -130,11 +131,13 @@ impl Call {
                     to.commit_edits_from(sources, plan, &view, shares).await.map(commit)
                 })
             }
-            Self::CommitStaged { table, staged, sources } => {
+            Self::CommitStaged { table, staged, sources, upserted } => {
                 let table = table.table()?;
                 let staged = staged.iter().map(|it| Staged::from_bytes(&it.0)).try_collect()?;
                 let sources = sources.into_iter().map(Source::convert).try_collect()?;
-                caller.wait(async move { table.commit_from(sources, staged).await.map(commit) })
+                caller.wait(async move {
+                    table.commit_from(sources, staged, upserted).await.map(commit)
+                })
             }
             Self::Create { to, shares } => {
                 let (to, shares) = (to.get()?, held(shares)?);

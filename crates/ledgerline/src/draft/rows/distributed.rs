@@ -254,6 +254,7 @@ impl Destination {
     ///
     /// A source is a version, the rows that were asked for (None for all), and the isolation that
     /// they need. The table's own applies if it is stricter. No table may be given twice.
+    /// A version of its own table that is older than `view` acts as [`Table::since`] does.
     pub fn commit_edits_from<'a>(
         &'a self,
         sources: Vec<Source>,
@@ -316,11 +317,13 @@ impl Destination {
 
 impl Table {
     /// As [`Self::commit`], for rows that were worked out from some
-    /// [sources](Destination::commit_edits_from).
+    /// [sources](Destination::commit_edits_from). If it is told how many rows were `upserted`, it is
+    /// refused unless each has a key of its own.
     pub fn commit_from(
         &self,
         mut sources: Vec<Source>,
         staged: Vec<Staged>,
+        upserted: Option<usize>,
     ) -> BoxFuture<'_, Result<Commit>> {
         Box::pin(async move {
             self.check_staged(&staged).await?;
@@ -335,6 +338,10 @@ impl Table {
                 });
                 let others = draft.read_sources(sources).await?;
                 draft.add_staged(staged, self.since).await?;
+                let keys = draft.by_key.iter().flat_map(|it| it.hashes());
+                if upserted.is_some_and(|rows| keys.sorted().dedup().count() < rows) {
+                    return Err(invalid("duplicate key: an upsert takes one row for each key"));
+                }
                 draft.commit_beside(others).await
             };
             self.or_repeat(commit.await).await
@@ -359,10 +366,14 @@ impl Draft {
                 others
                     .push_mut(Self::alone(&lake.table_by_id(view.table().id, view.table().name())))
             };
-            if draft.start.get_or_insert_with(|| view.log_view().clone()).mark.version
-                != view.version()
-            {
-                return Err(invalid("a statement reads its own table at one version"));
+            let start = draft.start.get_or_insert_with(|| view.log_view().clone());
+            if view.version() < start.mark.version {
+                if view.definition().key.is_empty() {
+                    return Err(invalid(
+                        "a statement must read a table with no key at one version",
+                    ));
+                }
+                draft.since = Some(view.version());
             }
             draft.isolation = isolation;
             let view = draft.view().await?;

@@ -122,9 +122,15 @@ public final class Table {
     return Commit.of(table.commit(staged));
   }
 
-  /** The same for a job that has read these sources, which must be different tables of its lake. */
-  public Commit commit(List<Staged> staged, List<Source> sources) {
-    Call call = table.call("edits", "commit_staged").with("sources", sources);
+  /**
+   * The same for a job.
+   *
+   * @param sources what it has read, which must be different tables of this lake
+   * @param upserted how many rows it upserts, if no two may share a key; or null
+   */
+  public Commit commit(List<Staged> staged, List<Source> sources, Long upserted) {
+    Call call =
+        table.call("edits", "commit_staged").with("sources", sources).with("upserted", upserted);
     return Commit.of(call.with("staged", staged.stream().map(Staged::toBytes).toList()).run());
   }
 

@@ -12,6 +12,7 @@ import dev.ledgerline.Source;
 import dev.ledgerline.Staged;
 import dev.ledgerline.Table;
 import dev.ledgerline.TableView;
+import dev.ledgerline.Token;
 import dev.ledgerline.Where;
 import java.util.Comparator;
 import java.util.List;
@@ -98,24 +99,26 @@ final class Inputs {
   }
 
   /** Saves appends or upserts. Only a serializable table minds that they have read it. */
-  Commit commit(Table to, List<Staged> shares) {
+  Commit commit(Table to, List<Staged> shares, Long upserted) {
     List<Source> all = range().isPresent() ? sources(source(reads)) : sources();
-    return table.unlessUndone(to.commit(shares, all));
+    return table.unlessUndone(to.commit(shares, all, upserted));
   }
 
   /** Saves a statement's edits, which were made against this view. */
   Commit commit(EditPlan edits, TableView view, List<Staged> shares) {
     Where range = range().orElse(Where.or());
+    boolean goesByKey = edits.operation() != Operation.OVERWRITE && !table.settings.key().isEmpty();
+    TableView read = goesByKey ? oldest().orElse(view) : view;
     List<Source> all =
         reads.isEmpty()
             ? sources()
-            : sources(new Source(view, range, Isolation.WRITE_SERIALIZABLE));
+            : sources(new Source(read, range, Isolation.WRITE_SERIALIZABLE));
     var lookups = new Lookups(table, plan);
-    if (edits.operation() == Operation.OVERWRITE || table.isSerializable() || !lookups.nameKeys()) {
+    if (!goesByKey || table.isSerializable() || !lookups.nameKeys()) {
       return table.commit(edits, view, shares, all);
     }
     // Listing the keys takes another job, which is spared if no row that it scanned has changed.
-    var scanned = new Source(view, range, Isolation.SERIALIZABLE);
+    var scanned = new Source(read, range, Isolation.SERIALIZABLE);
     try {
       return table.commit(edits, view, shares, sources(scanned));
     } catch (ConflictException changed) {
@@ -128,19 +131,29 @@ final class Inputs {
     }
   }
 
-  /** Refuses a write that takes rows away from this version, but has read other rows. */
-  void requireCurrent(TableView view) {
+  /** Fails if a name has passed to another column, between its oldest read and this version. */
+  void requireSameColumns(TableView view) {
+    TableView copied = oldest().orElse(view);
+    var names = copied.schema().getFields().stream().map(Field::getName);
+    var shared = names.filter(List.of(table.rowType.fieldNames())::contains).toList();
+    view.plannedBy(copied.destination(), shared).close();
+  }
+
+  private boolean isRepeat(Token token) {
+    return token != null
+        && table.open().writerState(token.name()).sequence().orElse(-1) >= token.sequence();
+  }
+
+  /**
+   * Refuses a write that takes rows away from this version, but has read other rows. Its token may
+   * be null.
+   */
+  void requireCurrent(TableView view, Token token) {
     long read = oldest().orElse(view).version();
-    if (read >= view.version()) {
+    if (read >= view.version() || isRepeat(token)) {
       return;
     }
-    // This fails if a name has passed to another column.
-    TableView copied = oldest().orElseThrow();
-    var names = copied.schema().getFields().stream().map(Field::getName);
-    view.plannedBy(
-            copied.destination(),
-            names.filter(List.of(table.rowType.fieldNames())::contains).toList())
-        .close();
+    requireSameColumns(view);
     try (Changes missed = table.open().changes(read, view.version(), false)) {
       if (!missed.splits(Integer.MAX_VALUE).isEmpty()) {
         throw new InvalidInputException(

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Set;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
+import org.apache.spark.sql.catalyst.analysis.EliminateSubqueryAliases;
 import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier;
+import org.apache.spark.sql.catalyst.analysis.ResolvedTable;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
@@ -21,6 +23,7 @@ import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.OverwritePartitionsDynamic;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceTableAsSelect;
+import org.apache.spark.sql.catalyst.plans.logical.TruncateTable;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
 import org.apache.spark.sql.catalyst.plans.logical.WriteDelta;
 import org.apache.spark.sql.catalyst.rules.Rule;
@@ -33,6 +36,7 @@ import org.apache.spark.sql.execution.SparkStrategy;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.WriteToDataSourceV2;
 import org.apache.spark.sql.execution.streaming.sources.MicroBatchWrite;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.Option;
 import scala.collection.immutable.Seq;
 import scala.runtime.BoxedUnit;
@@ -79,6 +83,12 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
         table.requirePresent();
         // Spark runs it as a truncation, which is given no options.
         Usage.TRUNCATION.check(target.options());
+        if (delete.condition().equals(Literal.TrueLiteral())
+            && EliminateSubqueryAliases.apply(delete.table()) instanceof DataSourceV2Relation
+            && target.catalog().getOrElse(() -> null) instanceof LakeCatalog catalog) {
+          // As a delete, it would fail once a cache had taken its table's place.
+          return new TruncateTable(ResolvedTable.create(catalog, target.identifier().get(), table));
+        }
       } else if (plan instanceof UpdateTable update
           && update.table().collectLeaves().head() instanceof DataSourceV2Relation target
           && target.table() instanceof LakeTable table) {
@@ -146,7 +156,8 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
         var rows = QueryExecution.normalize(session, replace.query(), Option.empty());
         var inputs = new Inputs(table);
         inputs.show(session.sharedState().cacheManager().useCachedData(rows), Insert.PLAIN);
-        inputs.requireCurrent(table.loaded);
+        var options = new Options(new CaseInsensitiveStringMap(asJava(replace.writeOptions())));
+        inputs.requireCurrent(table.loaded, options.token());
       }
     }
 

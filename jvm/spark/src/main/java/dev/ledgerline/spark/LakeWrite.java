@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.CommitUnknownException;
 import dev.ledgerline.ConflictException;
+import dev.ledgerline.FencedException;
 import dev.ledgerline.LedgerlineException;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,7 +41,7 @@ record LakeWrite(RowWriter.Factory tasks, Function<WriterCommitMessage[], ?> sav
     try {
       return commit.get();
     } catch (ConflictException conflict) {
-      if (conflict.reason().equals("read_changed")) {
+      if (!(conflict instanceof FencedException)) {
         conflict.addSuppressed(
             new IllegalStateException(
                 "a write from a cache of that table conflicts until unpersist() or REFRESH TABLE"));

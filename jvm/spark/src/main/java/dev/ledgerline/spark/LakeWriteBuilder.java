@@ -36,6 +36,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
   private final Options options;
   private final Inputs inputs;
   private boolean overwrites;
+  private boolean isStream;
   private Where range;
   private Partitions dynamic;
 
@@ -136,6 +137,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     @Override
     public StreamingWrite toStreaming() {
       Usage.SINK.check(info.options());
+      isStream = true;
       String duplicates = options.choice(DUPLICATES, REPLACE, REFUSE, KEEP);
       return new LakeSink(
           table, info.queryId(), options, inputs, token -> job(query, duplicates, token));
@@ -155,7 +157,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     } else if (hasKey && duplicates.equals(REPLACE)) {
       return upserting(token);
     } else if (duplicates.equals(KEEP) || !hasKey && inputs.range().isEmpty()) {
-      return plain(tasks(to::stage), table::open, token);
+      return plain(tasks(to::stage), table::open, token, false);
     }
     // Spark turns a merge that only inserts into an append that reads its own table.
     Optional<Where> read = inputs.range();
@@ -172,30 +174,33 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
   private LakeWrite upserting(Supplier<Token> token) {
     Destination to = table.planned;
     var tasks = tasks(lake -> to.stageChanges(lake, null)).without(inputs.insert().leftOut());
+    // A stream may give a key again, and where its batches are cut must not matter.
     return plain(
         tasks,
         () -> inputs.oldest().map(it -> table.open().since(it.version())).orElseGet(table::open),
-        token);
+        token,
+        !isStream);
   }
 
   private RowWriter.Factory tasks(RowWriter.Staging staging) {
     return new RowWriter.Factory(table.address, staging, info.schema());
   }
 
-  private LakeWrite plain(RowWriter.Factory tasks, Supplier<Table> target, Supplier<Token> token) {
+  private LakeWrite plain(
+      RowWriter.Factory tasks, Supplier<Table> target, Supplier<Token> token, boolean checksKeys) {
     return new LakeWrite(
         tasks,
         shares -> {
           Table to = target.get();
           Table once = Optional.ofNullable(token.get()).map(to::once).orElse(to);
-          return inputs.commit(once, Share.staged(shares));
+          return inputs.commit(once, Share.staged(shares), checksKeys ? Share.rows(shares) : null);
         });
   }
 
   private LakeWrite overwriting(Query query, boolean checksKeys, Supplier<Token> token) {
     Destination to = table.planned;
     TableView view = query.view(table);
-    inputs.requireCurrent(view);
+    inputs.requireCurrent(view, token.get());
     var plan = new EditPlan(Operation.OVERWRITE, range, checksKeys, false, null);
     Partitions partitions = dynamic == null ? Partitions.NONE : dynamic;
     return new LakeWrite(

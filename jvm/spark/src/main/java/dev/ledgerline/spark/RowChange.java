@@ -60,11 +60,16 @@ final class RowChange implements SupportsDelta {
     @Override
     public DeltaBatchWrite toBatch() {
       Usage.ROW_CHANGE.check(info.options());
-      inputs.requireCurrent(query.view(table));
       // Spark drops a scan that can give no rows.
       Where read = inputs.range().orElse(Where.or());
       var options = new Options(info.options());
       var plan = new EditPlan(operation, read, true, options.yields(), options.token());
+      // With a key, the commit refuses only the changes of its own keys that a copy has missed.
+      if (table.settings.key().isEmpty()) {
+        inputs.requireCurrent(query.view(table), plan.token());
+      } else {
+        inputs.requireSameColumns(query.view(table));
+      }
       Destination to = table.planned;
       return new LakeWrite(
           new RowWriter.Factory(

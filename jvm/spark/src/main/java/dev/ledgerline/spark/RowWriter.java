@@ -35,7 +35,7 @@ final class RowWriter implements DeltaWriter<InternalRow> {
   private final GenericInternalRow old = new GenericInternalRow(1);
   private final JoinedRow joined = new JoinedRow();
   private final Partitions.Collector partitions;
-  private boolean isEmpty = true;
+  private long rows;
 
   /** How a task begins its upload. */
   interface Staging extends Function<Lake, Upload>, Serializable {}
@@ -48,11 +48,17 @@ final class RowWriter implements DeltaWriter<InternalRow> {
     private static final long serialVersionUID = 1L;
 
     private final Staged staged;
+    private final long rows;
     final HashSet<List<Object>> partitions;
 
-    Share(Staged staged, Set<List<Object>> partitions) {
+    Share(Staged staged, long rows, Set<List<Object>> partitions) {
       this.staged = staged;
+      this.rows = rows;
       this.partitions = new HashSet<>(partitions);
+    }
+
+    static long rows(WriterCommitMessage[] shares) {
+      return Stream.of(shares).mapToLong(it -> ((Share) it).rows).sum();
     }
 
     static List<Staged> staged(WriterCommitMessage[] shares) {
@@ -113,7 +119,7 @@ final class RowWriter implements DeltaWriter<InternalRow> {
 
   @Override
   public void insert(InternalRow row) {
-    isEmpty = false;
+    rows++;
     partitions.add(row);
     given.project(row);
     inserts.add(given);
@@ -121,14 +127,14 @@ final class RowWriter implements DeltaWriter<InternalRow> {
 
   @Override
   public void update(InternalRow metadata, InternalRow id, InternalRow row) {
-    isEmpty = false;
+    rows++;
     old.update(0, id);
     updates.add(joined.apply(row, old));
   }
 
   @Override
   public void delete(InternalRow metadata, InternalRow id) {
-    isEmpty = false;
+    rows++;
     old.update(0, id);
     deletes.add(old);
   }
@@ -136,7 +142,7 @@ final class RowWriter implements DeltaWriter<InternalRow> {
   @Override
   public Share commit() {
     Stream.of(deletes, updates, inserts).forEach(RowBuffer::flush);
-    return new Share(isEmpty ? null : upload.finish(), partitions.found());
+    return new Share(rows == 0 ? null : upload.finish(), rows, partitions.found());
   }
 
   @Override

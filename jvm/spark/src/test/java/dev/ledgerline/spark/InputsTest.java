@@ -177,8 +177,11 @@ class InputsTest extends WithSpark {
     sql(
         "MERGE INTO t USING (SELECT * FROM range(1, 3)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET kg = kg + 1");
     write(table::upsert, 3, 1);
-    refuses("DELETE FROM t WHERE kg = (SELECT min(kg) FROM t)", "unpersist");
+    refuses("DELETE FROM t WHERE kg <= (SELECT min(kg) FROM t)", "unpersist");
     assertThat(Fixtures.rows(table)).containsExactly("1 502", "2 21", "3 1");
+    sql("DELETE FROM t");
+    assertThat(sql("TABLE t")).isEmpty();
+    assertThat(Fixtures.rows(table)).isEmpty();
   }
 
   @Test
@@ -212,5 +215,63 @@ class InputsTest extends WithSpark {
     spark.createDataFrame(rows, spark.table("t").schema()).createOrReplaceTempView("copy");
     write(table::upsert, 1, 500);
     refuses("INSERT OVERWRITE t TABLE copy", "unpersist");
+  }
+
+  @Test
+  void aJobUpsertsNoKeyTwice() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    sql("SET spark.ledgerline.onDuplicateKey = replace");
+    for (Isolation isolation : Isolation.values()) {
+      table.alter(List.of(Alteration.isolation(isolation)));
+      for (int tasks : List.of(1, 2)) {
+        String rows = " FROM range(0, 2, 1, " + tasks + ")";
+        refuses("INSERT INTO t SELECT 1, id" + rows, "duplicate key");
+        refuses("INSERT INTO t (id) SELECT (SELECT max(id) FROM t)" + rows, "duplicate key");
+        sql("INSERT INTO t (id) SELECT id + (SELECT min(id) FROM t)" + rows);
+      }
+    }
+    assertThat(Fixtures.rows(table)).containsExactly("1 10", "2 null");
+  }
+
+  @Test
+  void aMergeFromACopyConflictsOnlyOnItsOwnKeys() {
+    String merge = "MERGE INTO t USING copy ON t.id = copy.id WHEN MATCHED THEN UPDATE SET *";
+    String mirror =
+        merge + " WHEN NOT MATCHED THEN INSERT * WHEN NOT MATCHED BY SOURCE THEN DELETE";
+    for (TableOptions options : List.of(TableOptions.DEFAULT, Fixtures.KEYED)) {
+      for (String missed :
+          List.of(
+              "UPDATE t SET kg = 500",
+              "DELETE FROM t WHERE id = 1",
+              "TRUNCATE TABLE t",
+              "INSERT INTO t VALUES (2, 20)",
+              "INSERT INTO t WITH (onDuplicateKey = 'keep') SELECT id, 0 FROM range(2, 99)",
+              "INSERT INTO t WITH (onDuplicateKey = 'keep') VALUES (2, 20)")) {
+        sql("DROP TABLE IF EXISTS t");
+        table("t", options, 1, 10);
+        spark.sql(ADD_ONE).localCheckpoint().createOrReplaceTempView("copy");
+        sql(missed);
+        refuses(mirror + " -- after " + missed, "unpersist");
+      }
+    }
+    sql(merge);
+    assertThat(sql("TABLE t")).containsExactly("1 11", "2 20");
+  }
+
+  @Test
+  void aSavedOverwriteFromACopyMayBeRepeated() throws Exception {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    var writer =
+        spark
+            .sql(ADD_ONE)
+            .localCheckpoint()
+            .writeTo("t")
+            .option("writer", "w")
+            .option("sequence", 1);
+    writer.overwrite(lit(true));
+    write(table::append, 2, 20);
+    writer.overwrite(lit(true));
+    writer.replace();
+    assertThat(Fixtures.rows(table)).containsExactly("1 11", "2 20");
   }
 }
