@@ -4,13 +4,9 @@ import dev.ledgerline.Destination;
 import dev.ledgerline.EditPlan;
 import dev.ledgerline.EditPlan.Operation;
 import dev.ledgerline.InvalidInputException;
-import dev.ledgerline.Isolation;
-import dev.ledgerline.Staged;
 import dev.ledgerline.Table;
 import dev.ledgerline.TableView;
 import dev.ledgerline.Token;
-import dev.ledgerline.Transaction;
-import dev.ledgerline.TransactionTable;
 import dev.ledgerline.Where;
 import dev.ledgerline.spark.RowWriter.Share;
 import java.util.List;
@@ -26,6 +22,7 @@ import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
 import org.apache.spark.sql.internal.connector.SupportsStreamingUpdateAsAppend;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** An insert or an overwrite, by a job or by each batch of a stream. */
 class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite {
@@ -39,6 +36,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
   private final Options options;
   private final Inputs inputs;
   private boolean overwrites;
+  private boolean isStream;
   private Where range;
   private Partitions dynamic;
 
@@ -91,9 +89,19 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
   @Override
   public Write build() {
     if (overwrites) {
-      options.isDynamic().ifPresent(this::applyMode);
+      options.isDynamic().ifPresentOrElse(this::applyMode, this::checkProperties);
     }
     return new Planned(overwrites ? Query.using(table) : null);
+  }
+
+  /** Spark's own tables go by such a property, and keep the partitions that this would replace. */
+  private void checkProperties() {
+    var properties = new Options(new CaseInsensitiveStringMap(table.settings.properties()));
+    if (dynamic == null && properties.isDynamic().orElse(false)) {
+      throw new InvalidInputException(
+          "an overwrite cannot honour the table's property partitionOverwriteMode: "
+              + "give the write that option");
+    }
   }
 
   private void applyMode(boolean isDynamic) {
@@ -122,12 +130,14 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     @Override
     public BatchWrite toBatch() {
       Usage.WRITE.check(info.options());
-      return job(query, options.choice(DUPLICATES, REFUSE, REPLACE, KEEP), options::token);
+      String duplicates = options.choice(DUPLICATES, REFUSE, REPLACE, KEEP);
+      return job(query, inputs.insert().isMerge() ? REFUSE : duplicates, options::token);
     }
 
     @Override
     public StreamingWrite toStreaming() {
       Usage.SINK.check(info.options());
+      isStream = true;
       String duplicates = options.choice(DUPLICATES, REPLACE, REFUSE, KEEP);
       return new LakeSink(
           table, info.queryId(), options, inputs, token -> job(query, duplicates, token));
@@ -147,7 +157,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     } else if (hasKey && duplicates.equals(REPLACE)) {
       return upserting(token);
     } else if (duplicates.equals(KEEP) || !hasKey && inputs.range().isEmpty()) {
-      return plain(tasks(to::stage), table::open, token);
+      return plain(tasks(to::stage), table::open, token, false);
     }
     // Spark turns a merge that only inserts into an append that reads its own table.
     Optional<Where> read = inputs.range();
@@ -157,56 +167,40 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
         tasks(lake -> to.stageEdits(lake, plan)),
         shares -> {
           TableView view = inputs.oldest().orElseGet(() -> table.open().latest());
-          return table.commit(plan.once(token.get()), view, Share.staged(shares));
+          return inputs.commit(plan.once(token.get()), view, Share.staged(shares));
         });
   }
 
   private LakeWrite upserting(Supplier<Token> token) {
     Destination to = table.planned;
-    var tasks = tasks(lake -> to.stageChanges(lake, null)).without(inputs.leftOut());
-    if (inputs.range().isPresent() && table.settings.isolation() == Isolation.SERIALIZABLE) {
-      return new LakeWrite(tasks, shares -> serializably(Share.staged(shares), token.get()));
-    }
+    var tasks = tasks(lake -> to.stageChanges(lake, null)).without(inputs.insert().leftOut());
+    // A stream may give a key again, and where its batches are cut must not matter.
     return plain(
         tasks,
         () -> inputs.oldest().map(it -> table.open().since(it.version())).orElseGet(table::open),
-        token);
-  }
-
-  /** No row may have changed before the transaction's view, which guards the read from then on. */
-  private Object serializably(List<Staged> shares, Token token) {
-    try (Transaction transaction = table.address.lake().transaction(Isolation.SERIALIZABLE)) {
-      TransactionTable joined = transaction.join(table.open());
-      try (TableView view = joined.view()) {
-        view.scan().count();
-        inputs.requireCurrent(view);
-      }
-      Optional.ofNullable(token).map(joined::once).orElse(joined).commit(shares);
-      return transaction.commit();
-    }
+        token,
+        !isStream);
   }
 
   private RowWriter.Factory tasks(RowWriter.Staging staging) {
     return new RowWriter.Factory(table.address, staging, info.schema());
   }
 
-  private static LakeWrite plain(
-      RowWriter.Factory tasks, Supplier<Table> target, Supplier<Token> token) {
+  private LakeWrite plain(
+      RowWriter.Factory tasks, Supplier<Table> target, Supplier<Token> token, boolean checksKeys) {
     return new LakeWrite(
         tasks,
         shares -> {
           Table to = target.get();
-          return Optional.ofNullable(token.get())
-              .map(to::once)
-              .orElse(to)
-              .commit(Share.staged(shares));
+          Table once = Optional.ofNullable(token.get()).map(to::once).orElse(to);
+          return inputs.commit(once, Share.staged(shares), checksKeys ? Share.rows(shares) : null);
         });
   }
 
   private LakeWrite overwriting(Query query, boolean checksKeys, Supplier<Token> token) {
     Destination to = table.planned;
     TableView view = query.view(table);
-    inputs.requireCurrent(view);
+    inputs.requireCurrent(view, token.get());
     var plan = new EditPlan(Operation.OVERWRITE, range, checksKeys, false, null);
     Partitions partitions = dynamic == null ? Partitions.NONE : dynamic;
     return new LakeWrite(
@@ -219,7 +213,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
         shares -> {
           Where replaced = dynamic == null ? range : dynamic.range(table, shares);
           var whole = new EditPlan(Operation.OVERWRITE, replaced, checksKeys, false, token.get());
-          return table.commit(whole, view, Share.staged(shares));
+          return inputs.commit(whole, view, Share.staged(shares));
         });
   }
 }

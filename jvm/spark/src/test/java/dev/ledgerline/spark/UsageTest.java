@@ -8,7 +8,6 @@ import dev.ledgerline.Table;
 import java.util.List;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Row;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 class UsageTest extends WithSpark {
@@ -79,7 +78,21 @@ class UsageTest extends WithSpark {
   }
 
   @Test
-  @Disabled("Spark refuses the UPDATE in other words")
+  void optionsThatAViewWouldDropAreRefused() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    spark.table("t").createOrReplaceTempView("v");
+    sql("CREATE TEMPORARY VIEW c AS TABLE lake.default.t.changes");
+    refuses("SELECT * FROM c WITH (startingVersion = 2)", "the option startingVersion");
+    refuses(
+        "INSERT INTO v WITH (writer = 'w', sequence = '1') VALUES (2, 20)", "sequence or writer");
+    refuses(
+        "INSERT OVERWRITE v WITH (partitionOverwriteMode = 'dynamic') VALUES (2, 20)",
+        "a temporary view cannot");
+    sql("INSERT INTO v VALUES (2, 20)");
+    assertThat(Fixtures.rows(table)).containsExactly("1 10", "2 20");
+  }
+
+  @Test
   void aViewOfThePastTakesNoWrite() {
     Table table = table("t", Fixtures.KEYED, 1, 10);
     write(table::append, 2, 20);
@@ -95,5 +108,19 @@ class UsageTest extends WithSpark {
       refuses(statement, "cannot be written to");
     }
     assertThat(table.version()).isEqualTo(2);
+  }
+
+  @Test
+  void aPropertyThatAsksForDynamicOverwritesIsNotPassedOver() {
+    for (String clause : List.of("OPTIONS", "TBLPROPERTIES")) {
+      sql(
+          "CREATE TABLE t (id BIGINT, kg BIGINT) PARTITIONED BY (id) %s (partitionOverwriteMode 'dynamic')"
+              .formatted(clause));
+      sql("INSERT INTO t VALUES (1, 10), (2, 20)");
+      refuses("INSERT OVERWRITE t VALUES (1, 11)", "property partitionOverwriteMode");
+      overwrite(12, "partitionOverwriteMode", "dynamic").insertInto("t");
+      assertThat(sql("TABLE t")).containsExactly("1 12", "2 20");
+      sql("DROP TABLE t");
+    }
   }
 }
