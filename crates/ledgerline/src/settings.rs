@@ -1,10 +1,20 @@
 //! A table's settings, in the terms that its maker used.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::{Definition, Isolation, partition_text};
+use crate::{Definition, Isolation, Result, invalid, partition_text};
+
+/// Reads a retention or a grace period, such as `90d`. Engines disagree on the unit of a bare number.
+pub fn parse_span(text: &str) -> Result<Duration> {
+    humantime::parse_duration(text).map_err(|_| {
+        invalid(format!(
+            "{text:?} is no span of time: give one with its unit, such as 30s, 6h or 62d"
+        ))
+    })
+}
 
 /// Everything about a table but its name, schema and rows, for showing to people and programs.
 #[derive(Clone, Debug, PartialEq, Serialize)]

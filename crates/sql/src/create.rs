@@ -178,7 +178,7 @@ impl Setting {
         };
         let text = value.clone().into_string().unwrap_or_else(|| value.to_string());
         let bad = || invalid(format!("cannot read the setting {setting}"));
-        let span = || humantime::parse_duration(&text).map_err(|_| bad());
+        let span = || ledgerline::parse_span(&text).map_err(|_| bad());
         Ok(match (&*key.value.to_ascii_lowercase(), &*text.to_ascii_lowercase()) {
             ("retention", _) => Self::Retention(span()?),
             ("grace", _) => Self::Grace(span()?),

@@ -25,8 +25,11 @@ impl Held for Changes {
 pub struct Subscribed {
     subscription: Arc<tokio::sync::Mutex<Subscription>>,
     /// A wait goes on between calls, or else one who polls with short timeouts would never be answered.
-    waiting: Mutex<Option<Job<Changes>>>,
+    waiting: Mutex<Option<Job<Step>>>,
 }
+
+/// The changes that some commits made, if any, and the last of their versions.
+type Step = (Option<Changes>, Version);
 
 impl Held for Subscribed {
     const NAME: &str = "subscription";
@@ -35,16 +38,55 @@ impl Held for Subscribed {
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Call {
-    Between { table: Named, after: Version, through: Option<Version>, old_rows: bool },
-    Subscribe { table: Named, after: Option<Version>, old_rows: bool },
-    Poll { subscription: Handle<Subscribed>, timeout: Duration },
-    Schema { changes: Handle<Changes>, schema: SchemaAt },
-    Open { changes: Handle<Changes>, schema: SchemaAt },
-    Splits { changes: Handle<Changes>, target_bytes: u64 },
-    FirstNonAppend { changes: Handle<Changes> },
-    Limited { changes: Handle<Changes>, most_bytes: u64 },
-    OpenSplit { lake: Handle<Lake>, split: Blob, wanted: Option<SchemaAt>, schema: SchemaAt },
-    PlannedBy { changes: Handle<Changes>, to: Bound, columns: Vec<String> },
+    Between {
+        table: Named,
+        after: Version,
+        through: Option<Version>,
+        old_rows: bool,
+    },
+    Subscribe {
+        table: Named,
+        after: Option<Version>,
+        old_rows: bool,
+    },
+    Poll {
+        subscription: Handle<Subscribed>,
+        timeout: Duration,
+    },
+    Schema {
+        changes: Handle<Changes>,
+        schema: SchemaAt,
+    },
+    Open {
+        changes: Handle<Changes>,
+        schema: SchemaAt,
+    },
+    Splits {
+        changes: Handle<Changes>,
+        target_bytes: u64,
+    },
+    RequireUniqueKeys {
+        changes: Handle<Changes>,
+    },
+    FirstNonAppend {
+        changes: Handle<Changes>,
+    },
+    Limited {
+        changes: Handle<Changes>,
+        most_bytes: u64,
+    },
+    OpenSplit {
+        lake: Handle<Lake>,
+        split: Blob,
+        by_key: bool,
+        wanted: Option<SchemaAt>,
+        schema: SchemaAt,
+    },
+    PlannedBy {
+        changes: Handle<Changes>,
+        to: Bound,
+        columns: Vec<String>,
+    },
 }
 
 impl Call {
@@ -64,8 +106,10 @@ impl Call {
                 Ok(json!({ "version": version, "handle": named.lake.hold(held)? }))
             }
             Self::Poll { subscription, timeout } => {
-                let changes = subscription.get()?.poll(timeout, caller)?;
-                changes.map_or(Ok(Value::Null), |changes| hold(&subscription, changes))
+                match subscription.get()?.poll(timeout, caller)? {
+                    Some((Some(changes), _)) => hold(&subscription, changes),
+                    step => Ok(step.map(|(_, passed)| passed).into()),
+                }
             }
             Self::Schema { changes, schema } => Ok(schema.write(changes.get()?.schema())?.into()),
             Self::Open { changes, schema } => {
@@ -78,6 +122,10 @@ impl Call {
                     Ok(changes.splits(target_bytes).await?.iter().map(describe).collect())
                 })
             }
+            Self::RequireUniqueKeys { changes } => {
+                let changes = changes.get()?;
+                caller.wait(async move { changes.require_unique_keys().await.map(Value::from) })
+            }
             Self::FirstNonAppend { changes } => {
                 let changes = changes.get()?;
                 caller.wait(async move { changes.first_non_append().await.map(Value::from) })
@@ -89,11 +137,12 @@ impl Call {
             Self::PlannedBy { changes, to, columns } => {
                 hold(&to.lake, changes.get()?.planned_by(&to.get()?, &columns)?)
             }
-            Self::OpenSplit { lake, split, wanted, schema } => {
+            Self::OpenSplit { lake, split, by_key, wanted, schema } => {
                 let split = ChangeSplit::from_bytes(&split.0)?;
+                let read = if by_key { ChangeSplit::read_by_key } else { ChangeSplit::read };
                 Cursor::of_split(
                     &lake,
-                    (split.schema(), split.read(&*lake.get()?)?),
+                    (split.schema(), read(&split, &*lake.get()?)?),
                     wanted,
                     &schema,
                 )
@@ -103,9 +152,12 @@ impl Call {
 }
 
 impl Subscribed {
-    fn poll(&self, timeout: Duration, caller: &mut Caller<'_>) -> Result<Option<Changes>> {
+    fn poll(&self, timeout: Duration, caller: &mut Caller<'_>) -> Result<Option<Step>> {
         let (mut waiting, subscription) = (self.waiting.lock(), self.subscription.clone());
-        let next = async move { subscription.lock().await.next().await };
+        let next = async move {
+            let mut subscription = subscription.lock().await;
+            Ok((subscription.step().await?, subscription.passed()))
+        };
         let job = waiting.get_or_insert_with(|| Job::start(next.boxed()));
         let Some(result) = caller.watch(job, timeout)? else { return Ok(None) };
         *waiting = None;

@@ -100,6 +100,9 @@ pub enum Call {
     Count {
         scan: Asked,
     },
+    RequireUniqueKeys {
+        scan: Asked,
+    },
     Size {
         scan: Asked,
     },
@@ -157,6 +160,10 @@ impl Call {
             Self::Count { mut scan } => {
                 let scan = scan.scan()?;
                 caller.wait(async move { scan.count().await.map(Value::from) })
+            }
+            Self::RequireUniqueKeys { mut scan } => {
+                let scan = scan.scan()?;
+                caller.wait(async move { scan.require_unique_keys().await.map(Value::from) })
             }
             Self::Size { mut scan } => {
                 let scan = scan.scan()?;

@@ -69,6 +69,9 @@ pub enum Call {
         edits: Vec<Alteration>,
         fields: SchemaAt,
     },
+    ParseSpan {
+        text: String,
+    },
     Destination {
         table: Named,
     },
@@ -127,6 +130,7 @@ impl Call {
                 };
                 caller.wait(async move { table.alter(edit).await.map(values::commit) })
             }
+            Self::ParseSpan { text } => Ok(json!(ledgerline::parse_span(&text)?)),
             Self::Destination { table } => {
                 let table = table.table()?;
                 caller.wait(async move { Ok(values::destination(&table.destination().await?)) })

@@ -28,6 +28,7 @@ pub enum Call {
     Commit { table: Named, staged: Vec<Blob> },
     MoveOffsets { table: Named, offsets: Offsets },
     StagedRows { staged: Blob },
+    Restage { to: Bound, staged: Blob, from: Blob },
 }
 
 #[derive(Deserialize)]
@@ -81,6 +82,11 @@ impl Call {
             Self::MoveOffsets { table, offsets } => {
                 let table = table.joined()?.ok_or_else(|| invalid("offsets need a transaction"))?;
                 caller.wait(async move { table.move_offsets(offsets).await.map(Value::from) })
+            }
+            Self::Restage { to, staged, from } => {
+                let from = Destination::from_bytes(&*to.lake.get()?, &from.0)?;
+                let (to, staged) = (to.get()?, Staged::from_bytes(&staged.0)?);
+                caller.wait(async move { Ok(blob(to.restage(staged, &from).await?.to_bytes())) })
             }
             Self::StagedRows { staged } => Ok(Staged::from_bytes(&staged.0)?.rows().into()),
         }

@@ -44,13 +44,13 @@ impl Changes {
             let live = before.row_ids(&new.files).await? - self.ids(&change.kill).await?;
             new.ids = Some(Arc::new(live));
         }
+        let by_key =
+            self.updates_by_key || matches!(change.operation, Operation::Upsert | Operation::Merge);
         let updated = match change.operation {
-            Operation::Update => Updated::All,
-            Operation::Upsert | Operation::Merge if !before.definition().key.is_empty() => {
-                let (old, new) =
-                    futures::try_join!(self.keys(gone.clone()), self.keys(new.clone()))?;
-                Updated::Keys(Arc::new(&old & &new))
+            _ if by_key && !before.definition().key.is_empty() => {
+                self.returning(&gone, [&back, &new]).await?
             }
+            Operation::Update => Updated::All,
             _ => Updated::None,
         };
         let was = self.as_shown(before.definition());
@@ -118,6 +118,20 @@ impl Changes {
             ids.extend(row_ids(&batch).enumerate().filter(has_value).map(|(_, id)| id));
         }
         Ok(ids)
+    }
+
+    /// The keys that both lose a row and get one.
+    async fn returning(&self, gone: &Selection, [back, new]: [&Selection; 2]) -> Result<Updated> {
+        if gone.files.is_empty() || back.files.is_empty() && new.files.is_empty() {
+            return Ok(Updated::None);
+        }
+        let (mut old, back, new) = futures::try_join!(
+            self.keys(gone.clone()),
+            self.keys(back.clone()),
+            self.keys(new.clone())
+        )?;
+        old.retain(|key| back.contains(key) || new.contains(key));
+        Ok(Updated::Keys(Arc::new(old)))
     }
 
     async fn keys(&self, rows: Selection) -> Result<HashSet<u128>> {

@@ -6,6 +6,7 @@ mod by_key;
 mod commit;
 mod label;
 mod split;
+mod unique;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -47,6 +48,8 @@ pub struct Changes {
     shape: Shape,
     schema: SchemaRef,
     old_rows: bool,
+    /// Whether a row is part of an update just if its key has rows both before its commit and after.
+    updates_by_key: bool,
     /// Those of its commits that may change rows, if they are at hand.
     commits: Option<Arc<[Commit]>>,
     /// Whether a restore among them may have brought back a column.
@@ -111,6 +114,7 @@ impl Changes {
             shape,
             schema,
             old_rows,
+            updates_by_key: false,
             commits,
             reverts,
             done,

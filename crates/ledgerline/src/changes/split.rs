@@ -145,13 +145,23 @@ impl ChangeSplit {
     /// Its rows, which are the same and in the same order each time. Only a search for old rows
     /// reads the log.
     pub fn read(&self, lake: &Lake) -> Result<Batches> {
+        Ok(self.changes(lake)?.stream())
+    }
+
+    /// The same rows, for a reader that goes by the table's key. Whatever statement made a commit, a
+    /// row is part of an update just if its key has rows both before and after.
+    pub fn read_by_key(&self, lake: &Lake) -> Result<Batches> {
+        Ok(Changes { updates_by_key: true, ..self.changes(lake)? }.stream())
+    }
+
+    fn changes(&self, lake: &Lake) -> Result<Changes> {
         self.definition.check_readable()?;
         let (table, (first, last)) =
             (lake.table_by_id(self.table, &self.name), self.versions().into_inner());
         let shape = Shape::new(self.definition.clone());
         let changes = Changes::new(&table, first.saturating_sub(1), last, shape)?;
         let (commits, reverts) = (Some(self.commits.as_slice().into()), self.reverts);
-        Ok(Changes { commits, reverts, ..changes }.with_old_rows(self.old_rows).stream())
+        Ok(Changes { commits, reverts, ..changes }.with_old_rows(self.old_rows))
     }
 
     /// A form to send to a worker. It holds no address and no credentials.

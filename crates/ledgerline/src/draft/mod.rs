@@ -13,6 +13,7 @@ pub mod omissions;
 mod partial;
 pub mod premise;
 pub mod redo;
+mod restage;
 mod rows;
 mod since;
 pub mod staged;

@@ -16,21 +16,21 @@ use crate::{Operation, Result, Rows, Staged, Table, Version, invalid};
 /// What a [`Staged`] needs, beside its files, to be a change by key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StagedKeys {
-    chunks: Vec<Chunk>,
+    pub(super) chunks: Vec<Chunk>,
     /// A table knows a repeat by the names of its files. This stands in for them if there are none.
     name: Option<FileName>,
 }
 
 /// A [`Written`] that can be sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Chunk {
+pub(super) struct Chunk {
     keys: KeyHashes,
     filter: Filter,
     bounds: Bounds,
     /// How many of the files are its own. They follow those of the chunk before.
-    files: usize,
-    revision: u32,
-    omissions: Arc<Omissions>,
+    pub files: usize,
+    pub revision: u32,
+    pub omissions: Arc<Omissions>,
 }
 
 impl Table {
@@ -40,7 +40,7 @@ impl Table {
         rows: Rows,
         deleted: Option<&str>,
     ) -> Result<Staged> {
-        let write = Keyed::LastRows { deleted }.stage(stager, rows).await?;
+        let write = Keyed::Apply { deleted }.stage(stager, rows).await?;
         let (mut chunks, mut all) = (Vec::new(), Vec::new());
         for Written { keys, files, revision, omissions } in write.chunks {
             let (filter, bounds) = (keys.filter().clone(), keys.bounds().clone());

@@ -105,15 +105,26 @@ impl Subscription {
     /// the table's retention with [`Error::Expired`]. A call that fails or is cancelled skips nothing.
     pub async fn next(&mut self) -> Result<Changes> {
         loop {
-            while !self.waiting.is_empty() {
-                Box::pin(self.stop_at_drop()).await?;
-                if let Some(changes) = self.take()? {
-                    return Ok(changes);
-                }
+            if let Some(changes) = self.step().await? {
+                return Ok(changes);
             }
+        }
+    }
+
+    /// The same, but it also returns, with nothing, once it has [passed](Self::passed) other commits.
+    pub async fn step(&mut self) -> Result<Option<Changes>> {
+        while self.waiting.is_empty() {
             self.save_skipped();
             self.fetch().await?;
         }
+        Box::pin(self.stop_at_drop()).await?;
+        self.take()
+    }
+
+    /// The last version that it has dealt with. No row has changed between [`Self::version`] and this,
+    /// which is the better place to resume from, since it expires later.
+    pub fn passed(&self) -> Version {
+        self.passed.0.version
     }
 
     /// All that [`Self::next`] gives, up to its first error.

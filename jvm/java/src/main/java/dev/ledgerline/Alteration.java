@@ -43,6 +43,14 @@ public final class Alteration {
 
   /** Gives a column a wider integer or float type, or a decimal more digits. */
   public static Alteration widenColumn(String path, ArrowType to) {
+    if (to.isComplex()) {
+      throw new InvalidInputException(
+          "\""
+              + path
+              + "\" cannot widen to a "
+              + to
+              + ": only integers, floats and decimals can grow");
+    }
     return new Alteration("widen", Map.of("path", path), Field.nullable(path, to));
   }
 

@@ -48,7 +48,19 @@ public final class ChangeSplit implements Serializable {
         call(lake), "wanted", wanted, it -> Cursor.open(it, lake.handle, allocator));
   }
 
+  /**
+   * The same, for a reader that goes by the table's key. Whatever statement made a commit, a row is
+   * part of an update just if its key has rows both before and after.
+   */
+  public ArrowReader readByKey(Lake lake, BufferAllocator allocator, Schema wanted) {
+    Call call = call(lake).with("by_key", true);
+    return Interchange.lend(call, "wanted", wanted, it -> Cursor.open(it, lake.handle, allocator));
+  }
+
   private Call call(Lake lake) {
-    return new Call("changes", "open_split").with("lake", lake.handle).with("split", split);
+    return new Call("changes", "open_split")
+        .with("lake", lake.handle)
+        .with("split", split)
+        .with("by_key", false);
   }
 }

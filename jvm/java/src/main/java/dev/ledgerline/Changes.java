@@ -63,6 +63,11 @@ public final class Changes implements AutoCloseable {
     return Values.list(call("splits").with("target_bytes", targetBytes).run(), ChangeSplit::new);
   }
 
+  /** Fails if its commits leave a key in two rows, or take away just one of a key's two rows. */
+  public void requireUniqueKeys() {
+    call("require_unique_keys").run();
+  }
+
   /** The first of its versions that may delete or update a row. */
   public OptionalLong firstNonAppend() {
     return Values.optional(call("first_non_append").run());

@@ -77,6 +77,17 @@ public final class Destination implements Serializable {
         new Feed(call("edits", "stage", lake.handle).with("plan", plan), lake.handle));
   }
 
+  /**
+   * What to commit, with a token, in place of a write whose table has since been restored or has
+   * given one of its names to another column. The latter takes a job that was planned again.
+   *
+   * @param from what the write was staged for: this destination, or that of an earlier plan
+   */
+  public Staged restage(Lake lake, Staged staged, Destination from) {
+    Call call = call("write", "restage", lake.handle).with("from", from.bytes);
+    return new Staged(Values.bytes(call.with("staged", staged.toBytes()).run()));
+  }
+
   /** Commits all the shares of a statement that read this view. */
   public Commit commitEdits(Lake lake, EditPlan plan, TableView view, List<Staged> shares) {
     return commit(

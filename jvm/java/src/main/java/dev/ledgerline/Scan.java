@@ -43,6 +43,11 @@ public final class Scan {
     return call("count").run().asLong();
   }
 
+  /** Fails if appends have put a key in two of its rows. It reads the key's columns. */
+  public void requireUniqueKeys() {
+    call("require_unique_keys").run();
+  }
+
   /** The rows and bytes of some files, dead rows included. */
   public record Size(long rows, long bytes) {}
 

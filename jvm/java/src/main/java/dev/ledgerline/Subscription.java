@@ -19,16 +19,26 @@ public final class Subscription implements AutoCloseable {
   private final Handle lake;
   private final Handle handle;
   private volatile long version;
+  private volatile long passed;
 
   Subscription(JsonNode opened, Handle lake) {
     this.lake = lake;
     handle = new Handle(opened.get("handle"), lake);
     version = opened.get("version").asLong();
+    passed = version;
   }
 
   /** The version that its next changes will follow. */
   public long version() {
     return version;
+  }
+
+  /**
+   * The last version that its waits have dealt with. No row has changed between {@link #version}
+   * and this, which is the better place to resume from, since it expires later. Any thread may ask.
+   */
+  public long passed() {
+    return passed;
   }
 
   /** Waits for the next changes. Their columns may differ from those of the last. */
@@ -39,6 +49,7 @@ public final class Subscription implements AutoCloseable {
   /** The same, or nothing if none have come by then. The next call takes up the same wait. */
   public Optional<Changes> poll(Duration timeout) {
     Duration left = timeout;
+    long start = System.nanoTime();
     do {
       Duration slice = left.compareTo(SLICE) < 0 ? left : SLICE;
       Call poll = new Call("changes", "poll").with("subscription", handle);
@@ -46,10 +57,13 @@ public final class Subscription implements AutoCloseable {
       if (found.isObject()) {
         var changes = new Changes(found, lake);
         version = changes.through();
+        passed = version;
         return Optional.of(changes);
+      } else if (found.isNumber()) {
+        passed = found.asLong();
       }
-      left = left.minus(slice);
-    } while (!left.isZero());
+      left = timeout.minusNanos(System.nanoTime() - start);
+    } while (!left.isNegative());
     return Optional.empty();
   }
 

@@ -47,6 +47,10 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   private static final long START = -1;
 
   private final Target target;
+
+  /** Null if the table exists already. */
+  private final NewTable made;
+
   private final UUID run;
   private final Long replayFrom;
   private final transient List<Staged> staged = new ArrayList<>();
@@ -57,11 +61,22 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   private transient ListState<byte[]> state;
   private transient Progress progress;
   private transient long restored;
+  private transient boolean hasEnded;
+
+  /** The first checkpoint that has rows for the table that it makes, once there is one. */
+  private transient Long createdAt;
+
+  private transient boolean isNamed;
 
   CommitOperator(
-      StreamOperatorParameters<Void> parameters, Target target, UUID run, Long replayFrom) {
+      StreamOperatorParameters<Void> parameters,
+      Target target,
+      NewTable made,
+      UUID run,
+      Long replayFrom) {
     super(parameters);
     this.target = target;
+    this.made = made;
     this.run = run;
     this.replayFrom = replayFrom;
   }
@@ -76,17 +91,27 @@ final class CommitOperator extends AbstractStreamOperator<Void>
     progress = Progress.fresh(target.destination().id(), run);
     for (byte[] bytes : state.get()) {
       Progress found = Progress.fromBytes(bytes);
-      if (replayFrom == null || replayFrom != restored || canGoOn(found)) {
+      try {
+        // The committer checks too, but only once every sink has offered, which a finished one
+        // never does.
+        Saver.check(restored, new Saver.Part(target.destination(), found), lastSaved(found));
         progress = found;
+      } catch (Saver.Refusal refusal) {
+        if (replayFrom == null || replayFrom != restored) {
+          throw new SuppressRestartsException(new FlinkRuntimeException(refusal.getMessage()));
+        }
       }
     }
   }
 
-  private boolean canGoOn(Progress found) {
+  private long lastSaved(Progress found) {
+    if (made != null) {
+      // No other job has the id of its table.
+      return found.saved();
+    }
     try (Lake lake = target.open()) {
       Table table = target.destination().table(lake);
-      return found.table() == table.id()
-          && found.knows(table.writerState(found.writer()).sequence().orElse(Progress.NONE));
+      return table.writerState(found.writer()).sequence().orElse(Progress.NONE);
     }
   }
 
@@ -114,7 +139,8 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   @Override
   public void snapshotState(StateSnapshotContext context) throws Exception {
     cut(ThreadLocalRandom.current().nextLong());
-    state.update(List.of(offer(context.getCheckpointId(), false)));
+    offer(context.getCheckpointId(), false);
+    state.update(List.of(progress.toBytes()));
   }
 
   @Override
@@ -127,6 +153,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
 
   @Override
   public void endInput() throws Exception {
+    hasEnded = true;
     if (!takesCheckpoints()) {
       // Another attempt makes the same rows again, so it must give them the same sequence.
       cut(run.getLeastSignificantBits());
@@ -138,21 +165,26 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   }
 
   private void cut(long tag) {
-    progress = progress.plus(staged, tag);
+    progress = progress.plus(staged, target.destination(), tag);
     staged.clear();
   }
 
-  /** Gives the bytes that it sent. */
-  private byte[] offer(long checkpoint, boolean isRestored) throws Exception {
-    byte[] bytes = progress.toBytes();
+  private void offer(long checkpoint, boolean isRestored) throws Exception {
+    if (made != null
+        && createdAt == null
+        && (hasEnded || !made.awaitsEnd() && progress.last() != Progress.NONE)) {
+      made.create(target);
+      createdAt = checkpoint;
+    }
+    Progress due = made == null || createdAt != null ? progress : Progress.ABSENT;
+    byte[] bytes = due.toBytes();
     UUID transfer = UUID.randomUUID();
     for (int from = 0; from < bytes.length; from += PIECE_BYTES) {
       int to = Math.min(from + PIECE_BYTES, bytes.length);
       var piece = new Messages.Piece(transfer, Arrays.copyOfRange(bytes, from, to));
       ask(to < bytes.length ? piece : new Messages.Offer(piece, checkpoint, isRestored));
     }
-    offered.put(checkpoint, progress.last());
-    return bytes;
+    offered.put(checkpoint, due.last());
   }
 
   /** Waits until a checkpoint's rows are saved, unless other sinks have yet to offer theirs. */
@@ -164,6 +196,10 @@ final class CommitOperator extends AbstractStreamOperator<Void>
     if (status == Status.DONE) {
       progress = progress.after(offered.get(checkpoint));
       offered.headMap(checkpoint, true).clear();
+      if (createdAt != null && createdAt <= checkpoint && !isNamed) {
+        made.takeName(target);
+        isNamed = true;
+      }
     }
     return status == Status.DONE;
   }

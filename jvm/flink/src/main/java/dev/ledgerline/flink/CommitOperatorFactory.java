@@ -17,13 +17,15 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
     implements OneInputStreamOperatorFactory<byte[], Void>, CoordinatedOperatorFactory<Void> {
   private static final long serialVersionUID = 1L;
   private final Target target;
+  private final NewTable made;
   private final Long replayFrom;
 
   /** A job's id alone will not do for a new writer's name, as a deployment may fix it. */
   private final UUID plan = UUID.randomUUID();
 
-  CommitOperatorFactory(Target target, Long replayFrom) {
+  CommitOperatorFactory(Target target, NewTable made, Long replayFrom) {
     this.target = target;
+    this.made = made;
     this.replayFrom = replayFrom;
   }
 
@@ -33,7 +35,7 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
       StreamOperatorParameters<Void> parameters) {
     JobID job = parameters.getContainingTask().getEnvironment().getJobID();
     UUID run = UUID.nameUUIDFromBytes((plan + "/" + job).getBytes(UTF_8));
-    return (T) new CommitOperator(parameters, target, run, replayFrom);
+    return (T) new CommitOperator(parameters, target, made, run, replayFrom);
   }
 
   @Override

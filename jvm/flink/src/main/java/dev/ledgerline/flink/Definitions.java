@@ -2,6 +2,7 @@ package dev.ledgerline.flink;
 
 import dev.ledgerline.Alteration;
 import dev.ledgerline.Isolation;
+import dev.ledgerline.Spans;
 import dev.ledgerline.TableOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,7 +49,7 @@ final class Definitions {
     if (!settings.partitionBy().isEmpty()) {
       options.put(PARTITION_BY, String.join(", ", settings.partitionBy()));
     }
-    return CatalogTable.newBuilder().schema(columns.build()).options(options).build();
+    return new StoredTable(columns.build(), Map.copyOf(options), options);
   }
 
   static Schema schema(ResolvedSchema schema) {
@@ -82,8 +83,8 @@ final class Definitions {
             .map(UniqueConstraint::getColumns)
             .orElse(List.of()),
         partitions,
-        take(options, RETENTION).map(TimeUtils::parseDuration).orElse(null),
-        take(options, GRACE).map(TimeUtils::parseDuration).orElse(null),
+        take(options, RETENTION).map(Spans::parse).orElse(null),
+        take(options, GRACE).map(Spans::parse).orElse(null),
         take(options, ISOLATION).map(Isolation::of).orElse(Isolation.WRITE_SERIALIZABLE),
         options);
   }
@@ -105,8 +106,8 @@ final class Definitions {
           widen.getOldColumn().getName(), field(widen.getNewColumn()).getType());
     } else if (change instanceof TableChange.SetOption set) {
       return switch (set.getKey()) {
-        case RETENTION -> Alteration.retention(TimeUtils.parseDuration(set.getValue()));
-        case GRACE -> Alteration.grace(TimeUtils.parseDuration(set.getValue()));
+        case RETENTION -> Alteration.retention(Spans.parse(set.getValue()));
+        case GRACE -> Alteration.grace(Spans.parse(set.getValue()));
         case ISOLATION -> Alteration.isolation(Isolation.of(set.getValue()));
         default -> Alteration.property(set.getKey(), set.getValue());
       };

@@ -3,7 +3,6 @@ package dev.ledgerline.flink;
 import dev.ledgerline.Changes;
 import dev.ledgerline.InterruptedCallException;
 import dev.ledgerline.Lake;
-import dev.ledgerline.Split;
 import dev.ledgerline.Subscription;
 import dev.ledgerline.TableView;
 import java.io.Serializable;
@@ -33,7 +32,7 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
   private Long through;
   private boolean isLooking;
   private Lake lake;
-  private Subscription subscription;
+  private volatile Subscription subscription;
 
   /** Why it can get no further. The job fails once a checkpoint holds all the rows before that. */
   private SuppressRestartsException end;
@@ -102,8 +101,7 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
     try (TableView view = reading.start().view(reading.table(lake))) {
       // At an earlier time, the name may have been another table's.
       reading.requireTable(view.destination().id());
-      List<Split> splits = reading.start().skipsRows() ? List.of() : reading.cut(view);
-      return backlog(splits, view.version(), view.version());
+      return backlog(reading.cut(view), view.version(), view.version());
     }
   }
 
@@ -112,6 +110,7 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
       subscription = reading.table(lake).subscribe(after, reading.oldRows());
     }
     try (Changes changes = subscription.next()) {
+      changes.requireUniqueKeys();
       return backlog(reading.cut(changes), after, changes.through());
     }
   }
@@ -143,7 +142,17 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
     if (hasEnded()) {
       lastCheckpoint = Math.min(lastCheckpoint, checkpoint);
     }
-    return new Backlog(table, through, List.copyOf(pieces));
+    return new Backlog(table, reached(), List.copyOf(pieces));
+  }
+
+  /** It takes in later commits that changed no row, or a compaction would make it expire. */
+  private Long reached() {
+    if (subscription == null) {
+      return through;
+    }
+    // In this order, since another thread may be finding changes that are not yet cut.
+    long passed = subscription.passed();
+    return subscription.version() == through ? passed : through;
   }
 
   /** Sinks are told of a checkpoint when this is, so they are given until the next to commit it. */

@@ -97,8 +97,7 @@ final class FlinkTypes {
       case Utf8 -> DataTypes.STRING();
       case Binary -> DataTypes.BYTES();
       // Flink has no UUID, and the core takes its text. Flink would cut or pad a BINARY(n) to fit.
-      case FixedSizeBinary ->
-          field.getMetadata().containsValue("arrow.uuid") ? DataTypes.STRING() : DataTypes.BYTES();
+      case FixedSizeBinary -> isUuid(field) ? DataTypes.STRING() : DataTypes.BYTES();
       case Date -> DataTypes.DATE();
       case Time -> DataTypes.TIME(Math.min(3, digits(((ArrowType.Time) type).getUnit())));
       case Timestamp -> timestamp((ArrowType.Timestamp) type);
@@ -115,6 +114,10 @@ final class FlinkTypes {
           throw new InvalidInputException(
               "\"" + field.getName() + "\" has the type " + type + ", which Flink lacks");
     };
+  }
+
+  static boolean isUuid(Field field) {
+    return field.getMetadata().containsValue("arrow.uuid");
   }
 
   private static DataType whole(ArrowType.Int type) {

@@ -24,6 +24,7 @@ import org.apache.flink.table.factories.Factory;
 public final class LakeCatalog extends TablesOnlyCatalog {
   private final String uri;
   private final LakeOptions options;
+  private final Replacements replacements = new Replacements();
   private Lake lake;
 
   /** Makes no request. */
@@ -86,6 +87,10 @@ public final class LakeCatalog extends TablesOnlyCatalog {
 
   @Override
   public CatalogBaseTable getTable(ObjectPath path) throws TableNotExistException {
+    Optional<CatalogBaseTable> replacement = replacements.take(path);
+    if (replacement.isPresent()) {
+      return replacement.get();
+    }
     Destination destination = require(path, false).orElseThrow().destination();
     return Definitions.describe(destination.schema(lake), destination.settings(lake));
   }
@@ -106,6 +111,9 @@ public final class LakeCatalog extends TablesOnlyCatalog {
     getDatabase(path.getDatabaseName());
     if (!(table instanceof ResolvedCatalogTable resolved)) {
       throw lacks("views");
+    } else if (Replacements.isUnderWay() && tableExists(path)) {
+      replacements.put(path, resolved);
+      return;
     }
     try {
       lake.createTable(
@@ -121,7 +129,9 @@ public final class LakeCatalog extends TablesOnlyCatalog {
 
   @Override
   public void dropTable(ObjectPath path, boolean ignoreIfMissing) throws TableNotExistException {
-    require(path, ignoreIfMissing).ifPresent(table -> lake.dropTable(table.name()));
+    if (!Replacements.isUnderWay()) {
+      require(path, ignoreIfMissing).ifPresent(table -> lake.dropTable(table.name()));
+    }
   }
 
   @Override

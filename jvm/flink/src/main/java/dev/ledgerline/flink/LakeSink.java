@@ -6,14 +6,16 @@ import dev.ledgerline.Destination;
 import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Lake;
 import dev.ledgerline.LakeOptions;
-import java.util.Arrays;
+import dev.ledgerline.TableOptions;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
 import org.apache.flink.api.common.typeinfo.Types;
-import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
@@ -37,6 +39,8 @@ public final class LakeSink {
   private Integer parallelism;
   private Long replayFrom;
   private Set<String> columns;
+  private TableOptions settings;
+  private boolean replaces;
 
   private LakeSink(String uri, String table) {
     this.uri = requireNonNull(uri, "uri");
@@ -86,6 +90,13 @@ public final class LakeSink {
     return this;
   }
 
+  /** Has it make a {@link NewTable}, whose columns are the fields of its rows. */
+  LakeSink creating(TableOptions settings, boolean replaces) {
+    this.settings = settings;
+    this.replaces = replaces;
+    return this;
+  }
+
   /**
    * Adds the sink to a stream's job. It reads the table's columns now, and fails if the rows do not
    * fit.
@@ -102,20 +113,17 @@ public final class LakeSink {
     }
     Target target;
     Layout layout;
+    Schema schema;
     try (Lake lake = Lake.open(uri, options)) {
-      Destination destination = lake.table(table).destination();
+      Destination destination = destination(lake, type);
       layout = Layout.of(type, columns, destination.settings(lake).key());
       destination.check(lake, layout.schema());
       target = new Target(uri, options, lake.address(), destination);
+      schema = destination.schema(lake);
     }
-    // The changes of one key must reach one subtask, in their order.
-    DataStream<RowData> input =
-        layout.isKeyed() ? rows.keyBy(new KeyHash(layout.getters(layout.key()))) : rows;
-    SingleOutputStreamOperator<byte[]> staged =
-        input.transform(
-            "Stage " + table,
-            PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO,
-            new StageOperator(target, layout));
+    NewTable made =
+        settings == null ? null : newTable(target, new Upstream(rows.getTransformation()));
+    SingleOutputStreamOperator<byte[]> staged = stage(rows, target, layout, schema);
     staged
         .getTransformation()
         .setParallelism(
@@ -124,7 +132,8 @@ public final class LakeSink {
     SingleOutputStreamOperator<Void> saved =
         staged
             .rescale()
-            .transform("Commit " + table, Types.VOID, new CommitOperatorFactory(target, replayFrom))
+            .transform(
+                "Commit " + table, Types.VOID, new CommitOperatorFactory(target, made, replayFrom))
             .forceNonParallel();
     DataStreamSink<Void> end = saved.sinkTo(new DiscardingSink<>()).name(table).setParallelism(1);
     uids.apply("stage").ifPresent(staged::uid);
@@ -133,11 +142,50 @@ public final class LakeSink {
     return end;
   }
 
-  private record KeyHash(List<RowData.FieldGetter> getters)
-      implements KeySelector<RowData, Integer> {
-    @Override
-    public Integer getKey(RowData row) {
-      return Arrays.deepHashCode(getters.stream().map(it -> it.getFieldOrNull(row)).toArray());
+  private Destination destination(Lake lake, RowType type) {
+    if (settings == null) {
+      return lake.table(table).destination();
     }
+    String interim = "flink_" + UUID.randomUUID().toString().replace("-", "");
+    return lake.reserveTable(interim, Layout.of(type, null, List.of()).schema(), settings);
+  }
+
+  private NewTable newTable(Target target, Upstream upstream) {
+    Stream<Target> followed = upstream.readings().filter(Reading::follows).map(Reading::target);
+    if (followed.anyMatch(
+        it -> it.address().equals(target.address()) && it.destination().name().equals(table))) {
+      throw new InvalidInputException(
+          "\""
+              + table
+              + "\" cannot be replaced by a query that follows it: set 'scan.follow' to 'false'");
+    }
+    return new NewTable(table, replaces, upstream.isBounded());
+  }
+
+  private SingleOutputStreamOperator<byte[]> stage(
+      DataStream<RowData> rows, Target target, Layout layout, Schema schema) {
+    var env = rows.getExecutionEnvironment();
+    RowKey key = RowKey.of(layout, schema);
+    // The changes of one key must reach one subtask, in their order. Batch mode would lose that
+    // order by sorting the input of a keyed operator, so only the partitioning is kept.
+    DataStream<RowData> input =
+        layout.isKeyed()
+            ? new DataStream<>(env, rows.keyBy(key::hash, Types.INT).getTransformation())
+            : rows;
+    var upstream = new Upstream(input.getTransformation());
+    if (layout.isKeyed()) {
+      upstream.requireAllDeletes();
+      upstream.keepUpdatesWhole();
+      if (!layout.covers(schema)) {
+        upstream.alignCheckpoints();
+      }
+    }
+    var updates =
+        new StageOperator.Updates(
+            upstream.deletesToUpdate(), upstream.mayPartUpdates(env.getCheckpointConfig()));
+    return input.transform(
+        "Stage " + table,
+        PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO,
+        new StageOperator(target, layout, key, updates));
   }
 }

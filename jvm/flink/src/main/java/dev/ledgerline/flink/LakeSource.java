@@ -11,6 +11,7 @@ import dev.ledgerline.Where;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
@@ -131,7 +132,8 @@ public final class LakeSource {
               follows,
               !view.settings().key().isEmpty(),
               oldRows,
-              env.getCheckpointConfig().isCheckpointingEnabled())
+              env.getCheckpointConfig().isCheckpointingEnabled(),
+              new AtomicBoolean())
           .addTo(env, watermarks);
     }
   }

@@ -9,7 +9,6 @@ import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.factories.DynamicTableSinkFactory;
 import org.apache.flink.table.factories.DynamicTableSourceFactory;
-import org.apache.flink.table.types.logical.RowType;
 
 /**
  * Makes the sources and sinks of a catalog's tables. The lake's credentials stay here, out of their
@@ -19,17 +18,18 @@ record LakeTableFactory(String uri, LakeOptions options)
     implements DynamicTableSinkFactory, DynamicTableSourceFactory {
   @Override
   public DynamicTableSink createDynamicTableSink(Context context) {
-    var type = (RowType) context.getPhysicalRowDataType().getLogicalType();
-    return new LakeTableSink(
-        this,
-        context.getObjectIdentifier().getObjectName(),
-        context.getCatalogTable().getOptions(),
-        type,
-        context.getPrimaryKeyIndexes().length);
+    // A table that is yet to be made has no hints.
+    if (context.getCatalogTable().getOrigin() instanceof StoredTable stored) {
+      stored.requireHintsOf("sink.");
+    }
+    return new LakeTableSink(this, context);
   }
 
   @Override
   public DynamicTableSource createDynamicTableSource(Context context) {
+    if (context.getCatalogTable().getOrigin() instanceof StoredTable stored) {
+      stored.requireHintsOf("scan.");
+    }
     try (Lake lake = Lake.open(uri, options)) {
       Destination table = lake.table(context.getObjectIdentifier().getObjectName()).destination();
       var target = new Target(uri, options, lake.address(), table);

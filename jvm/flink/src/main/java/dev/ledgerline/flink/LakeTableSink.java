@@ -1,39 +1,75 @@
 package dev.ledgerline.flink;
 
+import dev.ledgerline.Lake;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.table.api.ValidationException;
+import org.apache.flink.table.catalog.StagedTable;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.sink.abilities.SupportsPartitioning;
+import org.apache.flink.table.connector.sink.abilities.SupportsStaging;
 import org.apache.flink.table.connector.sink.abilities.SupportsTargetColumnWriting;
+import org.apache.flink.table.factories.DynamicTableFactory;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.RowKind;
 
 /** {@link LakeSink} for SQL. */
 final class LakeTableSink
-    implements DynamicTableSink, SupportsPartitioning, SupportsTargetColumnWriting {
+    implements DynamicTableSink,
+        SupportsPartitioning,
+        SupportsTargetColumnWriting,
+        SupportsStaging {
   private final LakeTableFactory lake;
+  private final DynamicTableFactory.Context definition;
   private final String table;
   private final Map<String, String> options;
   private final RowType type;
   private final int keyColumns;
   private Set<String> columns;
+  private boolean creates;
+  private boolean replaces;
 
-  LakeTableSink(
-      LakeTableFactory lake,
-      String table,
-      Map<String, String> options,
-      RowType type,
-      int keyColumns) {
+  LakeTableSink(LakeTableFactory lake, DynamicTableFactory.Context definition) {
     this.lake = lake;
-    this.table = table;
-    this.options = options;
-    this.type = type;
-    this.keyColumns = keyColumns;
+    this.definition = definition;
+    table = definition.getObjectIdentifier().getObjectName();
+    options = new HashMap<>(definition.getCatalogTable().getOptions());
+    type = (RowType) definition.getPhysicalRowDataType().getLogicalType();
+    keyColumns = definition.getPrimaryKeyIndexes().length;
+    replaces = options.remove(Replacements.MARK) != null;
+    creates = replaces;
+  }
+
+  @Override
+  public StagedTable applyStaging(StagingContext context) {
+    StagingPurpose purpose = context.getStagingPurpose();
+    replaces =
+        purpose == StagingPurpose.REPLACE_TABLE_AS
+            || purpose == StagingPurpose.CREATE_OR_REPLACE_TABLE_AS;
+    try (Lake opened = Lake.open(lake.uri(), lake.options())) {
+      creates = replaces || !opened.tables().contains(table);
+    }
+    if (!creates && purpose == StagingPurpose.CREATE_TABLE_AS) {
+      throw new ValidationException("the table \"" + table + "\" already exists");
+    }
+    return new LeftToTheJob();
+  }
+
+  /** The job makes the table itself, so that a failure to do so is the job's. */
+  private record LeftToTheJob() implements StagedTable {
+    @Override
+    public void begin() {}
+
+    @Override
+    public void commit() {}
+
+    @Override
+    public void abort() {}
   }
 
   @Override
@@ -48,7 +84,9 @@ final class LakeTableSink
   /** The columns that an INSERT does not list keep their values, as in any upsert. */
   @Override
   public boolean applyTargetColumns(int[][] paths) {
-    if (paths.length > 0) {
+    if (Stream.of(paths).anyMatch(path -> path.length > 1)) {
+      throw new ValidationException("an INSERT lists whole columns, and no field of a ROW");
+    } else if (paths.length > 0) {
       columns =
           Stream.of(paths)
               .map(path -> type.getFieldNames().get(path[0]))
@@ -64,6 +102,9 @@ final class LakeTableSink
   @Override
   public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
     LakeSink sink = LakeSink.into(lake.uri(), table).options(lake.options()).columns(columns);
+    if (creates) {
+      sink.creating(Definitions.settings(definition.getCatalogTable().copy(options)), replaces);
+    }
     options.forEach((name, value) -> set(sink, name, value));
     return (DataStreamSinkProvider)
         (provider, rows) -> sink.uids(provider::generateUid).write(rows, type);
@@ -88,7 +129,9 @@ final class LakeTableSink
 
   @Override
   public DynamicTableSink copy() {
-    var copy = new LakeTableSink(lake, table, options, type, keyColumns);
+    var copy = new LakeTableSink(lake, definition);
+    copy.creates = creates;
+    copy.replaces = replaces;
     copy.columns = columns;
     return copy;
   }

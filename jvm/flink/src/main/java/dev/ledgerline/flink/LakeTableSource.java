@@ -6,6 +6,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -31,6 +32,7 @@ import org.apache.flink.table.factories.DynamicTableFactory;
 import org.apache.flink.table.factories.FactoryUtil;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.RowType;
+import org.apache.flink.types.RowKind;
 
 /** {@link LakeSource} for SQL. */
 final class LakeTableSource
@@ -44,7 +46,7 @@ final class LakeTableSource
   private static final ConfigOption<Long> AFTER =
       ConfigOptions.key("scan.after-version").longType().noDefaultValue();
   private static final ConfigOption<Boolean> OLD_ROWS =
-      ConfigOptions.key("scan.old-rows").booleanType().defaultValue(false);
+      ConfigOptions.key("scan.old-rows").booleanType().noDefaultValue();
   private static final List<String> OPTIONS =
       Stream.of(FOLLOW, VERSION, TIMESTAMP, AFTER, OLD_ROWS, FactoryUtil.SOURCE_PARALLELISM)
           .map(ConfigOption::key)
@@ -57,6 +59,7 @@ final class LakeTableSource
   private final Start start;
   private final boolean follows;
   private final boolean isKeyed;
+  private final boolean oldRows;
   private final List<Where> filters = new ArrayList<>();
   private DataType type;
 
@@ -83,6 +86,13 @@ final class LakeTableSource
       throw new ValidationException(
           "a read with scan.after-version or scan.follow never ends, and needs streaming mode");
     }
+    // Flink takes a stream of upserts to begin from nothing, and drops the deletes of other keys.
+    boolean needsOldRows = isKeyed && start.skipsRows();
+    oldRows = options.getOptional(OLD_ROWS).orElse(needsOldRows);
+    if (needsOldRows && !oldRows) {
+      throw new ValidationException(
+          "scan.after-version needs scan.old-rows if the table has a key");
+    }
   }
 
   private static Start start(Configuration options) {
@@ -101,10 +111,14 @@ final class LakeTableSource
 
   @Override
   public ChangelogMode getChangelogMode() {
-    if (follows && options.get(OLD_ROWS)) {
+    if (follows && oldRows) {
       return ChangelogMode.all();
     }
     return follows && isKeyed ? ChangelogMode.upsert(true) : ChangelogMode.insertOnly();
+  }
+
+  private boolean isChangelog() {
+    return !getChangelogMode().containsOnly(RowKind.INSERT);
   }
 
   @Override
@@ -137,20 +151,27 @@ final class LakeTableSource
       @Override
       public DataStream<RowData> produceDataStream(
           ProviderContext provider, StreamExecutionEnvironment env) {
-        DataStreamSource<RowData> rows =
+        var reading =
             new Reading(
-                    target,
-                    (RowType) type.getLogicalType(),
-                    start,
-                    List.copyOf(filters),
-                    true,
-                    follows,
-                    isKeyed,
-                    options.get(OLD_ROWS),
-                    env.getCheckpointConfig().isCheckpointingEnabled())
-                .addTo(env, WatermarkStrategy.noWatermarks());
+                target,
+                (RowType) type.getLogicalType(),
+                start,
+                List.copyOf(filters),
+                true,
+                follows,
+                isKeyed,
+                oldRows,
+                env.getCheckpointConfig().isCheckpointingEnabled(),
+                new AtomicBoolean());
+        DataStreamSource<RowData> rows = reading.addTo(env, WatermarkStrategy.noWatermarks());
         provider.generateUid("source").ifPresent(rows::uid);
-        return rows;
+        Integer parallelism = options.get(FactoryUtil.SOURCE_PARALLELISM);
+        if (parallelism == null || !isChangelog()) {
+          return rows;
+        }
+        DataStream<RowData> ordered = rows.setParallelism(parallelism).global();
+        ordered.getTransformation().setParallelism(env.getParallelism(), false);
+        return ordered;
       }
 
       @Override
@@ -158,9 +179,14 @@ final class LakeTableSource
         return !follows;
       }
 
+      /**
+       * Told of it, Flink would shuffle changes by the places that the key had before projection.
+       */
       @Override
       public Optional<Integer> getParallelism() {
-        return options.getOptional(FactoryUtil.SOURCE_PARALLELISM);
+        return isChangelog()
+            ? Optional.empty()
+            : options.getOptional(FactoryUtil.SOURCE_PARALLELISM);
       }
     };
   }

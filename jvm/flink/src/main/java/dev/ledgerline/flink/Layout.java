@@ -4,6 +4,8 @@ import java.io.Serializable;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.types.logical.RowType;
@@ -33,6 +35,21 @@ record Layout(RowType type, List<Integer> written, List<Integer> key) implements
             .map(type.getFields()::get)
             .map(it -> FlinkTypes.toArrow(it.getName(), it.getType()))
             .toList());
+  }
+
+  /** Whether it writes every column of a table, and every field of a struct. */
+  boolean covers(Schema table) {
+    return covers(schema().getFields(), table.getFields());
+  }
+
+  private static boolean covers(List<Field> given, List<Field> wanted) {
+    return wanted.stream().allMatch(field -> given.stream().anyMatch(it -> covers(it, field)));
+  }
+
+  private static boolean covers(Field given, Field wanted) {
+    return given.getName().equals(wanted.getName())
+        && (!(wanted.getType() instanceof ArrowType.Struct)
+            || covers(given.getChildren(), wanted.getChildren()));
   }
 
   /** A getter of a NOT NULL type would not look for a null, which the table must get to refuse. */

@@ -1,14 +1,13 @@
 package dev.ledgerline.flink;
 
 import dev.ledgerline.Lake;
+import dev.ledgerline.flink.PieceRows.Entry;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +22,8 @@ import org.apache.flink.util.IOUtils;
 import org.apache.flink.util.concurrent.FutureUtils;
 
 /**
- * Reads one piece at a time. A thread keeps one batch ahead, so no barrier waits for the bucket.
+ * Reads one piece at a time. A thread keeps one batch ahead, so a barrier waits for the bucket only
+ * amid an update.
  */
 final class PieceReader implements SourceReader<RowData, Piece> {
   private final Reading reading;
@@ -37,8 +37,8 @@ final class PieceReader implements SourceReader<RowData, Piece> {
   private final Queue<Piece> pieces = new ArrayDeque<>();
 
   private long given;
-  private Iterator<RowData> rows = Collections.emptyIterator();
-  private CompletableFuture<List<RowData>> ahead;
+  private final Queue<Entry> rows = new ArrayDeque<>();
+  private CompletableFuture<List<Entry>> ahead;
   private CompletableFuture<Void> answer = CompletableFuture.completedFuture(null);
   private boolean isLast;
 
@@ -55,10 +55,14 @@ final class PieceReader implements SourceReader<RowData, Piece> {
   public void start() {}
 
   @Override
-  public InputStatus pollNext(ReaderOutput<RowData> output) {
-    if (rows.hasNext()) {
-      given++;
-      output.collect(rows.next());
+  public InputStatus pollNext(ReaderOutput<RowData> output) throws InterruptedException {
+    if (!rows.isEmpty()) {
+      Entry first = rows.element();
+      // No barrier is sent during this call.
+      boolean goesOn = first.retracts() && reading.keepsUpdatesWhole().get();
+      do {
+        give(output);
+      } while (goesOn && hasMoreOf(first.version()));
     } else if (pieces.isEmpty()) {
       return isLast ? InputStatus.END_OF_INPUT : ask(output);
     } else if (ahead == null) {
@@ -69,6 +73,21 @@ final class PieceReader implements SourceReader<RowData, Piece> {
       return InputStatus.NOTHING_AVAILABLE;
     }
     return InputStatus.MORE_AVAILABLE;
+  }
+
+  private void give(ReaderOutput<RowData> output) {
+    Entry entry = rows.remove();
+    given++;
+    if (entry.row() != null) {
+      output.collect(entry.row());
+    }
+  }
+
+  private boolean hasMoreOf(long version) throws InterruptedException {
+    if (rows.isEmpty()) {
+      takeBatch();
+    }
+    return !rows.isEmpty() && rows.element().version() == version;
   }
 
   private InputStatus ask(ReaderOutput<RowData> output) {
@@ -82,13 +101,13 @@ final class PieceReader implements SourceReader<RowData, Piece> {
     return InputStatus.NOTHING_AVAILABLE;
   }
 
-  private void takeBatch() {
+  private void takeBatch() throws InterruptedException {
     try {
-      rows = ahead.join().iterator();
-    } catch (CompletionException error) {
+      rows.addAll(ahead.get());
+    } catch (ExecutionException error) {
       throw reading.explain(error.getCause());
     }
-    if (rows.hasNext()) {
+    if (!rows.isEmpty()) {
       readAhead();
     } else {
       pieces.remove();
@@ -102,9 +121,9 @@ final class PieceReader implements SourceReader<RowData, Piece> {
     ahead = FutureUtils.supplyAsync(() -> read(piece), thread);
   }
 
-  private List<RowData> read(Piece piece) throws IOException {
+  private List<Entry> read(Piece piece) throws IOException {
     open = open == null ? new PieceRows(reading, piece, lake, allocator) : open;
-    List<RowData> batch = open.next();
+    List<Entry> batch = open.next();
     if (batch.isEmpty()) {
       open.close();
       open = null;
@@ -114,7 +133,7 @@ final class PieceReader implements SourceReader<RowData, Piece> {
 
   @Override
   public CompletableFuture<Void> isAvailable() {
-    return ahead == null || rows.hasNext() ? answer : ahead.handle((batch, error) -> null);
+    return ahead == null || !rows.isEmpty() ? answer : ahead.handle((batch, error) -> null);
   }
 
   @Override

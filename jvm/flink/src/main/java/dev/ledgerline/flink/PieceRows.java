@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.UInt8Vector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowReader;
@@ -22,11 +23,25 @@ import org.apache.flink.types.RowKind;
 /** The rows of a piece that have yet to be given, as Flink's. It is for one thread. */
 final class PieceRows implements AutoCloseable {
   private static final String CHANGE_TYPE = "_change_type";
+  private static final String VERSION = "_commit_version";
 
   private final Reading reading;
   private final boolean areChanges;
   private final ArrowReader batches;
   private long toSkip;
+
+  /**
+   * One of the rows that a piece counts.
+   *
+   * @param row null if Flink is not to be given it
+   * @param version that of its commit, if it is a change
+   */
+  record Entry(RowData row, long version) {
+    boolean retracts() {
+      return row != null
+          && (row.getRowKind() == RowKind.DELETE || row.getRowKind() == RowKind.UPDATE_BEFORE);
+    }
+  }
 
   PieceRows(Reading reading, Piece piece, Lake lake, BufferAllocator allocator) {
     this.reading = reading;
@@ -41,7 +56,8 @@ final class PieceRows implements AutoCloseable {
     Serializable split = piece.terms().equals(reading.terms()) ? piece.split() : recut(piece, lake);
     if (split instanceof ChangeSplit changes) {
       fields.add(Field.notNullable(CHANGE_TYPE, new ArrowType.Utf8()));
-      batches = changes.read(lake, allocator, new Schema(fields));
+      fields.add(Field.notNullable(VERSION, new ArrowType.Int(64, false)));
+      batches = changes.readByKey(lake, allocator, new Schema(fields));
     } else {
       batches = ((Split) split).read(lake, allocator, new Schema(fields));
     }
@@ -63,12 +79,13 @@ final class PieceRows implements AutoCloseable {
   }
 
   /** Some more rows, or none at its end. */
-  List<RowData> next() throws IOException {
-    var rows = new ArrayList<RowData>();
+  List<Entry> next() throws IOException {
+    var rows = new ArrayList<Entry>();
     while (rows.isEmpty() && batches.loadNextBatch()) {
       VectorSchemaRoot batch = batches.getVectorSchemaRoot();
       ColumnReader reader = ColumnReader.fields(batch.getFieldVectors(), reading.type());
       var types = areChanges ? (VarCharVector) batch.getVector(CHANGE_TYPE) : null;
+      var versions = areChanges ? (UInt8Vector) batch.getVector(VERSION) : null;
       int skipped = (int) Math.min(toSkip, batch.getRowCount());
       toSkip -= skipped;
       for (int at = skipped; at < batch.getRowCount(); at++) {
@@ -76,7 +93,8 @@ final class PieceRows implements AutoCloseable {
         if (areChanges) {
           row.setRowKind(kind(new String(types.get(at), StandardCharsets.UTF_8)));
         }
-        rows.add(row);
+        boolean isWanted = reading.oldRows() || row.getRowKind() != RowKind.UPDATE_BEFORE;
+        rows.add(new Entry(isWanted ? row : null, areChanges ? versions.get(at) : 0));
       }
     }
     return rows;
@@ -93,9 +111,10 @@ final class PieceRows implements AutoCloseable {
           null);
     }
     return switch (change) {
-      // An update may change the key, and Flink drops an UPDATE_BEFORE as if none could.
-      case "delete", "update_preimage" -> RowKind.DELETE;
-      case "update_postimage" -> RowKind.INSERT;
+      case "delete" -> RowKind.DELETE;
+      // Flink takes the halves of an update to have the same key.
+      case "update_preimage" -> reading.isKeyed() ? RowKind.UPDATE_BEFORE : RowKind.DELETE;
+      case "update_postimage" -> reading.isKeyed() ? RowKind.UPDATE_AFTER : RowKind.INSERT;
       case "upsert" -> RowKind.UPDATE_AFTER;
       default -> throw new IllegalArgumentException(change);
     };

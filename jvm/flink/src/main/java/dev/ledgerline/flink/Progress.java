@@ -1,5 +1,6 @@
 package dev.ledgerline.flink;
 
+import dev.ledgerline.Destination;
 import dev.ledgerline.Staged;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.apache.flink.util.InstantiationUtil;
 
 /**
  * A sink's state: its named writer, the last batch that it knows to be saved, and those after it.
@@ -23,10 +25,17 @@ import java.util.UUID;
 record Progress(long table, String writer, long saved, List<Progress.Batch> pending) {
   static final long NONE = 0;
   private static final long TAGS = 1_000_000_000;
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
-  /** What was staged between two barriers. */
-  record Batch(long sequence, List<Staged> staged) {}
+  /** What a sink offers while its table is yet to be created. */
+  static final Progress ABSENT = new Progress(0, "", NONE, List.of());
+
+  /**
+   * What was staged between two barriers.
+   *
+   * @param destination what it was staged for, or null in a state of the first format
+   */
+  record Batch(long sequence, Destination destination, List<Staged> staged) {}
 
   static Progress fresh(long table, UUID job) {
     return new Progress(table, "flink/" + job, NONE, List.of());
@@ -42,11 +51,14 @@ record Progress(long table, String writer, long saved, List<Progress.Batch> pend
   }
 
   /** With one more batch, unless that is empty. */
-  Progress plus(List<Staged> staged, long tag) {
+  Progress plus(List<Staged> staged, Destination destination, long tag) {
     var more = new ArrayList<>(pending);
     if (!staged.isEmpty()) {
       more.add(
-          new Batch((last() / TAGS + 1) * TAGS + Math.floorMod(tag, TAGS), List.copyOf(staged)));
+          new Batch(
+              (last() / TAGS + 1) * TAGS + Math.floorMod(tag, TAGS),
+              destination,
+              List.copyOf(staged)));
     }
     return new Progress(table, writer, saved, more);
   }
@@ -55,10 +67,6 @@ record Progress(long table, String writer, long saved, List<Progress.Batch> pend
   Progress after(long sequence) {
     List<Batch> left = pending.stream().filter(it -> it.sequence > sequence).toList();
     return new Progress(table, writer, Math.max(saved, sequence), left);
-  }
-
-  List<Staged> staged() {
-    return pending.stream().flatMap(it -> it.staged.stream()).toList();
   }
 
   byte[] toBytes() throws IOException {
@@ -71,11 +79,10 @@ record Progress(long table, String writer, long saved, List<Progress.Batch> pend
     out.writeInt(pending.size());
     for (Batch batch : pending) {
       out.writeLong(batch.sequence);
+      write(out, InstantiationUtil.serializeObject(batch.destination));
       out.writeInt(batch.staged.size());
       for (Staged staged : batch.staged) {
-        byte[] one = staged.toBytes();
-        out.writeInt(one.length);
-        out.write(one);
+        write(out, staged.toBytes());
       }
     }
     return bytes.toByteArray();
@@ -83,19 +90,38 @@ record Progress(long table, String writer, long saved, List<Progress.Batch> pend
 
   static Progress fromBytes(byte[] bytes) throws IOException {
     var in = new DataInputStream(new ByteArrayInputStream(bytes));
-    if (in.readInt() != FORMAT) {
+    int format = in.readInt();
+    if (format > FORMAT) {
       throw new IOException("a later release of Ledgerline wrote this sink's state: upgrade");
     }
     var read = new Progress(in.readLong(), in.readUTF(), in.readLong(), new ArrayList<>());
     for (int batches = in.readInt(); batches > 0; batches--) {
-      var batch = new Batch(in.readLong(), new ArrayList<>());
+      var batch =
+          new Batch(in.readLong(), format == 1 ? null : destination(read(in)), new ArrayList<>());
       for (int count = in.readInt(); count > 0; count--) {
-        byte[] one = new byte[in.readInt()];
-        in.readFully(one);
-        batch.staged.add(Staged.fromBytes(one));
+        batch.staged.add(Staged.fromBytes(read(in)));
       }
       read.pending.add(batch);
     }
     return read;
+  }
+
+  private static Destination destination(byte[] bytes) throws IOException {
+    try {
+      return InstantiationUtil.deserializeObject(bytes, Destination.class.getClassLoader());
+    } catch (ClassNotFoundException error) {
+      throw new IOException("this is the state of another kind of sink", error);
+    }
+  }
+
+  private static void write(DataOutputStream out, byte[] bytes) throws IOException {
+    out.writeInt(bytes.length);
+    out.write(bytes);
+  }
+
+  private static byte[] read(DataInputStream in) throws IOException {
+    byte[] bytes = new byte[in.readInt()];
+    in.readFully(bytes);
+    return bytes;
   }
 }

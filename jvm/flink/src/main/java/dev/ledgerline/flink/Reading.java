@@ -12,6 +12,7 @@ import dev.ledgerline.Table;
 import dev.ledgerline.TableView;
 import dev.ledgerline.Where;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.Source;
@@ -32,19 +33,23 @@ import org.apache.flink.util.FlinkRuntimeException;
  * What a source reads.
  *
  * @param filters conditions on the rows of the first version
- * @param isFilteredAgain whether Flink applies those too, so that any may be left out
+ * @param isSql whether it is for Flink's planner, which applies those too, so that any may be left
+ *     out
  * @param awaitsCheckpoint whether the job takes checkpoints
+ * @param keepsUpdatesWhole whether checkpoints wait from a commit's first old row to its last new
+ *     one. A sink sets it as the job is built
  */
 record Reading(
     Target target,
     RowType type,
     Start start,
     List<Where> filters,
-    boolean isFilteredAgain,
+    boolean isSql,
     boolean follows,
     boolean isKeyed,
     boolean oldRows,
-    boolean awaitsCheckpoint)
+    boolean awaitsCheckpoint,
+    AtomicBoolean keepsUpdatesWhole)
     implements Source<RowData, Piece, Backlog> {
   private static final long SPLIT_BYTES = 32 << 20;
   private static final String AFRESH = "Clear what the job wrote and start it with no state";
@@ -74,6 +79,13 @@ record Reading(
   }
 
   List<Split> cut(TableView view) {
+    // Whoever applies changes takes a key for unique, and so does Flink's planner.
+    if (follows) {
+      view.scan().requireUniqueKeys();
+    }
+    if (start.skipsRows()) {
+      return List.of();
+    }
     try (TableView planned = view.plannedBy(target.destination(), type.getFieldNames())) {
       Scan scan = planned.scan().columns(type.getFieldNames().toArray(String[]::new));
       for (Where filter : filters) {
@@ -81,10 +93,13 @@ record Reading(
           scan.where(filter).schema();
           scan = scan.where(filter);
         } catch (InvalidInputException unfit) {
-          if (!isFilteredAgain) {
+          if (!isSql) {
             throw unfit;
           }
         }
+      }
+      if (isSql && !follows) {
+        scan.requireUniqueKeys();
       }
       return scan.splits(SPLIT_BYTES);
     }

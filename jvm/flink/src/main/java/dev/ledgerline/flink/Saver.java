@@ -1,9 +1,10 @@
 package dev.ledgerline.flink;
 
 import dev.ledgerline.CommitUnknownException;
+import dev.ledgerline.ConflictException;
 import dev.ledgerline.Destination;
-import dev.ledgerline.FencedException;
 import dev.ledgerline.Lake;
+import dev.ledgerline.Staged;
 import dev.ledgerline.Table;
 import dev.ledgerline.Token;
 import dev.ledgerline.Transaction;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Saves the states of a job's sinks as one transaction, on one thread.
@@ -28,6 +30,12 @@ final class Saver implements AutoCloseable {
   private final Map<String, Token> claimed = new HashMap<>();
   private Lake lake;
   private boolean isClosed;
+
+  /**
+   * Whether a table has refused rows, as it does if its columns have changed too much for their
+   * files.
+   */
+  private boolean mayBeOutdated;
 
   record Part(Destination destination, Progress progress) {}
 
@@ -47,14 +55,16 @@ final class Saver implements AutoCloseable {
   void save(long checkpoint, List<Part> parts) throws Refusal {
     for (int attempt = 1; ; attempt++) {
       try {
-        saveOnce(checkpoint, parts);
+        saveOnce(
+            checkpoint, parts.stream().filter(it -> !it.progress.equals(Progress.ABSENT)).toList());
         return;
       } catch (RuntimeException error) {
         claimed.clear();
+        mayBeOutdated |= error instanceof ConflictException;
         boolean mayPass =
             error instanceof UnavailableException
                 || error instanceof CommitUnknownException
-                || error instanceof FencedException;
+                || error instanceof ConflictException;
         if (!mayPass || attempt == ATTEMPTS) {
           throw error;
         }
@@ -83,7 +93,7 @@ final class Saver implements AutoCloseable {
         Progress unsaved = part.progress.after(last.sequence());
         if (!unsaved.pending().isEmpty()) {
           var next = new Token(last.name(), last.epoch(), unsaved.last());
-          transaction.join(table(part)).once(next).commit(unsaved.staged());
+          transaction.join(table(part)).once(next).commit(staged(part.destination, unsaved));
           written.add(next);
         }
       }
@@ -92,7 +102,17 @@ final class Saver implements AutoCloseable {
     written.forEach(token -> claimed.put(token.name(), token));
   }
 
-  private static void check(long checkpoint, Part part, long saved) throws Refusal {
+  private List<Staged> staged(Destination planned, Progress unsaved) {
+    var all = new ArrayList<Staged>();
+    for (Progress.Batch batch : unsaved.pending()) {
+      Destination from = Objects.requireNonNullElse(batch.destination(), planned);
+      batch.staged().forEach(it -> all.add(mayBeOutdated ? planned.restage(lake(), it, from) : it));
+    }
+    return all;
+  }
+
+  /** Fails unless a state can go on from the last sequence that its table has saved. */
+  static void check(long checkpoint, Part part, long saved) throws Refusal {
     String problem;
     if (part.progress.table() != part.destination.id()) {
       problem = "is that of a sink for another table, or for one that was dropped";

@@ -208,6 +208,53 @@ class FaultsTest extends WithCluster {
   }
 
   @Test
+  void batchJobsKeepEachKeysOrder() throws Exception {
+    var env =
+        new StreamExecutionEnvironment(configuration)
+            .setRuntimeMode(RuntimeExecutionMode.BATCH)
+            .setParallelism(1);
+    DataStream<Long> events = env.fromSequence(0, 999);
+    var type = InternalTypeInfo.of(Pipeline.TYPE);
+    LakeSink.into(place.toString(), "events")
+        .write(events.map(Pipeline::appended, type), Pipeline.TYPE);
+    LakeSink.into(place.toString(), "latest")
+        .parallelism(3)
+        .write(events.map(Pipeline::changed, type), Pipeline.TYPE);
+    cluster.executeJobBlocking(env.getStreamGraph().getJobGraph());
+    assertThat(Pipeline.check(lake)).isEqualTo(1000);
+  }
+
+  private JobID submitWithOneThatEnds(String savepoint, UnaryOperator<LakeSink> edit)
+      throws Exception {
+    var env = new StreamExecutionEnvironment(configuration).setParallelism(1);
+    for (String table : List.of("events", "latest")) {
+      DataStream<Long> events = Pipeline.events(env, table, table.equals("events") ? ENDLESS : 1);
+      edit.apply(LakeSink.into(place.toString(), table).uid(table))
+          .write(events.map(Pipeline::appended, InternalTypeInfo.of(Pipeline.TYPE)), Pipeline.TYPE);
+    }
+    return submit(env.getStreamGraph().getJobGraph(), savepoint);
+  }
+
+  private void awaitCommits(JobID job) throws Exception {
+    long wanted = lake.table("events").version() + 5;
+    await(job, () -> lake.table("events").version() >= wanted);
+  }
+
+  @Test
+  void refusalsNameTheRestoredCheckpointThoughOneSinkHasFinished() throws Exception {
+    JobID first = submitWithOneThatEnds(null, sink -> sink);
+    awaitCommits(first);
+    final String older = savepoint(first, false);
+    awaitCommits(first);
+    savepoint(first, true);
+    String refusal = failure(submitWithOneThatEnds(older, sink -> sink));
+    Matcher id = Pattern.compile("replayFrom\\((\\d+)\\)").matcher(refusal);
+    assertThat(id.find()).isTrue();
+    awaitCommits(
+        submitWithOneThatEnds(older, sink -> sink.replayFrom(Long.parseLong(id.group(1)))));
+  }
+
+  @Test
   void moreKeysThanOneMessageHoldsAreSaved() throws Exception {
     configuration.setString("execution.checkpointing.interval", "1 h");
     var env = new StreamExecutionEnvironment(configuration).setParallelism(2);

@@ -103,6 +103,33 @@ class SqlTest extends WithSql {
   }
 
   @Test
+  void spansMeanWhatTheyDoInTheLakesSql() throws Exception {
+    elsewhere("CREATE TABLE own (id INT) WITH (retention = '3M', grace = '90m 500ms')");
+    run(
+        "CREATE TABLE t (id INT) WITH ('retention' = '3M')",
+        "ALTER TABLE t SET ('grace' = '90m 500ms')",
+        "CREATE TABLE u LIKE t");
+    assertThat(lake.table("u").latest().settings())
+        .isEqualTo(lake.table("own").latest().settings());
+    refuses("ALTER TABLE t SET ('retention' = '90')", "with its unit");
+    refuses("CREATE TABLE v (id INT) WITH ('grace' = '90')", "with its unit");
+  }
+
+  @Test
+  void whatWouldHaveNoEffectIsRefusedByName() throws Exception {
+    run("CREATE TABLE t (id INT, legs ARRAY<INT>)");
+    refuses("ALTER TABLE t MODIFY legs ARRAY<BIGINT>", "\"legs\" cannot widen");
+    refuses("ALTER TABLE t SET ('partition-by' = 'id')", "partition-by");
+    refuses("CREATE TABLE u (id INT) WITH ('primary-key' = 'id')", "primary-key");
+    refuses("EXPLAIN SELECT * FROM t /*+ OPTIONS('version' = '0') */", "the hint version");
+    for (String hint : List.of("isolation", "scan.version")) {
+      refuses(
+          "INSERT INTO t /*+ OPTIONS('%s' = '1') */ (id) VALUES (1)".formatted(hint),
+          "the hint " + hint);
+    }
+  }
+
+  @Test
   void changesAreAppliedByKeyAndUnlistedColumnsStay() throws Exception {
     sql.getConfig().set("execution.checkpointing.interval", "200 ms");
     run(

@@ -1,10 +1,15 @@
 package dev.ledgerline.flink;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Lake;
+import dev.ledgerline.Servers;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.JobStatus;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.jobgraph.JobGraph;
@@ -55,6 +60,22 @@ abstract class WithCluster {
         .getSerializedThrowable()
         .map(it -> it.getFullStringifiedStackTrace())
         .orElse("");
+  }
+
+  /** Waits for what a job is to bring about, unless it fails. */
+  void await(JobID job, Callable<Boolean> condition) throws Exception {
+    Fixtures.await(
+        "the job",
+        () -> {
+          assertThat(cluster.getJobStatus(job).get() == JobStatus.FAILED ? failure(job) : "")
+              .isEmpty();
+          return condition.call();
+        });
+  }
+
+  /** Runs the lake's own SQL, in another process. */
+  void elsewhere(String statement) throws Exception {
+    Servers.command("--lake", place.toString(), "sql", statement);
   }
 
   JobID submit(JobGraph graph, String savepoint) throws Exception {

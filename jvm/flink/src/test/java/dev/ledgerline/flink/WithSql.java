@@ -4,10 +4,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Lake;
+import dev.ledgerline.NotFoundException;
+import dev.ledgerline.Servers;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.TableResult;
 import org.apache.flink.table.catalog.Catalog;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +26,7 @@ abstract class WithSql {
   @TempDir Path folder;
   Lake lake;
   TableEnvironment sql;
+  private final Map<TableResult, CompletableFuture<?>> ends = new HashMap<>();
 
   @BeforeEach
   void open() throws Exception {
@@ -46,6 +55,13 @@ abstract class WithSql {
 
   @AfterEach
   void close() {
+    ends.forEach(
+        (job, end) -> {
+          if (!end.isDone()) {
+            job.getJobClient().orElseThrow().cancel();
+            end.handle((result, error) -> null).join();
+          }
+        });
     sql.getCatalog("lake").ifPresent(Catalog::close);
     lake.close();
   }
@@ -54,6 +70,37 @@ abstract class WithSql {
     for (String statement : statements) {
       sql.executeSql(statement).await();
     }
+  }
+
+  /** Starts a job, which is cancelled after the test. */
+  TableResult start(String statement) {
+    TableResult job = sql.executeSql(statement);
+    ends.put(job, job.getJobClient().orElseThrow().getJobExecutionResult());
+    return job;
+  }
+
+  /** Waits for what a job is to bring about, and throws its failure if that comes first. */
+  void await(TableResult job, Callable<Boolean> condition) throws Exception {
+    Fixtures.await(
+        "the job",
+        () -> {
+          ends.get(job).getNow(null);
+          try {
+            return condition.call();
+          } catch (NotFoundException beingReplaced) {
+            return false;
+          }
+        });
+  }
+
+  void command(String... arguments) throws Exception {
+    Stream<String> lakeOption = Stream.of("--lake", folder.resolve("lake").toString());
+    Servers.command(Stream.concat(lakeOption, Stream.of(arguments)).toArray(String[]::new));
+  }
+
+  /** Runs the lake's own SQL, in another process. */
+  void elsewhere(String... statements) throws Exception {
+    command("sql", String.join("; ", statements));
   }
 
   void refuses(String statement, String message) {

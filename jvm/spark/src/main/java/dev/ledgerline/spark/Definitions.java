@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.Alteration;
 import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Isolation;
+import dev.ledgerline.Spans;
 import dev.ledgerline.TableOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +18,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
-import org.apache.spark.network.util.JavaUtils;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
@@ -94,7 +94,7 @@ final class Definitions {
   }
 
   private static Duration span(String text) {
-    return Duration.ofSeconds(JavaUtils.timeStringAsSec(text));
+    return Spans.parse(text);
   }
 
   private static String partition(Transform transform) {
