@@ -77,7 +77,7 @@ The JobManager looks for changes only when it has no split left, so a slow job r
 | One subtask reads it all | Chosen, without measuring the others. The core still fetches and decodes on its own threads |
 
 - **Old rows are off by default,** because an upsert then reads no older file. Flink keeps them in its own state if a query needs them.
-- **An update is a delete and an insert.** It may change the key, and Flink drops an `UPDATE_BEFORE` ahead of a sink with the same key.
+- **An update that changes the key is a delete and an insert,** because Flink drops an `UPDATE_BEFORE` ahead of a sink with the same key. [Other updates are kept whole](flink-updates.md).
 - **A source that cannot go on waits for two checkpoints** before it fails. Otherwise the rows before a drop would never be committed.
 - **`FOR SYSTEM_TIME AS OF` was built and taken out.** A union of a table then and now gave the old rows twice. The likely cause is that Flink 2.1's logical scans are equal if their names, types and hints are. So the time is a hint.
 - **Flink holds a delete that has only its key to `NOT NULL`.** The sink now asks for whole deletes if its table has such a column.

@@ -107,7 +107,10 @@ final class LakeTableSink
     }
     options.forEach((name, value) -> set(sink, name, value));
     return (DataStreamSinkProvider)
-        (provider, rows) -> sink.uids(provider::generateUid).write(rows, type);
+        (provider, rows) -> {
+          CheckedDecimals.addTo(rows.getTransformation(), type, definition.getConfiguration());
+          return sink.uids(provider::generateUid).write(rows, type);
+        };
   }
 
   private static void set(LakeSink sink, String name, String value) {

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -19,6 +20,7 @@ import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 import org.apache.flink.types.RowKind;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,7 +51,8 @@ class ModelTest extends WithCluster {
     return GenericRowData.ofKind(kinds.get((int) (n % 2)), id, n);
   }
 
-  private JobID start(long seed, int parallelism, String savepoint) throws Exception {
+  private JobID start(MapFunction<Long, RowData> changes, int parallelism, String savepoint)
+      throws Exception {
     var env = new StreamExecutionEnvironment(configuration).setParallelism(1);
     DataStream<Long> events = Pipeline.events(env, "source", Long.MAX_VALUE);
     var type = InternalTypeInfo.of(Pipeline.TYPE);
@@ -59,7 +62,7 @@ class ModelTest extends WithCluster {
     LakeSink.into(place.toString(), "latest")
         .uid("latest")
         .parallelism(parallelism)
-        .write(events.map(n -> change(seed, n), type), Pipeline.TYPE);
+        .write(events.map(changes, type), Pipeline.TYPE);
     return submit(env.getStreamGraph().getJobGraph(), savepoint);
   }
 
@@ -107,7 +110,7 @@ class ModelTest extends WithCluster {
     String savepoint = null;
     for (int round = 0; round < 6; round++) {
       configuration.setString("execution.checkpointing.interval", 10 + random.nextInt(90) + " ms");
-      JobID job = start(seed, 1 + random.nextInt(4), savepoint);
+      JobID job = start(n -> change(seed, n), 1 + random.nextInt(4), savepoint);
       awaitMore(job, random);
       alter(random);
       Pipeline.FAILURES.set(random.nextInt(2));
@@ -124,6 +127,21 @@ class ModelTest extends WithCluster {
       elsewhere("UPDATE latest SET " + filled + " = kg");
       model.values().forEach(row -> row.put(filled, row.get("kg")));
     }
+  }
+
+  @Test
+  void retractionsThatNothingFollowsBecomeDeletesThoughTheJobIsRescaled() throws Exception {
+    elsewhere("ALTER TABLE latest ADD COLUMN other BIGINT");
+    elsewhere("INSERT INTO latest SELECT value, 0, 0 FROM generate_series(0, " + KEYS + ")");
+    MapFunction<Long, RowData> changes =
+        n ->
+            GenericRowData.ofKind(
+                n < KEYS ? RowKind.UPDATE_BEFORE : RowKind.UPDATE_AFTER, Math.min(n, KEYS), 1L);
+    JobID job = start(changes, 2, null);
+    await(job, () -> sent() > KEYS);
+    await(
+        start(changes, 3, savepoint(job, true)),
+        () -> Fixtures.rows(lake.table("latest")).equals(List.of(KEYS + " 1 0")));
   }
 
   private String text(Map<String, Long> row) {

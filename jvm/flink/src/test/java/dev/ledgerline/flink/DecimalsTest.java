@@ -1,0 +1,47 @@
+package dev.ledgerline.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.flink.table.api.EnvironmentSettings;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DecimalsTest extends WithSql {
+  @BeforeEach
+  void create() throws Exception {
+    run(
+        "CREATE TABLE wide (id INT, cost DECIMAL(10, 2)) WITH ('scan.follow' = 'false')",
+        "CREATE TABLE narrow (id INT PRIMARY KEY NOT ENFORCED, price DECIMAL(4, 2))");
+    elsewhere("INSERT INTO wide VALUES (1, 12345.67), (2, 12.34), (3, NULL)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM wide",
+        "SELECT id, CAST(cost AS DOUBLE) FROM wide",
+        "SELECT id, id * 100 FROM wide",
+        "SELECT id, SUM(cost) FROM wide GROUP BY id",
+        "SELECT a.id, a.cost + b.cost FROM wide AS a JOIN wide AS b ON a.id + 1 = b.id",
+        "SELECT a.id, a.cost + b.cost + c.cost FROM wide AS a JOIN wide AS b ON a.id = b.id"
+            + " JOIN wide AS c ON a.id = c.id",
+        "VALUES (1, 12345.67)",
+        "VALUES (1, 12345.67), (2, 1)"
+      })
+  void numbersThatAreTooLargeAreRefused(String query) throws Exception {
+    for (int mode = 0; mode < 2; mode++) {
+      refuses("INSERT INTO narrow " + query, "too large for DECIMAL(4, 2), the type of \"price\"");
+      connect(EnvironmentSettings.inBatchMode());
+    }
+    assertThat(rows("narrow")).isEmpty();
+  }
+
+  @Test
+  void nullsAndNumbersThatFitAreSaved() throws Exception {
+    run("INSERT INTO narrow SELECT * FROM wide WHERE id * 2 > 2");
+    run("INSERT INTO narrow SELECT id, TRY_CAST(cost AS DECIMAL(4, 2)) FROM wide WHERE id = 1");
+    assertThat(rows("narrow")).containsExactly("1 null", "2 12.34", "3 null");
+  }
+}

@@ -1,0 +1,39 @@
+package dev.ledgerline.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.apache.flink.table.api.TableResult;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** Each asserts what should hold, and is expected to fail. Move it to its subject once it holds. */
+class KnownIssuesTest extends WithSql {
+  private static void expectedToFail(ThrowingCallable check) {
+    assertThatThrownBy(check).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void foldedConstantsThatAreTooLargeAreRefused() throws Exception {
+    run("CREATE TABLE t (price DECIMAL(4, 2))");
+    expectedToFail(() -> refuses("INSERT INTO t SELECT 99.5 + 1", "price"));
+  }
+
+  @Test
+  void deletesTakeUnlistedColumnsAwayThroughAggregates() throws Exception {
+    sql.getConfig().set("execution.checkpointing.interval", "3 s");
+    elsewhere(
+        "CREATE TABLE t (id BIGINT PRIMARY KEY, kg BIGINT)",
+        "CREATE TABLE u (id BIGINT PRIMARY KEY, kg BIGINT, owner VARCHAR)",
+        "INSERT INTO t SELECT value, 1 FROM generate_series(1, 5)",
+        "INSERT INTO u SELECT *, 'ann' FROM t");
+    for (int id = 1; id <= 5; id++) {
+      elsewhere("DELETE FROM t WHERE id = " + id, "INSERT INTO t VALUES (" + id + ", 2)");
+    }
+    TableResult job =
+        start(
+            "INSERT INTO u (id, kg) SELECT ABS(id), SUM(kg) FROM t /*+ OPTIONS('scan.version' = '1', 'scan.follow' = 'true') */ GROUP BY ABS(id)");
+    await(job, () -> rows("u").stream().anyMatch(it -> it.startsWith("5 2")));
+    expectedToFail(() -> assertThat(rows("u")).allMatch(it -> it.endsWith(" 2 null")));
+  }
+}
