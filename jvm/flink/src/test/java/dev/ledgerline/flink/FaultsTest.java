@@ -250,8 +250,10 @@ class FaultsTest extends WithCluster {
     String refusal = failure(submitWithOneThatEnds(older, sink -> sink));
     Matcher id = Pattern.compile("replayFrom\\((\\d+)\\)").matcher(refusal);
     assertThat(id.find()).isTrue();
-    awaitCommits(
-        submitWithOneThatEnds(older, sink -> sink.replayFrom(Long.parseLong(id.group(1)))));
+    JobID replay =
+        submitWithOneThatEnds(older, sink -> sink.replayFrom(Long.parseLong(id.group(1))));
+    awaitCommits(replay);
+    savepoint(replay, true);
   }
 
   @Test

@@ -139,9 +139,9 @@ class ModelTest extends WithCluster {
                 n < KEYS ? RowKind.UPDATE_BEFORE : RowKind.UPDATE_AFTER, Math.min(n, KEYS), 1L);
     JobID job = start(changes, 2, null);
     await(job, () -> sent() > KEYS);
-    await(
-        start(changes, 3, savepoint(job, true)),
-        () -> Fixtures.rows(lake.table("latest")).equals(List.of(KEYS + " 1 0")));
+    job = start(changes, 3, savepoint(job, true));
+    await(job, () -> Fixtures.rows(lake.table("latest")).equals(List.of(KEYS + " 1 0")));
+    savepoint(job, true);
   }
 
   private String text(Map<String, Long> row) {

@@ -7,6 +7,7 @@ import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.stream.Stream;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.table.api.TableResult;
@@ -32,6 +33,10 @@ class ResumingTest extends WithSql {
 
   private void append(long id) {
     Pipeline.write(lake.table("t"), Table::append, id, 10 * id);
+  }
+
+  private static long number(Path metadata) {
+    return Long.parseLong(metadata.getParent().getFileName().toString().replace("chk-", ""));
   }
 
   private TableResult startCopy(String key) throws Exception {
@@ -66,7 +71,11 @@ class ResumingTest extends WithSql {
     append(2);
     assertThatThrownBy(job::await).hasStackTraceContaining("could not be saved");
     try (Stream<Path> files = Files.walk(folder.resolve("checkpoints"))) {
-      Path last = files.filter(it -> it.endsWith("_metadata")).findAny().orElseThrow();
+      Path last =
+          files
+              .filter(it -> it.endsWith("_metadata"))
+              .max(Comparator.comparing(ResumingTest::number))
+              .orElseThrow();
       sql.getConfig().set("execution.state-recovery.path", last.getParent().toUri().toString());
     }
     append(3);

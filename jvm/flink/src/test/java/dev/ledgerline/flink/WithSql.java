@@ -17,13 +17,18 @@ import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.TableResult;
 import org.apache.flink.table.catalog.Catalog;
+import org.apache.flink.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A test with a lake in a folder, which is the current catalog. */
 abstract class WithSql {
-  @TempDir Path folder;
+  /** A job's cluster closes its lake only after the job has ended, and may write until then. */
+  @TempDir(cleanup = CleanupMode.NEVER)
+  Path folder;
+
   Lake lake;
   TableEnvironment sql;
   private final Map<TableResult, CompletableFuture<?>> ends = new HashMap<>();
@@ -64,6 +69,7 @@ abstract class WithSql {
         });
     sql.getCatalog("lake").ifPresent(Catalog::close);
     lake.close();
+    FileUtils.deleteDirectoryQuietly(folder.toFile());
   }
 
   void run(String... statements) throws Exception {
