@@ -426,3 +426,32 @@ One that is marked open may be so only in part, and its file says which.
 - [`status` missed a maintainer that could delete nothing](status-missed-failing-vacuums.md)
 - [`status` called a lake well whose tables could not be read](status-missed-tables.md)
 - [A relay that could not write stalled every commit, and called itself healthy](relay-that-cannot-write.md)
+- [Spark and Flink misread retentions and grace periods](engines-misread-spans.md)
+- [`scan.after-version` dropped deletes](flink-after-version-dropped-deletes.md)
+- [Flink saved a decimal that did not fit as null](flink-decimal-became-null.md)
+- [Flink answered wrongly for a key that appends had doubled](flink-doubled-keys.md)
+- [Flink passed over hints that it did not know](flink-ignored-hints.md)
+- [Flink's refusal named a `sink.replay-from` that was refused too](flink-named-useless-replay.md)
+- [Flink reordered a key's changes in three ways](flink-reordered-a-keys-changes.md)
+- [A failed `REPLACE TABLE` in Flink left the table empty](flink-replace-emptied-table.md)
+- [A restore, or a name that passed to another column, stopped a Flink sink for good](flink-sink-stuck-after-restore.md)
+- [A Flink source that was never behind could not resume](flink-source-expired-on-quiet-table.md)
+- [Flink wiped unlisted columns when a source row was updated](flink-wiped-unlisted-columns.md)
+- [Spark refused safe writes from a copy of their table](spark-copies-refused-too-much.md)
+- [Spark's `count(DISTINCT 'x')` gave the number of rows](spark-distinct-count.md)
+- [Spark's `DROP COLUMN a.b` dropped another column](spark-dotted-path.md)
+- [Spark's lengths, defaults and `NOT NULL` were ignored](spark-ignored-declarations.md)
+- [Spark's merge missed an upsert of a key that it only looked for](spark-keys-only-looked-for.md)
+- [Spark's `MERGE WITH SCHEMA EVOLUTION` dropped new columns](spark-merge-dropped-columns.md)
+- [A session's `onDuplicateKey` changed what a merge did](spark-merge-took-duplicate-setting.md)
+- [Spark gave two reads of `changes` the range of the first](spark-options-of-second-read.md)
+- [A table's `partitionOverwriteMode` was ignored](spark-overwrite-mode-property.md)
+- [Spark read a pin that was named by digits as that version](spark-pin-named-by-digits.md)
+- [A write from the RDD of a broadcast join undid other writes](spark-rdd-of-a-broadcast.md)
+- [`skipChangeCommits` missed appends to an adopted table](spark-skipped-adoption.md)
+- [A Spark stream of two tables saw half a transaction](spark-stream-half-transaction.md)
+- [Spark's stream skipped inserts that had read their table](spark-stream-skipped-inserts.md)
+- [Spark took a batch that a restore had undone for saved](spark-undone-batch.md)
+- [A Spark job that upserted a key twice kept one row](spark-upsert-of-a-key-twice.md)
+- [Spark saved write skew between serializable tables](spark-write-skew.md)
+- [Widening a column to a list panicked](widening-to-a-list-panicked.md)
