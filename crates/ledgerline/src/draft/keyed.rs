@@ -29,10 +29,6 @@ pub enum Keyed<'a> {
     Apply {
         deleted: Option<&'a str>,
     },
-    /// The same, but only a key's last row counts. Flink stages an update as a delete and a new row.
-    LastRows {
-        deleted: Option<&'a str>,
-    },
 }
 
 /// The keys of one write, and the files of its new rows.
@@ -74,21 +70,17 @@ impl Keyed<'_> {
         let (stager, mut rows) = match self {
             Self::Upsert => stager.merging(rows, None).await?,
             Self::Delete => (stager, rows),
-            Self::Apply { deleted } | Self::LastRows { deleted } => {
-                stager.merging(rows, deleted).await?
-            }
+            Self::Apply { deleted } => stager.merging(rows, deleted).await?,
         };
         let (grown, premise) = (stager.grown.clone(), stager.premise.clone());
         let (operation, chunks) = match self {
             Self::Upsert => (Operation::Upsert, vec![upserts(stager, rows).await?]),
             Self::Delete => (Operation::Delete, vec![deletes(stager, rows).await?]),
-            Self::Apply { deleted } | Self::LastRows { deleted } => {
+            Self::Apply { deleted } => {
                 let mut chunks = Vec::new();
                 loop {
                     let (chunk, is_last) = next_chunk(&mut rows.batches).await?;
-                    chunks.extend(
-                        applied(stager.clone(), &chunk, deleted, rows.missing, self).await?,
-                    );
+                    chunks.extend(applied(stager.clone(), &chunk, deleted, rows.missing).await?);
                     if is_last {
                         break (Operation::Merge, chunks);
                     }
@@ -239,7 +231,6 @@ async fn applied(
     chunk: &[RecordBatch],
     deleted: Option<&str>,
     missing: Missing,
-    how: Keyed<'_>,
 ) -> Result<Vec<Written>> {
     let (mut batches, mut keys, mut rows) = (Vec::new(), Vec::new(), Vec::new());
     // A table with no key is refused before its keys are sought.
@@ -252,9 +243,7 @@ async fn applied(
         batches.push(batch);
     }
     let mut written = Vec::new();
-    let of_earlier_rows =
-        if matches!(how, Keyed::LastRows { .. }) { Missing::Null } else { missing };
-    for step in steps::plan(&stager.shape, &batches, &rows, of_earlier_rows) {
+    for step in steps::plan(&stager.shape, &batches, &rows, missing) {
         let (mut collector, mut kept) = (KeyCollector::new(&stager.shape)?, Vec::new());
         let mut marks = rows.iter().zip(0..);
         for (batch, (shape, keys)) in batches.iter().zip(&keys) {

@@ -40,7 +40,7 @@ impl Table {
         rows: Rows,
         deleted: Option<&str>,
     ) -> Result<Staged> {
-        let write = Keyed::LastRows { deleted }.stage(stager, rows).await?;
+        let write = Keyed::Apply { deleted }.stage(stager, rows).await?;
         let (mut chunks, mut all) = (Vec::new(), Vec::new());
         for Written { keys, files, revision, omissions } in write.chunks {
             let (filter, bounds) = (keys.filter().clone(), keys.bounds().clone());
