@@ -5,8 +5,8 @@
 #![allow(unsafe_code, reason = "Arrow's own check refuses sound arrays")]
 
 use arrow::array::{
-    Array, ArrayData, AsArray, GenericByteViewArray, MutableArrayData, RecordBatch,
-    RecordBatchOptions, make_array,
+    Array, ArrayData, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, MutableArrayData,
+    RecordBatch, RecordBatchOptions, make_array,
 };
 use arrow::buffer::Buffer;
 use arrow::datatypes::{ByteViewType, DataType};
@@ -57,7 +57,7 @@ fn is_shared(data: &ArrayData) -> bool {
 
 /// Many rows may view one text, and then the buffers are the smaller to copy.
 fn unshare_texts<T: ByteViewType>(views: &GenericByteViewArray<T>) -> Result<ArrayData> {
-    let views = &with_empty_nulls(views);
+    let views = &tidied(views);
     let (data, whole) = (views.to_data(), views.data_buffers().iter().map(Buffer::len).sum());
     if views.total_buffer_bytes_used() < whole {
         return Ok(views.gc().into());
@@ -66,12 +66,15 @@ fn unshare_texts<T: ByteViewType>(views: &GenericByteViewArray<T>) -> Result<Arr
     data.into_builder().buffers(buffers).build()
 }
 
-/// The view of a null may point anywhere, and Arrow would follow it.
-fn with_empty_nulls<T: ByteViewType>(texts: &GenericByteViewArray<T>) -> GenericByteViewArray<T> {
-    let Some(nulls) = texts.nulls() else { return texts.clone() };
-    let views =
-        texts.views().iter().zip(nulls).map(|(view, is_set)| if is_set { *view } else { 0 });
+/// The view of a null may point anywhere, and Arrow would follow it. Java leaves any bytes after a
+/// short text, and Arrow would compare them.
+fn tidied<T: ByteViewType>(texts: &GenericByteViewArray<T>) -> GenericByteViewArray<T> {
+    let views = texts.views().iter().enumerate().map(|(row, view)| match *view as u32 {
+        _ if texts.is_null(row) => 0,
+        length @ ..MAX_INLINE_VIEW_LEN => view & ((1 << (u32::BITS + 8 * length)) - 1),
+        _ => *view,
+    });
     let buffers = texts.data_buffers().to_vec().into();
-    // SAFETY: each view is the one that was there, or that of an empty text.
-    unsafe { GenericByteViewArray::new_unchecked(views.collect(), buffers, Some(nulls.clone())) }
+    // SAFETY: each view has the text that it had, or an empty one.
+    unsafe { GenericByteViewArray::new_unchecked(views.collect(), buffers, texts.nulls().cloned()) }
 }

@@ -111,6 +111,14 @@ pub enum Call {
         scan: Asked,
         schema: SchemaAt,
     },
+    /// Opens the rows that have the keys in `array`.
+    Get {
+        view: Handle<TableView>,
+        columns: Vec<String>,
+        fields: SchemaAt,
+        array: ArrayAt,
+        schema: SchemaAt,
+    },
     OpenSplit {
         lake: Handle<Lake>,
         split: Blob,
@@ -177,6 +185,12 @@ impl Call {
                 let scan = asked.scan()?;
                 schema.write(scan.schema())?;
                 asked.view.hold(Cursor::new(scan.stream()))
+            }
+            Self::Get { view: handle, columns, fields, array, schema } => {
+                let (view, keys) = (handle.get()?, array.take(&fields.read()?)?);
+                let scan = caller.wait(async move { view.get(keys, Some(columns)).await })?;
+                schema.write(scan.schema())?;
+                handle.hold(Cursor::new(scan.stream()))
             }
             Self::OpenSplit { lake, split, wanted, schema } => {
                 let split = Split::from_bytes(&split.0)?;

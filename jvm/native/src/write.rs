@@ -23,7 +23,7 @@ type Work = BoxFuture<'static, ledgerline::Result<Value>>;
 pub enum Call {
     Begin { table: Named, how: How, deleted: Option<String>, missing_as_null: bool },
     BeginStaging { to: Bound, by_key: bool, deleted: Option<String> },
-    Give { feed: Handle<Feed>, schema: SchemaAt, array: ArrayAt },
+    Give { feed: Handle<Feed>, fields: SchemaAt, array: ArrayAt },
     Finish { feed: Handle<Feed> },
     Commit { table: Named, staged: Vec<Blob> },
     MoveOffsets { table: Named, offsets: Offsets },
@@ -67,8 +67,8 @@ impl Call {
                 let to = bound.get()?;
                 bound.lake.hold(Feed::new(|rows| stage(to, by_key, rows, deleted).boxed()))
             }
-            Self::Give { feed, schema, array } => {
-                let batch = schema.read().and_then(|schema| array.take(&schema));
+            Self::Give { feed, fields, array } => {
+                let batch = fields.read().and_then(|schema| array.take(&schema));
                 feed.get()?.give(batch, caller).map(Value::from)
             }
             Self::Finish { feed } => feed.get()?.finish(caller),

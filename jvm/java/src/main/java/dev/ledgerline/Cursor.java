@@ -2,7 +2,9 @@ package dev.ledgerline;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.function.Function;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -11,6 +13,7 @@ import org.apache.arrow.vector.types.pojo.Schema;
 final class Cursor extends ArrowReader {
   private final Schema schema;
   private final Handle handle;
+  private boolean isExhausted;
 
   private Cursor(BufferAllocator allocator, Schema schema, Handle handle) {
     super(allocator);
@@ -19,9 +22,14 @@ final class Cursor extends ArrowReader {
   }
 
   static Cursor open(Call call, Handle lake, BufferAllocator allocator) {
+    return open(call, it -> it.run(), lake, allocator);
+  }
+
+  static Cursor open(
+      Call call, Function<Call, JsonNode> run, Handle lake, BufferAllocator allocator) {
     requireNonNull(allocator, "allocator");
     return Interchange.take(
-        call, (schema, it) -> new Cursor(allocator, schema, new Handle(it, lake)));
+        call, run, (schema, it) -> new Cursor(allocator, schema, new Handle(it, lake)));
   }
 
   @Override
@@ -32,6 +40,7 @@ final class Cursor extends ArrowReader {
     try {
       boolean isLoaded = Interchange.take(next, allocator, getVectorSchemaRoot());
       hasEnded = true;
+      isExhausted = !isLoaded;
       return isLoaded;
     } finally {
       // A batch may have been lost, so the rest must not pass for all.
@@ -39,6 +48,11 @@ final class Cursor extends ArrowReader {
         handle.close();
       }
     }
+  }
+
+  /** Whether it has said that it has no more batches. */
+  boolean isExhausted() {
+    return isExhausted;
   }
 
   @Override

@@ -13,6 +13,8 @@ import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
+import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 
 /** Schemas and batches, by Arrow's C data interface. The native half gets a struct's address. */
@@ -48,7 +50,8 @@ final class Interchange {
   }
 
   /** Makes a call that copies a batch. */
-  static void give(Call call, VectorSchemaRoot rows, DictionaryProvider dictionaries) {
+  static JsonNode give(Call call, VectorSchemaRoot rows, DictionaryProvider dictionaries) {
+    requireDictionaries(rows.getSchema().getFields(), dictionaries);
     // Buffers can be lent only within the tree of allocators that they came from.
     List<FieldVector> columns = rows.getFieldVectors();
     BufferAllocator allocator = columns.isEmpty() ? STRUCTS : columns.get(0).getAllocator();
@@ -58,7 +61,9 @@ final class Interchange {
       array.markReleased();
       try {
         Data.exportVectorSchemaRoot(allocator, rows, dictionaries, array, schema);
-        call.with("schema", schema.memoryAddress()).with("array", array.memoryAddress()).run();
+        return call.with("fields", schema.memoryAddress())
+            .with("array", array.memoryAddress())
+            .run();
       } finally {
         array.release();
         schema.release();
@@ -66,8 +71,22 @@ final class Interchange {
     }
   }
 
+  private static void requireDictionaries(List<Field> fields, DictionaryProvider given) {
+    for (Field field : fields) {
+      DictionaryEncoding encoding = field.getDictionary();
+      if (encoding != null && (given == null || given.lookup(encoding.getId()) == null)) {
+        throw new InvalidInputException(
+            "\"%s\" lacks its dictionary: give a DictionaryProvider with a batch, and in a schema"
+                    .formatted(field.getName())
+                + " the type of the values");
+      }
+      requireDictionaries(field.getChildren(), given);
+    }
+  }
+
   /** Has {@code run} make a call that reads a schema from the argument with this name. */
   static <T> T lend(Call call, String name, Schema schema, Function<Call, T> run) {
+    requireDictionaries(schema.getFields(), null);
     try (ArrowSchema struct = ArrowSchema.allocateNew(STRUCTS)) {
       struct.markReleased();
       try {
@@ -81,11 +100,17 @@ final class Interchange {
 
   /** Makes a call that writes a schema, and combines that with its value. */
   static <T> T take(Call call, BiFunction<Schema, JsonNode, T> combine) {
+    return take(call, it -> it.run(), combine);
+  }
+
+  /** The same, for a call that {@code run} makes. */
+  static <T> T take(
+      Call call, Function<Call, JsonNode> run, BiFunction<Schema, JsonNode, T> combine) {
     try (ArrowSchema struct = ArrowSchema.allocateNew(STRUCTS)) {
       struct.markReleased();
       JsonNode value;
       try {
-        value = call.with("schema", struct.memoryAddress()).run();
+        value = run.apply(call.with("schema", struct.memoryAddress()));
       } catch (RuntimeException error) {
         struct.release();
         throw error;

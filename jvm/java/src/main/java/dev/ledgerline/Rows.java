@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.apache.arrow.vector.ipc.ArrowReader;
 
 /**
@@ -16,6 +19,10 @@ import org.apache.arrow.vector.ipc.ArrowReader;
  * <p>A write copies them, so their vectors stay the caller's to fill again and to close.
  */
 public final class Rows {
+  /** The readers that a write has taken. A retry with one would save only the rest of its rows. */
+  private static final Set<ArrowReader> TAKEN =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
   private final Consumer<Feed> source;
   private final boolean missingAsNull;
 
@@ -26,20 +33,26 @@ public final class Rows {
 
   /** One batch. */
   public static Rows of(VectorSchemaRoot batch) {
+    return of(batch, null);
+  }
+
+  /** One batch, with the dictionaries of its encoded vectors. */
+  public static Rows of(VectorSchemaRoot batch, DictionaryProvider dictionaries) {
     requireNonNull(batch, "batch");
-    return new Rows(feed -> feed.give(batch, null), false);
+    return new Rows(feed -> feed.give(batch, dictionaries), false);
   }
 
   /**
-   * The batches that a reader has left, which may be more than fit in memory. They serve one write.
+   * The batches that a reader has left, which may be more than fit in memory. A reader serves one
+   * write, even if that fails.
    */
   public static Rows of(ArrowReader reader) {
     requireNonNull(reader, "reader");
-    var isTaken = new AtomicBoolean();
     return new Rows(
         feed -> {
-          if (isTaken.getAndSet(true)) {
-            throw new InvalidInputException("another write has taken this reader's rows");
+          if (!TAKEN.add(reader) || reader instanceof Cursor own && own.isExhausted()) {
+            throw new InvalidInputException(
+                "this reader's rows have been read already: open it again");
           }
           try {
             while (reader.loadNextBatch()) {

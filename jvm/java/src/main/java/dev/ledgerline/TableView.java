@@ -3,6 +3,9 @@ package dev.ledgerline;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.types.pojo.Schema;
 
 /** A table at one version. It never moves. Closing it frees its memory at once, and is optional. */
@@ -62,6 +65,12 @@ public final class TableView implements AutoCloseable {
   /** All its rows and columns. Makes no request. */
   public Scan scan() {
     return new Scan(lake, new Scan.Asked(handle, null, null));
+  }
+
+  /** These columns of the rows that have these keys. A key with no row gives none. */
+  public ArrowReader get(VectorSchemaRoot keys, List<String> columns, BufferAllocator allocator) {
+    Call call = new Call("read", "get").with("view", handle).with("columns", List.copyOf(columns));
+    return Cursor.open(call, it -> Interchange.give(it, keys, null), lake, allocator);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.ledgerline;
 
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.dictionary.DictionaryProvider;
 
 /**
  * Rows on their way to being {@link Staged}. It is for one thread, and of no use after a failure.
@@ -14,7 +15,12 @@ public final class Upload implements AutoCloseable {
 
   /** Takes a copy of a batch. It waits only if earlier ones are being uploaded too slowly. */
   public void write(VectorSchemaRoot batch) {
-    feed.give(batch, null);
+    write(batch, null);
+  }
+
+  /** The same, with the dictionaries of its encoded vectors. */
+  public void write(VectorSchemaRoot batch, DictionaryProvider dictionaries) {
+    feed.give(batch, dictionaries);
   }
 
   /** Waits until all the rows are uploaded. */
