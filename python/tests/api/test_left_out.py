@@ -156,6 +156,14 @@ def test_a_required_column_may_be_left_out_only_for_keys_that_have_a_value_there
     table.verify()
 
 
+def test_apply_keeps_the_row_that_gave_a_struct_its_required_field(lake):
+    place = pa.struct([pa.field("x", pa.int64(), nullable=False), ("y", pa.int64())])
+    table = keyed(lake, ("at", place))
+    places = [None, {"x": 1, "y": 1}, {"y": 2}, {"x": 3}]
+    table.apply([{"id": 1, "at": at} for at in places])
+    assert held(table) == [(1, {"x": 3, "y": 2})]
+
+
 def test_a_row_stays_in_its_partition_if_that_column_is_left_out(lake):
     table = keyed(lake, ("depot", pa.string()), ("kg", pa.int64()), partition_by=["depot"])
     table.append({"id": [1, 2], "depot": ["oslo", "rome"]})

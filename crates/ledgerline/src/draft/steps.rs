@@ -3,7 +3,7 @@
 //! A key's last row is enough if it is whole. Otherwise it keeps values from the rows before it,
 //! back to the key's last delete.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::Fields;
@@ -22,7 +22,9 @@ pub fn plan(
 ) -> Vec<IdSet> {
     let mut upserts = IdSet::new();
     upserts.extend((0..).zip(rows).filter(|(_, (_, gone))| !gone).map(|(at, _)| at));
-    let mut givers = Vec::from_iter(Givers::of(shape, batches).by_path.into_values());
+    let Givers { by_path, nulled, .. } = Givers::of(shape, batches);
+    let structs = Vec::from_iter(nulled.into_iter().map(|(path, it)| (&by_path[&path] - &it, it)));
+    let mut givers = Vec::from_iter(by_path.into_values());
     givers.retain(|givers| !givers.is_superset(&upserts));
 
     let mut sorted = Vec::from_iter(rows.iter().map(|(key, _)| *key).zip(0u64..));
@@ -36,7 +38,8 @@ pub fn plan(
             needed.extend(givers.iter().filter_map(|it| live.clone().find(|at| it.contains(*at))));
             if needed.iter().any(|at| *at != needed[0]) {
                 // A new key's first row has the required values, which each step must have.
-                needed.extend(live.last());
+                needed.extend(live.clone().last());
+                add_makers(&structs, &Vec::from_iter(live), &mut needed);
             }
             needed.extend(newest_first.find(|at| !upserts.contains(*at)));
             needed.sort_unstable();
@@ -51,12 +54,28 @@ pub fn plan(
     steps
 }
 
+/// Adds the rows that made the structs which the needed rows give, since those have the required
+/// fields. `structs` has the rows that give each and those that make it null. `live` is newest first.
+fn add_makers(structs: &[(IdSet, IdSet)], live: &[u64], needed: &mut Vec<u64>) {
+    let mut unseen = BTreeSet::from_iter(needed.drain(..));
+    while let Some(row) = unseen.pop_last() {
+        needed.push(row);
+        let earlier = &live[live.partition_point(|at| *at >= row)..];
+        for (given, nulled) in structs.iter().filter(|(given, _)| given.contains(row)) {
+            let since_null = earlier.iter().take_while(|at| !nulled.contains(**at));
+            unseen.extend(since_null.filter(|at| given.contains(**at)).last());
+        }
+    }
+}
+
 /// The rows that give each field. It goes by names, since the table may have newer columns.
 #[derive(Default)]
 struct Givers {
     by_path: HashMap<String, IdSet>,
     /// The rows that leave out a field though their batch has it.
     noted: HashMap<String, IdSet>,
+    /// For each struct that has a required field, the rows that make it null.
+    nulled: HashMap<String, IdSet>,
     /// The number of the present batch's first row.
     first: u64,
 }
@@ -95,8 +114,10 @@ impl Givers {
             if let Some(column) = column.as_struct_opt() {
                 self.add(known, column.fields(), column.columns(), &path, &rows);
             }
-            if let Some(nulls) = column.logical_nulls().filter(|_| !known.is_empty()) {
-                let is_null = |at: &u64| nulls.is_null((at - self.first) as usize);
+            if !known.is_empty() {
+                let nulls = column.logical_nulls();
+                let is_null =
+                    |at: &u64| nulls.iter().any(|it| it.is_null((at - self.first) as usize));
                 self.add_all(known, &path, &rows.iter().filter(is_null).collect());
             }
             *self.by_path.entry(path).or_default() |= rows;
@@ -105,6 +126,9 @@ impl Givers {
 
     /// A null struct gives all of its fields.
     fn add_all(&mut self, fields: &[Field], prefix: &str, rows: &IdSet) {
+        if fields.iter().any(|field| !field.nullable) {
+            *self.nulled.entry(prefix.to_owned()).or_default() |= rows;
+        }
         for field in fields {
             let path = format!("{prefix}{}\0", field.name);
             self.add_all(members(field), &path, rows);
