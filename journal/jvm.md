@@ -86,7 +86,7 @@ The JobManager looks for changes only when it has no split left, so a slow job r
 ## Kafka Connect
 
 A task commits before Connect does, and skips what the table's offsets cover. Seeking to those offsets would be quicker, but a transform may choose the table, so a task cannot know them when it starts.
-Skipping would silently drop the records of a topic that was made again, so the table also keeps each partition's newest timestamp.
+Skipping would silently drop the records of a topic that was made again, so the table also keeps each partition's newest timestamp and [its topic's id](connect-worker-fields.md).
 
 The first version threw `RetriableException` in an outage. If the next commit failed too, Connect would go back to its committed offsets and yet deliver the held records first, and those in between would be skipped.
 That was found by reading, and not reproduced. A task now drops such records, and fails its next commit to have them read again.

@@ -20,12 +20,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseVariableWidthVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.FixedSizeBinaryVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.complex.FixedSizeListVector;
 import org.apache.arrow.vector.complex.ListVector;
 import org.apache.arrow.vector.complex.StructVector;
@@ -33,6 +36,7 @@ import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 
@@ -53,10 +57,14 @@ final class Cells {
   static Map<String, Object> members(String what, Object value) {
     var members = new HashMap<String, Object>();
     if (value instanceof Struct struct) {
-      struct
-          .schema()
-          .fields()
-          .forEach(it -> members.put(it.name(), struct.getWithoutDefault(it.name())));
+      for (var field : struct.schema().fields()) {
+        // Only a field that cannot be null means its default when it is unset.
+        members.put(
+            field.name(),
+            field.schema().isOptional()
+                ? struct.getWithoutDefault(field.name())
+                : struct.get(field));
+      }
     } else if (value instanceof Map<?, ?> map) {
       map.forEach((name, member) -> members.put(String.valueOf(name), member));
     } else {
@@ -65,11 +73,17 @@ final class Cells {
     return members;
   }
 
-  static Map<String, Object> convertMembers(List<Field> fields, Map<String, Object> given) {
+  /**
+   * The cells of a row or a struct.
+   *
+   * @param keeps whether a field that is left out keeps its old value, and so may be a required one
+   */
+  static Map<String, Object> convertMembers(
+      List<Field> fields, Map<String, Object> given, boolean keeps) {
     var cells = new HashMap<String, Object>();
     for (Field field : fields) {
-      if (given.containsKey(field.getName()) || !field.isNullable()) {
-        cells.put(field.getName(), convert(field, given.get(field.getName())));
+      if (given.containsKey(field.getName()) || !(keeps || field.isNullable())) {
+        cells.put(field.getName(), convert(field, given.get(field.getName()), keeps));
       }
     }
     for (String name : given.keySet()) {
@@ -80,12 +94,12 @@ final class Cells {
     return cells;
   }
 
-  private static Object convert(Field field, Object value) {
+  private static Object convert(Field field, Object value, boolean keeps) {
     if (value == null && !field.isNullable()) {
       throw new DataException("\"" + field.getName() + "\" cannot be null");
     }
     try {
-      return value == null ? null : cell(field, field.getType(), value);
+      return value == null ? null : cell(field, field.getType(), value, keeps);
     } catch (ClassCastException
         | ArithmeticException
         | IllegalArgumentException
@@ -102,15 +116,16 @@ final class Cells {
   }
 
   private static String kind(Object value) {
-    return value.getClass().getSimpleName();
+    return value instanceof JsonNumbers.Changed
+        ? "number, of which the converter has lost digits: send it as text to a decimal column"
+        : value.getClass().getSimpleName();
   }
 
-  private static Object cell(Field field, ArrowType type, Object value) {
+  private static Object cell(Field field, ArrowType type, Object value, boolean keeps) {
     return switch (type.getTypeID()) {
       case Bool -> Boolean.class.cast(value);
       case Int -> whole((ArrowType.Int) type, exact(value).toBigIntegerExact());
-      case FloatingPoint ->
-          floatBits((ArrowType.FloatingPoint) type, ((Number) value).doubleValue());
+      case FloatingPoint -> floatBits((ArrowType.FloatingPoint) type, rounded(value));
       case Decimal ->
           decimal(
               (ArrowType.Decimal) type,
@@ -134,7 +149,7 @@ final class Cells {
       case Duration -> count(Duration.parse((String) value), ((ArrowType.Duration) type).getUnit());
       case List, FixedSizeList -> items(field, (Collection<?>) value);
       case Struct ->
-          convertMembers(field.getChildren(), members("\"" + field.getName() + "\"", value));
+          convertMembers(field.getChildren(), members("\"" + field.getName() + "\"", value), keeps);
       case Map ->
           ((Map<?, ?>) value)
               .entrySet().stream().map(it -> entry(field.getChildren().get(0), it)).toList();
@@ -148,7 +163,20 @@ final class Cells {
     }
   }
 
+  private static double rounded(Object value) {
+    if (value instanceof JsonNumbers.Changed it) {
+      require(it.converted() instanceof Double near && Double.isFinite(near));
+      return it.converted().doubleValue();
+    }
+    return ((Number) value).doubleValue();
+  }
+
   private static BigDecimal exact(Object value) {
+    if (value instanceof Double near) {
+      BigDecimal written = JsonNumbers.asWritten(near);
+      require(written.doubleValue() == near);
+      return written;
+    }
     return value instanceof BigDecimal decimal
         ? decimal
         : new BigDecimal(((Number) value).toString());
@@ -238,17 +266,29 @@ final class Cells {
     require(
         !(list.getType() instanceof ArrowType.FixedSizeList fixed)
             || fixed.getListSize() == items.size());
-    return items.stream().map(it -> convert(list.getChildren().get(0), it)).toList();
+    return items.stream().map(it -> convert(list.getChildren().get(0), it, false)).toList();
   }
 
   private static Map<String, Object> entry(Field entries, Map.Entry<?, ?> entry) {
     var pair = new HashMap<String, Object>();
     pair.put(entries.getChildren().get(0).getName(), entry.getKey());
     pair.put(entries.getChildren().get(1).getName(), entry.getValue());
-    return convertMembers(entries.getChildren(), pair);
+    return convertMembers(entries.getChildren(), pair, false);
   }
 
-  static void writeMembers(List<FieldVector> vectors, int at, Map<?, ?> cells) {
+  /** A batch of these rows, for the caller to close. */
+  static VectorSchemaRoot batch(
+      List<Field> fields, Stream<Map<String, Object>> rows, BufferAllocator allocator) {
+    var batch = VectorSchemaRoot.create(new Schema(fields), allocator);
+    int count = 0;
+    for (var each = rows.iterator(); each.hasNext(); count++) {
+      writeMembers(batch.getFieldVectors(), count, each.next());
+    }
+    batch.setRowCount(count);
+    return batch;
+  }
+
+  private static void writeMembers(List<FieldVector> vectors, int at, Map<?, ?> cells) {
     vectors.forEach(vector -> write(vector, at, cells.get(vector.getName())));
   }
 

@@ -6,7 +6,6 @@ import dev.ledgerline.Rows;
 import dev.ledgerline.TransactionTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,10 +13,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
-import org.apache.arrow.vector.types.pojo.Schema;
 
 /**
  * What one record does to a table.
@@ -27,39 +24,30 @@ import org.apache.arrow.vector.types.pojo.Schema;
 record Change(Columns columns, Map<String, Object> cells, boolean deletes) {
   private static final String DELETED = "_ledgerline_deleted";
 
-  /**
-   * The core's column for the names of those that each row leaves out, parted by two zero bytes.
-   */
+  /** The core's column for the paths that each row leaves out, parted by two zero bytes. */
   private static final String LEFT_OUT = "_ledgerline_left_out";
 
-  /** Writes changes in their order, each by the columns that it was converted for. */
-  static void write(List<Change> changes, TransactionTable table) {
-    for (int from = 0, to = 0; from < changes.size(); from = to) {
-      Columns columns = changes.get(from).columns;
-      while (to < changes.size() && changes.get(to).columns.equals(columns)) {
-        to++;
-      }
-      writeAlike(columns, changes.subList(from, to), table);
-    }
-  }
+  /**
+   * A column, or a field of a struct, that a record leaves out.
+   *
+   * @param within the names of the structs around it, each followed by a zero byte
+   */
+  record Omission(String within, Field field) {}
 
-  private static void writeAlike(Columns columns, List<Change> changes, TransactionTable table) {
+  /** Writes changes in their order. They must have been converted for these columns. */
+  static void write(Columns columns, List<Change> changes, TransactionTable table) {
     boolean isKeyed = !columns.key().isEmpty();
     var fields = new ArrayList<>(columns.schema().getFields());
     if (isKeyed) {
-      fields.addAll(
-          List.of(
-              Field.nullable(DELETED, new ArrowType.Bool()),
-              Field.nullable(LEFT_OUT, new ArrowType.Utf8())));
+      fields.add(Field.nullable(DELETED, new ArrowType.Bool()));
+      fields.add(Field.nullable(LEFT_OUT, new ArrowType.Utf8()));
     }
+    var rows =
+        isKeyed
+            ? united(changes).stream().map(Change::marked)
+            : changes.stream().map(Change::cells);
     try (var allocator = new RootAllocator();
-        var batch = VectorSchemaRoot.create(new Schema(fields), allocator)) {
-      int row = 0;
-      for (Change change : isKeyed ? lastOfEachKey(changes) : changes) {
-        Cells.writeMembers(
-            batch.getFieldVectors(), row++, isKeyed ? change.marked() : change.cells);
-      }
-      batch.setRowCount(row);
+        var batch = Cells.batch(fields, rows, allocator)) {
       if (isKeyed) {
         table.apply(Rows.of(batch), DELETED);
       } else {
@@ -68,38 +56,71 @@ record Change(Columns columns, Map<String, Object> cells, boolean deletes) {
     }
   }
 
+  /**
+   * The same changes, with a key's successive upserts as one. The core would write a step for each
+   * partial row that a key needs, and in a wide table there may be hundreds.
+   */
+  private static List<Change> united(List<Change> changes) {
+    var united = new ArrayList<Change>();
+    var open = new LinkedHashMap<List<Object>, Change>();
+    for (Change next : changes) {
+      List<Object> key = next.columns.key().stream().map(next.cells::get).toList();
+      Change last = open.put(key, next);
+      if (last != null) {
+        var both = last.deletes || next.deletes ? null : union(last.cells, next.cells);
+        if (both == null) {
+          united.add(last);
+        } else {
+          open.put(key, new Change(next.columns, both, false));
+        }
+      }
+    }
+    united.addAll(open.values());
+    return united;
+  }
+
+  /** Null if the later gives a struct that the earlier clears, which no one row can say. */
+  private static Map<String, Object> union(Map<?, ?> earlier, Map<?, ?> later) {
+    var both = new HashMap<String, Object>();
+    earlier.forEach((name, cell) -> both.put((String) name, cell));
+    for (var it : later.entrySet()) {
+      Object cell = it.getValue();
+      if (cell instanceof Map<?, ?> members && earlier.containsKey(it.getKey())) {
+        cell = earlier.get(it.getKey()) instanceof Map<?, ?> old ? union(old, members) : null;
+        if (cell == null) {
+          return null;
+        }
+      }
+      both.put((String) it.getKey(), cell);
+    }
+    return both;
+  }
+
   private Map<String, Object> marked() {
     var marked = new HashMap<>(cells);
     String leftOut =
-        names().filter(it -> !cells.containsKey(it)).collect(Collectors.joining("\0\0"));
+        omissions().map(it -> it.within + it.field.getName()).collect(Collectors.joining("\0\0"));
     marked.put(LEFT_OUT, ByteBuffer.wrap(leftOut.getBytes(UTF_8)));
     marked.put(DELETED, deletes);
     return marked;
   }
 
-  private Stream<String> names() {
-    return columns.schema().getFields().stream().map(Field::getName);
+  Stream<Omission> omissions() {
+    var found = new ArrayList<Omission>();
+    if (!deletes) {
+      findOmissions(columns.schema().getFields(), cells, "", found);
+    }
+    return found.stream();
   }
 
-  /**
-   * The core would drop a key's earlier rows, and with them the values that its last leaves out.
-   */
-  private static Collection<Change> lastOfEachKey(List<Change> changes) {
-    var last = new LinkedHashMap<List<Object>, Change>();
-    changes.forEach(
-        it -> last.merge(it.columns.key().stream().map(it.cells::get).toList(), it, Change::then));
-    return last.values();
-  }
-
-  private Change then(Change later) {
-    if (later.deletes) {
-      return later;
+  private static void findOmissions(
+      List<Field> fields, Map<?, ?> cells, String within, List<Omission> found) {
+    for (Field field : fields) {
+      if (!cells.containsKey(field.getName())) {
+        found.add(new Omission(within, field));
+      } else if (cells.get(field.getName()) instanceof Map<?, ?> members) {
+        findOmissions(field.getChildren(), members, within + field.getName() + "\0", found);
+      }
     }
-    var both = new HashMap<>(cells);
-    if (deletes) {
-      names().forEach(name -> both.put(name, null));
-    }
-    both.putAll(later.cells);
-    return new Change(columns, both, false);
   }
 }

@@ -2,7 +2,6 @@ package dev.ledgerline.connect;
 
 import dev.ledgerline.Destination;
 import dev.ledgerline.Lake;
-import dev.ledgerline.Table;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +15,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
 
 /** A table's columns at one time, and what a record means for them. */
 record Columns(Schema schema, List<String> key) {
-  static Columns of(Lake lake, Table table) {
-    Destination destination = table.destination();
+  static Columns of(Lake lake, Destination destination) {
     return new Columns(destination.schema(lake), destination.settings(lake).key());
   }
 
@@ -27,16 +25,18 @@ record Columns(Schema schema, List<String> key) {
     if (deletes && key.isEmpty()) {
       throw new DataException("a tombstone needs a table with a key");
     }
-    var given =
-        new HashMap<>(deletes ? Map.of() : Cells.members("the record's value", record.value()));
+    var original = Worker.original(record);
+    Object value = JsonNumbers.mark(record.value(), original.map(it -> it.value()).orElse(null));
+    var given = new HashMap<>(deletes ? Map.of() : Cells.members("the record's value", value));
     for (String column : key) {
       if (given.get(column) == null) {
-        given.put(column, fromKey(record.key(), schema.findField(column)));
+        Object parts = JsonNumbers.mark(record.key(), original.map(it -> it.key()).orElse(null));
+        given.put(column, fromKey(parts, schema.findField(column)));
       }
     }
     List<Field> wanted =
         schema.getFields().stream().filter(it -> !deletes || key.contains(it.getName())).toList();
-    return new Change(this, Cells.convertMembers(wanted, given), deletes);
+    return new Change(this, Cells.convertMembers(wanted, given, !key.isEmpty()), deletes);
   }
 
   private Object fromKey(Object given, Field column) {

@@ -4,12 +4,12 @@ import dev.ledgerline.Lake;
 import dev.ledgerline.Move;
 import dev.ledgerline.Table;
 import dev.ledgerline.Transaction;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.connector.Task;
@@ -54,25 +54,38 @@ public final class LakeSinkConnector extends SinkConnector {
 
   /**
    * Has the tables forget these partitions, so that the consumer group alone says where to go on.
+   *
+   * <p>For a reset, Connect names only the partitions that the group has, each with null. So no
+   * partition stands for all. If it names some, a user may have meant only those, and the others
+   * are marked so that a task neither skips their records nor writes them again.
    */
   @Override
   public boolean alterOffsets(Map<String, String> given, Map<TopicPartition, Long> offsets) {
     var config = new SinkConfig(given);
+    boolean mayBeReset = offsets.values().stream().allMatch(Objects::isNull);
+    UnaryOperator<Place> alter =
+        place -> {
+          if (offsets.containsKey(place.partition())) {
+            return Place.none(place.partition());
+          } else if (mayBeReset && config.reads(place.partition().topic())) {
+            return offsets.isEmpty() ? Place.none(place.partition()) : place.perhapsReset();
+          }
+          return place;
+        };
+    List<String> named = offsets.keySet().stream().map(it -> config.table(it.topic())).toList();
     try (Lake lake = config.open()) {
-      var tables = new ArrayList<>(lake.tables());
-      if (!config.mayRoute()) {
-        tables.retainAll(offsets.keySet().stream().map(it -> config.table(it.topic())).toList());
-      }
-      tables.forEach(name -> forget(lake, lake.table(name), config.writer(), offsets.keySet()));
+      lake.tables().stream()
+          .filter(name -> named.contains(name) || config.mayWrite(name))
+          .forEach(name -> move(lake, lake.table(name), config.writer(), alter));
     }
     return true;
   }
 
-  private static void forget(
-      Lake lake, Table table, String writer, Set<TopicPartition> partitions) {
-    Map<String, Long> saved = table.offsets(writer);
+  private static void move(Lake lake, Table table, String writer, UnaryOperator<Place> alter) {
     var moves = new HashMap<String, Move>();
-    partitions.forEach(it -> moves.putAll(Place.of(it, saved).movesTo(Place.none(it))));
+    Place.allOf(table.offsets(writer))
+        .values()
+        .forEach(it -> moves.putAll(it.movesTo(alter.apply(it))));
     if (!moves.isEmpty()) {
       try (Transaction transaction = lake.transaction()) {
         transaction.join(table).moveOffsets(writer, moves);

@@ -14,8 +14,6 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
-import org.apache.kafka.connect.errors.DataException;
-import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
 import org.slf4j.Logger;
@@ -34,6 +32,9 @@ public final class LakeSinkTask extends SinkTask {
   /** With so many values in hand, it asks for a commit at once. */
   private static final long MOST_VALUES = 500_000;
 
+  /** How often a task with no records looks whether a topic was made again. */
+  private static final long IDLE_MILLIS = 1000;
+
   private final Map<String, TableBuffer> tables = new HashMap<>();
 
   /**
@@ -44,13 +45,21 @@ public final class LakeSinkTask extends SinkTask {
   private final Set<TopicPartition> behind = new HashSet<>();
 
   private SinkConfig config;
+  private Worker worker;
+  private BadRecords badRecords;
   private Lake lake;
   private Long dueNanos;
   private RuntimeException failure;
 
+  /** A topic that was made again, in which the consumer's positions must not reach the group. */
+  private String madeAgain;
+
   @Override
   public void start(Map<String, String> given) {
     config = new SinkConfig(given);
+    worker = new Worker(context);
+    config.refuseAutoCommit(worker.consumerSettings());
+    badRecords = new BadRecords(context.errantRecordReporter(), config.toleratesBadRecords());
     lake = config.open();
   }
 
@@ -59,42 +68,40 @@ public final class LakeSinkTask extends SinkTask {
     if (failure != null) {
       throw new ConnectException("a commit failed: " + failure.getMessage(), failure);
     }
+    tables.values().stream().flatMap(TableBuffer::places).forEach(this::requireSameTopic);
     tables.values().forEach(TableBuffer::doubtColumns);
     try {
       records.stream().filter(it -> !behind.contains(Place.partitionOf(it))).forEach(this::take);
-    } catch (UnavailableException error) {
-      LOG.warn("The lake is out of reach, so these records will be read again", error);
+    } catch (UnavailableException | TableBuffer.ReplacedException error) {
+      LOG.warn("These records will be read again", error);
       records.forEach(it -> behind.add(Place.partitionOf(it)));
     }
     askForCommit();
   }
 
-  private void take(SinkRecord record) {
-    TableBuffer table =
-        tables.computeIfAbsent(
-            config.table(record.topic()), name -> new TableBuffer(lake, name, config.writer()));
+  /** A consumer keeps its position in a topic that is made again, and may give no record of it. */
+  private void requireSameTopic(Place place) {
+    String topic = place.partition().topic();
     try {
-      table.add(record);
-    } catch (DataException error) {
-      ErrantRecordReporter reporter = context.errantRecordReporter();
-      if (reporter != null) {
-        reporter.report(record, error);
-      } else if (config.toleratesBadRecords()) {
-        LOG.warn(
-            "Skipping offset {} of {}-{}: {}",
-            record.originalKafkaOffset(),
-            record.originalTopic(),
-            record.originalKafkaPartition(),
-            error.getMessage());
-      } else {
-        throw error;
-      }
+      place.requireTopic(worker.topicId(topic));
+    } catch (ConnectException error) {
+      madeAgain = topic;
+      throw error;
     }
+  }
+
+  private void take(SinkRecord record) {
+    tables
+        .computeIfAbsent(
+            config.table(record.topic()),
+            name -> new TableBuffer(lake, name, config.writer(), badRecords))
+        .add(record, worker.topicId(record.originalTopic()));
   }
 
   private void askForCommit() {
     long values = tables.values().stream().mapToLong(TableBuffer::values).sum();
     if (values == 0 && behind.isEmpty()) {
+      context.timeout(IDLE_MILLIS);
       return;
     }
     dueNanos = dueNanos == null ? System.nanoTime() + config.interval().toNanos() : dueNanos;
@@ -112,17 +119,20 @@ public final class LakeSinkTask extends SinkTask {
     dueNanos = null;
     if (!Collections.disjoint(behind, current.keySet())) {
       close(current.keySet());
-      throw new ConnectException("records were dropped while the lake was out of reach");
+      throw new ConnectException("records were dropped while their table was out of reach");
     }
     try {
       tables.values().forEach(table -> table.commit(current.keySet()));
-      return current;
+      var passed = new HashMap<>(current);
+      passed.replaceAll((it, at) -> it.topic().equals(madeAgain) ? new OffsetAndMetadata(0) : at);
+      return passed;
     } catch (RuntimeException error) {
       close(current.keySet());
       boolean mayPass =
           error instanceof UnavailableException
               || error instanceof CommitUnknownException
-              || error instanceof ConflictException;
+              || error instanceof ConflictException
+              || error instanceof TableBuffer.ReplacedException;
       failure = mayPass ? failure : error;
       throw error;
     }

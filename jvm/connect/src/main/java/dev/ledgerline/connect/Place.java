@@ -1,19 +1,32 @@
 package dev.ledgerline.connect;
 
 import dev.ledgerline.Move;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
- * How far a table has got in a partition, as two of its writer's offsets.
+ * How far a table has got in a partition, as some of its writer's offsets. For {@code gps-0}:
  *
- * @param next the offset after that of the last record; null before the first
- * @param newest the latest time of any record so far, if they have times
+ * <ul>
+ *   <li>{@code gps-0} is the offset after that of the last record.
+ *   <li>{@code gps-0/time/ID} is the latest time of any record, or 0 if none had one. Its name has
+ *       the topic's id, or ends at {@code time} if that was not known.
+ *   <li>{@code gps-0/reset} is there while a reset may have been meant for this partition too.
+ * </ul>
+ *
+ * @param held those offsets, by what follows the partition in their names
  */
-record Place(TopicPartition partition, Long next, Long newest) {
+record Place(TopicPartition partition, Map<String, Long> held) {
+  private static final Pattern NAME = Pattern.compile("([^/]+)-(\\d{1,9})(|/.+)");
+  private static final String NEXT = "";
   private static final String TIME = "/time";
+  private static final String RESET = "/reset";
 
   /** Where a record came from, whatever transforms have made of it. */
   static TopicPartition partitionOf(SinkRecord record) {
@@ -21,44 +34,96 @@ record Place(TopicPartition partition, Long next, Long newest) {
   }
 
   static Place none(TopicPartition partition) {
-    return new Place(partition, null, null);
+    return new Place(partition, Map.of());
   }
 
-  static Place of(TopicPartition partition, Map<String, Long> offsets) {
-    return new Place(partition, offsets.get(partition.toString()), offsets.get(partition + TIME));
+  static Map<TopicPartition, Place> allOf(Map<String, Long> offsets) {
+    var places = new HashMap<TopicPartition, Place>();
+    offsets.forEach(
+        (name, value) -> {
+          Matcher parts = NAME.matcher(name);
+          if (parts.matches()) {
+            var partition = new TopicPartition(parts.group(1), Integer.parseInt(parts.group(2)));
+            Place place = places.computeIfAbsent(partition, it -> new Place(it, new HashMap<>()));
+            place.held.put(parts.group(3), value);
+          }
+        });
+    return places;
   }
 
-  /** Whether the table has this record. It fails on a new one that only has an old one's offset. */
-  boolean covers(SinkRecord record) {
-    if (next == null || record.originalKafkaOffset() >= next) {
-      return false;
-    } else if (newest != null && record.timestamp() != null && record.timestamp() > newest) {
-      throw new ConnectException(
-          "the table has "
-              + partition
-              + " up to offset "
-              + next
-              + ", but the record at "
-              + record.originalKafkaOffset()
-              + " is newer than all of those. If the topic was made again,"
-              + " or is another cluster's, set lake.writer to a new name");
+  long next() {
+    return held.getOrDefault(NEXT, 0L);
+  }
+
+  private Stream<String> times() {
+    return held.keySet().stream().filter(it -> it.startsWith(TIME));
+  }
+
+  private long newest() {
+    return times().mapToLong(held::get).max().orElse(0);
+  }
+
+  private String topicId() {
+    var ids = times().filter(it -> !it.equals(TIME)).map(it -> it.substring(TIME.length() + 1));
+    return ids.findAny().orElse(null);
+  }
+
+  Place perhapsReset() {
+    var marked = new HashMap<>(held);
+    marked.put(RESET, 1L);
+    return new Place(partition, marked);
+  }
+
+  /** Fails if the topic that has this id, which may be null, is not the one that the table has. */
+  void requireTopic(String id) {
+    String own = topicId();
+    if (next() > 0 && own != null && id != null && !own.equals(id)) {
+      throw madeAgain("the topic's id was " + own + " and is now " + id);
     }
-    return true;
   }
 
-  Place after(SinkRecord record) {
-    Long time = record.timestamp();
-    boolean isNewest = time != null && time >= 0 && (newest == null || time > newest);
-    return new Place(partition, record.originalKafkaOffset() + 1, isNewest ? time : newest);
+  /** Whether the table has passed this record's offset. It fails if that may have been reset. */
+  boolean covers(SinkRecord record) {
+    boolean isCovered = record.originalKafkaOffset() < next();
+    if (isCovered && held.containsKey(RESET)) {
+      throw refusal(
+          "the last reset of offsets did not name that partition, and its records have come again",
+          "the partition's offset to 0 to write them again, or to " + next() + " to skip them");
+    }
+    return isCovered;
+  }
+
+  boolean isOlderThan(SinkRecord record) {
+    return newest() > 0 && record.timestamp() != null && record.timestamp() > newest();
+  }
+
+  ConnectException madeAgain(String sign) {
+    return refusal(
+        sign + ", so the topic was made again or is another cluster's",
+        "the offset of each of the topic's partitions to 0, and to null for any that only the old"
+            + " topic had. Do not set lake.writer to a new name, which may double other rows");
+  }
+
+  private ConnectException refusal(String problem, String remedy) {
+    return new ConnectException(
+        "the table has %s up to offset %s, but %s.".formatted(partition, next(), problem)
+            + " Stop the connector, and with PATCH /connectors/NAME/offsets set "
+            + remedy);
+  }
+
+  Place after(SinkRecord record, String id) {
+    String known = id == null ? topicId() : id;
+    String time = known == null ? TIME : TIME + "/" + known;
+    long newest = Math.max(newest(), record.timestamp() == null ? 0 : record.timestamp());
+    return new Place(partition, Map.of(NEXT, record.originalKafkaOffset() + 1, time, newest));
   }
 
   Map<String, Move> movesTo(Place to) {
-    return equals(to)
-        ? Map.of()
-        : Map.of(
-            partition.toString(),
-            new Move(next, to.next),
-            partition + TIME,
-            new Move(newest, to.newest));
+    var moves = new HashMap<String, Move>();
+    if (!equals(to)) {
+      Stream.concat(held.keySet().stream(), to.held.keySet().stream())
+          .forEach(it -> moves.put(partition + it, new Move(held.get(it), to.held.get(it))));
+    }
+    return moves;
   }
 }

@@ -5,8 +5,13 @@ import dev.ledgerline.LakeOptions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.connect.sink.SinkTask;
 
 /** A connector's options. Those of {@link LakeOptions} begin with {@code lake.} too. */
 final class SinkConfig extends AbstractConfig {
@@ -64,9 +69,36 @@ final class SinkConfig extends AbstractConfig {
     return getString(TABLE) == null ? topic : getString(TABLE);
   }
 
-  /** Whether a transform may send a record to a table that its topic does not tell. */
-  boolean mayRoute() {
-    return getString(TABLE) == null && !originalsStrings().getOrDefault("transforms", "").isBlank();
+  /** Whether the connector subscribes to a topic. */
+  boolean reads(String topic) {
+    String listed = setting(SinkTask.TOPICS_CONFIG);
+    String pattern = setting(SinkTask.TOPICS_REGEX_CONFIG);
+    return listed.isEmpty()
+        ? pattern.isEmpty() || topic.matches(pattern)
+        : Stream.of(listed.split(",")).map(String::strip).anyMatch(topic::equals);
+  }
+
+  /** Whether records may go to a table. A transform may send them to any. */
+  boolean mayWrite(String table) {
+    return getString(TABLE) == null
+        ? reads(table) || !setting("transforms").isEmpty()
+        : getString(TABLE).equals(table);
+  }
+
+  /** Fails if the consumer would pass records that no table has yet. */
+  void refuseAutoCommit(Map<String, Object> ofWorker) {
+    String name = ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG;
+    String override = "consumer.override." + name;
+    Object value = originals().getOrDefault(override, ofWorker.get(name));
+    if (Boolean.parseBoolean(String.valueOf(value).strip())) {
+      throw new ConfigException(
+          "with " + name + ", a crash would lose records: set " + override + " to false");
+    }
+  }
+
+  /** One of Connect's own settings, or nothing. */
+  private String setting(String name) {
+    return Objects.toString(originals().get(name), "").strip();
   }
 
   String writer() {
@@ -80,6 +112,6 @@ final class SinkConfig extends AbstractConfig {
   }
 
   boolean toleratesBadRecords() {
-    return "all".equalsIgnoreCase(originalsStrings().get("errors.tolerance"));
+    return "all".equalsIgnoreCase(setting("errors.tolerance"));
   }
 }

@@ -1,51 +1,55 @@
 package dev.ledgerline.connect;
 
+import dev.ledgerline.Destination;
+import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Lake;
 import dev.ledgerline.Move;
 import dev.ledgerline.Table;
+import dev.ledgerline.TableView;
 import dev.ledgerline.Transaction;
 import dev.ledgerline.TransactionTable;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The records that a task has for one table, and where the table stands in their partitions. */
+/**
+ * The records that a task has for one table. Each is converted as it comes, and again at its commit
+ * if the table's columns have changed since.
+ */
 final class TableBuffer {
-  private static final Logger LOG = LoggerFactory.getLogger(TableBuffer.class);
+  /** About how many values take as much memory as Connect's own objects for one record. */
+  private static final int RECORD_OVERHEAD = 8;
+
+  /** Its name has passed to another table, so its records must be read again for that one. */
+  static final class ReplacedException extends ConnectException {
+    private static final long serialVersionUID = 1L;
+
+    ReplacedException(String name) {
+      super("another table has the name \"" + name + "\" now");
+    }
+  }
 
   private final Lake lake;
   private final Table table;
   private final String writer;
+  private final BadRecords badRecords;
   private final Map<TopicPartition, Lane> lanes = new HashMap<>();
   private Columns columns;
   private boolean areColumnsFresh = true;
 
-  /** One partition's records. */
-  private static final class Lane {
-    final List<Change> changes = new ArrayList<>();
-    Place saved;
-    Place reached;
-    boolean hasSkipped;
-
-    Lane(Place saved) {
-      this.saved = saved;
-      reached = saved;
-    }
-  }
-
-  TableBuffer(Lake lake, String name, String writer) {
+  TableBuffer(Lake lake, String name, String writer, BadRecords badRecords) {
     this.lake = lake;
     this.writer = writer;
+    this.badRecords = badRecords;
     table = lake.table(name);
-    columns = Columns.of(lake, table);
+    use(table.destination());
   }
 
   /** Lets the next record that does not fit have the table's columns read again. */
@@ -53,22 +57,39 @@ final class TableBuffer {
     areColumnsFresh = false;
   }
 
-  /** Takes a record, unless the table has it. It throws {@link DataException} for a bad one. */
-  void add(SinkRecord record) {
-    TopicPartition partition = Place.partitionOf(record);
-    Lane lane =
-        lanes.computeIfAbsent(partition, it -> new Lane(Place.of(it, table.offsets(writer))));
-    if (!lane.reached.covers(record)) {
-      lane.changes.add(convert(record));
-      lane.reached = lane.reached.after(record);
-    } else if (!lane.hasSkipped) {
-      lane.hasSkipped = true;
-      LOG.info(
-          "{} has {} up to offset {}, so the records from {} are skipped",
-          table.name(),
-          partition,
-          lane.reached.next(),
-          record.originalKafkaOffset());
+  Stream<Place> places() {
+    return lanes.values().stream().map(Lane::reached);
+  }
+
+  /** Takes a record, unless the table has it. It throws for a bad one that is not tolerated. */
+  void add(SinkRecord record, String topicId) {
+    Lane lane = lanes.computeIfAbsent(Place.partitionOf(record), it -> open(it, topicId));
+    Place place = lane.reached();
+    place.requireTopic(topicId);
+    if (!place.covers(record)) {
+      lane.add(record, topicId, this::convert);
+    } else if (place.isOlderThan(record) && fits(record)) {
+      // A stored time may leave out the bad records, so only a good one's time is a sign.
+      throw place.madeAgain("the record at " + record.originalKafkaOffset() + " is newer");
+    } else {
+      lane.skip(record, table.name());
+    }
+  }
+
+  /** No partition of a new topic is written until all are reset, or the reset would double it. */
+  private Lane open(TopicPartition partition, String topicId) {
+    Map<TopicPartition, Place> places = Place.allOf(table.offsets(writer));
+    places.values().stream()
+        .filter(it -> it.partition().topic().equals(partition.topic()))
+        .forEach(it -> it.requireTopic(topicId));
+    return new Lane(places.getOrDefault(partition, Place.none(partition)), badRecords);
+  }
+
+  private boolean fits(SinkRecord record) {
+    try {
+      return !OldRows.areNeededBy(columns.convert(record));
+    } catch (DataException error) {
+      return false;
     }
   }
 
@@ -79,39 +100,91 @@ final class TableBuffer {
       if (areColumnsFresh) {
         throw error;
       }
-      columns = Columns.of(lake, table);
-      areColumnsFresh = true;
+      refresh();
       return columns.convert(record);
     }
   }
 
+  private void refresh() {
+    if (lake.table(table.name()).id() != table.id()) {
+      throw new ReplacedException(table.name());
+    }
+    use(table.destination());
+    areColumnsFresh = true;
+  }
+
+  private void use(Destination latest) {
+    Columns found = Columns.of(lake, latest);
+    columns = found.equals(columns) ? columns : found;
+  }
+
   /** About how many values it holds. */
   long values() {
-    return lanes.values().stream().mapToLong(it -> it.changes.size()).sum()
-        * columns.schema().getFields().size();
+    return lanes.values().stream().mapToLong(Lane::size).sum()
+        * (columns.schema().getFields().size() + RECORD_OVERHEAD);
   }
 
   /** Saves the records of some partitions with their offsets. After a failure, forget them. */
   void commit(Set<TopicPartition> partitions) {
     List<Lane> due =
-        partitions.stream()
-            .map(lanes::get)
-            .filter(it -> it != null && !it.changes.isEmpty())
-            .toList();
+        partitions.stream().map(lanes::get).filter(it -> it != null && it.size() > 0).toList();
     if (due.isEmpty()) {
       return;
     }
+    for (List<Change> changes = judge(due); ; ) {
+      try {
+        save(due, changes);
+        break;
+      } catch (InvalidInputException error) {
+        // A column or an old row may have gone since the records were judged.
+        List<Change> refused = changes;
+        changes = judge(due);
+        if (changes.equals(refused)) {
+          throw error;
+        }
+      }
+    }
+    due.forEach(Lane::committed);
+  }
+
+  /** The changes of those records that the table can take as it is now. */
+  private List<Change> judge(List<Lane> due) {
+    refresh();
+    if (convertAgain(due).stream().anyMatch(OldRows::areNeededBy)) {
+      try (TableView view = table.latest()) {
+        use(view.destination());
+        var old = new OldRows(view, columns, convertAgain(due));
+        due.forEach(lane -> lane.revise((record, change) -> old.follow(change)));
+      }
+    }
+    return changesOf(due);
+  }
+
+  private List<Change> convertAgain(List<Lane> due) {
+    for (Lane lane : due) {
+      lane.revise((record, it) -> it.columns() == columns ? it : columns.convert(record));
+    }
+    return changesOf(due);
+  }
+
+  private static List<Change> changesOf(List<Lane> due) {
+    return due.stream().flatMap(Lane::changes).toList();
+  }
+
+  private void save(List<Lane> due, List<Change> changes) {
+    due.forEach(Lane::awaitReports);
     var moves = new HashMap<String, Move>();
-    due.forEach(lane -> moves.putAll(lane.saved.movesTo(lane.reached)));
+    due.forEach(lane -> moves.putAll(lane.moves()));
+    if (moves.isEmpty()) {
+      return;
+    }
     try (Transaction transaction = lake.transaction()) {
       TransactionTable joined = transaction.join(table);
-      Change.write(due.stream().flatMap(it -> it.changes.stream()).toList(), joined);
+      if (!changes.isEmpty()) {
+        Change.write(columns, changes, joined);
+      }
       joined.moveOffsets(writer, moves);
       transaction.commit();
-    }
-    for (Lane lane : due) {
-      lane.changes.clear();
-      lane.saved = lane.reached;
     }
   }
 

@@ -1,18 +1,23 @@
 package dev.ledgerline.connect;
 
+import dev.ledgerline.Fixtures;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Stream;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.connect.cli.ConnectStandalone;
 import org.apache.kafka.metadata.storage.Formatter;
 
 /** A real Kafka broker in this process, on loopback. */
@@ -45,6 +50,26 @@ final class Broker implements AutoCloseable {
         .run();
     server = new KafkaRaftServer(KafkaConfig.fromProps(settings), Time.SYSTEM);
     server.startup();
+  }
+
+  /** Starts a standalone worker as a process, with its settings in the file {@code name}. */
+  Process startWorker(Path name, int port, Path... connectors) throws IOException {
+    Files.writeString(
+        name,
+        """
+        bootstrap.servers=%s
+        listeners=http://127.0.0.1:%d
+        offset.storage.file.filename=%s.offsets
+        key.converter=org.apache.kafka.connect.storage.StringConverter
+        value.converter=org.apache.kafka.connect.storage.StringConverter
+        plugin.discovery=service_load
+        consumer.session.timeout.ms=3000
+        consumer.heartbeat.interval.ms=300
+        """
+            .formatted(address, port, name));
+    ProcessBuilder worker = Fixtures.java(ConnectStandalone.class.getName(), name.toString());
+    Stream.of(connectors).forEach(it -> worker.command().add(it.toString()));
+    return worker.redirectOutput(new File(name + ".log")).start();
   }
 
   static int freePort() {

@@ -7,8 +7,10 @@ import dev.ledgerline.Alteration;
 import dev.ledgerline.FencedException;
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Lake;
+import dev.ledgerline.Move;
 import dev.ledgerline.NotFoundException;
 import dev.ledgerline.Table;
+import dev.ledgerline.TableOptions;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -177,7 +179,64 @@ class TaskTest {
     task.put(events(FIRST, 0, 3));
     commit(task, FIRST);
     assertThatThrownBy(() -> task(true).put(List.of(record(FIRST, 0, 6, null, Map.of("id", 9)))))
-        .hasMessageContaining("set lake.writer to a new name");
+        .hasMessageContaining("each of the topic's partitions to 0");
+  }
+
+  private void store(Table table, Map<String, Long> offsets) {
+    var moves = new HashMap<String, Move>();
+    offsets.forEach((name, to) -> moves.put(name, new Move(null, to)));
+    try (var transaction = lake.transaction()) {
+      transaction.join(table).moveOffsets("connect/sink", moves);
+      transaction.commit();
+    }
+  }
+
+  @Test
+  void resetsLeaveOtherConnectorsTopicsUnderOneWriter() {
+    Table table = lake.createTable("all", Fixtures.PAIRS);
+    store(table, Map.of("t-1-0", 3L, "t-1-0/time", 5L, "other-0", 4L));
+    var config =
+        Map.of(
+            "name",
+            "sink",
+            "lake.uri",
+            folder.toString(),
+            "lake.table",
+            "all",
+            "topics.regex",
+            "t-.*");
+    new LakeSinkConnector().alterOffsets(config, Map.of());
+    assertThat(table.offsets("connect/sink")).isEqualTo(Map.of("other-0", 4L));
+  }
+
+  @Test
+  void recordsInHandGoByTheColumnsAtTheirCommit() {
+    var single = new ArrowType.FloatingPoint(FloatingPointPrecision.SINGLE);
+    Table table = lake.createTable("t", Fixtures.PAIRS);
+    table.alter(List.of(Alteration.addColumn(Field.nullable("lat", single))));
+    LakeSinkTask task = task(false);
+    task.put(values(Map.of("id", 1, "lat", 41.902782123), Map.of("kg", 1), Map.of("id", 3)));
+    table.alter(
+        List.of(
+            Alteration.dropColumn("kg"),
+            Alteration.widenColumn(
+                "lat", new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE))));
+    assertThatThrownBy(() -> commit(task, FIRST)).hasMessageContaining("offset 1 of t-0");
+    assertThat(Fixtures.rows(table)).containsExactly("1 41.902782123");
+    assertThat(table.offsets("connect/sink")).containsEntry("t-0", 1L);
+  }
+
+  @Test
+  void unsetRequiredFieldsMeanTheirDefaults() {
+    Table table = lake.createTable("t", Fixtures.PAIRS);
+    var schema =
+        SchemaBuilder.struct()
+            .field("id", SchemaBuilder.int64().defaultValue(7L).build())
+            .field("kg", SchemaBuilder.int64().optional().defaultValue(8L).build());
+    LakeSinkTask task = task(false);
+    task.put(values(new Struct(schema.build())));
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(table)).containsExactly("7 null");
   }
 
   @Test
@@ -306,6 +365,26 @@ class TaskTest {
             Map.of("a", 1),
             "[{\"key\":\"a\",\"value\":1}]",
             Collections.singletonMap(null, 1)));
+  }
+
+  @Test
+  void keysOfEveryTypeFindTheirRequiredValues() {
+    var required = Field.notNullable("kg", Fixtures.LONG);
+    for (Case one : cases()) {
+      if (one.field.getType().isComplex()
+          || one.field.getType() instanceof ArrowType.FloatingPoint) {
+        continue;
+      }
+      var schema = new Schema(List.of(one.field, required));
+      final Table table = lake.createTable("t", schema, TableOptions.DEFAULT.withKey("c"));
+      LakeSinkTask task = task(false);
+      for (SinkRecord record : values(Map.of("c", one.good, "kg", 1), Map.of("c", one.good))) {
+        task.put(List.of(record));
+        commit(task, FIRST);
+      }
+      assertThat(Fixtures.rows(table)).containsExactly(one.shown + " 1");
+      lake.dropTable("t");
+    }
   }
 
   @Test

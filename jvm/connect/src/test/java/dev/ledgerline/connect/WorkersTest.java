@@ -9,7 +9,6 @@ import dev.ledgerline.Lake;
 import dev.ledgerline.LakeOptions;
 import dev.ledgerline.Servers;
 import dev.ledgerline.Table;
-import java.io.File;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -33,7 +32,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.connect.cli.ConnectStandalone;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,25 +95,7 @@ class WorkersTest {
   private Process startWorker() throws Exception {
     port = Broker.freePort();
     Path name = folder.resolve("worker-" + workers.size());
-    Files.writeString(
-        name,
-        """
-        bootstrap.servers=%s
-        listeners=http://127.0.0.1:%d
-        offset.storage.file.filename=%s.offsets
-        key.converter=org.apache.kafka.connect.storage.StringConverter
-        value.converter=org.apache.kafka.connect.storage.StringConverter
-        plugin.discovery=service_load
-        consumer.session.timeout.ms=3000
-        consumer.heartbeat.interval.ms=300
-        """
-            .formatted(broker.address, port, name));
-    ProcessBuilder worker =
-        Fixtures.java(
-            ConnectStandalone.class.getName(),
-            name.toString(),
-            folder.resolve("connector").toString());
-    workers.add(worker.redirectOutput(new File(name + ".log")).start());
+    workers.add(broker.startWorker(name, port, folder.resolve("connector")));
     return workers.get(workers.size() - 1);
   }
 

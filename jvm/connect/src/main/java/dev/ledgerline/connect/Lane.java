@@ -1,0 +1,131 @@
+package dev.ledgerline.connect;
+
+import dev.ledgerline.Move;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The records that a task has from one partition for one table, and where the table stands. */
+final class Lane {
+  private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+
+  private record Entry(SinkRecord record, Change change, Place before) {}
+
+  private final BadRecords badRecords;
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<Future<Void>> reports = new ArrayList<>();
+  private Place saved;
+  private Place reached;
+  private boolean hasSkipped;
+
+  /** Why it has dropped a record that it had taken, and all those after that one. */
+  private ConnectException failure;
+
+  Lane(Place saved, BadRecords badRecords) {
+    this.saved = saved;
+    this.badRecords = badRecords;
+    reached = saved;
+  }
+
+  Place reached() {
+    return reached;
+  }
+
+  /** Takes the next record, or passes it if it is bad and that is tolerated. */
+  void add(SinkRecord record, String topicId, Function<SinkRecord, Change> convert) {
+    try {
+      entries.add(new Entry(record, convert.apply(record), reached));
+    } catch (DataException error) {
+      reports.add(badRecords.report(record, error));
+    }
+    reached = reached.after(record, topicId);
+  }
+
+  void skip(SinkRecord record, String table) {
+    if (!hasSkipped) {
+      LOG.info(
+          "{} has {} up to offset {}, so the records from {} are skipped",
+          table,
+          reached.partition(),
+          reached.next(),
+          record.originalKafkaOffset());
+    }
+    hasSkipped = true;
+  }
+
+  /** Judges its records again, in order. It ends before a bad one that is not tolerated. */
+  void revise(BiFunction<SinkRecord, Change, Change> judge) {
+    var bad = new ArrayList<Map.Entry<Entry, DataException>>();
+    for (var each = entries.listIterator(); each.hasNext(); ) {
+      Entry it = each.next();
+      try {
+        each.set(new Entry(it.record, judge.apply(it.record, it.change), it.before));
+      } catch (DataException error) {
+        each.set(null);
+        bad.add(Map.entry(it, error));
+      }
+    }
+    entries.removeIf(it -> it == null);
+    for (var it : bad) {
+      try {
+        reports.add(badRecords.report(it.getKey().record, it.getValue()));
+      } catch (ConnectException error) {
+        endBefore(it.getKey(), error);
+        return;
+      }
+    }
+  }
+
+  private void endBefore(Entry bad, ConnectException why) {
+    entries.removeIf(it -> it.record.originalKafkaOffset() > bad.record.originalKafkaOffset());
+    reached = bad.before;
+    failure = why;
+  }
+
+  /** How many records, good or bad, it has taken since its last commit. */
+  int size() {
+    return entries.size() + reports.size();
+  }
+
+  Stream<Change> changes() {
+    return entries.stream().map(Entry::change);
+  }
+
+  Map<String, Move> moves() {
+    return saved.movesTo(reached);
+  }
+
+  /** A bad record must be in the dead letter queue before the table passes its offset. */
+  void awaitReports() {
+    try {
+      for (Future<Void> report : reports) {
+        report.get();
+      }
+    } catch (ExecutionException error) {
+      throw new ConnectException("a bad record did not reach the dead letter queue", error);
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+      throw new ConnectException(error);
+    }
+  }
+
+  /** Notes that its records are saved. It throws if a bad one had cut them short. */
+  void committed() {
+    entries.clear();
+    reports.clear();
+    saved = reached;
+    if (failure != null) {
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.ledgerline.connect;
+
+import dev.ledgerline.TableView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.complex.StructVector;
+import org.apache.arrow.vector.ipc.ArrowReader;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.kafka.connect.errors.DataException;
+
+/**
+ * Tells which of some changes leave out a required value that they have no old row or struct to
+ * keep from. The core would refuse them all for one such change, and not say which it is.
+ */
+final class OldRows {
+  private static final String ROW_ID = "_row_id";
+
+  private final Columns columns;
+  private final Map<Change, List<Object>> keys = new IdentityHashMap<>();
+
+  /** By key, the paths of the structs that are not null. The empty path is the row's own. */
+  private final Map<List<Object>, Set<String>> present = new HashMap<>();
+
+  /** Whether a change leaves out a required value. */
+  static boolean areNeededBy(Change change) {
+    return required(change).findAny().isPresent();
+  }
+
+  private static Stream<Change.Omission> required(Change change) {
+    return change.omissions().filter(it -> !it.field().isNullable());
+  }
+
+  /** Reads the rows that have these changes' keys. */
+  OldRows(TableView view, Columns columns, List<Change> changes) {
+    this.columns = columns;
+    var wanted = new ArrayList<>(columns.key());
+    columns.schema().getFields().stream()
+        .filter(it -> it.getType() instanceof ArrowType.Struct)
+        .forEach(it -> wanted.add(it.getName()));
+    wanted.add(ROW_ID);
+    List<Field> key = columns.key().stream().map(columns.schema()::findField).toList();
+    try (var allocator = new RootAllocator();
+        var batch = Cells.batch(key, changes.stream().map(Change::cells), allocator);
+        ArrowReader reader = view.get(batch, wanted, allocator)) {
+      for (int row = 0; row < changes.size(); row++) {
+        keys.put(changes.get(row), keyOf(batch, row));
+      }
+      read(reader);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  private void read(ArrowReader reader) throws IOException {
+    // Appends may have left a key in several rows. The newest gives the values.
+    var newest = new HashMap<List<Object>, Long>();
+    while (reader.loadNextBatch()) {
+      VectorSchemaRoot batch = reader.getVectorSchemaRoot();
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        List<Object> key = keyOf(batch, row);
+        long id = ((BaseIntVector) batch.getVector(ROW_ID)).getValueAsLong(row);
+        if (newest.merge(key, id, Math::max) == id) {
+          present.put(key, new HashSet<>());
+          noteSaved(batch.getFieldVectors(), row, "", present.get(key));
+        }
+      }
+    }
+  }
+
+  private List<Object> keyOf(VectorSchemaRoot batch, int row) {
+    return columns.key().stream()
+        .map(name -> batch.getVector(name).getObject(row))
+        .map(it -> it instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : it)
+        .toList();
+  }
+
+  /** Notes the next change and gives it back, or throws {@link DataException} if it is bad. */
+  Change follow(Change change) {
+    Set<String> paths = present.computeIfAbsent(keys.get(change), it -> new HashSet<>());
+    for (Change.Omission it : required(change).toList()) {
+      if (!paths.contains(it.within())) {
+        throw new DataException(
+            "\"" + it.field().getName() + "\" cannot be null, and has no old value to keep");
+      }
+    }
+    if (change.deletes()) {
+      paths.clear();
+    } else {
+      noteGiven(change.cells(), "", paths);
+    }
+    return change;
+  }
+
+  private static void noteSaved(List<FieldVector> members, int row, String path, Set<String> into) {
+    into.add(path);
+    for (FieldVector it : members) {
+      if (it instanceof StructVector && !it.isNull(row)) {
+        noteSaved(it.getChildrenFromFields(), row, path + it.getName() + "\0", into);
+      }
+    }
+  }
+
+  private static void noteGiven(Map<?, ?> members, String path, Set<String> into) {
+    into.add(path);
+    members.forEach(
+        (name, cell) -> {
+          if (cell instanceof Map<?, ?> inner) {
+            noteGiven(inner, path + name + "\0", into);
+          } else if (cell == null) {
+            into.removeIf(it -> it.startsWith(path + name + "\0"));
+          }
+        });
+  }
+}

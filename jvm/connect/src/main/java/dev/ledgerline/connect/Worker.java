@@ -1,0 +1,67 @@
+package dev.ledgerline.connect;
+
+import java.lang.reflect.Field;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What Connect's worker knows and its API does not tell a task. It is read from private fields, so
+ * a runtime other than Apache Kafka's may give none of it.
+ */
+final class Worker {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+  private final SinkTaskContext context;
+  private final Optional<Metadata> metadata;
+
+  Worker(SinkTaskContext context) {
+    this.context = context;
+    metadata = read(Metadata.class, context, "consumer", "delegate", "metadata");
+    if (metadata.isEmpty()) {
+      LOG.warn("This worker gives no topic ids, so only timestamps tell if a topic is made again");
+    }
+  }
+
+  /** The id by which the task's consumer fetches a topic, or null. It makes no request. */
+  String topicId(String topic) {
+    return metadata.map(it -> it.topicIds().get(topic)).map(Object::toString).orElse(null);
+  }
+
+  /** What the worker sets for all its consumers. */
+  Map<String, Object> consumerSettings() {
+    return read(AbstractConfig.class, context, "sinkTask", "workerConfig")
+        .map(it -> it.originalsWithPrefix("consumer."))
+        .orElse(Map.of());
+  }
+
+  /** A record as it was before the converters. */
+  static Optional<ConsumerRecord<?, ?>> original(SinkRecord record) {
+    return read(ConsumerRecord.class, record, "context", "original")
+        .map(it -> (ConsumerRecord<?, ?>) it);
+  }
+
+  private static <T> Optional<T> read(Class<T> type, Object start, String... path) {
+    Optional<Object> found = Optional.ofNullable(start);
+    for (String name : path) {
+      found = found.map(it -> field(it, name));
+    }
+    return found.filter(type::isInstance).map(type::cast);
+  }
+
+  private static Object field(Object owner, String name) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(owner);
+    } catch (ReflectiveOperationException absent) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package dev.ledgerline.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.Fixtures;
+import dev.ledgerline.Move;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Topics, consumer groups and tables that change under a connector. */
+class OffsetsTest extends WithWorker {
+  private final long now = System.currentTimeMillis();
+  private final String other = name + "-other";
+
+  @BeforeEach
+  void createTables() throws Exception {
+    lake.createTable(name, Fixtures.PAIRS);
+    lake.createTable(other, Fixtures.PAIRS);
+    createTopic(other);
+  }
+
+  /** All have one time, which so says nothing of their topic. */
+  private void send(String topic, int... ids) throws Exception {
+    for (int id : ids) {
+      produce(topic, now, null, "{\"id\": " + id + "}");
+    }
+  }
+
+  private String ids(String table) {
+    return String.join(" ", Fixtures.rows(lake.table(table).latest().scan().columns("id")::read));
+  }
+
+  private void connectBoth() throws Exception {
+    connect(Map.of("topics", name + ", " + other));
+    send(name, 1, 2, 3);
+    send(other, 7);
+    drain();
+  }
+
+  private void setOffset(String topic, Long offset) throws Exception {
+    var one = JSON.createObjectNode();
+    one.putPOJO("partition", Map.of("kafka_topic", topic, "kafka_partition", 0));
+    one.putPOJO("offset", offset == null ? null : Map.of("kafka_offset", offset));
+    rest("PATCH", "offsets", Map.of("offsets", List.of(one)));
+  }
+
+  private void resume() throws Exception {
+    rest("PUT", "resume", null);
+    drain();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void topicsThatAreMadeAgainFailTheTaskWithSoundAdvice(boolean keepsPosition) throws Exception {
+    connectBoth();
+    if (keepsPosition) {
+      rest("PUT", "pause", null);
+      Fixtures.await("the pause", () -> task().path("state").asText().equals("PAUSED"));
+    } else {
+      stop();
+    }
+    admin.deleteTopics(List.of(name)).all().get();
+    createTopic(name);
+    send(name, 11, 12, 13, 14, 15);
+    rest("PUT", "resume", null);
+    assertThat(awaitFailure()).contains("made again", "each of the topic's partitions to 0");
+    stop();
+    setOffset(name, 0L);
+    resume();
+    assertThat(ids(name)).isEqualTo("1 2 3 11 12 13 14 15");
+    assertThat(ids(other)).isEqualTo("7");
+  }
+
+  @Test
+  void resetsWriteRecordsAgainThoughTheGroupIsGone() throws Exception {
+    connectBoth();
+    stop();
+    insist(() -> admin.deleteConsumerGroups(List.of(group)).all().get());
+    rest("DELETE", "offsets", null);
+    resume();
+    assertThat(ids(name)).isEqualTo("1 1 2 2 3 3");
+    assertThat(ids(other)).isEqualTo("7 7");
+  }
+
+  @Test
+  void partitionsThatResetsDidNotNameAreNotSkippedInSilence() throws Exception {
+    connectBoth();
+    stop();
+    var lost = Set.of(new TopicPartition(other, 0));
+    insist(() -> admin.deleteConsumerGroupOffsets(group, lost).all().get());
+    rest("DELETE", "offsets", null);
+    rest("PUT", "resume", null);
+    assertThat(awaitFailure()).contains(other + "-0", "to 0 to write them again");
+    stop();
+    setOffset(other, 0L);
+    resume();
+    assertThat(ids(name)).isEqualTo("1 1 2 2 3 3");
+    assertThat(ids(other)).isEqualTo("7 7");
+  }
+
+  @Test
+  void resettingOnePartitionLeavesTheOthers() throws Exception {
+    connectBoth();
+    stop();
+    setOffset(name, null);
+    send(other, 8);
+    resume();
+    assertThat(ids(name)).isEqualTo("1 1 2 2 3 3");
+    assertThat(ids(other)).isEqualTo("7 8");
+    assertThat(lake.table(other).offsets("connect/" + name)).hasSize(2);
+  }
+
+  private void sendAroundLateBadRecord() throws Exception {
+    send(name, 1);
+    produce(name, now + 1, null, "{\"id\": \"bad\"}");
+    send(name, 2);
+  }
+
+  @Test
+  void badRecordsThatComeAgainAreSkipped() throws Exception {
+    connect(Map.of("errors.tolerance", "all"));
+    sendAroundLateBadRecord();
+    drain();
+    stop();
+    var start = Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(0));
+    insist(() -> admin.alterConsumerGroupOffsets(group, start).all().get());
+    send(name, 3);
+    resume();
+    assertThat(ids(name)).isEqualTo("1 2 3");
+  }
+
+  @Test
+  void offsetsWithNoTopicIdResumeAndGainOne() throws Exception {
+    sendAroundLateBadRecord();
+    var stored = Map.of(name + "-0", new Move(null, 3L), name + "-0/time", new Move(null, now));
+    try (var transaction = lake.transaction()) {
+      transaction.table(name).moveOffsets("connect/" + name, stored);
+      transaction.commit();
+    }
+    send(name, 3);
+    connect(Map.of());
+    drain();
+    assertThat(ids(name)).isEqualTo("3");
+    var id = admin.describeTopics(List.of(name)).allTopicNames().get().get(name).topicId();
+    assertThat(lake.table(name).offsets("connect/" + name))
+        .isEqualTo(Map.of(name + "-0", 4L, name + "-0/time/" + id, now));
+  }
+
+  @Test
+  void recordsGoToTheTableThatHasTheNameNow() throws Exception {
+    connectBoth();
+    lake.renameTable(name, "archive");
+    lake.createTable(name, Fixtures.PAIRS);
+    send(name, 4, 5);
+    drain();
+    assertThat(ids("archive")).isEqualTo("1 2 3");
+    assertThat(ids(name)).isEqualTo("4 5");
+  }
+
+  @Test
+  void consumersThatCommitByThemselvesAreRefused() throws Exception {
+    send(name, 1);
+    connect(Map.of("consumer.override.enable.auto.commit", "true"));
+    assertThat(awaitFailure()).contains("set consumer.override.enable.auto.commit to false");
+    connect(Map.of("consumer.override.enable.auto.commit", "false"));
+    Fixtures.await("the record", () -> ids(name).equals("1"));
+  }
+}

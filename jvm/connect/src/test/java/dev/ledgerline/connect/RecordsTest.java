@@ -1,0 +1,93 @@
+package dev.ledgerline.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.Fixtures;
+import dev.ledgerline.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What JSON records leave in a table, through a real worker. */
+class RecordsTest extends WithWorker {
+  private void connectWithDeadLetters() throws Exception {
+    connect(
+        Map.of(
+            "errors.tolerance", "all",
+            "errors.deadletterqueue.topic.name", name + "-bad",
+            "errors.deadletterqueue.topic.replication.factor", "1"));
+  }
+
+  private long deadLetters() throws Exception {
+    var queue = new TopicPartition(name + "-bad", 0);
+    return admin.listOffsets(Map.of(queue, OffsetSpec.latest())).all().get().get(queue).offset();
+  }
+
+  /** {@code -Dseeds=N} runs more. */
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void streamsLeavePlainRowsWhereverTheyAreCut(long seed) throws Exception {
+    var dice = new Random(seed);
+    var plain = new PlainRows(dice);
+    Table table = lake.createTable(name, PlainRows.SCHEMA, Fixtures.KEYED);
+    connectWithDeadLetters();
+    for (int batch = 0; batch < 20; batch++) {
+      for (int left = 1 << dice.nextInt(7); left > 0; left--) {
+        int key = dice.nextInt(4);
+        produce(name, null, String.valueOf(key), plain.change(key));
+      }
+      drain();
+      assertThat(Fixtures.rows(table)).as("after batch " + batch).isEqualTo(plain.shown());
+      if (dice.nextBoolean()) {
+        table.alter(List.of(plain.alter()));
+      }
+    }
+    assertThat(deadLetters()).isEqualTo(plain.badRecords).isPositive();
+  }
+
+  @Test
+  void numbersAreSavedAsTheyWereWrittenOrNotAtAll() throws Exception {
+    var fields =
+        List.of(
+            Field.nullable("n", Fixtures.LONG),
+            Field.nullable("d", new ArrowType.Decimal(38, 18, 128)),
+            Field.nullable("f", new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE)));
+    final Table table = lake.createTable(name, new Schema(fields));
+    connectWithDeadLetters();
+    var bad =
+        List.of(
+            "\"d\": 12345678901.12345678",
+            "\"d\": 1.000000000000000001",
+            "\"d\": 1e-400",
+            "\"n\": 9007199254740993.0",
+            "\"n\": 18446744073709551615",
+            "\"f\": 100000000000000000000",
+            "\"f\": 1e400");
+    for (String member : bad) {
+      produce(name, null, null, "{" + member + "}");
+    }
+    produce(name, null, null, "{\"n\": 1e3, \"d\": \"1.000000000000000001\", \"f\": 1e20}");
+    produce(
+        name, null, null, "{\"n\": 9007199254740993, \"d\": 19.99, \"f\": 0.30000000000000004}");
+    drain();
+    assertThat(Fixtures.rows(table))
+        .containsExactly(
+            "1000 1.000000000000000001 1.0E20",
+            "9007199254740993 19.990000000000000000 0.30000000000000004");
+    assertThat(deadLetters()).isEqualTo(bad.size());
+  }
+}
