@@ -123,12 +123,16 @@ impl Conform<'_> {
             define::column(fields, name)?;
             return Err(invalid(format!("the column {name:?} is given twice")));
         }
+        // A struct that is null in every row needs none of its fields.
+        let is_unseen = hidden.is_some_and(|it| it.null_count() == rows);
         let member = |(field, place): (&Field, Option<usize>)| match place {
             Some(index) => self.part(&arrays[index], field, hidden),
             None if let Some(value) = self.origin.constant(field) => {
                 self.array(&adopted::repeat(value, &field.kind, rows).map_err(invalid)?, field)
             }
-            None if field.nullable => Ok(new_null_array(&self.form.data_type(&field.kind), rows)),
+            None if field.nullable || is_unseen => {
+                Ok(new_null_array(&self.form.data_type(&field.kind), rows))
+            }
             None => Err(invalid(format!("the required column {:?} is missing", field.name))),
         };
         fields.iter().zip(places).map(member).collect()

@@ -11,6 +11,7 @@ import pytest
 from conftest import rows
 
 PLACE = pa.struct([("x", pa.int64()), ("y", pa.int64())])
+PLACE_WITH_X = pa.struct([pa.field("x", pa.int64(), nullable=False), ("y", pa.int64())])
 
 
 def held(table):
@@ -157,11 +158,46 @@ def test_a_required_column_may_be_left_out_only_for_keys_that_have_a_value_there
 
 
 def test_apply_keeps_the_row_that_gave_a_struct_its_required_field(lake):
-    place = pa.struct([pa.field("x", pa.int64(), nullable=False), ("y", pa.int64())])
-    table = keyed(lake, ("at", place))
+    table = keyed(lake, ("at", PLACE_WITH_X))
     places = [None, {"x": 1, "y": 1}, {"y": 2}, {"x": 3}]
     table.apply([{"id": 1, "at": at} for at in places])
     assert held(table) == [(1, {"x": 3, "y": 2})]
+
+
+@pytest.mark.parametrize("way", ["alone", "in a transaction", "in two calls"])
+def test_a_required_field_is_kept_through_a_row_that_leaves_out_its_struct(lake, way):
+    table = keyed(lake, ("a", pa.int64()), ("at", PLACE_WITH_X))
+    table.upsert([{"id": 1, "at": {"x": 7}}])
+    changes = [{"id": 1, "a": 1}, {"id": 1, "at": {"y": 2}}]
+    if way == "alone":
+        table.apply(changes)
+    else:
+        with lake.transaction() as transaction:
+            for batch in [changes] if way == "in a transaction" else [changes[:1], changes[1:]]:
+                transaction.table(table).apply(batch)
+    assert held(table) == [(1, 1, {"x": 7, "y": 2})]
+
+
+def test_a_null_struct_clears_a_field_that_the_handle_has_not_seen(tmp_path):
+    with ll.open(tmp_path, create=True) as lake, ll.open(tmp_path) as other:
+        table = keyed(lake, ("at", pa.struct([("x", pa.int64())])))
+        table.upsert([{"id": 1, "at": {"x": 1}}])
+        other.table("t").upsert([{"id": 1, "at": {"y": 77}}], merge_schema=True)
+        table.apply([{"id": 1, "at": None}, {"id": 1, "at": {"x": 2}}])
+        assert held(table) == [(1, {"x": 2, "y": None})]
+
+
+@pytest.mark.parametrize(
+    "encode",
+    [
+        lambda values: pa.DictionaryArray.from_arrays([0], values),
+        lambda values: pa.RunEndEncodedArray.from_arrays([1], values),
+    ],
+)
+def test_apply_keeps_the_fields_of_encoded_structs(lake, encode):
+    table = keyed(lake, ("at", PLACE))
+    table.apply(pa.record_batch({"id": [1], "at": encode(pa.array([{it: 5}]))}) for it in "xy")
+    assert held(table) == [(1, {"x": 5, "y": 5})]
 
 
 def test_a_row_stays_in_its_partition_if_that_column_is_left_out(lake):

@@ -150,13 +150,25 @@ impl Draft {
         let lacks_required = write.chunks.iter().any(|chunk| chunk.omissions.lacks_required);
         // A transaction must learn now, and not as it commits, that a required value is not to be had.
         let laid = match lacks_required && self.cut.is_some() {
-            true => Box::pin(self.fill(write.clone())).await?,
+            true => Box::pin(self.fill_required(&write)).await?,
             false => write.clone(),
         };
         self.replace_unread(laid).await?;
         self.must_fill |= lacks_required;
         self.given.push(Given::ByKey(write));
         Ok(())
+    }
+
+    /// Its own earlier rows may have yet to get the struct that holds a required value.
+    async fn fill_required(&self, write: &KeyedWrite) -> Result<KeyedWrite> {
+        match self.fill(write.clone()).await {
+            Err(crate::Error::InvalidInput(_)) if self.left_out().is_some() => {
+                let mut filled = self.clone();
+                filled.refill(self.ground().await?).await?;
+                filled.fill(write.clone()).await
+            }
+            outcome => outcome,
+        }
     }
 
     async fn replace_read(&mut self, write: KeyedWrite) -> Result<()> {

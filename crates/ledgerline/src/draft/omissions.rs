@@ -150,7 +150,7 @@ fn find_absent(
     }
 }
 
-fn members_of(kind: &DataType) -> Option<&Fields> {
+pub(super) fn members_of(kind: &DataType) -> Option<&Fields> {
     match kind {
         DataType::Struct(members) => Some(members),
         DataType::Dictionary(_, values) => members_of(values),

@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::Fields;
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StructArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Fields};
 use ledgerline_data::Shape;
 use ledgerline_format::{Field, IdSet, Type};
 
-use super::omissions::{Missing, Omissions};
+use super::omissions::{Missing, Omissions, members_of};
 
 /// The numbers of each step's rows, given each row's key and whether it is a delete.
 /// No step has a key twice, and the last has every key.
@@ -110,15 +111,19 @@ impl Givers {
         for (field, column) in given.iter().zip(columns) {
             let path = format!("{prefix}{}\0", field.name());
             let rows = self.noted.get(&path).map_or_else(|| rows.clone(), |noted| rows - noted);
-            let known = known.iter().find(|it| it.name == *field.name()).map_or(&[][..], members);
-            if let Some(column) = column.as_struct_opt() {
+            let found = known.iter().find(|it| it.name == *field.name());
+            let known = found.map_or(&[][..], members);
+            if let Some(column) = as_struct(column) {
                 self.add(known, column.fields(), column.columns(), &path, &rows);
             }
-            if !known.is_empty() {
+            if found.is_none() || !known.is_empty() {
                 let nulls = column.logical_nulls();
                 let is_null =
                     |at: &u64| nulls.iter().any(|it| it.is_null((at - self.first) as usize));
-                self.add_all(known, &path, &rows.iter().filter(is_null).collect());
+                let nulled = rows.iter().filter(is_null).collect();
+                self.add_all(known, &path, &nulled);
+                // A field with no name stands for those that the struct has gained since.
+                *self.by_path.entry(format!("{path}\0")).or_default() |= nulled;
             }
             *self.by_path.entry(path).or_default() |= rows;
         }
@@ -135,6 +140,17 @@ impl Givers {
             *self.by_path.entry(path).or_default() |= rows;
         }
     }
+}
+
+/// The structs of a column, in whatever encoding it has them.
+fn as_struct(column: &ArrayRef) -> Option<StructArray> {
+    members_of(column.data_type())?;
+    let values = match column.data_type() {
+        DataType::Dictionary(_, values) => values,
+        DataType::RunEndEncoded(_, values) => values.data_type(),
+        _ => return column.as_struct_opt().cloned(),
+    };
+    as_struct(&cast(column, values).ok()?)
 }
 
 fn members(field: &Field) -> &[Field] {
