@@ -12,6 +12,17 @@ A copier could overwrite another lake's backup, erase by a stale catalog, and co
 
 A clone that another tool makes has no such id. Its address differs, and then the chain of segments is demanded.
 
+## Telling a lake from its own rollback
+
+An older copy that is put back has the same identity and address. Once cleanup has trimmed past the backup's end, only what cleanup leaves can show the fork.
+
+| Option | Verdict |
+|---|---|
+| Compare the two states | Kept as a second check, since it needs nothing new. But a state forgets requests after one grace, and a floor comes only after one retention |
+| Keep the id of every trimmed segment | Exact, but a log would grow by 8 bytes a segment for ever |
+| A list of committers in the state | It would weigh on every checkpoint and summary, and older releases would drop it |
+| Up to 128 samples in each floor | Chosen. Floors are never deleted, and older releases pass over the field. It is exact up to 128 segments a trim. Past that it rests on a rollback bringing a new process and a pause, and on a clock that was not set back |
+
 ## Fencing a paused copier
 
 A bucket has no conditional delete, so a look at the rounds just before a delete fences nothing: the pause may come between the two.

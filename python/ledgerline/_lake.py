@@ -330,7 +330,7 @@ class Lake:
         """
         given, *rest = self._options
         options = given if storage_options is None else _as_text(storage_options)
-        place = _native.Lake(os.fspath(uri), False, options, *rest)
+        place = _native.Lake(os.path.expanduser(uri), False, options, *rest)
         rates = requests_per_second, bytes_per_second
         report = json.loads(self._handle.backup(place, *rates, leave_outside))
         return BackupReport(**report | {"time": _convert.time(report["time"])})

@@ -11,8 +11,8 @@ use std::time::Duration;
 use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
-    Definition, Error, Floor, IdSet, Naming, Position, Result, Segment, TableId, Time, codec,
-    layout,
+    Definition, Error, Floor, IdSet, Naming, Position, Result, Segment, State, TableId, Time,
+    codec, layout,
 };
 use ledgerline_log::{Floors, Logs};
 use ledgerline_manifest::Shape;
@@ -129,8 +129,7 @@ impl Sweep<'_> {
         Ok(last)
     }
 
-    /// Whether a log that is gone was shut while damaged, and its files may yet be wanted. If it
-    /// was damaged before its drop, its own retention is unknown, and it gets the usual one.
+    /// Whether a log that is gone was shut while damaged, and its files may yet be wanted.
     pub async fn spares_damaged(
         &self,
         table: TableId,
@@ -138,8 +137,27 @@ impl Sweep<'_> {
         retention: Option<Duration>,
     ) -> Result<bool> {
         let kept: IdSet = self.objects.read_named(&layout::kept(table.into())).await?;
-        let retention = retention.unwrap_or(Definition::default().retention);
-        Ok(kept.contains(DAMAGED) && self.now() - retention < dropped)
+        Ok(kept.contains(DAMAGED) && self.retains(dropped, retention))
+    }
+
+    /// If a table was damaged before its drop, its own retention is unknown, and it gets the usual one.
+    fn retains(&self, dropped: Time, retention: Option<Duration>) -> bool {
+        self.now() - retention.unwrap_or(Definition::default().retention) < dropped
+    }
+
+    /// In a backup that has been taken over, purges the copy of a damaged table when the original would have.
+    pub async fn finish_stopped(
+        &mut self,
+        table: TableId,
+        dropped: Time,
+        retention: Option<Duration>,
+    ) -> Result<()> {
+        if self.retains(dropped, retention) {
+            return Ok(());
+        }
+        // Nobody has held a position in it.
+        self.erase(Some(&State::default())).await?;
+        self.forget(table).await
     }
 
     /// Whether a log that is gone was shut while damaged, and the lake still knows its table. The

@@ -1,15 +1,35 @@
-//! Checks a log's floors against what has been trimmed. Only reads.
+//! What a log's floors say of the segments under them. Only reads.
 
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::Hedging;
+use ledgerline_format::lineage::{SampledFloor, Sampler};
 use ledgerline_format::{Checkpoint, Error, Floor, Result, layout};
-use ledgerline_log::{Head, Log, Logs};
+use ledgerline_log::{Floors, Head, Log, Logs};
 
 use crate::listing::Listing;
 
 const FLOORS_AT_ONCE: usize = 32;
+const SEGMENTS_AT_ONCE: usize = 64;
+
+/// What to store as the floor after `known`. If nobody has published that floor by then, none of these
+/// segments had been trimmed when it was read (R1).
+pub async fn sample(log: &Log, known: Floors, floor: Floor) -> Result<SampledFloor> {
+    let Floor::At(checkpoint) = floor else { return Ok(SampledFloor::Gone) };
+    let read = async |position| match log.segment(position, Hedging::Idle).await {
+        // Damage to what has expired holds up no cleanup.
+        Err(Error::Corrupt { .. }) => Ok(None),
+        segment => segment,
+    };
+    let positions = known.last.map_or(0, Floor::position).saturating_add(1)..=checkpoint.position;
+    let mut segments = stream::iter(positions).map(read).buffered(SEGMENTS_AT_ONCE);
+    let mut sampler = Sampler::default();
+    while let Some(segment) = segments.try_next().await? {
+        segment.iter().for_each(|it| sampler.add(it));
+    }
+    Ok(sampler.floor_at(checkpoint))
+}
 
 /// Fails unless every floor is there, and the log is whole from the last one up to `retained`.
 pub async fn check_floors(

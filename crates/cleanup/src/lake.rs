@@ -121,6 +121,9 @@ async fn vacuum_dropped(
             }
             Ok(sweep.report)
         }
+        Err(Error::NotFound(_)) if sweep.objects.stopped_at(table.into()).is_some() => {
+            Box::pin(sweep.finish_stopped(table, since, retention)).await.map(|()| sweep.report)
+        }
         Err(Error::Corrupt { key, .. })
             if layout::table_of(&key) == Some(table)
                 && Box::pin(sweep.is_due_though_damaged(table, since, retention)).await? =>
@@ -152,7 +155,9 @@ impl Sweep<'_> {
         }
         let Some(retained) = retained else { return Ok(()) };
         if floor != Some(retained.checkpoint) {
-            self.have_verdicts_noted(head, &retained).await?;
+            if !self.have_verdicts_noted(head, &retained).await? {
+                return Ok(());
+            }
             let fence = Fence { stamp, checkpoint: retained.checkpoint.number, ..Fence::default() };
             self.record(Action::Fence(fence)).await?;
             self.delete_taken_slots(head, &retained).await?;
@@ -161,7 +166,8 @@ impl Sweep<'_> {
     }
 
     /// A part whose verdict is trimmed counts as aborted, unless its table has noted otherwise (R7).
-    async fn have_verdicts_noted(&self, head: &Head, retained: &Retained) -> Result<()> {
+    /// False if a backup's copy that has stopped needs one, since that can note nothing.
+    async fn have_verdicts_noted(&self, head: &Head, retained: &Retained) -> Result<bool> {
         let through = retained.checkpoint.position;
         let mut tables = BTreeMap::new();
         let mut replay = self.log.replay(head, head.floors.checkpoint());
@@ -190,14 +196,16 @@ impl Sweep<'_> {
             Ok(head) if head.state.position == 0 => {
                 Err(Error::missing(&layout::segment(table.into(), 1)))
             }
-            Ok(_) | Err(Error::NotFound(_)) => Ok(()),
+            Ok(head) => Ok(head.state.undecided().all(|part| part.since >= through)),
+            Err(Error::NotFound(_)) => Ok(true),
             Err(error) => Err(error),
         };
         let notes = Vec::from_iter(tables.into_keys().filter(|_| !self.options.dry_run).map(note));
-        stream::iter(notes).buffered(TABLES_AT_ONCE).try_collect().await
+        let noted: Vec<_> = stream::iter(notes).buffered(TABLES_AT_ONCE).try_collect().await?;
+        Ok(!noted.contains(&false))
     }
 
-    /// A head of a table's log in which none of these parts lacks a note.
+    /// A head of a table's log in which none of these parts lacks a note, unless it is a copy that has stopped.
     pub async fn note_verdicts(
         &self,
         log: &Log,
@@ -205,7 +213,7 @@ impl Sweep<'_> {
     ) -> Result<Arc<Head>> {
         for _ in 0..TRIES_TO_NOTE {
             let head = log.refresh().await?;
-            if !head.state.undecided().any(&parts) {
+            if !head.state.undecided().any(&parts) || self.objects.stopped_at(log.id()).is_some() {
                 return Ok(head);
             }
             // The first record makes its committer learn the verdicts, and the next carries them.

@@ -12,6 +12,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Floors, Head, Log, Logs};
 
+use crate::floors::sample;
 use crate::listing::Listing;
 use crate::{Options, Report};
 
@@ -112,7 +113,8 @@ impl<'a> Sweep<'a> {
     pub async fn raise_floor(&self, mut known: Floors, floor: Floor) -> Result<()> {
         while !self.options.dry_run && !known.cover(floor.position()) {
             let key = layout::floor(self.log.id(), known.count);
-            self.objects.claim(&key, codec::encode(&floor), Hedging::Normal).await?;
+            let sampled = Box::pin(sample(&self.log, known, floor)).await?;
+            self.objects.claim(&key, codec::encode(&sampled), Hedging::Normal).await?;
             known = self.log.floors(known, Hedging::Normal).await?;
         }
         Ok(())

@@ -88,6 +88,8 @@ impl Writer {
                 open.extend((reach.commits < time).then_some(LogId::from(*table)));
                 open.extend((reach.names < time).then_some(LogId::Lake));
             }
+            // A copy that has stopped gains nothing, and gives no view of a time that it lacks.
+            open.retain(|log| self.objects().stopped_at(*log).is_none());
             // That there was no such table is the lake's word.
             if views.is_empty() && lake.is_none_or(|lake| lake.state.complete_to() < time) {
                 open.insert(LogId::Lake);
@@ -110,10 +112,10 @@ impl Writer {
             }
             if Box::pin(self.is_at_backup()).await? {
                 // Only a round that was known before the read is sure to be in it.
-                if Box::pin(self.round_covers(round, &open, time)).await? {
+                if Box::pin(self.round_covers(round, time)).await? {
                     return found;
                 }
-                Box::pin(self.require_copied(&open, time)).await?;
+                Box::pin(self.require_copied(time)).await?;
                 continue;
             }
             if !Box::pin(self.close_all(open, time)).await? {
@@ -132,25 +134,20 @@ impl Writer {
         self.objects().is_still_backup().await
     }
 
-    /// Whether a backup has these logs up to a time, as of one of its rounds.
-    async fn round_covers(
-        &self,
-        round: Option<(u64, Arc<Round>)>,
-        logs: &BTreeSet<LogId>,
-        time: Time,
-    ) -> Result<bool> {
+    /// Whether a backup has its logs up to a time, as of one of its rounds.
+    async fn round_covers(&self, round: Option<(u64, Arc<Round>)>, time: Time) -> Result<bool> {
         let Some((number, round)) = round else { return Ok(false) };
         Ok(match round.time {
             _ if round.phase != Phase::Saved => false,
-            Some(_) => logs.iter().all(|log| round.time_of(*log) >= Some(time)),
+            Some(copied) => copied >= time,
             None => self.objects().round_date(number).await? + DATES_WITHIN >= time,
         })
     }
 
     /// Fails if this is still a backup, and its next round may add commits from before that time.
-    async fn require_copied(&self, logs: &BTreeSet<LogId>, time: Time) -> Result<()> {
+    async fn require_copied(&self, time: Time) -> Result<()> {
         let last = self.objects().last_round().await?;
-        if !self.objects().is_backup() || self.round_covers(last, logs, time).await? {
+        if !self.objects().is_backup() || self.round_covers(last, time).await? {
             return Ok(());
         }
         let why = "this is a backup, and it was copied only up to an earlier time: run `backup` \
@@ -214,7 +211,8 @@ impl Writer {
                 return Ok(true);
             }
             let head = self.logs().settled(&log).await?;
-            if head.state.complete_to() >= time || head.state.position == 0 {
+            let is_stopped = objects.stopped_at(id).is_some();
+            if head.state.complete_to() >= time || head.state.position == 0 || is_stopped {
                 return Ok(true);
             }
             // A relay must not end a backup for a reader's sake.

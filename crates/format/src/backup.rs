@@ -55,10 +55,10 @@ impl Round {
         Self { id, phase, witnesses, steps, origin: None, checked: false, time: None, stopped }
     }
 
-    /// The time up to which the backup has a log.
-    pub fn time_of(&self, log: LogId) -> Option<Time> {
+    /// The time at which the backup's copy of a log stops, if it goes no further.
+    pub fn stopped_at(&self, log: LogId) -> Option<Time> {
         let stopped = self.stopped.iter().find(|(table, _)| log == (*table).into());
-        stopped.map(|(_, time)| *time).or(self.time)
+        stopped.map(|(_, time)| *time)
     }
 }
 

@@ -30,6 +30,7 @@ mod inbox;
 pub mod layout;
 mod left_out;
 mod limits;
+pub mod lineage;
 mod list;
 mod lock;
 mod manifest;

@@ -252,6 +252,11 @@ impl State {
         self.clients.get(&id.client).filter(|(last, _)| *last == id).map(|(_, outcome)| outcome)
     }
 
+    /// The last request of each client that it remembers.
+    pub(crate) fn last_requests(&self) -> impl Iterator<Item = RequestId> {
+        self.clients.values().map(|(request, _)| *request)
+    }
+
     /// Whether it has had this request, or can no longer tell.
     pub fn has_heard_of(&self, id: RequestId) -> bool {
         self.outcome(id).is_some() || self.is_closed_to(id)

@@ -1,5 +1,6 @@
 """A backup destroys nothing, succeeds only if it is whole, and is not ended by its readers."""
 
+import contextlib
 import shutil
 import subprocess
 import time
@@ -109,6 +110,116 @@ def test_a_table_that_is_dropped_while_damaged_keeps_its_copy(lake, table, folde
     assert ids(copy.snapshot(as_of=copied).table("shipments").scan()) == [1]
 
 
+@contextlib.contextmanager
+def relay_at(place):
+    with subprocess.Popen(
+        [command(), "--lake", place, "relay", "--listen", "127.0.0.1:0"]
+    ) as relay:
+        try:
+            wait_until((place / "lake/relays").exists)
+            yield
+        finally:
+            relay.kill()
+
+
+def drop_damaged(table, folder):
+    segments = folder.glob(f"tables/{table._id:016x}/log/*/*")
+    max(segments, key=lambda file: file.name).write_bytes(b"damaged")
+    ll.open(folder).drop_table(table.name)
+
+
+@pytest.mark.parametrize("is_taken_over", [True, False])
+@pytest.mark.parametrize("beside", [relay_at, contextlib.nullcontext])
+def test_a_stopped_copy_never_passes_for_a_later_table(
+    lake, table, folder, vault, is_taken_over, beside
+):
+    names = ["shipments", "other"]
+    lake.create_table("other", SCHEMA)
+    lake.sql(
+        "BEGIN; INSERT INTO shipments (id) VALUES (1); INSERT INTO other (id) VALUES (1); COMMIT"
+    )
+    time.sleep(0.1)
+    copied = lake.backup(vault).time
+    reader, writer = ll.open(vault), ll.open(vault).table("shipments")
+    assert ids(reader.table("shipments").scan()) == [1]
+    lake.sql(
+        "BEGIN; INSERT INTO shipments (id) VALUES (2); INSERT INTO other (id) VALUES (2); COMMIT"
+    )
+    missed = table.append(rows(3)).timestamp
+    lake.close()
+    drop_damaged(table, folder)
+    ll.open(folder).create_table("shipments", SCHEMA).append(rows(7))
+    ll.open(folder).backup(vault)
+    if is_taken_over:
+        ll.open(vault).table("other").append(rows(9))
+        ll.open(vault).vacuum(full=True)
+    with beside(vault):
+        for copy in reader, ll.open(vault):
+            assert ids(copy.snapshot(names).table("shipments").scan()) == [7]
+            assert ids(copy.table("shipments").scan()) == [7]
+            for wanted in names, names[:1], None:
+                with pytest.raises(ll.UnavailableError, match="copied only up to"):
+                    copy.snapshot(wanted, as_of=missed)
+                assert ids(copy.snapshot(wanted, as_of=copied).table("shipments").scan()) == [1]
+            assert ids(copy.table("other").scan(as_of=missed)) == [1, 2]
+        with pytest.raises(ll.NotFoundError):
+            writer.append(rows(8))
+    ll.open(vault).verify()
+
+
+@pytest.mark.parametrize("is_vacuumed", [True, False])
+def test_no_subscriber_resumes_from_a_stopped_copy(lake, table, folder, vault, is_vacuumed):
+    output = lake.create_table("output", SCHEMA)
+    lake.create_table("sink", SCHEMA)
+    subscription = table.subscribe(0, name="billing")
+    for id, name in (1, "output"), (2, "sink"):
+        lake.backup(vault)
+        table.append(rows(id))
+        with lake.transaction() as transaction:
+            transaction.table(name).append(rows(id))
+            subscription.poll(30).done(transaction)
+    lake.close()
+    drop_damaged(output, folder)
+    ll.open(folder).backup(vault)
+    if is_vacuumed:
+        ll.open(vault).vacuum(full=True)
+    for place in folder, vault:
+        with pytest.raises(ll.ExpiredError):
+            ll.open(place).table("shipments").subscribe(name="billing").poll(1)
+
+
+def test_a_backup_of_a_backup_has_no_later_time_than_that(lake, table, vault):
+    table.append(rows(1))
+    lake.backup(vault)
+    missed = table.append(rows(2)).timestamp
+    time.sleep(0.1)
+    assert ll.open(vault).backup(second := vault.with_name("second")).time < missed
+    with pytest.raises(ll.UnavailableError, match="copied only up to"):
+        ll.open(second).snapshot(as_of=missed)
+    lake.backup(vault)
+    ll.open(vault).backup(second)
+    assert ids(ll.open(second).table("shipments").scan(as_of=missed)) == [1, 2]
+
+
+def test_a_tilde_is_the_home_folder_for_a_backup_too(lake, table, vault, monkeypatch):
+    monkeypatch.setenv("HOME", str(vault.parent))
+    table.append(rows(1))
+    lake.backup("~/vault")
+    assert held(vault) == [1]
+
+
+def test_a_dropped_table_s_files_outside_count_until_it_is_purged(lake, tmp_path, vault):
+    pq.write_table(rows(1, 2), file := tmp_path / "old.parquet")
+    lake.import_files("old", file)
+    lake.table("old").configure(retention=0)
+    lake.drop_table("old")
+    with pytest.raises(ll.InvalidInputError, match=r"files of old.*dropped table"):
+        lake.backup(vault)
+    assert lake.backup(vault, leave_outside=True).outside == ["old"]
+    wait_until(lambda: lake.vacuum().tables_purged)
+    assert lake.backup(vault).outside == []
+
+
 def test_files_outside_are_refused_only_while_a_version_needs_them(lake, table, tmp_path, vault):
     lake.backup(vault)
     pq.write_table(rows(1, 2), file := tmp_path / "old.parquet")
@@ -149,14 +260,8 @@ def served(request, lake, table, vault):
     if request.param == "alone":
         yield report
         return
-    with subprocess.Popen(
-        [command(), "--lake", vault, "relay", "--listen", "127.0.0.1:0"]
-    ) as relay:
-        try:
-            wait_until((vault / "lake/relays").exists)
-            yield report
-        finally:
-            relay.kill()
+    with relay_at(vault):
+        yield report
 
 
 def test_no_read_ends_a_backup(lake, vault, served):

@@ -88,6 +88,20 @@ impl Objects {
         self.backups.last.lock().clone()
     }
 
+    /// The time at which this lake's copy of a table stops, if the lake is or was a backup whose original
+    /// dropped that table as damaged. Known once the log's head has been read. Makes no request.
+    pub fn stopped_at(&self, log: LogId) -> Option<Time> {
+        self.backups.last.lock().as_ref()?.1.stopped_at(log)
+    }
+
+    /// Fails for such a table, whose own log does not show that it is dropped.
+    pub fn check_not_stopped(&self, log: LogId) -> Result<()> {
+        match self.stopped_at(log) {
+            Some(_) => Err(Error::NotFound("the table was dropped".to_owned())),
+            None => Ok(()),
+        }
+    }
+
     /// Deletes the staged objects whose keys, without [`STAGED`], pass a test.
     pub async fn delete_staged(&self, is_needless: &(dyn Fn(&str) -> bool + Sync)) -> Result<()> {
         let mut after = None;

@@ -318,6 +318,10 @@ impl Committer {
     }
 
     fn put(&mut self, segment: Segment, requests: &[Number]) {
+        if let Err(error) = self.writer.objects().check_not_stopped(self.log.id()) {
+            self.machine.handle(Event::PutFailed);
+            return self.fail(&error);
+        }
         let waiters = requests.iter().filter_map(|number| self.waiters.get(number));
         let deliveries = waiters.map(|waiter| waiter.delivery.clone());
         let sent: Vec<_> = deliveries.filter(Delivery::send).collect();

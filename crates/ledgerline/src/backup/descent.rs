@@ -13,7 +13,7 @@ pub struct Descent {
     pub origin: Origin,
     /// Whether a log may go on from a floor. If not, each must show by its segments that it goes on
     /// from the backup's.
-    pub is_certain: bool,
+    pub may_skip: bool,
 }
 
 impl Descent {
@@ -23,17 +23,17 @@ impl Descent {
         let (own, ended) = identify(source, transfer.address).await?;
         let Some(known) = last.and_then(|it| it.origin) else {
             // An earlier release did not say whether it copied a clone or that clone's original.
-            let is_certain = match ended.filter(|_| last.is_some()) {
+            let may_skip = match ended.filter(|_| last.is_some()) {
                 Some(ended) => source.round_date(ended).await? <= copy.round_date(0).await?,
                 None => true,
             };
-            return Ok(Self { origin: own, is_certain });
+            return Ok(Self { origin: own, may_skip });
         };
         if own.lake != known.lake && own.place != known.place {
             return Err(another_lake());
         }
         let origin = Origin { place: known.place, ..own };
-        Ok(Self { origin, is_certain: own.address == known.address })
+        Ok(Self { origin, may_skip: own.address == known.address })
     }
 }
 

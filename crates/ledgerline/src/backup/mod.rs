@@ -61,6 +61,7 @@ pub struct BackupReport {
     /// The length of those that were deleted from it, as they had been from the original.
     pub bytes_deleted: u64,
     /// The tables that have imported or adopted files, which lie outside the lake and are not copied.
+    /// A dropped one goes by its last name until it is purged.
     pub outside: Vec<String>,
 }
 
@@ -117,7 +118,7 @@ impl Backup {
                 }
             };
             self.copier = Some(copier);
-            let BackupReport { tables, outside, .. } = report;
+            let BackupReport { time, tables, outside, .. } = report;
             Ok(BackupReport { time, tables, outside, ..transfer.take_counts() })
         })
     }

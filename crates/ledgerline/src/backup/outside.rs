@@ -1,9 +1,11 @@
 //! Imported and adopted files, which lie outside the lake and so are not in its backup.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use ledgerline_format::{Change, Commit, DataFile, IdSet, Manifest};
+use itertools::Itertools;
+use ledgerline_format::{Catalog, Change, Commit, DataFile, IdSet, Manifest};
 use ledgerline_log::Logs;
 
 use crate::{Error, Result, TableId, invalid};
@@ -19,7 +21,8 @@ pub fn imports(change: &Change) -> bool {
     change.add.iter().chain(change.revive.iter().map(|live| &live.file)).any(is_outside)
 }
 
-/// Whether a pin has such a file, or a retained version of a table that is not dropped.
+/// Whether a pin or a retained version has such a file. A dropped table can be read and brought back
+/// until its versions expire.
 pub async fn needs_outside(logs: &Logs, table: TableId) -> Result<bool> {
     let log = logs.log(table);
     let head = logs.settled(&log).await?;
@@ -28,10 +31,10 @@ pub async fn needs_outside(logs: &Logs, table: TableId) -> Result<bool> {
             return Ok(true);
         }
     }
-    if head.state.table.dropped {
+    let oldest = head.state.fence.oldest;
+    if head.state.table.dropped && oldest >= head.state.table.mark.version {
         return Ok(false);
     }
-    let oldest = head.state.fence.oldest;
     let start = log.checkpoint_where(&head, |it| it.mark.version <= oldest).await?;
     let first = start.map_or(0, |it| it.mark.version + 1);
     let tail = log.commits(&head, first..=oldest).try_concat().await?;
@@ -65,10 +68,22 @@ async fn has_outside(
     Ok(false)
 }
 
-pub fn refusal(tables: &[String]) -> Error {
+/// The names that these tables have or last had, in order.
+pub fn names_of(catalog: &Catalog, tables: impl Iterator<Item = TableId>) -> Vec<String> {
+    let named = catalog.names.iter().map(|(name, table)| (*table, name.as_str()));
+    let names = BTreeMap::from_iter(named.chain(catalog.dropped_tables()));
+    let name = |table| names.get(&table).map_or(table.to_string(), |it| it.to_string());
+    tables.map(name).sorted().dedup().collect()
+}
+
+pub fn refusal(catalog: &Catalog, tables: &[TableId]) -> Error {
+    let dropped = match tables.iter().any(|table| catalog.dropped.contains_key(table)) {
+        true => ". A dropped table counts until its retention is over and it is vacuumed",
+        false => "",
+    };
     invalid(format!(
         "a backup would lack the imported or adopted files of {}, which lie outside the lake. Keep \
-         those files safe in another way, and pass --leave-outside (in Python, leave_outside=True)",
-        tables.join(", ")
+         those files safe in another way, and pass --leave-outside (in Python, leave_outside=True){dropped}",
+        names_of(catalog, tables.iter().copied()).join(", ")
     ))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use ledgerline_format::{
-    Checkpoint, Commit, Error, LogId, Mark, Position, Result, TableId, Version,
+    Checkpoint, Commit, Error, LogId, Mark, Position, Result, TableId, Time, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +112,7 @@ impl Logs {
     ) -> BoxFuture<'a, Result<View>> {
         Box::pin(async move {
             let limit = Limit { target, lake };
+            check_copied(self.objects().stopped_at(log.id), target)?;
             loop {
                 if let Some(pin) = only_pin(&head, target) {
                     match self.pinned(log, pin).await {
@@ -192,6 +193,19 @@ async fn replay_to(mut replay: Replay, head: &Head, limit: Limit) -> Result<Vec<
     let unnoted = head.tail.between(replay.state().table.mark.version, Version::MAX);
     commits.extend(unnoted.into_iter().take_while(|commit| limit.includes(commit.mark)));
     Ok(commits)
+}
+
+/// A backup's copy of a table that was dropped while damaged stops at a time, before the drop.
+fn check_copied(stopped: Option<Time>, target: Target) -> Result<()> {
+    match (stopped, target) {
+        (Some(_), Target::Latest) => Err(dropped()),
+        (Some(end), Target::AsOf(time)) if time > end => Err(Error::Unavailable(
+            "a table of that time was dropped while damaged, and had been copied only up to an \
+             earlier time: read it at a time before the last `backup` that copied it"
+                .to_owned(),
+        )),
+        _ => Ok(()),
+    }
 }
 
 fn check_exists(head: &Head, limit: Limit) -> Result<()> {

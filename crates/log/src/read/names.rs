@@ -42,13 +42,24 @@ impl Logs {
         if let Some(table) = self.last_table_named(name).await?
             && let Some((view, head)) =
                 short_cut(self.view_and_head(&self.log(table), target).await)?
-            && head.state.table.was_named(name, target.time())
+            && self.confirms_name(table, &head, name, target.time())
         {
             return view;
         }
         let lake = self.look_up(Lookup::of(name)).await?;
         let table = lake.state.catalog.table_at(name, target.time())?;
         self.view_of_holder(&lake, table, name, target).await
+    }
+
+    /// Whether a table's own log shows that it has had this name ever since a time.
+    pub(super) fn confirms_name(
+        &self,
+        table: TableId,
+        head: &Head,
+        name: &str,
+        since: Time,
+    ) -> bool {
+        head.state.table.was_named(name, since) && self.objects().stopped_at(table.into()).is_none()
     }
 
     /// The last view that this process had of a name, if it was quiet. It is good only as a guess.
@@ -67,7 +78,7 @@ impl Logs {
     /// other: to open a name and read it at a time gives the same rows after a swap (P8).
     pub async fn view_opened_as(&self, table: TableId, name: &str, target: Target) -> Result<View> {
         let (view, head) = self.view_and_head(&self.log(table), target).await?;
-        if target.time() == Time::MAX || head.state.table.was_named(name, target.time()) {
+        if target.time() == Time::MAX || self.confirms_name(table, &head, name, target.time()) {
             return view;
         }
         let lake = self.look_up(Lookup::of(name)).await?;
@@ -156,6 +167,7 @@ impl Logs {
 
     /// A table's name and definition, by a head of its log and any verdicts that bear on them.
     pub async fn describe_by(&self, log: &Log, mut head: Arc<Head>) -> Result<Description> {
+        self.objects().check_not_stopped(log.id)?;
         if may_be_redescribed(&head.state) {
             head = self.with_latest_verdicts(log, head).await?;
         }

@@ -101,7 +101,10 @@ impl Logs {
         let collect = snapshot.collect(None, as_of).await?;
         let is_right = |(name, table): (&String, &TableId)| {
             let cut = collect.cut_of((*table).into());
-            snapshot.heads.get(table).is_some_and(|(head, _)| head.state.table.was_named(name, cut))
+            snapshot
+                .heads
+                .get(table)
+                .is_some_and(|(head, _)| self.confirms_name(*table, head, name, cut))
         };
         if !snapshot.tables.iter().all(is_right) {
             return Ok(None);

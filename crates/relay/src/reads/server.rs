@@ -254,6 +254,8 @@ impl Reads {
         let log = self.known_log(table).await?;
         let head = self.looks.fresh(&log, caller).await?;
         head.state.check_writable()?;
+        // A reader learns only from the bucket that a backup's copy has stopped.
+        self.logs.objects().check_not_stopped(log.id())?;
         Ok((log, head))
     }
 

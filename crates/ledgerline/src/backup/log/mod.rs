@@ -26,7 +26,7 @@ use super::cut::Cut;
 use super::descent::Descent;
 use super::outside::imports;
 use super::transfer::{Transfer, all, each};
-use crate::{Error, Result, TableId, Version};
+use crate::{Error, Result, TableId, Time, Version};
 
 const SEGMENTS_AT_ONCE: u64 = 64;
 /// About what it takes to find a log's head.
@@ -67,6 +67,8 @@ pub struct Told {
     pub mentioned: BTreeMap<TableId, Position>,
     /// The last transaction that was saved in each.
     pub saved: BTreeMap<TableId, RequestId>,
+    /// The time of the first.
+    pub first_saved: BTreeMap<TableId, Time>,
 }
 
 /// One log, as the copier knows it.
@@ -234,7 +236,7 @@ impl LogCopy {
             if floor.number > fence.checkpoint {
                 return Err(ledgerline_log::trimmed());
             } else if floor.position > self.state().position {
-                self.check_may_skip(descent, &head.state)?;
+                self.check_may_skip(descent, head).await?;
                 let state = self.copy_checkpoint(floor).await?;
                 let (floor, cleaning) = (Some(Floor::At(floor)), Cleaning::All);
                 self.staged = Progress { state, floor, files: None, cleaning, ..self.staged };
@@ -338,8 +340,11 @@ impl LogCopy {
                     _ => {}
                 }
                 if let Record::Verdict(verdict, tables) = record
-                    && matches!(verdict.ruling, Ruling::Commit { .. })
+                    && let Ruling::Commit { time, .. } = verdict.ruling
                 {
+                    for table in tables.iter() {
+                        self.told.first_saved.entry(*table).or_insert(time);
+                    }
                     self.told.saved.extend(tables.iter().map(|it| (*it, verdict.txn.request)));
                 }
             }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use ledgerline_bucket::Hedging;
 use ledgerline_cleanup::{check_reaches, was_shut_damaged};
 use ledgerline_format::backup::Cleaning;
-use ledgerline_format::{Floor, IdSet, State, codec, layout};
+use ledgerline_format::lineage::SampledFloor;
+use ledgerline_format::{Floor, IdSet, codec, layout};
 use ledgerline_log::Head;
 
 use super::{LogCopy, REQUESTS_TO_OPEN};
@@ -58,17 +59,41 @@ impl LogCopy {
         ))
     }
 
-    /// Fails unless the backup's log may give way to a later state, though no segments link the two.
-    pub(super) fn check_may_skip(&self, descent: Descent, later: &State) -> Result<()> {
-        let disagrees = self.state().checkpoints.iter().any(|ours| {
-            later.checkpoints.iter().any(|theirs| theirs.number == ours.number && theirs != ours)
-        });
-        let may_skip = self.saved() == 0 || descent.is_certain && !disagrees;
+    /// Fails unless the backup's log may give way to a later head, though no segments link the two.
+    pub(super) async fn check_may_skip(&self, descent: Descent, later: &Head) -> Result<()> {
+        let may_skip = self.saved() == 0
+            || descent.may_skip
+                && self.state().may_lead_to(&later.state)
+                && !self.is_contradicted(later.floors.count).await?;
         if may_skip { Ok(()) } else { Err(self.diverged()) }
     }
 
+    /// Whether the original's floors show that it has trimmed other segments than the backup has. The
+    /// search ends with those on either side of the backup's last position.
+    async fn is_contradicted(&self, floors: u64) -> Result<bool> {
+        let (mut left, objects) = (0..floors, self.transfer.source.objects());
+        while !left.is_empty() {
+            let (number, _turn) =
+                (left.start.midpoint(left.end), self.transfer.pace.turn(1, 0).await);
+            let floor = objects.read_named(&layout::floor(self.id, number)).await?;
+            let SampledFloor::At { checkpoint, samples } = floor else {
+                return Err(ledgerline_log::trimmed());
+            };
+            if samples.iter().any(|it| it.contradicts(self.state())) {
+                return Ok(true);
+            } else if checkpoint.position < self.state().position {
+                left.start = number + 1;
+            } else {
+                left.end = number;
+            }
+        }
+        Ok(false)
+    }
+
     pub(super) async fn note_gone(&mut self, descent: Descent) -> Result<()> {
-        self.check_may_skip(descent, &State::default())?;
+        if self.saved() > 0 && !descent.may_skip {
+            return Err(self.diverged());
+        }
         if self.saved() > 0 && was_shut_damaged(self.transfer.source.objects(), self.id).await? {
             // The backup has the only sound copy. That stays until the lake log forgets the table.
             *self = Self { is_stopped: true, ..Self::open(&self.transfer, self.id, false).await? };

@@ -1,6 +1,7 @@
 //! A round of a backup: stage every log up to one instant, save that with one put, and tidy up.
 
 mod tidy;
+mod times;
 mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,10 +17,12 @@ use ledgerline_log::Floors;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use self::times::Coverage;
 use super::BackupReport;
 use super::cut::Cut;
 use super::descent::{Descent, another_lake};
 use super::log::{LogCopy, UNFIT, is_overtaken, overtaken};
+use super::outside::names_of;
 use super::transfer::{Transfer, all, each};
 use crate::{Error, Result, TableId, Time, invalid};
 
@@ -93,6 +96,7 @@ impl Copier {
             let (number, last) = self.last_round().await?;
             self.descent = Descent::of(&self.transfer, Some(&last)).await?;
             self.transfer.trust_copies(last.checked);
+            let coverage = self.coverage(number, &last, time).await?;
             if self.base != Some(number) {
                 self.take_up(number, &last).await?;
             }
@@ -102,11 +106,11 @@ impl Copier {
                 self.open(tables(&lake.state.catalog).map(LogId::from).collect(), false).await?;
                 self.base = None;
                 self.check_inside(&lake.state.catalog).boxed().await?;
-                return Ok(self.report(&lake.state.catalog));
+                return Ok(self.report(&lake.state.catalog, coverage.next.min(coverage.last)));
             }
             let saved = match self.stage(&last).boxed().await {
                 Ok(cut) => {
-                    self.save(number, &last, &cut, time).await.map(|it| it.map(|it| (it, cut)))
+                    self.save(number, &last, &cut, coverage).await.map(|it| it.map(|it| (it, cut)))
                 }
                 Err(error) => Err(error),
             };
@@ -115,7 +119,7 @@ impl Copier {
                     self.finish(number, &round).await?;
                     self.tidy(&cut.lake.catalog).await?;
                     self.base = Some(number);
-                    return Ok(self.report(&cut.lake.catalog));
+                    return Ok(self.report(&cut.lake.catalog, coverage.next));
                 }
                 Err(error) if self.last_round().await?.0 == number => return Err(error),
                 // A rival has saved a round, which may also be the cause of any error.
@@ -124,12 +128,16 @@ impl Copier {
         }
     }
 
-    fn report(&self, catalog: &Catalog) -> BackupReport {
+    fn report(&self, catalog: &Catalog, time: Time) -> BackupReport {
         let has_imports =
             |table: &TableId| self.logs.get(&(*table).into()).is_some_and(LogCopy::has_imports);
-        let outside = catalog.names.iter().filter(|(_, table)| has_imports(table));
-        let outside = outside.map(|(name, _)| name.clone()).collect();
-        BackupReport { tables: catalog.names.len() as u64, outside, ..BackupReport::default() }
+        let outside = names_of(catalog, tables(catalog).filter(has_imports));
+        BackupReport {
+            time,
+            tables: catalog.names.len() as u64,
+            outside,
+            ..BackupReport::default()
+        }
     }
 
     /// Begins the backup if there is none.
@@ -226,7 +234,7 @@ impl Copier {
         behind.extend(tables(&self.logs[&LogId::Lake].state().catalog).map(LogId::from));
         self.open(behind.clone(), true).await?;
         self.find_strays().await?;
-        let (mut troubled, mut last) = (BTreeSet::new(), None);
+        let (mut troubled, mut reread, mut last) = (BTreeSet::new(), BTreeSet::new(), None);
         for attempt in 0..MOST_CUTS {
             let logs = self.logs.values_mut().filter(|log| behind.contains(&log.id));
             each(Vec::from_iter(logs.map(|log| log.catch_up(self.descent)))).await?;
@@ -248,8 +256,12 @@ impl Copier {
             }
             troubled.extend(failed.keys().copied());
             behind.clone_from(&troubled);
+            // A purge hands places back before their output is gone, and the cut must have those records.
+            let stranded = self.stranded_places().filter(|place| reread.insert(*place));
+            let stranded = Vec::from_iter(stranded.map(|(source, _)| source));
+            behind.extend(&stranded);
             last = failed.pop_first();
-            if last.is_none() {
+            if last.is_none() && stranded.is_empty() {
                 return Ok(cut);
             }
         }
@@ -258,6 +270,14 @@ impl Copier {
             Some((_, Error::Expired(why))) if why == UNFIT => Error::Unavailable(why),
             last => overtaken(last.map_or(LogId::Lake, |(log, _)| log)),
         })
+    }
+
+    /// The staged logs that have a subscriber whose output is gone, each with that output.
+    fn stranded_places(&self) -> impl Iterator<Item = (LogId, TableId)> {
+        let places = self.logs.values().flat_map(|log| {
+            log.state().table.subscribers.values().filter_map(|it| Some((log.id, it.output?)))
+        });
+        places.filter(|(_, output)| self.logs.get(&(*output).into()).is_some_and(LogCopy::is_gone))
     }
 
     /// Stages the `wanted` tables up to a cut. Gives those that need a later one, with why.
@@ -307,20 +327,20 @@ impl Copier {
         number: u64,
         last: &Round,
         cut: &Cut,
-        time: Time,
+        coverage: Coverage,
     ) -> Result<Option<(u64, Round)>> {
         let is_moved = |log: &&LogCopy| log.state().position > log.saved();
         let moved = self.logs.values().filter(is_moved);
         each(Vec::from_iter(moved.map(|log| self.check_unwritten(log)))).await?;
         let mut steps = Vec::from_iter(self.logs.values_mut().filter_map(LogCopy::take_step));
-        let stopped = self.stopped(last, &cut.lake.catalog);
+        let stopped = self.stopped(last, coverage, &cut.lake.catalog, &steps);
         // Such a log will never note its last verdicts, so the lake log must keep them.
         if stopped.iter().any(|(it, _)| self.logs[&(*it).into()].state().undecided().count() > 0) {
             let lake = steps.iter_mut().filter(|step| step.log == LogId::Lake);
             lake.for_each(|step| step.cleaning = Cleaning::Nothing);
         }
-        let is_recent = last.time.is_some_and(|last| time.since(last) < IDLE_EVERY);
-        let time = last.time.max(Some(time.max(cut.newest)));
+        let is_recent = last.time.is_some_and(|last| coverage.next.since(last) < IDLE_EVERY);
+        let time = last.time.max(Some(coverage.next.max(cut.newest)));
         let round = Round { steps, stopped, time, ..self.round(Phase::Saved, &cut.lake.catalog) };
         let is_same = round.steps.is_empty() && round.origin == last.origin;
         if is_same && is_recent && self.base == Some(number) {
@@ -329,20 +349,6 @@ impl Copier {
         let (key, bytes) = (round_key(number + 1), codec::encode(&round));
         let claim = self.copy().claim(&key, bytes, Hedging::Normal).await?;
         Ok(matches!(claim, Claim::Won).then_some((number + 1, round)))
-    }
-
-    /// The tables whose copies go no further, here or in the backup that is being copied.
-    fn stopped(&self, last: &Round, catalog: &Catalog) -> Vec<(TableId, Time)> {
-        let time = |table: TableId| match &self.logs[&table.into()] {
-            log if log.is_stopped => last.time_of(log.id).or(Some(log.state().newest_time())),
-            _ => self.stopped_in_source(table),
-        };
-        catalog.dropped.keys().filter_map(|table| Some((*table, time(*table)?))).collect()
-    }
-
-    fn stopped_in_source(&self, table: TableId) -> Option<Time> {
-        let (_, round) = self.transfer.source.objects().known_round()?;
-        round.stopped.iter().find(|(it, _)| *it == table).map(|(_, time)| *time)
     }
 
     /// Release 0.1.0 writes to a backup without ending it.

@@ -15,7 +15,7 @@ impl Copier {
         let (catalog, told) = (&cut.lake.catalog, &self.logs[&LogId::Lake].told);
         for table in tables(catalog) {
             let log = &self.logs[&table.into()];
-            if log.is_gone() || self.stopped_in_source(table).is_some() {
+            if log.is_gone() || self.transfer.source.objects().stopped_at(log.id).is_some() {
                 if catalog.dropped.contains_key(&table) {
                     continue;
                 }
@@ -35,22 +35,20 @@ impl Copier {
 
     /// Fails if the backup would lack rows that lie outside the lake, unless it was told to leave them.
     pub(super) async fn check_inside(&mut self, catalog: &Catalog) -> Result<()> {
-        let mut names = Vec::new();
+        let mut lacking = Vec::new();
         for table in Vec::from_iter(tables(catalog).filter(|_| !self.transfer.leaves_outside)) {
             let Some(log) = self.logs.get_mut(&table.into()).filter(|it| it.may_need_outside())
             else {
                 continue;
             };
             match needs_outside(&self.transfer.source, table).await {
-                Ok(true) => {
-                    names.push(catalog.name_of(table).map_or(table.to_string(), Into::into))
-                }
-                Ok(false) if !catalog.dropped.contains_key(&table) => log.is_all_inside = true,
-                Ok(false) | Err(Error::NotFound(_)) => {}
+                Ok(true) => lacking.push(table),
+                Ok(false) => log.is_all_inside = true,
+                Err(Error::NotFound(_)) => {}
                 Err(Error::Expired(_)) => return Err(overtaken(log.id)),
                 Err(error) => return Err(error),
             }
         }
-        if names.is_empty() { Ok(()) } else { Err(refusal(&names)) }
+        if lacking.is_empty() { Ok(()) } else { Err(refusal(catalog, &lacking)) }
     }
 }

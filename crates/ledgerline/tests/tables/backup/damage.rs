@@ -9,11 +9,11 @@ use ledgerline_format::{Definition, codec};
 
 use super::*;
 
-async fn content(memory: &Memory, key: &str) -> Bytes {
+pub(super) async fn content(memory: &Memory, key: &str) -> Bytes {
     memory.get(key, None).await.unwrap().unwrap().bytes
 }
 
-async fn clone_of(world: &World, seed: u64) -> World {
+pub(super) async fn clone_of(world: &World, seed: u64) -> World {
     let clone = World::new(Profile::S3, seed);
     for key in keys(&world.memory, "").await {
         clone.memory.put(&key, content(&world.memory, &key).await).await.unwrap();
@@ -22,7 +22,7 @@ async fn clone_of(world: &World, seed: u64) -> World {
 }
 
 /// Flips a bit of an object: in the rows of a data file, and else near its end.
-async fn damage(memory: &Memory, key: &str) {
+pub(super) async fn damage(memory: &Memory, key: &str) {
     let mut bytes = content(memory, key).await.to_vec();
     let at = if key.ends_with(".parquet") { 20 } else { bytes.len() - 12 };
     bytes[at] ^= 1;

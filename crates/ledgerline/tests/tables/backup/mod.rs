@@ -1,8 +1,10 @@
 //! Backups: what they hold, what they cost, and what they refuse.
 
 mod damage;
+mod forks;
 mod kills;
 mod pauses;
+mod stopped;
 
 use std::time::Duration;
 

@@ -2,9 +2,11 @@
 
 use std::pin::pin;
 
+use ledgerline::SubscribeOptions;
+
 use super::*;
 
-async fn purge(lake: &Lake, name: &str) {
+pub(super) async fn purge(lake: &Lake, name: &str) {
     lake.drop_table(name).await.unwrap();
     sleep(30 * SECOND).await;
     assert_eq!(lake.vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap().tables_purged, 1);
@@ -70,5 +72,44 @@ fn a_full_sweep_empties_what_was_staged_in_a_backup_that_is_taken_over() {
         let full = VacuumOptions { full: true, ..VacuumOptions::default() };
         open(&sites.away).vacuum(full, |_, _| ()).await.unwrap();
         assert_eq!(keys(&sites.away.memory, "backup/staged/").await, [""; 0]);
+    });
+}
+
+#[test]
+fn a_round_that_a_purge_overtakes_has_the_places_that_it_handed_back() {
+    on_each_seed(0..48, |seed| {
+        simulate(Box::pin(async move {
+            let sites = Sites::new(Profile::S3, seed);
+            let subscribe = async |world: &World| {
+                let (after, name) = (Some(0), Some("billing".to_owned()));
+                let table = open(world).table("t").await.unwrap();
+                table.subscribe(SubscribeOptions { after, name, old_rows: false }).await.unwrap()
+            };
+            let lake = open(&sites.home);
+            fill(&create(&lake, "t", DAY, true).await, 0..1).await;
+            let output = create(&lake, "output", SECOND, true).await;
+            let transaction = lake.transaction(Default::default());
+            transaction.join(&output).unwrap().append(rows(&[(0, 0)])).await.unwrap();
+            subscribe(&sites.home).await.next().await.unwrap().done_with(&transaction).unwrap();
+            transaction.commit().await.unwrap();
+            lake.drop_table("output").await.unwrap();
+            sleep(30 * SECOND).await;
+            sites.back_up().await.unwrap();
+
+            let mut copier = sites.copier();
+            let mut paused = pin!(copier.run(&|_, _| ()));
+            let is_over = timeout(Duration::from_millis(30 * seed), &mut paused).await.is_ok();
+            // This cleaner gets no further than the floor `gone`.
+            let (bucket, home) = (sites.home.bucket(), format!("tables/{}/data/", output.id()));
+            bucket.script(move |verb, key| {
+                (verb == Verb::List && key.starts_with(&home)).then_some(Fault::Rejected)
+            });
+            let cleaner = open_over(&sites.home, bucket);
+            cleaner.vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap_err();
+            if !is_over {
+                paused.await.unwrap();
+            }
+            assert_eq!(subscribe(&sites.away).await.version(), 1);
+        }))
     });
 }

@@ -1,0 +1,117 @@
+//! Lakes that are rolled back, and then go another way until cleanup has passed their backups.
+
+use ledgerline_format::{Floor, codec};
+
+use super::damage::{clone_of, content};
+use super::*;
+
+async fn write_and_trim(world: &World, ids: std::ops::Range<i64>, pause: Duration) {
+    let table = open(world).table("t").await.unwrap();
+    fill(&table, ids).await;
+    sleep(pause).await;
+    table.lake().vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap();
+    table.lake().close().await;
+}
+
+/// Gives a copy of the lake that lacks the last row of its backup. Its clock begins anew.
+async fn fork(sites: &Sites) -> World {
+    let early = clone_of(&sites.home, 99).await;
+    let table = open(&sites.home).table("t").await.unwrap();
+    fill(&table, -1..0).await;
+    table.lake().close().await;
+    sites.back_up().await.unwrap();
+    early
+}
+
+/// Both lakes have the same address.
+async fn assert_only_the_fork_is_refused(sites: &Sites, fork: &World) {
+    let before = count(&sites.away, "t").await;
+    let mut copier = open(fork).backup_to(&open(&sites.away), BackupOptions::default()).unwrap();
+    let error = copier.run(&|_, _| ()).await.unwrap_err();
+    assert!(error.to_string().contains("does not go on"), "{error}");
+    assert_eq!(count(&sites.away, "t").await, before);
+    sites.back_up().await.unwrap();
+    assert_eq!(count(&sites.away, "t").await, count(&sites.home, "t").await);
+    open(&sites.away).verify(|_, _| ()).await.unwrap();
+}
+
+#[test]
+fn a_fork_is_refused_however_far_cleanup_has_gone() {
+    on_each_seed(0..12, |seed| {
+        simulate(Box::pin(async move {
+            let (sites, each) = (Sites::new(Profile::S3, seed), [10, 300][seed as usize % 2]);
+            create(&open(&sites.home), "t", SECOND, seed % 4 < 2).await.lake().close().await;
+            let trims = async |world: &World, lots: std::ops::Range<i64>| {
+                for lot in lots {
+                    write_and_trim(world, lot * each..(lot + 1) * each, 60 * SECOND).await;
+                }
+            };
+            trims(&sites.home, 0..seed as i64 / 4).await;
+            let fork = fork(&sites).await;
+            for world in [&fork, &sites.home] {
+                trims(world, 5..6 + 2 * (seed as i64 % 3)).await;
+            }
+            assert_only_the_fork_is_refused(&sites, &fork).await;
+        }))
+    });
+}
+
+#[test]
+fn so_is_one_that_lacks_many_segments_of_a_busy_log() {
+    on_seeds(async |sites| {
+        let fork = World::new(Profile::S3, 99);
+        let table = create(&open(&sites.home), "t", SECOND, true).await;
+        fill(&table, 0..200).await;
+        for key in keys(&sites.home.memory, "").await {
+            fork.memory.put(&key, content(&sites.home.memory, &key).await).await.unwrap();
+        }
+        fill(&table, 200..250).await;
+        sites.back_up().await.unwrap();
+        for world in [&fork, &sites.home] {
+            write_and_trim(world, 300..500, 60 * SECOND).await;
+        }
+        assert_only_the_fork_is_refused(&sites, &fork).await;
+    });
+}
+
+/// Has both lakes trimmed, after a pause, by a release whose floors have no samples.
+async fn fork_under_an_earlier_release(sites: Sites, pause: Duration) {
+    let options = TableOptions { retention: SECOND, grace: DAY, ..TableOptions::default() };
+    open(&sites.home).create_table("t", &schema(), &options).await.unwrap().lake().close().await;
+    let fork = fork(&sites).await;
+    for world in [&fork, &sites.home] {
+        write_and_trim(world, 0..10, pause).await;
+        for key in keys(&world.memory, "").await.iter().filter(|it| it.contains("/floor/")) {
+            let floor: Floor = codec::decode(&content(&world.memory, key).await).unwrap();
+            world.memory.put(key, codec::encode(&floor)).await.unwrap();
+        }
+    }
+    assert_only_the_fork_is_refused(&sites, &fork).await;
+}
+
+#[test]
+fn one_that_an_earlier_release_trimmed_is_known_by_the_request_that_it_lacks() {
+    on_seeds(async |sites| fork_under_an_earlier_release(sites, 60 * SECOND).await);
+}
+
+/// A known issue: the lake then holds nothing that tells the two apart.
+#[test]
+#[should_panic(expected = "on an `Ok` value")]
+fn even_once_that_request_is_forgotten() {
+    simulate(Box::pin(async {
+        fork_under_an_earlier_release(Sites::new(Profile::S3, 0), 2 * DAY).await
+    }));
+}
+
+/// A known issue: the floor `gone` has no samples.
+#[test]
+#[should_panic(expected = "on an `Ok` value")]
+fn a_fork_that_has_purged_the_table_in_which_it_differs_is_refused() {
+    simulate(Box::pin(async {
+        let sites = Sites::new(Profile::S3, 0);
+        create(&open(&sites.home), "t", SECOND, true).await.lake().close().await;
+        let sites = Sites { home: fork(&sites).await, ..sites };
+        pauses::purge(&open(&sites.home), "t").await;
+        sites.back_up().await.unwrap_err();
+    }));
+}
