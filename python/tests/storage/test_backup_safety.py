@@ -193,7 +193,8 @@ def test_a_backup_of_a_backup_has_no_later_time_than_that(lake, table, vault):
     lake.backup(vault)
     missed = table.append(rows(2)).timestamp
     time.sleep(0.1)
-    assert ll.open(vault).backup(second := vault.with_name("second")).time < missed
+    second = vault.with_name("second")
+    assert ll.open(vault).backup(second).time < missed
     with pytest.raises(ll.UnavailableError, match="copied only up to"):
         ll.open(second).snapshot(as_of=missed)
     lake.backup(vault)
