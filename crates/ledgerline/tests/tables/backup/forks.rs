@@ -62,10 +62,14 @@ fn so_is_one_that_lacks_many_segments_of_a_busy_log() {
         let fork = World::new(Profile::S3, 99);
         let table = create(&open(&sites.home), "t", SECOND, true).await;
         fill(&table, 0..200).await;
+        table.lake().close().await;
         for key in keys(&sites.home.memory, "").await {
             fork.memory.put(&key, content(&sites.home.memory, &key).await).await.unwrap();
         }
-        fill(&table, 200..250).await;
+        // With no checkpoint that the fork could be known by.
+        let options = Options { checkpoint_every: 1000, ..Options::default() };
+        let lake = Lake::new(sites.home.bucket(), sites.home.env(), options);
+        fill(&lake.table("t").await.unwrap(), 200..250).await;
         sites.back_up().await.unwrap();
         for world in [&fork, &sites.home] {
             write_and_trim(world, 300..500, 60 * SECOND).await;

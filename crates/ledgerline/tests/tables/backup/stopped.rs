@@ -1,5 +1,8 @@
 //! The copies of tables that were dropped while damaged.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use ledgerline::Time;
 use ledgerline_format::backup::{Round, round_key};
 use ledgerline_format::codec;
@@ -7,9 +10,15 @@ use ledgerline_format::codec;
 use super::damage::{content, damage};
 use super::*;
 
-/// Adds a row to both tables at once, and gives a time soon after.
+/// Adds a row to both tables at once, and gives a time soon after. Only "u" notes the verdict.
 async fn add_to_both(world: &World, id: i64) -> Time {
-    let lake = open(world);
+    let (bucket, has_part) = (world.bucket(), AtomicBool::new(false));
+    let log = format!("tables/{}/log/", open(world).table("t").await.unwrap().id());
+    bucket.script(move |verb, key| {
+        let is_note = verb == Verb::Create && key.starts_with(&log) && has_part.swap(true, Relaxed);
+        is_note.then_some(Fault::Rejected)
+    });
+    let lake = open_over(world, bucket);
     let transaction = lake.transaction(Default::default());
     for name in ["t", "u"] {
         transaction.table(name).await.unwrap().append(rows(&[(id, id)])).await.unwrap();
