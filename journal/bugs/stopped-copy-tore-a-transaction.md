@@ -6,7 +6,7 @@
 
 **Cause.** The copy's own log has no drop. Only the code that closes a past time knew that it had stopped, and only while the lake was a backup.
 
-**Fix.** Every view checks the time at which its log stopped. Such a log confirms no name and takes no segment. Cleanup keeps the verdicts that it needs, and purges it after the usual retention.
+**Fix.** Every view checks the time at which its log stopped. Such a log confirms no name and takes no segment. Cleanup keeps the verdicts that it needs, and purges it after the usual retention. If the original has trimmed such a verdict, the copy stops before that transaction.
 
 **Test.** `test_a_stopped_copy_never_passes_for_a_later_table` in `python/tests/storage/test_backup_safety.py`, and `crates/ledgerline/tests/tables/backup/stopped.rs`.
 
