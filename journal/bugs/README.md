@@ -455,3 +455,24 @@ One that is marked open may be so only in part, and its file says which.
 - [A Spark job that upserted a key twice kept one row](spark-upsert-of-a-key-twice.md)
 - [Spark saved write skew between serializable tables](spark-write-skew.md)
 - [Widening a column to a list panicked](widening-to-a-list-panicked.md)
+- [`apply` dropped the fields that an earlier row gave in an encoded struct](apply-dropped-encoded-structs.md)
+- [`apply` refused partial structs that were valid one by one](apply-refused-partial-structs.md)
+- [`apply` through an open handle revived a field that a null struct had cleared](apply-revived-a-cleared-field.md)
+- [A backup of a backup claimed times that it lacked](backup-of-a-backup-claimed-later-times.md)
+- [A backup neither refused nor named a dropped table's imported files](backup-passed-over-dropped-imports.md)
+- [`Lake.backup` refused a path that began with `~`](backup-refused-a-tilde.md)
+- [Connect ran with a consumer that commits by itself](connect-allowed-auto-commit.md)
+- [Connect saved numbers that its converter had changed](connect-changed-json-numbers.md)
+- [Connect ignored a required field's default](connect-ignored-defaults.md)
+- [A reset of Connect's offsets replayed nothing](connect-reset-replayed-nothing.md)
+- [Connect skipped the first records of a topic that was made again](connect-skipped-a-new-topic.md)
+- [A tolerated bad record that came again stopped Connect](connect-stopped-at-a-tolerated-record.md)
+- [Connect went by a table's old columns and its old name](connect-went-by-old-columns.md)
+- [Connect wiped a struct's left-out fields, and refused a left-out required column](connect-wiped-left-out-fields.md)
+- [Java refused sliced string views and dictionary vectors](java-refused-views-and-dictionaries.md)
+- [In Java, a retry with the same reader saved no rows](java-retry-saved-no-rows.md)
+- [A lake that was rolled back overwrote its backup](rolled-back-lake-overwrote-its-backup.md)
+- [A round during a purge lost a subscriber's place](round-during-a-purge-lost-a-place.md)
+- [A subscriber resumed from the stale copy of a damaged output](stopped-copy-held-a-stale-place.md)
+- [A damaged table's copy in an old backup was refused at times that it had](stopped-copy-in-an-old-backup.md)
+- [After a takeover, the copy of a damaged table showed half a transaction](stopped-copy-tore-a-transaction.md)
