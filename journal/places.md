@@ -15,6 +15,19 @@ Only the last option was built.
 An unsubscribe shuts a live output by a commit. A dropped one takes no commit, so the committer refuses a move that was prepared before the drop.
 The reverse race is a process that saw the drop, and takes the place away after the undrop. Whoever uses the output again first renews the record, which refuses that.
 
+## An output that holds nothing yet
+
+The record names its output before the first commit there, and that commit may fail. A purge went by the output's offsets, and so missed such a record. Only the last option was built.
+
+| Option | |
+|---|---|
+| Mark the record as unused until its first commit | A crash before the mark is cleared, and then damage to the output, would repeat a batch |
+| Have each purge read every table | The requests would grow as drops times tables |
+| Leave an object that says the purge handed back all places | A backup has nothing of a purged table |
+| **Claim a writer's name in the output first** | It makes no version, and every release keeps it |
+
+A process may pause between its claim and its record for as long as a purge takes. So the purge first sends the followed table a notice, which refuses that record.
+
 ## What it costs
 
 The first build read both heads before each save. Whole heads come from the bucket, so each subscriber would have fetched every segment of its source.

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_commit::explain;
+use ledgerline_format::feature::SUBSCRIBERS;
 use ledgerline_format::place::PlaceKey;
-use ledgerline_format::subscriber::Subscriber;
+use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
 use ledgerline_format::{Definition, Error, Result, TableId, Version};
 use ledgerline_log::{Head, Output, Place, Standing};
 
@@ -45,11 +47,13 @@ impl Sweep<'_> {
         name: &str,
         record: Subscriber,
     ) -> Result<Option<(Version, Version)>> {
-        match self.logs.place(table, name, record).await.map(|place| place.standing()) {
-            Ok(Standing::At(reached)) => Ok(Some((reached.version, reached.version))),
-            Ok(Standing::Ended) => Ok(None),
+        match self.logs.place(table, name, record).await {
+            Ok(place) => {
+                let is_lost = place.standing() == Standing::Lost;
+                Ok(place.version().map(|it| (it, if is_lost { Version::MAX } else { it })))
+            }
             // Damage to another table must not stop the cleanup of this one.
-            Ok(Standing::Lost) | Err(Error::Corrupt { .. } | Error::Unsupported(_)) => {
+            Err(Error::Corrupt { .. } | Error::Unsupported(_)) => {
                 Ok(Some((record.version, Version::MAX)))
             }
             Err(error) => Err(error),
@@ -59,20 +63,47 @@ impl Sweep<'_> {
     /// Hands the places in a table that is dropped for good back to their records. False if one of
     /// those changed meanwhile, which leaves the purge to the next run.
     pub async fn hand_back_places(&self, output: TableId, head: &Arc<Head>) -> Result<bool> {
-        let keys = head.state.table.places().into_iter();
-        let edits = Vec::from_iter(keys.map(|key| self.hand_back(output, head, key)));
+        let sources = head.state.table.followed_tables().into_iter();
+        let reads = Vec::from_iter(sources.map(|source| self.places_in(output, head, source)));
+        let places: Vec<_> = stream::iter(reads).buffered(PLACES_AT_ONCE).try_concat().await?;
+        let edits = Vec::from_iter(places.iter().map(|place| self.hand_back(place)));
         let saved: Vec<_> = stream::iter(edits).buffered(PLACES_AT_ONCE).try_collect().await?;
         Ok(!saved.contains(&false))
     }
 
-    async fn hand_back(&self, output: TableId, head: &Arc<Head>, key: PlaceKey) -> Result<bool> {
-        let Some(record) = self.logs.owner(output, &key).await? else { return Ok(true) };
-        let place = Place { key, record, output: Output::Dropped(head.clone()) };
+    /// The places of a table's subscribers that lie in this output, once no more can come to.
+    async fn places_in(
+        &self,
+        output: TableId,
+        head: &Arc<Head>,
+        table: TableId,
+    ) -> Result<Vec<Place>> {
+        let Some(source) = self.logs.unless_gone(table).await? else { return Ok(Vec::new()) };
+        let definition = source.state.table.definition.as_ref();
+        if !self.options.dry_run && definition.is_some_and(|it| it.has_feature(SUBSCRIBERS)) {
+            let notice = SubscriberEdit::purge_notice(output).into();
+            match self.writer.record(table.into(), notice).await {
+                Ok(Ok(_)) | Err(Error::NotFound(_)) => {}
+                Ok(Err(refusal)) => return Err(explain(&table.to_string(), refusal)),
+                Err(error) => return Err(error),
+            }
+        }
+        let source = self.logs.unless_gone(table).await?;
+        let records = source.iter().flat_map(|it| &it.state.table.subscribers);
+        let places = records.filter(|(_, it)| it.output == Some(output)).map(|(name, &record)| {
+            let key = PlaceKey { table, name: name.clone(), id: record.id };
+            Place { key, record, output: Output::Dropped(head.clone()) }
+        });
+        Ok(places.collect())
+    }
+
+    async fn hand_back(&self, place: &Place) -> Result<bool> {
         let edit = match place.standing() {
-            Standing::At(reached) => place.edit(Some(Subscriber::at(record.id, reached))),
+            Standing::At(reached) => place.edit(Some(Subscriber::at(place.key.id, reached))),
             Standing::Ended => place.edit(None),
             Standing::Lost => return Ok(true),
         };
-        Ok(self.options.dry_run || self.writer.record(place.key.table.into(), edit).await?.is_ok())
+        Ok(self.options.dry_run
+            || self.writer.record(place.key.table.into(), edit.into()).await?.is_ok())
     }
 }

@@ -69,11 +69,16 @@ impl Table {
         if offsets.moves.iter().any(|(source, it)| held(source) != it.from) {
             return Err(Refusal::Conflict(self.mark.version, Reason::Sequence));
         }
-        let count: usize = self.offsets.values().map(OrdMap::len).sum();
-        match count.saturating_add_signed(offsets.growth()) <= MOST_OFFSETS {
+        match self.has_room_for(offsets) {
             true => Ok(()),
             false => Err(Refusal::Malformed),
         }
+    }
+
+    /// Whether it holds no more offsets than it may after these moves.
+    pub fn has_room_for(&self, offsets: &Offsets) -> bool {
+        let count: usize = self.offsets.values().map(OrdMap::len).sum();
+        count.saturating_add_signed(offsets.growth()) <= MOST_OFFSETS
     }
 
     /// Sets each offset to where its move ends.

@@ -3,11 +3,11 @@
 //! It takes two entries, which move together. The *offset* has the version. The *date* has that
 //! commit's time, since a log that loses its end gives the same numbers again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::conflict::Reason;
 use crate::subscriber::WRITER;
-use crate::{Mark, Move, Offsets, Refusal, State, Table, TableId, Time, Version};
+use crate::{Action, Mark, Move, Offsets, Refusal, State, Table, TableId, Time, Version};
 
 /// The offset of a subscriber that has been unsubscribed.
 const ENDED: u64 = u64::MAX;
@@ -95,7 +95,20 @@ impl Table {
         entries.filter_map(|(source, _)| PlaceKey::parse(source)).collect()
     }
 
-    /// Those of them that have this one's table and name.
+    /// The tables whose records may name this one as an output.
+    pub fn followed_tables(&self) -> BTreeSet<TableId> {
+        let source = |name: &String| hex(name.strip_prefix(WRITER)?.strip_prefix('/')?);
+        let claimed = self.streams.keys().filter_map(source).map(TableId);
+        claimed.chain(self.places().into_iter().map(|key| key.table)).collect()
+    }
+
+    /// The record that makes a table one of those for good, unless it has been saved.
+    pub fn missing_claim(&self, followed: TableId) -> Option<Action> {
+        let name = format!("{WRITER}/{followed}");
+        (!self.streams.contains_key(&name)).then_some(Action::Claim { name, epoch: 1 })
+    }
+
+    /// The subscribers with an offset here that have this one's table and name.
     fn namesakes(&self, key: &PlaceKey) -> impl Iterator<Item = PlaceKey> {
         let entries = self.place_entries(format!("{}/{}/", key.table, key.name));
         entries.filter_map(|(source, _)| PlaceKey::parse(source).filter(|it| it.name == key.name))
@@ -124,6 +137,8 @@ impl Table {
     }
 
     /// The moves that take a place on from here, and remove those that its name had before.
+    ///
+    /// Only a record that is read after this state shows that none of those is a successor's.
     pub fn moving_place(&self, key: &PlaceKey, Reached { version, time }: Reached) -> Offsets {
         let mut offsets = self.removing_places(self.namesakes(key).chain([key.clone()]));
         let date = DateKey { id: key.id, version, seen: self.mark.version };

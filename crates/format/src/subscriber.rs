@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::conflict::Reason;
 use crate::feature::SUBSCRIBERS;
 use crate::place::Reached;
-use crate::{Definition, Fence, Position, Refusal, State, Table, TableId, Time, Version};
+use crate::{Action, Definition, Fence, Position, Refusal, State, Table, TableId, Time, Version};
 
 /// How many named subscribers a table may have. Each of its checkpoints has them all.
 pub const MOST_SUBSCRIBERS: usize = 4096;
@@ -71,6 +71,27 @@ pub struct SubscriberEdit {
     pub from: Option<Subscriber>,
     /// What it will have.
     pub to: Option<Subscriber>,
+    /// If it gives the name an output: a position of this log from before that was seen to be live.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since: Option<Position>,
+}
+
+impl SubscriberEdit {
+    /// One that no purge refuses.
+    pub fn new(name: String, from: Option<Subscriber>, to: Option<Subscriber>) -> Self {
+        Self { name, from, to, since: None }
+    }
+
+    /// Changes no name, but shuts out the edits under way that may give a name this output.
+    pub fn purge_notice(output: TableId) -> Self {
+        Self::new(format!("{WRITER}/{output}"), None, None)
+    }
+}
+
+impl From<SubscriberEdit> for Action {
+    fn from(edit: SubscriberEdit) -> Self {
+        Self::Subscriber(Box::new(edit))
+    }
 }
 
 impl Definition {
@@ -91,6 +112,9 @@ impl State {
             }
             (None, None, _) => {}
             _ => return Err(Refusal::Conflict(table.mark.version, Reason::Sequence)),
+        }
+        if edit.since.is_some_and(|since| since < table.purge_notice_at) {
+            return Err(Refusal::Conflict(table.mark.version, Reason::Sequence));
         }
         let has_feature = table.definition.as_ref().is_some_and(|it| it.has_feature(SUBSCRIBERS));
         let has_room = edit.from.is_some() || table.subscribers.len() < MOST_SUBSCRIBERS;
@@ -115,7 +139,10 @@ impl Table {
     }
 
     pub(crate) fn edit_subscriber(&mut self, edit: &SubscriberEdit, position: Position) {
-        let SubscriberEdit { name, from, to } = edit;
+        let SubscriberEdit { name, from, to, .. } = edit;
+        if from.is_none() && to.is_none() {
+            self.purge_notice_at = position;
+        }
         if from.is_none_or(|it| it.seen.is_none())
             && from.iter().chain(to).any(|it| it.output.is_some())
         {

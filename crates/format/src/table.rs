@@ -82,6 +82,9 @@ pub struct Table {
     /// abridged state keeps it. None says nothing, since an older release's checkpoint drops it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub subscribers_at: Option<Position>,
+    /// The position of the last notice that a subscriber's output is being purged.
+    #[serde(default, skip_serializing_if = "crate::change::is_zero")]
+    pub purge_notice_at: Position,
     /// The pins in force, by id.
     #[serde(with = "pairs")]
     pub pins: OrdMap<u64, Pin>,

@@ -125,6 +125,11 @@ impl Catalog {
         Some(Time(tenure.until.0.saturating_sub(1)))
     }
 
+    /// When a table last gave up a name, if that is remembered. It outlasts a purge.
+    pub fn last_unnamed(&self, table: TableId) -> Option<Time> {
+        self.tenures.ended.iter().rfind(|it| it.table == table).map(|it| it.until)
+    }
+
     /// The dropped tables that are not yet purged, with their last names, most recent first.
     pub fn dropped_tables(&self) -> impl Iterator<Item = (TableId, &str)> {
         let is_a_drop = |it: &&Tenure| {

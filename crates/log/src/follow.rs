@@ -8,9 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
-use ledgerline_format::{
-    Commit, Error, Mark, Operation, Position, Result, TableId, Version, layout,
-};
+use ledgerline_format::{Commit, Error, Mark, Position, Result, TableId, Version, layout};
 use tokio::time::{Instant, sleep_until};
 
 use crate::read::dropped;
@@ -120,8 +118,6 @@ impl Poller {
 pub struct Follower {
     table: TableId,
     after: Mark,
-    /// Whether that commit is a drop that it has given.
-    is_after_drop: bool,
     poller: Poller,
     /// The rest of the way to the last head that it took from the bucket.
     backlog: Option<BoxStream<'static, Result<Vec<Commit>>>>,
@@ -136,7 +132,7 @@ impl Logs {
 
     /// Follows a table from one of its commits. Makes no request.
     pub fn follow(&self, table: TableId, after: Mark) -> Follower {
-        Follower { table, after, is_after_drop: false, poller: self.poller(table), backlog: None }
+        Follower { table, after, poller: self.poller(table), backlog: None }
     }
 }
 
@@ -152,15 +148,13 @@ impl Follower {
         }
         if let Some(last) = commits.last() {
             self.after = last.mark;
-            self.is_after_drop = last.change.operation == Operation::Drop;
         }
         Ok(commits)
     }
 
     async fn fetch(&mut self) -> Result<Vec<Commit>> {
-        let (Mark { version, time, .. }, is_after_drop) = (self.after, self.is_after_drop);
-        let explain =
-            |error| if is_after_drop { error } else { purged_under_follower(error, version) };
+        let Mark { version, time, .. } = self.after;
+        let explain = |error| purged_under_follower(error, version);
         loop {
             if let Some(mut backlog) = self.backlog.take()
                 && let Some(commits) = backlog.try_next().await.map_err(explain)?

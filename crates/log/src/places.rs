@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_format::place::{PlaceKey, Reached};
 use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
-use ledgerline_format::{
-    Action, Error, Offsets, Position, Result, Table, TableId, Version, layout,
-};
+use ledgerline_format::{Error, Offsets, Position, Result, Table, TableId, Version, layout};
 
 use crate::{Head, Logs};
 
@@ -53,7 +51,8 @@ impl Place {
         }
     }
 
-    fn offset(&self) -> Option<Reached> {
+    /// What its output alone says.
+    pub fn offset(&self) -> Option<Reached> {
         self.output_table()?.reached(&self.key)
     }
 
@@ -72,7 +71,9 @@ impl Place {
     pub fn version(&self) -> Option<Version> {
         match self.standing() {
             Standing::At(reached) => Some(reached.version),
-            Standing::Lost => Some(self.record.version),
+            Standing::Lost if matches!(self.output, Output::Gone) => Some(self.record.version),
+            // Its record is past the batches that the output has lost.
+            Standing::Lost => Some(self.offset().map_or(0, |it| it.version)),
             Standing::Ended => None,
         }
     }
@@ -97,9 +98,8 @@ impl Place {
     }
 
     /// Replaces its record, unless that has changed, or been renewed by a later read of its output.
-    pub fn edit(&self, to: Option<Subscriber>) -> Action {
-        let (name, from) = (self.key.name.clone(), Some(self.renewed()));
-        Action::Subscriber(Box::new(SubscriberEdit { name, from, to }))
+    pub fn edit(&self, to: Option<Subscriber>) -> SubscriberEdit {
+        SubscriberEdit::new(self.key.name.clone(), Some(self.renewed()), to)
     }
 }
 
@@ -110,7 +110,7 @@ impl Logs {
     }
 
     /// The record of the subscriber that has this offset in `output`, if that is still its place.
-    pub async fn owner(&self, output: TableId, key: &PlaceKey) -> Result<Option<Subscriber>> {
+    async fn owner(&self, output: TableId, key: &PlaceKey) -> Result<Option<Subscriber>> {
         let head = self.unless_gone(key.table).await?;
         let record = head.and_then(|it| it.state.table.subscribers.get(&key.name).copied());
         Ok(record.filter(|it| (it.id, it.output) == (key.id, Some(output))))
@@ -157,7 +157,8 @@ impl Logs {
         (is_same && source.state.table.subscribers_at == Some(subscribers_at)).then_some(place)
     }
 
-    async fn output(&self, output: Option<TableId>) -> Result<Output> {
+    /// The table that a record names as its output, as it is now.
+    pub async fn output(&self, output: Option<TableId>) -> Result<Output> {
         let Some(output) = output else { return Ok(Output::None) };
         Ok(match self.unless_gone(output).await? {
             Some(head) if head.state.table.exists() => Output::Live(head),
@@ -166,7 +167,8 @@ impl Logs {
         })
     }
 
-    async fn unless_gone(&self, table: TableId) -> Result<Option<Arc<Head>>> {
+    /// A table's settled head, unless it can never be read again.
+    pub async fn unless_gone(&self, table: TableId) -> Result<Option<Arc<Head>>> {
         let position = match self.settled(&self.log(table)).await {
             Ok(head) if head.state.table.definition.is_some() => return Ok(Some(head)),
             Err(Error::NotFound(_)) => return Ok(None),

@@ -132,3 +132,67 @@ def test_a_place_in_an_output_that_was_dropped_as_damaged_is_never_guessed(folde
         lake.table("source").subscribe(name="copy")
     lake.table("source").unsubscribe("copy")
     assert lake.table("source").subscribers() == {}
+
+
+@pytest.mark.parametrize("batches", [0, 1])
+def test_repair_says_how_far_a_subscriber_got_whose_output_has_lost_batches(folder, batches):
+    lake, source, output = begin(folder)
+    with lake:
+        if batches:
+            copy_one(lake, 1)
+        kept = len(segments(folder, output))
+        copy_one(lake, 2)
+        source.configure(properties={"subscriber-hold-seconds": "600"})
+        subscription = source.subscribe(name="copy")
+        wait_until(lambda: subscription.poll(0.05) or source.subscribers()["copy"] == batches + 2)
+    lose(segments(folder, output)[kept:])
+    (left,) = ll.open(folder).repair().unrepaired
+    assert '"copy"' in left and ("after version 1" if batches else "all the batches") in left
+    assert ll.open(folder).table("source").subscribers() == {"copy": batches}
+
+
+def lose_a_second_life(folder, is_ended=False, **settings):
+    """The source's log goes back to before its subscriber was unsubscribed and began again."""
+    lake, source, _ = begin(folder, **settings)
+    with lake:
+        copy_one(lake, 1)
+        if settings:
+            wait_until(lambda: source.vacuum() and list(Path(folder).glob("tables/*/floor/*")))
+        source.append(rows(2))
+        kept = len(segments(folder, source))
+        source.unsubscribe("copy")
+        with lake.transaction() as transaction:
+            transaction.table("output").append(rows(2))
+            next(iter(source.subscribe(1, name="copy"))).done(transaction)
+        if is_ended:
+            source.unsubscribe("copy")
+    lose(segments(folder, source)[kept:])
+    assert not ll.open(folder).repair().unrepaired
+    assert ll.open(folder).repair() == ll.RepairReport([], [])
+    return ll.open(folder)
+
+
+@pytest.mark.parametrize("settings", [{}, {"retention": 0}], ids=["whole", "trimmed"])
+def test_repair_finds_the_place_of_a_name_that_had_begun_again(folder, settings):
+    copy_one(lake := lose_a_second_life(folder, **settings), 3)
+    assert ids(lake.table("output").scan()) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("settings", [{}, {"retention": 0}], ids=["whole", "trimmed"])
+def test_a_name_that_had_ended_again_does_not_replay_its_first_life(folder, settings):
+    source = lose_a_second_life(folder, is_ended=True, **settings).table("source")
+    if settings:
+        with pytest.raises(ll.ExpiredError):
+            source.subscribe(name="copy")
+    else:
+        assert source.subscribers() == {}
+
+
+def test_repair_finds_a_place_in_a_dropped_output(folder):
+    lake, source, _ = begin(folder)
+    with lake:
+        copy_one(lake, 1)
+        lake.drop_table("output")
+    lose(segments(folder, source)[-2:])
+    assert not ll.open(folder).repair().unrepaired
+    assert ll.open(folder).table("source").subscribers() == {"copy": 1}

@@ -1,65 +1,178 @@
 //! Making named subscribers' records agree with the places in their outputs (R20).
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use ledgerline_commit::explain;
 use ledgerline_format::place::{PlaceKey, Reached};
 use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
-use ledgerline_format::{Action, Result, TableId, Time};
+use ledgerline_format::{Action, Record, Result, TableId, Time};
+use ledgerline_log::{Head, Output, Standing};
 
 use super::Repair;
+use crate::sweep::outrun;
+
+/// A place that an output holds, whether or not it is still anyone's.
+struct Held {
+    output: TableId,
+    key: PlaceKey,
+    reached: Reached,
+    /// Whether an unsubscribe of this release would have ended it there.
+    is_in_use: bool,
+}
 
 impl Repair {
     pub(super) async fn check_places(&mut self) -> Result<()> {
-        let outputs = self.heads.iter().filter(|(_, head)| {
-            !head.state.table.offsets.is_empty() || !head.state.queue.is_empty()
+        let involved = self.heads.iter().filter(|(_, head)| {
+            let (table, queue) = (&head.state.table, &head.state.queue);
+            !(table.offsets.is_empty() && table.subscribers.is_empty() && queue.is_empty())
         });
-        for output in Vec::from_iter(outputs.map(|(id, _)| *id)) {
+        let mut sources = BTreeMap::from_iter(involved.map(|(id, _)| (*id, Vec::new())));
+        for output in Vec::from_iter(sources.keys().copied()) {
             let table = &self.logs.settled(&self.logs.log(output)).await?.state.table;
-            for key in table.places() {
-                if let Some(reached) = table.reached(&key).filter(|it| *it != Reached::ENDED)
-                    && self.heads.contains_key(&key.table)
-                {
-                    // An unsubscribe leaves no mark in a dropped table, nor does an older release's.
-                    let is_in_use = table.exists() && reached.time.is_some();
-                    self.check_place(output, key, reached, is_in_use).await?;
+            for key in table.places().into_iter().filter(|it| self.heads.contains_key(&it.table)) {
+                let Some(reached) = table.reached(&key) else { continue };
+                let is_in_use = table.exists() && reached.time.is_some();
+                sources.entry(key.table).or_default().push(Held {
+                    output,
+                    key,
+                    reached,
+                    is_in_use,
+                });
+            }
+        }
+        for (table, held) in sources {
+            self.restore_records(table, held).await?;
+            self.report_shut_out(table).await?;
+        }
+        Ok(())
+    }
+
+    async fn restore_records(&mut self, table: TableId, mut held: Vec<Held>) -> Result<()> {
+        // If a name's lost records are those of several subscribers, the last restored stays.
+        held.sort_by_key(|it| (it.reached != Reached::ENDED, it.is_in_use, it.reached));
+        let (mut logged, mut restored) = (None, BTreeSet::new());
+        for Held { output, key: PlaceKey { name, id, .. }, mut reached, is_in_use } in held {
+            let head = self.logs.settled(&self.logs.log(table)).await?;
+            let (state, version) = (&head.state, reached.version);
+            let from = state.table.subscribers.get(&name).copied();
+            let (is_own, is_ended) =
+                (from.is_some_and(|it| it.id == id), reached == Reached::ENDED);
+            let is_bare = version > state.table.mark.version && reached.time.is_none();
+            let disagrees = match from {
+                None => !is_ended,
+                Some(it) if is_ended => {
+                    !is_own && self.lacks_offset(table, &name, it, output).await?
                 }
+                Some(it) if is_own && it.output == Some(output) => is_bare,
+                Some(it) if is_own => it.version < version,
+                Some(it) => is_in_use || restored.contains(&it.id),
+            };
+            if !disagrees || state.table.definition.is_none() {
+                continue;
+            }
+            if !is_own && self.may_have_left(table, &head, id, reached, &mut logged).await? {
+                continue;
+            }
+            if is_bare {
+                // No commit has this time, so none that is given the number passes for the lost one.
+                reached.time = Some(Time::MIN);
+            }
+            let (output, follows) = (Some(output), Some(version));
+            let to =
+                (!is_ended).then(|| Subscriber { output, follows, ..Subscriber::at(id, reached) });
+            if from != to {
+                self.restore_record(table, SubscriberEdit::new(name, from, to)).await?;
+                restored.extend((!is_own).then_some(id));
             }
         }
         Ok(())
     }
 
-    async fn check_place(
-        &mut self,
+    /// Whether a record names this output, which holds nothing of it. A successor leaves it so.
+    async fn lacks_offset(
+        &self,
+        table: TableId,
+        name: &str,
+        record: Subscriber,
         output: TableId,
-        PlaceKey { table, name, id }: PlaceKey,
-        mut reached: Reached,
-        is_in_use: bool,
-    ) -> Result<()> {
-        let state = &self.logs.settled(&self.logs.log(table)).await?.state;
-        let (from, version) = (state.table.subscribers.get(&name).copied(), reached.version);
-        let is_forgotten = match from {
-            None if is_in_use && version >= state.fence.oldest => true,
-            Some(it) if it.id == id && it.output == Some(output) => false,
-            Some(it) if it.id == id && it.version < version => true,
-            _ => return Ok(()),
+    ) -> Result<bool> {
+        Ok(record.output == Some(output)
+            && self.logs.place(table, name, record).await?.offset().is_none())
+    }
+
+    /// Whether a subscriber that has no record may have been unsubscribed. Only the log can tell that
+    /// from a loss, since not every unsubscribe leaves a mark in the output.
+    async fn may_have_left(
+        &self,
+        table: TableId,
+        head: &Head,
+        id: u64,
+        reached: Reached,
+        logged: &mut Option<BTreeSet<u64>>,
+    ) -> Result<bool> {
+        let floor = head.floors.checkpoint();
+        let is_trimmed =
+            floor.is_some_and(|it| reached == Reached::ENDED || it.mark.version >= reached.version);
+        if is_trimmed || reached.version < head.state.fence.oldest {
+            return Ok(true);
+        }
+        let logged = match logged {
+            Some(logged) => logged,
+            None => logged.insert(self.logged_subscribers(table, head).await?),
         };
-        let (is_ahead, label) = (version > state.table.mark.version, self.label(table));
-        let is_bare = is_ahead && reached.time.is_none();
-        if is_bare {
-            // No commit has this time, so none that is given the number passes for the lost one.
-            reached.time = Some(Time::MIN);
+        Ok(logged.contains(&id))
+    }
+
+    /// The ids of the subscribers whose records the log has changed or removed since its floor.
+    async fn logged_subscribers(&self, table: TableId, head: &Head) -> Result<BTreeSet<u64>> {
+        let mut replay = self.logs.log(table).replay(head, head.floors.checkpoint());
+        let mut ids = BTreeSet::new();
+        while replay.state().position < head.state.position {
+            let run = replay.next().await?.ok_or_else(outrun)?;
+            for record in run.segments.iter().flat_map(|segment| &segment.records) {
+                if let Record::Accepted { action: Action::Subscriber(edit), .. } = record {
+                    ids.extend(edit.from.map(|it| it.id));
+                }
+            }
         }
-        let (output, follows) = (Some(output), Some(version));
-        let to = Some(Subscriber { output, follows, ..Subscriber::at(id, reached) });
-        if (is_forgotten || is_bare) && from != to && state.table.definition.is_some() {
-            let edit = Box::new(SubscriberEdit { name: name.clone(), from, to });
-            let outcome = self.writer.record(table.into(), Action::Subscriber(edit)).await?;
-            outcome.map_err(|refusal| explain(&label, refusal))?;
-            self.did(format!("{label} now records the place of its subscriber {name:?}"));
-        }
-        if is_ahead && state.table.exists() {
+        Ok(ids)
+    }
+
+    async fn restore_record(&mut self, table: TableId, edit: SubscriberEdit) -> Result<()> {
+        let (label, name) = (self.label(table), &edit.name);
+        let done = match edit.to {
+            Some(_) => format!("{label} now records the place of its subscriber {name:?}"),
+            None => format!("{label} has again forgotten {name:?}, which was unsubscribed"),
+        };
+        let outcome = self.writer.record(table.into(), edit.into()).await?;
+        outcome.map_err(|refusal| explain(&label, refusal))?;
+        self.did(done);
+        Ok(())
+    }
+
+    /// Names the subscribers that cannot go on.
+    async fn report_shut_out(&mut self, table: TableId) -> Result<()> {
+        let (head, label) = (self.logs.settled(&self.logs.log(table)).await?, self.label(table));
+        let source = &head.state.table;
+        for (name, record) in source.subscribers.iter().filter(|_| source.exists()) {
+            let place = self.logs.place(table, name, *record).await?;
+            let why = match (place.standing(), place.offset()) {
+                (Standing::At(Reached { version, .. }), _) if version > source.mark.version => {
+                    format!("was done with version {version}, which {label} has lost")
+                }
+                (Standing::At(_) | Standing::Ended, _) => continue,
+                (Standing::Lost, _) if matches!(place.output, Output::Gone) => {
+                    format!("of {label} had its place in an output that is gone")
+                }
+                (Standing::Lost, Some(Reached { version, .. })) => format!(
+                    "of {label} has lost its batches after version {version} with the end of its output"
+                ),
+                (Standing::Lost, None) => {
+                    format!("of {label} has lost all the batches that its output had")
+                }
+            };
             self.left(format!(
-                "the subscriber {name:?} was done with version {version}, which {label} has lost: \
-                 unsubscribe it, and say where it is to begin again"
+                "the subscriber {name:?} {why}: unsubscribe it, and say where it is to begin again"
             ));
         }
         Ok(())

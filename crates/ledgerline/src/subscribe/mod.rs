@@ -3,6 +3,7 @@
 mod done;
 mod named;
 mod names;
+mod output;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledgerline_data::Task;
 use ledgerline_format::{Commit, Mark};
-use ledgerline_log::Follower;
+use ledgerline_log::{Follower, purged_under_follower};
 use tokio::sync::Mutex;
 
 pub(crate) use self::named::Done;
@@ -153,7 +154,14 @@ impl Subscription {
         let logs = self.table.lake.logs();
         match logs.settled(&logs.log(self.table.id)).await {
             Ok(head) if head.state.table.mark != drop => return Ok(()),
-            Ok(_) | Err(Error::NotFound(_)) => {}
+            Ok(_) => {}
+            // It is purged, so only the lake still knows whether this drop was its last.
+            Err(error @ Error::NotFound(_)) => {
+                let last = logs.lake().refresh().await?.state.catalog.last_unnamed(self.table.id);
+                if last.is_none_or(|time| time > drop.time) {
+                    return Err(purged_under_follower(error, self.given));
+                }
+            }
             Err(error) => return Err(error),
         }
         // Its caller may now exit. A place that stays short of the drop only delays the purge.

@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use ledgerline_format::place::Reached;
-use ledgerline_format::subscriber::Subscriber;
+use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
 use ledgerline_format::{Mark, Position};
-use ledgerline_log::{Output, Place, Standing, purged_under_follower};
+use ledgerline_log::{Head, Output, Place, Standing, purged_under_follower};
 use tokio::sync::Mutex;
 
-use super::names::{ATTEMPTS, contended, lost, moves_in_output};
+use super::names::{ATTEMPTS, Start, contended, lost, moves_in_output};
+use super::output::output_dropped;
 use crate::{Error, Lake, Offsets, Reason, Result, Table, TableId, Version};
 
 /// One process's hold on a name.
@@ -21,6 +22,8 @@ pub(crate) struct Named {
     name: String,
     /// As this process last read or wrote it.
     record: Subscriber,
+    /// Whether that record has yet to be saved for the first time.
+    is_deferred: bool,
     /// Where this process found the place, or last left it.
     version: Version,
     /// Whoever has moved the place up to this, no other process need have done any work.
@@ -41,8 +44,19 @@ pub(crate) struct Done {
 }
 
 impl Named {
-    pub(super) fn new(table: Table, name: String, record: Subscriber, version: Version) -> Self {
-        Self { table, name, record, version, harmless: version, subscribers_at: None, left: None }
+    pub(super) fn new(table: Table, name: String, start: Start, version: Version) -> Self {
+        let is_deferred = matches!(start, Start::Deferred(_));
+        let (Start::Saved(record) | Start::Deferred(record)) = start;
+        Self {
+            table,
+            name,
+            record,
+            is_deferred,
+            version,
+            harmless: version,
+            subscribers_at: None,
+            left: None,
+        }
     }
 
     pub(super) fn version(&self) -> Version {
@@ -51,6 +65,10 @@ impl Named {
 
     pub(super) fn table(&self) -> &Table {
         &self.table
+    }
+
+    pub(super) fn name(&self) -> &str {
+        &self.name
     }
 
     /// Lets another process have moved the place past the commits that these changes skip.
@@ -63,6 +81,15 @@ impl Named {
     /// Saves its place by itself. A commit that this takes has the labels of `lake`.
     pub(super) async fn save(&mut self, lake: &Lake, through: Mark) -> Result<()> {
         self.advance(Some(lake), through.into()).await
+    }
+
+    /// Its output, if it has one. Fails if its place could not be saved as things stand.
+    pub(super) async fn output(&mut self) -> Result<Option<TableId>> {
+        if !self.is_deferred {
+            self.record = self.read_record().await?;
+        }
+        self.left = None;
+        Ok(Box::pin(self.movable_place(None)).await?.record.output)
     }
 
     /// Records that the commits from its place up to this one change no row. That claims no work, so
@@ -105,7 +132,7 @@ impl Named {
         &mut self,
         first: &Done,
         through: Mark,
-        written: TableId,
+        written: &Table,
     ) -> Result<(TableId, Offsets)> {
         let place = Box::pin(self.movable_place(Some(written))).await?;
         let moves = moves_in_output(&place, through.into());
@@ -121,20 +148,23 @@ impl Named {
     }
 
     /// Its place, once that lies in a live output, or in its record if no output is `wanted`.
-    async fn movable_place(&mut self, wanted: Option<TableId>) -> Result<Place> {
+    async fn movable_place(&mut self, wanted: Option<&Table>) -> Result<Place> {
+        if self.is_deferred {
+            Box::pin(self.begin()).await?;
+        }
         for _ in 0..ATTEMPTS {
             let Some((mut place, reached)) = self.read_place().await? else { continue };
             let seen = place.record.seen.unwrap_or(0);
             let next = match &place.output {
-                Output::None if wanted.is_none() => return Ok(place),
-                Output::None => Subscriber { output: wanted, ..place.record },
+                Output::None => {
+                    let Some(wanted) = wanted else { return Ok(place) };
+                    Box::pin(self.try_to_name(wanted, &place)).await?;
+                    continue;
+                }
                 // This shuts out whoever saw the output dropped, and is about to take the place away.
                 Output::Live(head) if head.state.may_have_come_back_after(seen) => place.renewed(),
                 Output::Live(_) => return Ok(place),
-                _ if place.record.output == wanted => {
-                    let why = "a table that the transaction writes to was dropped";
-                    return Err(Error::NotFound(why.to_owned()));
-                }
+                _ if place.record.output == wanted.map(|it| it.id) => return Err(output_dropped()),
                 Output::Dropped(_) | Output::Gone => Subscriber::at(place.key.id, reached),
             };
             if !self.edit(&place, next).await? {
@@ -145,6 +175,30 @@ impl Named {
             }
         }
         Err(contended(&self.name))
+    }
+
+    /// Saves a deferred record, or takes up that of a process which has begun the name meanwhile.
+    async fn begin(&mut self) -> Result<()> {
+        let edit = SubscriberEdit::new(self.name.clone(), None, Some(self.record));
+        if !self.table.edit_subscriber(edit).await? {
+            let found = self.read_table().await?.state.table.subscribers.get(&self.name).copied();
+            self.record = found.ok_or_else(|| self.outrun())?;
+        }
+        self.is_deferred = false;
+        Ok(())
+    }
+
+    /// Takes a step towards a record that names this output.
+    async fn try_to_name(&mut self, output: &Table, place: &Place) -> Result<()> {
+        // In this order, so that a purge of the output either finds the record or refuses it.
+        let since = Some(self.read_table().await?.state.position);
+        if output.lake.prepare_output(output.id, &place.key, place.record.reached()).await? {
+            let to = Subscriber { output: Some(output.id), ..place.record };
+            let edit = SubscriberEdit { since, ..place.edit(Some(to)) };
+            let is_saved = self.table.edit_subscriber(edit).await?;
+            self.record = if is_saved { to } else { self.read_record().await? };
+        }
+        Ok(())
     }
 
     /// Fails unless the place is where this process left it. None if its record has changed.
@@ -184,16 +238,20 @@ impl Named {
         }
     }
 
-    async fn read_record(&mut self) -> Result<Subscriber> {
+    async fn read_table(&self) -> Result<Arc<Head>> {
         let head = self.table.lake.logs().log(self.table.id).refresh().await;
-        let table = &head.map_err(|error| purged_under_follower(error, self.version))?.state.table;
+        head.map_err(|error| purged_under_follower(error, self.version))
+    }
+
+    async fn read_record(&mut self) -> Result<Subscriber> {
+        let table = &self.read_table().await?.state.table;
         self.subscribers_at = table.subscribers_at;
         let found = table.subscribers.get(&self.name).copied();
         found.filter(|it| it.id == self.record.id).ok_or_else(|| self.outrun())
     }
 
     async fn edit(&mut self, place: &Place, to: Subscriber) -> Result<bool> {
-        let is_saved = self.table.edit_subscriber(&self.name, place.edit(Some(to))).await?;
+        let is_saved = self.table.edit_subscriber(place.edit(Some(to))).await?;
         if is_saved {
             self.record = to;
         }

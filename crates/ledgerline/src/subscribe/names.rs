@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use ledgerline_commit::explain;
 use ledgerline_format::place::{PlaceKey, Reached};
 use ledgerline_format::subscriber::{LONGEST_NAME, MOST_SUBSCRIBERS, Subscriber, SubscriberEdit};
-use ledgerline_format::{Action, Refusal, feature};
+use ledgerline_format::{Refusal, feature};
 use ledgerline_log::{Output, Place, Standing};
 
 use crate::{
@@ -17,15 +17,33 @@ const BEGIN_AGAIN: &str = "Unsubscribe it, and say where it is to begin again";
 /// How often a place is read again because another process has changed it.
 pub(super) const ATTEMPTS: usize = 256;
 
+/// The record with which a subscription begins.
+pub(super) enum Start {
+    /// Its table has it.
+    Saved(Subscriber),
+    /// It is left to the name's first save, since it would end a backup.
+    Deferred(Subscriber),
+}
+
 impl Table {
     /// Its named subscribers, each with the last version that it is known to be done with.
     pub async fn subscribers(&self) -> Result<BTreeMap<String, Version>> {
         let records = self.head().await?.state.table.subscribers.clone();
-        let places = records.into_iter().map(async |(name, record)| {
-            let place = self.lake.logs().place(self.id, &name, record).await?;
-            Result::<_>::Ok(place.version().map(|version| (name, version)))
-        });
-        Ok(try_join_all(Vec::from_iter(places)).await?.into_iter().flatten().collect())
+        let places = records
+            .into_iter()
+            .map(async |(name, record)| self.lake.logs().place(self.id, &name, record).await);
+        let places = try_join_all(Vec::from_iter(places)).await?;
+        let (head, mut versions) = (self.head().await?, BTreeMap::new());
+        for read in places {
+            let name = read.key.name.clone();
+            let place = match head.state.table.subscribers.get(&name) {
+                Some(record) if record.is_still(&read.renewed()) => Some(read),
+                Some(record) => self.place(&name, *record).await?,
+                None => None,
+            };
+            versions.extend(place.and_then(|it| it.version()).map(|version| (name, version)));
+        }
+        Ok(versions)
     }
 
     /// Forgets a named subscriber. It holds nothing back, the processes that have its name can save
@@ -33,13 +51,14 @@ impl Table {
     pub async fn unsubscribe(&self, name: &str) -> Result<()> {
         let none =
             || Error::NotFound(format!("{:?} has no subscriber named {name:?}", self.name()));
-        let mut place = self.place(name).await?.ok_or_else(none)?;
+        let mut record = self.subscriber(name).await?.ok_or_else(none)?;
         for _ in 0..ATTEMPTS {
+            let Some(place) = self.place(name, record).await? else { return Ok(()) };
             if Box::pin(self.end_subscriber(&place)).await? {
                 return Ok(());
             }
-            match self.place(name).await? {
-                Some(now) if now.key == place.key => place = now,
+            match self.subscriber(name).await? {
+                Some(now) if now.id == record.id => record = now,
                 _ => return Ok(()),
             }
         }
@@ -52,35 +71,51 @@ impl Table {
         &self,
         name: &str,
         after: Option<Version>,
-    ) -> Result<(Subscriber, TableView)> {
+    ) -> Result<(Start, TableView)> {
         if !(1..=LONGEST_NAME).contains(&name.len()) {
             return Err(invalid(format!(
                 "a subscriber's name takes from 1 to {LONGEST_NAME} bytes"
             )));
         }
         for _ in 0..ATTEMPTS {
-            let Some(place) = self.place(name).await? else {
+            let Some(record) = self.subscriber(name).await? else {
                 match self.begin_subscriber(name, after).await? {
                     Some(begun) => return Ok(begun),
                     None => continue,
                 }
             };
+            let Some(place) = self.place(name, record).await? else { continue };
             match place.standing() {
-                Standing::At(at) => return Ok((place.record, self.view_of_place(name, at).await?)),
-                Standing::Ended => self.edit_subscriber(name, place.edit(None)).await?,
+                Standing::At(at) => {
+                    return Ok((Start::Saved(place.record), self.view_of_place(name, at).await?));
+                }
+                Standing::Ended => self.edit_subscriber(place.edit(None)).await?,
                 Standing::Lost => return Err(lost(name)),
             };
         }
         Err(contended(name))
     }
 
-    async fn place(&self, name: &str) -> Result<Option<Place>> {
-        match self.head().await?.state.table.subscribers.get(name) {
-            Some(record) => {
-                Box::pin(self.lake.logs().place(self.id, name, *record)).await.map(Some)
+    async fn subscriber(&self, name: &str) -> Result<Option<Subscriber>> {
+        Ok(self.head().await?.state.table.subscribers.get(name).copied())
+    }
+
+    /// The place of the subscriber that had this record. None if it has been unsubscribed.
+    ///
+    /// The record is read last. Otherwise the output may hold a successor's place instead of this one.
+    async fn place(&self, name: &str, mut record: Subscriber) -> Result<Option<Place>> {
+        for _ in 0..ATTEMPTS {
+            let place = Box::pin(self.lake.logs().place(self.id, name, record)).await?;
+            if place.record.output.is_none() {
+                return Ok(Some(place));
             }
-            None => Ok(None),
+            match self.subscriber(name).await?.filter(|it| it.id == record.id) {
+                Some(now) if now.is_still(&place.renewed()) => return Ok(Some(place)),
+                Some(now) => record = now,
+                None => return Ok(None),
+            }
         }
+        Err(contended(name))
     }
 
     /// None if another process came first.
@@ -88,7 +123,7 @@ impl Table {
         &self,
         name: &str,
         after: Option<Version>,
-    ) -> Result<Option<(Subscriber, TableView)>> {
+    ) -> Result<Option<(Start, TableView)>> {
         let start = self.start_after(after).await?;
         if !self.definition().await?.has_feature(feature::SUBSCRIBERS) {
             let table = self.name();
@@ -99,10 +134,19 @@ impl Table {
         }
         let id = self.lake.logs().objects().env().random();
         let record = Subscriber::at(id, start.log_view().mark.into());
-        let edit = SubscriberEdit { name: name.to_owned(), from: None, to: Some(record) };
-        match self.edit_subscriber(name, Action::Subscriber(Box::new(edit))).await {
+        if self.lake.writer().is_at_backup().await? {
+            // Unrecorded, a name that begins at the latest version would skip commits on a restart.
+            return match after {
+                Some(_) => Ok(Some((Start::Deferred(record), start))),
+                None => Err(invalid(format!(
+                    "this lake is a backup, which the new subscriber {name:?} would end: say after \
+                     which version it begins, or first take the backup over by writing to it"
+                ))),
+            };
+        }
+        match self.edit_subscriber(SubscriberEdit::new(name.to_owned(), None, Some(record))).await {
             Err(Error::Expired(_)) if after.is_none() => Ok(None),
-            is_saved => Ok(is_saved?.then_some((record, start))),
+            is_saved => Ok(is_saved?.then_some((Start::Saved(record), start))),
         }
     }
 
@@ -131,12 +175,13 @@ impl Table {
                 other => return other,
             }
         }
-        self.edit_subscriber(&place.key.name, place.edit(None)).await
+        self.edit_subscriber(place.edit(None)).await
     }
 
     /// False if the table no longer has the record that the edit replaces.
-    pub(super) async fn edit_subscriber(&self, name: &str, edit: Action) -> Result<bool> {
-        match Box::pin(self.lake.writer().record(self.id.into(), edit)).await {
+    pub(super) async fn edit_subscriber(&self, edit: SubscriberEdit) -> Result<bool> {
+        let name = &edit.name.clone();
+        match Box::pin(self.lake.writer().record(self.id.into(), edit.into())).await {
             Ok(Ok(_)) => Ok(true),
             Ok(Err(Refusal::Conflict(..))) => Ok(false),
             Ok(Err(Refusal::Malformed)) => Err(invalid(format!(

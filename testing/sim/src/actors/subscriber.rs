@@ -115,7 +115,7 @@ impl Client {
         from: Option<Subscriber>,
         to: Option<Subscriber>,
     ) -> Result<bool> {
-        let edit = Action::Subscriber(Box::new(SubscriberEdit { name: NAME.to_owned(), from, to }));
+        let edit = Action::from(SubscriberEdit::new(NAME.to_owned(), from, to));
         Ok(self.writer.record(self.banks()[0].into(), edit).await?.is_ok())
     }
 }

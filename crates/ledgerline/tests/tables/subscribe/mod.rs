@@ -1,5 +1,6 @@
 //! Following a table. `model/replica.rs` checks what each kind of write gives a subscriber.
 
+mod failures;
 mod named;
 mod places;
 mod relayed;

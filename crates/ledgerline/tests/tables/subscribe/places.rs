@@ -8,26 +8,31 @@ use ledgerline_format::subscriber::{Subscriber, SubscriberEdit, WRITER};
 use super::named::{billing, is_outrun, one_more, place, save};
 use super::*;
 
-const PAUSE: Duration = Duration::from_secs(4);
+pub const PAUSE: Duration = Duration::from_secs(4);
 
 /// The table "t", and the outputs "a" and "b".
-async fn tables(world: &World) -> (Table, Table, Table) {
+pub async fn tables(world: &World) -> (Table, Table, Table) {
     (world.table("t", &[]).await, world.table("a", &[]).await, world.table("b", &[]).await)
 }
 
 /// A process whose claims of positions in a table's log are all held up until `PAUSE` from now.
-fn paused_at(world: &World, table: &Table) -> Lake {
+pub fn paused_at(world: &World, table: &Table) -> Lake {
+    pausing(world, Verb::Create, format!("{}/log/", table.id()), PAUSE)
+}
+
+/// A process whose requests of one kind, for keys with this part, are held up until `pause` from now.
+pub fn pausing(world: &World, paused: Verb, part: String, pause: Duration) -> Lake {
     let bucket = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
-    let (log, until) = (format!("{}/log/", table.id()), tokio::time::Instant::now() + PAUSE);
+    let until = tokio::time::Instant::now() + pause;
     bucket.script(move |verb, key| {
         let left = until.checked_duration_since(tokio::time::Instant::now());
-        left.filter(|_| verb == Verb::Create && key.contains(&log)).map(Fault::Stall)
+        left.filter(|_| verb == paused && key.contains(&part)).map(Fault::Stall)
     });
     Lake::new(bucket, world.env.clone(), Options { hedge: false, ..Options::default() })
 }
 
 /// Runs `meanwhile` once `paused` has got as far as it can.
-async fn during<T>(paused: impl Future<Output = T>, meanwhile: impl Future<Output = ()>) -> T {
+pub async fn during<T>(paused: impl Future<Output = T>, meanwhile: impl Future<Output = ()>) -> T {
     let meanwhile = async {
         sleep(PAUSE / 4).await;
         timeout(PAUSE / 2, Box::pin(meanwhile)).await.unwrap();
@@ -35,7 +40,7 @@ async fn during<T>(paused: impl Future<Output = T>, meanwhile: impl Future<Outpu
     tokio::join!(Box::pin(paused), meanwhile).0
 }
 
-async fn purged_after(lake: &Lake, days: u32) -> u64 {
+pub async fn purged_after(lake: &Lake, days: u32) -> u64 {
     lake.vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap();
     sleep(DAY * days).await;
     lake.vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap().tables_purged
@@ -234,7 +239,7 @@ async fn a_place_that_names_only_a_version_goes_on() {
     table.append(rows(&[(0, 0)])).await.unwrap();
     let (output, time, seen, follows) = (Some(a.id()), None, None, None);
     let to = Some(Subscriber { id: 7, version: 0, time, output, seen, follows });
-    let edit = Box::new(SubscriberEdit { name: "billing".to_owned(), from: None, to });
+    let edit = Box::new(SubscriberEdit::new("billing".to_owned(), None, to));
     lake.writer().record(table.id().into(), Action::Subscriber(edit)).await.unwrap().unwrap();
     let source = format!("{}/billing/0000000000000007", table.id());
     let moves = [(source.clone(), ledgerline::Move { from: None, to: Some(1) })].into();
@@ -261,7 +266,7 @@ async fn a_process_is_fenced_by_a_release_that_edits_only_the_record() {
         let record = lake.logs().subscriber(table.id(), "billing").await.unwrap().unwrap();
         let from = Subscriber { time: None, seen: None, follows: None, ..record };
         let to = (!is_removed).then_some(Subscriber { version: 4, ..from });
-        let edit = Box::new(SubscriberEdit { name: "billing".to_owned(), from: Some(from), to });
+        let edit = Box::new(SubscriberEdit::new("billing".to_owned(), Some(from), to));
         lake.writer().record(table.id().into(), Action::Subscriber(edit)).await.unwrap().unwrap();
         assert!(is_outrun(&save(&lake, &[&changes], &[&a]).await));
     }
