@@ -6,7 +6,7 @@
 
 **Cause.** Repair passed over an offset whose name had a record with another id. The successor had removed that one's offset.
 
-**Fix.** An offset that the log knows nothing of is the later one, so its record replaces the other. If it has ended too, the name is forgotten. Lost records are also restored from dropped outputs, and from offsets with no date.
+**Fix.** An offset that the log knows nothing of is the later one, so its record replaces the other. If it has ended too, and the output's log shows that it removed the other's offset, the name is forgotten. Lost records are also restored from dropped outputs, and from offsets with no date.
 
 **Test.** `test_repair_finds_the_place_of_a_name_that_had_begun_again`, and the two after it.
 

@@ -50,7 +50,8 @@ impl PlaceKey {
         Some(Self { table: TableId(hex(table)?), id: hex(id)?, name: name.to_owned() })
     }
 
-    fn source(&self) -> String {
+    /// The source of its offset.
+    pub fn source(&self) -> String {
         format!("{}/{}/{:016x}", self.table, self.name, self.id)
     }
 }

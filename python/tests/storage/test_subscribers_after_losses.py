@@ -181,11 +181,7 @@ def test_repair_finds_the_place_of_a_name_that_had_begun_again(folder, settings)
 @pytest.mark.parametrize("settings", [{}, {"retention": 0}], ids=["whole", "trimmed"])
 def test_a_name_that_had_ended_again_does_not_replay_its_first_life(folder, settings):
     source = lose_a_second_life(folder, is_ended=True, **settings).table("source")
-    if settings:
-        with pytest.raises(ll.ExpiredError):
-            source.subscribe(name="copy")
-    else:
-        assert source.subscribers() == {}
+    assert source.subscribers() == {}
 
 
 def test_repair_finds_a_place_in_a_dropped_output(folder):

@@ -5,11 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_commit::explain;
 use ledgerline_format::place::{PlaceKey, Reached};
 use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
-use ledgerline_format::{Action, Record, Result, TableId, Time};
-use ledgerline_log::{Head, Output, Standing};
+use ledgerline_format::{Action, Commit, Operation, Record, Result, TableId, Time};
+use ledgerline_log::{Head, Output, Run, Standing};
 
 use super::Repair;
-use crate::sweep::outrun;
 
 /// A place that an output holds, whether or not it is still anyone's.
 struct Held {
@@ -60,9 +59,7 @@ impl Repair {
             let is_bare = version > state.table.mark.version && reached.time.is_none();
             let disagrees = match from {
                 None => !is_ended,
-                Some(it) if is_ended => {
-                    !is_own && self.lacks_offset(table, &name, it, output).await?
-                }
+                Some(it) if is_ended => !is_own && self.was_succeeded(table, &name, it).await?,
                 Some(it) if is_own && it.output == Some(output) => is_bare,
                 Some(it) if is_own => it.version < version,
                 Some(it) => is_in_use || restored.contains(&it.id),
@@ -70,7 +67,10 @@ impl Repair {
             if !disagrees || state.table.definition.is_none() {
                 continue;
             }
-            if !is_own && self.may_have_left(table, &head, id, reached, &mut logged).await? {
+            if !is_own
+                && !is_ended
+                && self.may_have_left(table, &head, id, reached, &mut logged).await?
+            {
                 continue;
             }
             if is_bare {
@@ -88,16 +88,23 @@ impl Repair {
         Ok(())
     }
 
-    /// Whether a record names this output, which holds nothing of it. A successor leaves it so.
-    async fn lacks_offset(
-        &self,
-        table: TableId,
-        name: &str,
-        record: Subscriber,
-        output: TableId,
-    ) -> Result<bool> {
-        Ok(record.output == Some(output)
-            && self.logs.place(table, name, record).await?.offset().is_none())
+    /// Whether a successor has removed this record's offset from its output.
+    async fn was_succeeded(&self, table: TableId, name: &str, record: Subscriber) -> Result<bool> {
+        let place = self.logs.place(table, name, record).await?;
+        let (Some(output), Output::Live(head) | Output::Dropped(head), None) =
+            (record.output, &place.output, place.offset())
+        else {
+            return Ok(false);
+        };
+        let (source, mut is_removed) = (place.key.source(), false);
+        let removes = |Commit { change, .. }: &Commit| {
+            let moved = change.offsets.as_ref().and_then(|it| it.moves.get(&source));
+            change.operation != Operation::Undrop && moved.is_some_and(|it| it.to.is_none())
+        };
+        self.replay_retained(output, head, |run| is_removed |= run.commits.iter().any(removes))
+            .await?;
+        // The log may have yet to note the verdicts on its last commits.
+        Ok(is_removed || head.tail.commits().iter().any(removes))
     }
 
     /// Whether a subscriber that has no record may have been unsubscribed. Only the log can tell that
@@ -111,8 +118,7 @@ impl Repair {
         logged: &mut Option<BTreeSet<u64>>,
     ) -> Result<bool> {
         let floor = head.floors.checkpoint();
-        let is_trimmed =
-            floor.is_some_and(|it| reached == Reached::ENDED || it.mark.version >= reached.version);
+        let is_trimmed = floor.is_some_and(|it| it.mark.version >= reached.version);
         if is_trimmed || reached.version < head.state.fence.oldest {
             return Ok(true);
         }
@@ -125,17 +131,28 @@ impl Repair {
 
     /// The ids of the subscribers whose records the log has changed or removed since its floor.
     async fn logged_subscribers(&self, table: TableId, head: &Head) -> Result<BTreeSet<u64>> {
-        let mut replay = self.logs.log(table).replay(head, head.floors.checkpoint());
         let mut ids = BTreeSet::new();
-        while replay.state().position < head.state.position {
-            let run = replay.next().await?.ok_or_else(outrun)?;
+        let note = |run: Run| {
             for record in run.segments.iter().flat_map(|segment| &segment.records) {
                 if let Record::Accepted { action: Action::Subscriber(edit), .. } = record {
                     ids.extend(edit.from.map(|it| it.id));
                 }
             }
+        };
+        self.replay_retained(table, head, note).await.map(|()| ids)
+    }
+
+    async fn replay_retained(
+        &self,
+        table: TableId,
+        head: &Head,
+        mut visit: impl FnMut(Run),
+    ) -> Result<()> {
+        let mut replay = self.logs.log(table).replay(head, head.floors.checkpoint());
+        while let Some(run) = replay.next().await? {
+            visit(run);
         }
-        Ok(ids)
+        Ok(())
     }
 
     async fn restore_record(&mut self, table: TableId, edit: SubscriberEdit) -> Result<()> {

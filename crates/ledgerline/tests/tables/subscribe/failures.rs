@@ -72,9 +72,11 @@ async fn a_record_never_comes_to_name_an_output_that_is_purged() {
         let purge = async {
             sleep(PAUSE / 4).await;
             lake.drop_table("a").await.unwrap();
-            let early = purged_after(&lake, 0).await;
-            sleep(PAUSE * 4).await;
-            assert_eq!(early + purged_after(&lake, 0).await, 1);
+            for _ in 0..4 {
+                sleep(PAUSE).await;
+                lake.vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap();
+            }
+            assert!(lake.dropped().await.unwrap().is_empty());
         };
         let (error, ()) = tokio::join!(Box::pin(commit), Box::pin(purge));
         assert!(matches!(error, Error::NotFound(_)), "{error}");
