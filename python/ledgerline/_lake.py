@@ -335,13 +335,17 @@ class Lake:
         report = json.loads(self._handle.backup(place, *rates, leave_outside))
         return BackupReport(**report | {"time": _convert.time(report["time"])})
 
-    def repair(self, *, accept_dates: bool = False) -> RepairReport:
-        """Has the lake go on without the last segments that its logs have lost for good.
+    def repair(
+        self, *, accept_dates: bool = False, give_up: list[str] | None = None
+    ) -> RepairReport:
+        """Has the lake go on without the segments that its logs have lost for good.
 
         Stop all other processes first, and call it on a new handle. A sound lake is left as it is.
         `accept_dates` also has every table date its commits after one that is dated ahead.
+        If a transaction cannot be made whole, nothing is changed, and the report gives an id for
+        it. To accept that loss, call again with the id in `give_up`.
         """
-        return RepairReport(**json.loads(self._handle.repair(accept_dates)))
+        return RepairReport(**json.loads(self._handle.repair(accept_dates, give_up or [])))
 
     def resolve(self, commit_id: str) -> Commit | None:
         """Settles a `CommitUnknownError`: the commit if it is saved, None if it never will be.

@@ -253,8 +253,8 @@ impl Lake {
         json(run(py, async { lake.backup_to(place, options)?.run(&progress).await })?)
     }
 
-    fn repair(&self, py: Python<'_>, accept_dates: bool) -> PyResult<String> {
-        json(run(py, self.lake.get()?.repair(accept_dates))?)
+    fn repair(&self, py: Python<'_>, accept_dates: bool, give_up: Vec<String>) -> PyResult<String> {
+        json(run(py, self.lake.get()?.repair_giving_up(accept_dates, give_up))?)
     }
 
     /// Has it finish its background work, without waiting for that.

@@ -14,6 +14,7 @@ mod anchor;
 mod directory;
 mod gaps;
 pub(crate) mod mounts;
+mod notes;
 mod syncs;
 
 use std::collections::{BTreeSet, HashMap};
@@ -31,6 +32,7 @@ use parking_lot::Mutex;
 
 use self::anchor::{ANCHOR, Anchor, Away, HOME, LASTING};
 use self::directory::Directory;
+use self::notes::Notes;
 use crate::{Bucket, Creation, Env, Failure, Listed, Object, Uptime, is_plain_key};
 
 const DRAFTS: &str = ".drafts";
@@ -49,9 +51,20 @@ pub struct Folder(Arc<Disk>);
 impl Folder {
     /// The folder is made by the first write.
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        let (root, env) = (root.into(), Env::system());
+        Self::with_notes(root.into(), None)
+    }
+
+    /// The same, but it refuses an older copy of a lake that this user has seen at that path.
+    pub(crate) fn remembered(root: PathBuf) -> Self {
+        // Imported files are read from the root of all, and no lake lies there.
+        let notes = root.parent().and_then(|_| Notes::of(&root));
+        Self::with_notes(root, notes)
+    }
+
+    fn with_notes(root: PathBuf, notes: Option<Notes>) -> Self {
+        let (env, failed_sync) = (Env::system(), OnceLock::new());
         let (anchor, rooted, swept) = (Anchor::default(), Mutex::default(), Once::new());
-        Self(Arc::new(Disk { root, env, anchor, rooted, swept, failed_sync: OnceLock::new() }))
+        Self(Arc::new(Disk { root, env, anchor, notes, rooted, swept, failed_sync }))
     }
 
     async fn run<T: Send + 'static>(
@@ -62,7 +75,7 @@ impl Folder {
         let (disk, key) = (self.0.clone(), key.to_owned());
         let task = move || {
             // The lake may have gone while the work looked, and then what it found means nothing.
-            let done = work(&disk, &key);
+            let done = disk.refuse_old_copy().and_then(|()| work(&disk, &key));
             let done = if_present(disk.anchor.open(&disk.root)).and(done);
             done.map_err(|error| failure(&disk.root.join(key), &error))
         };
@@ -74,7 +87,12 @@ impl Folder {
 #[async_trait]
 impl Bucket for Folder {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
-        self.run(key, |disk, key| disk.read(key, range)).await
+        self.run(key, |disk, key| {
+            let found = disk.read(key, range)?;
+            found.as_ref().and_then(|it| disk.note(key, &it.bytes, it.modified));
+            Ok(found)
+        })
+        .await
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
@@ -121,6 +139,7 @@ struct Disk {
     root: PathBuf,
     env: Env,
     anchor: Anchor,
+    notes: Option<Notes>,
     /// Folders whose ancestors are known to be synced, each with its birth time.
     rooted: Mutex<HashMap<String, SystemTime>>,
     swept: Once,
@@ -211,7 +230,11 @@ impl Disk {
         self.refuse_gap(key)?;
         let draft = self.draft(bytes)?;
         match self.in_folder(folder, |to| draft.folder.hard_link(&draft.name, to, name)) {
-            Ok((chain, ())) => self.finish(folder, &chain, draft).map(|()| Creation::Created),
+            Ok((chain, ())) => {
+                self.finish(folder, &chain, draft)?;
+                self.note(key, bytes, Time::MAX);
+                Ok(Creation::Created)
+            }
             Err(error) if error.kind() == ErrorKind::AlreadyExists => self.contested(key),
             Err(error) => Err(error),
         }

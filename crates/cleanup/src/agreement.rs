@@ -4,8 +4,11 @@
 //! first and the log afterwards, so nothing that happens meanwhile can make it fail.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use ledgerline_format::{Error, LogId, Record, RequestId, Result, Ruling, State, TableId, layout};
+use ledgerline_format::{
+    Error, LogId, Record, RequestId, Result, Ruling, State, TableId, Verdict, layout,
+};
 use ledgerline_log::Logs;
 
 use crate::listing::Folders;
@@ -73,21 +76,30 @@ async fn verify_stray(logs: &Logs, table: TableId) -> Result<()> {
 
 /// The last saved transaction of each table, as far as the lake log still has them.
 pub async fn last_transactions(logs: &Logs) -> Result<BTreeMap<TableId, RequestId>> {
-    let (log, mut last) = (logs.lake(), BTreeMap::new());
+    let mut last = BTreeMap::new();
+    for (verdict, tables) in saved_transactions(logs).await? {
+        last.extend(tables.iter().map(|table| (*table, verdict.txn.request)));
+    }
+    Ok(last)
+}
+
+/// The commit verdicts that the lake log still has, in order, each with its tables.
+pub async fn saved_transactions(logs: &Logs) -> Result<Vec<(Verdict, Arc<[TableId]>)>> {
+    let (log, mut saved) = (logs.lake(), Vec::new());
     let head = log.refresh().await?;
     let mut replay = log.replay(&head, head.floors.checkpoint());
     loop {
         let run = match replay.next().await {
             Ok(Some(run)) => run,
             // Cleanup trims only the verdicts that their tables have noted.
-            Ok(None) | Err(Error::Expired(_)) => return Ok(last),
+            Ok(None) | Err(Error::Expired(_)) => return Ok(saved),
             Err(error) => return Err(error),
         };
         for record in run.segments.iter().flat_map(|segment| &segment.records) {
             if let Record::Verdict(verdict, tables) = record
                 && matches!(verdict.ruling, Ruling::Commit { .. })
             {
-                last.extend(tables.iter().map(|table| (*table, verdict.txn.request)));
+                saved.push((verdict.clone(), tables.clone()));
             }
         }
     }

@@ -45,7 +45,7 @@ pub use damaged::drop_table;
 pub use end::check_reaches;
 pub use lake::{vacuum_lake, vacuum_lake_log};
 pub use pins::{pin, pin_named, pins, unpin, view_of_pin};
-pub use repair::{Repaired, repair};
+pub use repair::{Repaired, repair, repair_giving_up};
 pub use table::vacuum_table;
 pub use verify::{CheckFile, Verified, verify};
 

@@ -60,7 +60,16 @@ impl Lake {
     ///
     /// `accept_dates` also has every table date its commits after the newest, if that is ahead.
     pub fn repair(&self, accept_dates: bool) -> BoxFuture<'_, Result<cleanup::Repaired>> {
-        Box::pin(async move { cleanup::repair(self.writer(), accept_dates).await })
+        self.repair_giving_up(accept_dates, Vec::new())
+    }
+
+    /// The same, with leave to give up what cannot be made whole, by the ids that a refusal has given.
+    pub fn repair_giving_up(
+        &self,
+        accept_dates: bool,
+        ids: Vec<String>,
+    ) -> BoxFuture<'_, Result<cleanup::Repaired>> {
+        Box::pin(async move { cleanup::repair_giving_up(self.writer(), accept_dates, &ids).await })
     }
 
     /// Checks the lake's own log, every table that is not purged, and that they tell of each other.

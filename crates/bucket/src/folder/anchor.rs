@@ -89,6 +89,11 @@ impl Anchor {
         }
     }
 
+    /// A number that tells the folder which the handle has seen from its copies.
+    pub fn copy(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(format!("{:?}", *self.0.lock()).as_bytes())
+    }
+
     /// Whether the handle has seen the file [`ANCHOR`].
     pub fn holds(&self) -> bool {
         self.0.lock().anchor.is_some()

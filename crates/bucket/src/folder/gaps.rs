@@ -29,7 +29,7 @@ impl Disk {
     }
 
     /// The highest position that cleanup may have deleted.
-    fn trimmed(&self, log: LogId) -> io::Result<u64> {
+    pub(super) fn trimmed(&self, log: LogId) -> io::Result<u64> {
         let first = layout::floor(log, 0);
         let floors = self.open(split(&first)?.0).and_then(|chain| chain.last.entries());
         let floors = if_present(floors)?.unwrap_or_default();

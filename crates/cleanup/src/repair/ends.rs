@@ -122,6 +122,7 @@ impl Repair {
     pub(super) async fn go_on_without(&mut self, lost: Lost) -> Result<()> {
         let (Lost { log, end, receipts, first, last }, objects) = (lost, self.logs.objects());
         // The log stays refused until the last of these is gone, so another run would find the rest.
+        objects.delete(&[layout::second_hint(log)]).await?;
         let (near, far): (Vec<_>, Vec<_>) = receipts.iter().partition(|at| **at <= end + 1);
         for (places, other) in [(far, layout::hint(log)), (near, layout::bookmark(log))] {
             let keys = places.into_iter().map(|at| layout::receipt(log, at)).chain([other]);

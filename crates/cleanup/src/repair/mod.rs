@@ -1,24 +1,34 @@
-//! Letting a lake go on after its bucket has lost the last segments of some logs for good.
+//! Letting a lake go on after its bucket has lost segments of some logs for good.
 //!
 //! Each table *notes* the verdicts on its parts, so what the lake log has lost can be rebuilt from
 //! the tables. Every step first looks whether it is needed, so a repair may be stopped and run again.
 //! It deletes no segment and no data file.
+//!
+//! A repair is first rehearsed in memory, so one that cannot leave the lake whole changes nothing.
 
 mod ends;
+mod gaps;
 mod names;
+mod namings;
 mod places;
+mod rehearsal;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_bucket::Objects;
 use ledgerline_commit::{Local, Sent, Writer};
-use ledgerline_format::{Error, LogId, Record, Result, Segment, TableId, Time, codec, layout};
+use ledgerline_format::{
+    Change, Error, LogId, Record, Result, Segment, TableId, Time, codec, layout,
+};
 use ledgerline_log::{Head, Logs};
 use ledgerline_manifest::Shape;
 use serde::Serialize;
 
+use self::gaps::{Bridged, find_gap};
+use self::rehearsal::Rehearsal;
 use crate::listing::Folders;
 use crate::{pins, view_of_pin};
 
@@ -33,19 +43,42 @@ pub struct Repaired {
     pub unrepaired: Vec<String>,
 }
 
-/// Has every log go on without the last segments that it has lost, and makes the others agree.
+/// Has every log go on without the segments that it has lost, and makes the others agree.
 ///
-/// Fails with `Corrupt` if a log is damaged in any other way, as by a gap before its last segment.
+/// Fails with `Corrupt` if a log is damaged in any other way, or its later segments need a lost one.
 /// With `accept_dates`, it also moves every log's time up to the newest commit's, if that is ahead.
 pub async fn repair(writer: &Writer, accept_dates: bool) -> Result<Repaired> {
+    repair_giving_up(writer, accept_dates, &[]).await
+}
+
+/// The same, with leave to give up what cannot be made whole, by the ids that a refusal has given.
+pub async fn repair_giving_up(
+    writer: &Writer,
+    accept_dates: bool,
+    give_up: &[String],
+) -> Result<Repaired> {
+    let real = writer.objects();
+    real.require_lake().await?;
     Sent::begin_steps();
-    // This process, or a relay, may remember the segments that are gone.
-    let logs = Logs::new(writer.objects().clone(), Shape::USUAL);
-    let writer = Writer::new(logs.clone(), Arc::new(Local), writer.options().clone());
-    let mut repair = Repair { logs, writer, heads: BTreeMap::new(), report: Repaired::default() };
+    let bucket = Arc::new(Rehearsal::of(real.clone()));
+    let objects = Objects::new(bucket, real.env().clone(), real.policy());
+    let mut rehearsal = Repair::new(writer, objects, give_up);
+    let outcome = Box::pin(rehearsal.run(accept_dates)).await;
+    rehearsal.writer.close().await;
+    outcome?;
+    let Repair { torn, gap, report, .. } = rehearsal;
+    match gap {
+        _ if torn.is_empty() && report.repaired.is_empty() => return Ok(report),
+        _ if torn.is_empty() => {}
+        Some(key) => return Err(Error::corrupt(&key, format!("it is lost: {}", torn.join("; ")))),
+        None => return Ok(Repaired { repaired: Vec::new(), unrepaired: torn }),
+    }
+
+    let mut repair = Repair::new(writer, real.clone(), give_up);
     let outcome = Box::pin(repair.run(accept_dates)).await;
     repair.writer.close().await;
     let mut report = repair.report;
+    report.unrepaired.extend(repair.torn);
     match outcome {
         Err(error) if report.repaired.is_empty() => return Err(error),
         // The next run would not tell of what this one has done.
@@ -61,17 +94,33 @@ struct Repair {
     /// Of the tables that are not purged.
     heads: BTreeMap<TableId, Arc<Head>>,
     report: Repaired,
+    give_up: Vec<String>,
+    /// What cannot be made whole, and has not been given up.
+    torn: Vec<String>,
+    /// The key of a lost segment that had others after it.
+    gap: Option<String>,
+    bridged: BTreeMap<TableId, Bridged>,
 }
 
 impl Repair {
+    fn new(writer: &Writer, objects: Objects, give_up: &[String]) -> Self {
+        // This process, or a relay, may remember the segments that are gone.
+        let logs = Logs::new(objects, Shape::USUAL);
+        let writer = Writer::new(logs.clone(), Arc::new(Local), writer.options().clone());
+        let (heads, report, torn, gap, bridged) = Default::default();
+        Self { logs, writer, heads, report, give_up: give_up.to_vec(), torn, gap, bridged }
+    }
+
     async fn run(&mut self, accept_dates: bool) -> Result<()> {
         let (mut listed, mut folders) = (BTreeSet::new(), Folders::default());
         while let Some(tables) = folders.next(self.logs.objects()).await? {
             listed.extend(tables);
         }
-        let lost_end = ends::find_lost(&self.logs, LogId::Lake).await?;
         self.open_tables(listed).await?;
-        if let Some(lost) = lost_end {
+        if let Some(gap) = find_gap(&self.logs, LogId::Lake).await? {
+            self.bridge(gap).await?;
+        }
+        if let Some(lost) = ends::find_lost(&self.logs, LogId::Lake).await? {
             // In this order, for nobody can abort a part while the lake log is refused.
             self.copy_notes(false).await?;
             self.go_on_without(lost).await?;
@@ -85,9 +134,10 @@ impl Repair {
         self.copy_notes(true).await?;
         self.lengthen_lake().await?;
         self.restore_names().await?;
+        self.redo_namings().await?;
         self.redo_aborted_parts().await?;
         // While a transaction is in only some of its tables, `verify` must go on failing.
-        if self.report.unrepaired.is_empty() {
+        if self.torn.is_empty() {
             self.withdraw_lost_parts().await?;
         }
         self.check_pins().await?;
@@ -97,6 +147,10 @@ impl Repair {
 
     async fn open_tables(&mut self, tables: BTreeSet<TableId>) -> Result<()> {
         let logs = &self.logs.clone();
+        let gaps = each(tables.iter().map(|table| find_gap(logs, (*table).into()))).await?;
+        for gap in gaps.into_iter().flatten() {
+            self.bridge(gap).await?;
+        }
         let lost = each(tables.iter().map(|table| ends::find_lost(logs, (*table).into()))).await?;
         for lost in lost.into_iter().flatten() {
             self.go_on_without(lost).await?;
@@ -195,6 +249,27 @@ impl Repair {
             Some(name) => format!("table {name:?}"),
             None => format!("table {table}"),
         }
+    }
+
+    /// Gives each of a change's files an object of its own.
+    async fn copy_out(&self, table: TableId, change: &mut Change) -> Result<()> {
+        self.writer.objects().copy_out(table, Vec::from_iter(&change.add)).await?;
+        change.add.iter_mut().for_each(|file| file.within = None);
+        Ok(())
+    }
+
+    /// Whether the user has named this loss. If not, the repair is refused.
+    fn gives_up(&mut self, id: &str, what: &str) -> bool {
+        let is_named = self.give_up.iter().any(|it| it == id);
+        if is_named {
+            self.did(format!("{id} is given up: {what}"));
+        } else {
+            self.torn.push(format!(
+                "{what}. Nothing is changed until you put the lost segments back, or accept this \
+                 with `ledgerline repair --give-up {id}`"
+            ));
+        }
+        is_named
     }
 
     fn did(&mut self, what: String) {

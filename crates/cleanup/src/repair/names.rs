@@ -81,12 +81,6 @@ impl Repair {
                         "{label} is now \"recovered_{table}\", as another has taken its name"
                     ),
                 });
-            } else if head.state.position == 0
-                && let Some(name) = after.name_of(table)
-            {
-                self.left(format!(
-                    "table {name:?} has lost its whole log: put that back, or drop it"
-                ));
             }
         }
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use ledgerline_commit::Edit;
 use ledgerline_format::{
-    Action, Basis, Change, Commit, Entry, Error, FileName, LogId, Record, Request, RequestId,
-    Result, Ruling, State, TableId, TxnId, Verdict, Version,
+    Action, Basis, Change, Commit, Entry, Error, FileName, Filter, LogId, Record, Refusal, Request,
+    RequestId, Result, Ruling, State, TableId, TxnId, Verdict, Version,
 };
 
 use super::{Repair, each};
@@ -20,6 +20,16 @@ struct Aborted {
     /// It conflicts with no commit up to this one.
     version: Version,
 }
+
+/// A part that `table` has lost, of the transaction that made a commit of `witness`.
+struct LostPart {
+    table: TableId,
+    witness: TableId,
+    commit: Commit,
+}
+
+/// Marks an aborted part as given up. No committer refuses a change for this reason.
+const GIVEN_UP: Refusal = Refusal::Outrun;
 
 impl Repair {
     /// Gives each undecided part the commit verdict that another of its tables has noted.
@@ -102,7 +112,9 @@ impl Repair {
     pub(super) async fn redo_aborted_parts(&mut self) -> Result<()> {
         let surveys = each(self.heads.keys().map(|table| self.survey(*table))).await?;
         let (aborted, lost): (Vec<_>, Vec<_>) = surveys.into_iter().unzip();
-        self.report.unrepaired.extend(lost.into_iter().flatten());
+        for part in Vec::from_iter(lost.into_iter().flatten()) {
+            self.give_up_lost(part).await?;
+        }
         let aborted = Vec::from_iter(aborted.into_iter().flatten());
         let saved = self.saved(Vec::from_iter(aborted.iter().map(|it| &it.entry))).await?;
         for Aborted { table, entry, version } in aborted {
@@ -112,10 +124,11 @@ impl Repair {
             // Its named writer may have saved later batches since.
             let mut change = Change { idempotency_key, token: None, ..Change::clone(&change) };
             // The place of an aborted part's file goes with its segment.
-            self.writer.objects().copy_out(table, Vec::from_iter(&change.add)).await?;
-            change.add.iter_mut().for_each(|file| file.within = None);
+            self.copy_out(table, &mut change).await?;
+            // It kills its own rows by the ids that they were to get, which a later row may have (R18).
+            let read = (change.undone > 0).then_some(Filter::ALL);
             let change = Some(Arc::new(change));
-            let (label, basis) = (self.label(table), Some(Basis { version, read: None }));
+            let (label, basis) = (self.label(table), Some(Basis { version, read }));
             let edit = Edit { table, name: table.to_string(), change, basis };
             match self.writer.commit(vec![edit]).await {
                 Ok(redone) => self.did(format!(
@@ -124,22 +137,53 @@ impl Repair {
                 )),
                 // Its writer has sent it again, or the table has been dropped.
                 Err(Error::AlreadyExists(_) | Error::NotFound(_)) => {}
-                Err(error @ (Error::Conflict { .. } | Error::Expired(_))) => self.left(format!(
-                    "{label} went on after version {version} without its part of a saved \
-                     transaction, and cannot take it now ({error}): make that write again"
-                )),
+                Err(error @ (Error::Conflict { .. } | Error::Expired(_))) => {
+                    let what = format!(
+                        "{label} went on after version {version} without its part of a saved \
+                         transaction, and cannot take it now ({error}): make that write again"
+                    );
+                    if self.gives_up(&id_of(txn.request), &what) {
+                        let head = self.logs.log(table).refresh().await?;
+                        let mark = Record::Refused { id: txn.request, refusal: GIVEN_UP };
+                        self.append(table.into(), &head, vec![mark]).await?;
+                    }
+                }
                 Err(error) => return Err(error),
             }
         }
         Ok(())
     }
 
-    /// A table's aborted parts, in order, and a sentence on each table that has lost a part of its commits.
-    async fn survey(&self, table: TableId) -> Result<(Vec<Aborted>, Vec<String>)> {
+    async fn give_up_lost(&mut self, LostPart { table, witness, commit }: LostPart) -> Result<()> {
+        let what = format!(
+            "{} has lost its part of the transaction that made version {} of {}: after the repair, \
+             make that write again, or restore the second table to an earlier version",
+            self.label(table),
+            commit.mark.version,
+            self.label(witness)
+        );
+        if self.gives_up(&id_of(commit.request), &what) {
+            self.writer.ask(table.into(), Request::Withdraw(commit.request)).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a table, in this state, lacks its part of the transaction that made a commit.
+    fn lacks(&self, table: TableId, state: &State, commit: &Commit) -> bool {
+        let bridged = self.bridged.get(&table).filter(|it| commit.mark.lake > it.since);
+        !state.has_heard_of(commit.request)
+            || bridged.is_some_and(|it| !it.parts.contains(&commit.request))
+    }
+
+    /// A table's aborted parts, in order, and the parts of its commits that other tables have lost.
+    async fn survey(&self, table: TableId) -> Result<(Vec<Aborted>, Vec<LostPart>)> {
         let (mut parts, mut count, mut unheard) = (BTreeMap::new(), 0, Vec::new());
         let mut keys = BTreeMap::new();
         let mut see = |records: &[Record], commits: &[Commit], version: Version| {
             for record in records {
+                if let Record::Refused { id, refusal: GIVEN_UP } = record {
+                    parts.remove(id);
+                }
                 let Record::Accepted { id, action, part: Some(part), .. } = record else {
                     continue;
                 };
@@ -155,10 +199,10 @@ impl Repair {
                 let key = key_of(commit.request, &commit.change);
                 keys.remove(&key).and_then(|first| parts.remove(&first));
                 let lacks = |other: &&TableId| {
-                    self.heads.get(other).is_some_and(|it| !it.state.has_heard_of(commit.request))
+                    self.heads.get(other).is_some_and(|it| self.lacks(**other, &it.state, commit))
                 };
                 let others = commit.tables.iter().filter(lacks);
-                unheard.extend(others.map(|other| (*other, commit.request, commit.mark.version)));
+                unheard.extend(others.map(|other| (*other, commit.clone())));
             }
         };
         let replayed = self.replay(table, &mut see).await?;
@@ -170,15 +214,14 @@ impl Repair {
         }
 
         let mut lost = Vec::new();
-        for (other, request, version) in unheard {
+        for (other, commit) in unheard {
             // Its head may have been read before the part was placed.
-            if !self.logs.log(other).refresh().await?.state.has_heard_of(request) {
-                lost.push(format!(
-                    "{} has lost its part of the transaction that made version {version} of {}: \
-                     make that write again, or restore the second table to an earlier version",
-                    self.label(other),
-                    self.label(table)
-                ));
+            match self.logs.log(other).refresh().await {
+                Ok(head) if self.lacks(other, &head.state, &commit) => {
+                    lost.push(LostPart { table: other, witness: table, commit });
+                }
+                Ok(_) | Err(Error::NotFound(_)) => {}
+                Err(error) => return Err(error),
             }
         }
         Ok((BTreeMap::from_iter(parts.into_values()).into_values().collect(), lost))
@@ -243,4 +286,9 @@ impl Repair {
 fn key_of(request: RequestId, change: &Change) -> FileName {
     let origin = request.client.0.wrapping_add(request.sequence);
     change.idempotency_key.unwrap_or(FileName { stamp: request.stamp, origin, number: 0 })
+}
+
+/// What a user names a transaction by.
+fn id_of(request: RequestId) -> String {
+    format!("{:016x}-{}", request.client.0, request.sequence)
 }

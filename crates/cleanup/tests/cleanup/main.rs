@@ -7,6 +7,7 @@ mod early;
 mod frozen;
 mod gaps;
 mod lifetimes;
+mod losses;
 mod open_parts;
 mod pins;
 mod repair;

@@ -107,11 +107,14 @@ pub struct Repair {
     /// Also have every table date its commits after one that a fast clock has dated ahead.
     #[arg(long)]
     accept_dates: bool,
+    /// Accept a loss that cannot be made whole, by the id that a refused repair gave. Repeatable.
+    #[arg(long, value_name = "ID")]
+    give_up: Vec<String>,
 }
 
 impl Repair {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let report = context.lake()?.repair(self.accept_dates).await?;
+        let report = context.lake()?.repair_giving_up(self.accept_dates, self.give_up).await?;
         let left = report.unrepaired.iter().map(|problem| format!("not repaired: {problem}"));
         let lines = Vec::from_iter(report.repaired.iter().cloned().chain(left));
         let text = if lines.is_empty() { "nothing to repair".to_owned() } else { lines.join("\n") };

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::{OptionFuture, try_join};
 use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_format::{Bookmark, Result, Segment, Time, Trail, codec, layout};
-use ledgerline_log::{Head, Log, Look, Loss};
+use ledgerline_log::{Head, Log, Look, Loss, Recheck};
 use tokio::time::{Instant, timeout};
 
 use super::receipts::{Receipts, WAITED_FOR};
@@ -31,6 +31,27 @@ impl Tip {
         let (trail, time) = head.map(|head| (head.trail(), head.state.time)).unwrap_or_default();
         Self { trail, time, staleness }
     }
+}
+
+/// Fails if the bucket is found to have lost a segment that this process has seen. It puts nothing.
+pub(super) async fn check_tip(writer: &Writer, log: &Arc<Log>, tip: &Tip) -> Result<()> {
+    let last = tip.trail.last().at;
+    match log.take_recheck(tip.time) {
+        Some(Recheck::First) => Box::pin(log.recheck(last, Hedging::Prompt)).await?,
+        Some(Recheck::Meanwhile) => {
+            let (log, owner) = (log.clone(), writer.clone());
+            writer.spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = owner.closing() => {}
+                    // The log remembers a loss.
+                    _ = log.recheck(last, Hedging::Idle) => {}
+                }
+            });
+        }
+        None => {}
+    }
+    Ok(())
 }
 
 /// Puts a segment if its position is empty. A position that the store has lost is not won, and nor

@@ -12,6 +12,8 @@ use ledgerline_format::{Record, Segment};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::receipts::EarlyTurns;
+
 /// A process that puts no more segments than this in a second can afford all the copies that pay.
 const AMPLE_RATE: f64 = 300.0;
 /// So many bytes are as much work as one more segment.
@@ -19,14 +21,18 @@ const BYTES_OF_A_SEGMENT: f64 = 65_536.0;
 /// The rate is an average over this long, so that a burst does not count as a flood.
 const MEMORY: Duration = Duration::from_secs(1);
 
-/// How many segments a process has lately put in a second, in all its logs, as of the last.
+/// What a process puts, in all its logs.
 #[derive(Debug, Default)]
-pub(crate) struct Output(Mutex<Option<(f64, Instant)>>);
+pub(crate) struct Output {
+    /// How many segments it has lately put in a second, as of the last.
+    rate: Mutex<Option<(f64, Instant)>>,
+    pub(super) early_turns: EarlyTurns,
+}
 
 impl Output {
     pub(super) fn note(&self, segment: &Segment) {
         let work = 1.0 + segment.object.as_ref().map_or(0, Bytes::len) as f64 / BYTES_OF_A_SEGMENT;
-        let (mut last, now) = (self.0.lock(), Instant::now());
+        let (mut last, now) = (self.rate.lock(), Instant::now());
         let faded =
             last.map_or(0.0, |(rate, at)| rate * (-(now - at).div_duration_f64(MEMORY)).exp());
         *last = Some((faded + work / MEMORY.as_secs_f64(), now));
@@ -34,7 +40,7 @@ impl Output {
 
     /// How many times the ample rate it is, and at least 1.
     pub(super) fn excess(&self) -> f64 {
-        self.0.lock().map_or(1.0, |(rate, _)| (rate / AMPLE_RATE).max(1.0))
+        self.rate.lock().map_or(1.0, |(rate, _)| (rate / AMPLE_RATE).max(1.0))
     }
 }
 

@@ -27,7 +27,7 @@ use ledgerline_format::{
 use ledgerline_log::{Floors, Head, Log};
 use tokio::time::timeout;
 
-use self::claim::{Tip, claim};
+use self::claim::{Tip, check_tip, claim};
 pub(crate) use self::copies::Output;
 use self::locks::Locks;
 use self::packer::Packer;
@@ -334,7 +334,12 @@ impl Committer {
         self.packer.claiming(requests);
         let hedging = self.packer.hedging(&segment, hedging);
         let tip = Tip::new(self.machine.tip(), self.tactics.staleness());
+        let log = self.log.clone();
         self.start(async move {
+            if let Err(error) = check_tip(&writer, &log, &tip).await {
+                sent.iter().for_each(Delivery::bounced);
+                return Done::Put(Box::new(segment), Err(error));
+            }
             let result = claim(&writer, &receipts, &segment, tip, hedging).await;
             Done::Put(Box::new(segment), result)
         });

@@ -9,6 +9,7 @@ use ledgerline_bucket::{Claim, Hedging, Objects};
 use ledgerline_format::{Bookmark, Late, LogId, Position, Receipt, Segment, Time, codec, layout};
 use ledgerline_log::{Head, Log};
 use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Writer;
@@ -21,17 +22,34 @@ const BOOKMARKS_APART: Duration = Duration::from_secs(1);
 /// leaves a table's bookmark behind for this long, but not by so many positions, which readers guess at.
 const BOOKMARK_DELAY: Duration = Duration::from_secs(60);
 const BOOKMARK_LAG: Position = 6;
+/// A run that has not grown for this long gets its receipt early, since its committer may die.
+const QUIET: Duration = Duration::from_millis(400);
+const EARLY_AT_ONCE: usize = 16;
+
+/// A process's turns to write receipts before they are due. However many logs go quiet, and however
+/// slow the store is, those add only a few requests to the ones under way.
+#[derive(Debug)]
+pub(super) struct EarlyTurns(Semaphore);
+
+impl Default for EarlyTurns {
+    fn default() -> Self {
+        Self(Semaphore::new(EARLY_AT_ONCE))
+    }
+}
 
 /// What one committer has yet to write.
 pub(super) struct Receipts {
     log: Arc<Log>,
     owed: Mutex<Owed>,
+    has_new_run: Notify,
 }
 
 #[derive(Default)]
 struct Owed {
     /// Oldest first, with when they are due. Only the last can grow.
     runs: Option<(Vec<Receipt>, Instant)>,
+    /// When the log counts as quiet, unless those runs grow.
+    quiet_at: Option<Instant>,
     bookmark: Option<(Bookmark, Instant)>,
     last_bookmarked: Option<Instant>,
     has_task: bool,
@@ -39,7 +57,7 @@ struct Owed {
 
 impl Receipts {
     pub fn new(log: Arc<Log>) -> Arc<Self> {
-        Arc::new(Self { log, owed: Mutex::default() })
+        Arc::new(Self { log, owed: Mutex::default(), has_new_run: Notify::new() })
     }
 
     pub fn log(&self) -> &Log {
@@ -80,6 +98,10 @@ impl Receipts {
         let is_alone = !writer.options().is_server && won.time.since(parent_time) > delay;
         let due = Instant::now() + if is_alone { Duration::ZERO } else { delay };
         let mut owed = self.owed.lock();
+        owed.quiet_at = Some(Instant::now() + QUIET);
+        if owed.runs.is_none() && owed.has_task {
+            self.has_new_run.notify_one();
+        }
         let (runs, _) = owed.runs.get_or_insert((Vec::new(), due));
         // If its run's receipt left while it was being put, it begins another.
         match runs
@@ -96,38 +118,54 @@ impl Receipts {
 
     async fn write_when_due(self: Arc<Self>, writer: Writer) {
         while let Some(wake) = self.next_wake() {
-            tokio::select! {
+            let early_turn = tokio::select! {
                 biased;
-                () = writer.closing() => {}
-                () = sleep_until(wake) => {}
-            }
-            let (runs, bookmark) = self.take_due(&writer);
+                () = writer.closing() => None,
+                () = sleep_until(wake) => None,
+                () = self.has_new_run.notified() => continue,
+                turn = self.turn_once_quiet(&writer.0.output.early_turns) => turn,
+            };
+            let (runs, bookmark) = self.take_due(&writer, early_turn.is_some());
             // Boxed, so that the task of an idle table is small.
             Box::pin(self.write(&writer, runs, bookmark)).await;
         }
     }
 
-    /// None once it owes nothing. It never sleeps so long that a run which began meanwhile is late.
+    async fn turn_once_quiet<'a>(&self, turns: &'a EarlyTurns) -> Option<SemaphorePermit<'a>> {
+        let quiet_at = || self.owed.lock().quiet_at;
+        while let Some(at) = quiet_at() {
+            sleep_until(at).await;
+            let turn = turns.0.acquire().await;
+            if quiet_at() == Some(at) {
+                return turn.ok();
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// None once it owes nothing.
     fn next_wake(&self) -> Option<Instant> {
         let mut owed = self.owed.lock();
         let dues = owed.runs.iter().map(|(_, due)| *due).chain(owed.bookmark.map(|(_, due)| due));
         let due = dues.min();
         owed.has_task = due.is_some();
-        due.map(|due| due.min(Instant::now() + self.log.receipt_delay()))
+        due
     }
 
-    fn take_due(&self, writer: &Writer) -> (Vec<Receipt>, Option<Bookmark>) {
+    fn take_due(&self, writer: &Writer, is_quiet: bool) -> (Vec<Receipt>, Option<Bookmark>) {
         let (mut owed, now) = (self.owed.lock(), Instant::now());
         let is_due = |due: Instant| due <= now || writer.is_closing();
-        let runs =
-            owed.runs.take_if(|(_, due)| is_due(*due)).map(|(runs, _)| runs).unwrap_or_default();
+        let taken = owed.runs.take_if(|(_, due)| is_quiet || is_due(*due));
+        // An early receipt does not bring the bookmark forward.
+        let (runs, due) = taken.unwrap_or((Vec::new(), now));
         if let Some(last) = runs.last() {
+            owed.quiet_at = None;
             let marked = self.log.known_bookmark().position;
             let can_wait = writer.options().is_server
                 && self.log.id() != LogId::Lake
                 && marked > 0
                 && last.through().position < marked + BOOKMARK_LAG;
-            owed.owe_bookmark(last.through(), if can_wait { now + BOOKMARK_DELAY } else { now });
+            owed.owe_bookmark(last.through(), if can_wait { now + BOOKMARK_DELAY } else { due });
         }
         let bookmark = owed.bookmark.take_if(|(_, due)| is_due(*due)).map(|(it, _)| it);
         owed.last_bookmarked = bookmark.map(|_| now).or(owed.last_bookmarked);

@@ -13,6 +13,7 @@
 
 mod beyond;
 mod bookmark;
+mod kept;
 
 use std::time::Duration;
 
@@ -23,11 +24,13 @@ use tokio::time::Instant;
 
 pub(crate) use self::beyond::WIDE_LOOKS;
 pub use self::beyond::long_away;
+use self::kept::Kept;
+pub use self::kept::Recheck;
 use crate::{Head, Log};
 
 /// What to do about a lost segment.
 pub(crate) const PUT_BACK_OR_REPAIR: &str =
-    "put it back, or if it and all after it are lost for good, run `ledgerline repair`";
+    "put it back, or if it is lost for good, run `ledgerline repair`";
 
 /// What a process has learned of one log's receipts.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,6 +47,8 @@ pub(crate) struct Known {
     looked: Option<Instant>,
     /// When it last looked past the end, and at how many positions.
     looked_beyond: Option<(Instant, u64)>,
+    /// None until it has read the log.
+    kept: Option<Kept>,
 }
 
 impl Known {
@@ -148,6 +153,7 @@ impl Log {
             }
         }
         let mut known = self.guard.lock();
+        known.kept.get_or_insert(Kept::new(last.position, look.began));
         (known.checked, known.looked) =
             (last.max(known.checked), Some(look.began).max(known.looked));
         known.bookmark = bookmark.filter(|it| *it <= last).unwrap_or_default().max(known.bookmark);

@@ -1,0 +1,257 @@
+//! Joining a log up again over lost segments, so that the commits which followed them are kept.
+//!
+//! Each empty position gets a segment with the lost one's id. In the lake log it has the verdicts that
+//! tables have noted. In a table's, later commits then get other versions and ids, so none may name any.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ledgerline_bucket::Hedging::Normal;
+use ledgerline_format::{
+    Action, Change, Checkpoint, DataFile, Error, Filter, LogId, Position, Record, RequestId,
+    Result, Ruling, Segment, State, TableId, Time, Verdict, codec, layout,
+};
+use ledgerline_log::{Head, Log, Logs};
+use ledgerline_manifest::Shape;
+
+use super::Repair;
+use crate::listing::Listing;
+use crate::trim::segment_at;
+
+/// A log that has segments after an empty position.
+pub struct Gap {
+    log: Arc<Log>,
+    /// The state before the first empty position.
+    before: State,
+    /// All positions from that one to the last segment.
+    rest: BTreeMap<Position, Option<Segment>>,
+}
+
+/// Which parts a table has, of the transactions that were decided after `since`. Its state cannot
+/// tell, as it takes a client's later request for proof that it has had the earlier ones.
+pub struct Bridged {
+    pub since: Position,
+    pub parts: BTreeSet<RequestId>,
+}
+
+pub async fn find_gap(logs: &Logs, id: LogId) -> Result<Option<Gap>> {
+    let log = Logs::new(logs.objects().clone(), Shape::USUAL).log(id);
+    let (mut listing, mut listed) = (Listing::all(id, "log/"), BTreeSet::new());
+    while let Some(page) = listing.next(logs.objects()).await? {
+        listed.extend(page.iter().filter_map(|it| segment_at(id, &it.key)));
+    }
+    let floors = log.floors(log.known_floors(), Normal).await?;
+    let lowest = floors.checkpoint().map_or(0, |it| it.position);
+    let Some(&last) = listed.last().filter(|last| !floors.cover(**last)) else { return Ok(None) };
+    if (lowest + 1..last).all(|at| listed.contains(&at)) {
+        return Ok(None);
+    }
+    let mut head = Head::default();
+    if let Some(floor) = floors.checkpoint() {
+        let Some(root) = log.root(floor).await? else { return Ok(None) };
+        head.state = root.state;
+    }
+    let mut rest = BTreeMap::new();
+    for at in lowest + 1.. {
+        match log.segment(at, Normal).await? {
+            Some(segment) if rest.is_empty() && !head.state.precedes(&segment) => return Ok(None),
+            Some(segment) if rest.is_empty() => head.apply(&segment),
+            None if at >= last => break,
+            found => drop(rest.insert(at, found)),
+        }
+    }
+    let is_gap = rest.values().next_back().is_some_and(Option::is_some)
+        && !log.floors(floors, Normal).await?.cover(head.state.position + 1);
+    Ok(is_gap.then_some(Gap { log, before: head.state, rest }))
+}
+
+impl Gap {
+    fn records(&self) -> impl Iterator<Item = &Record> {
+        self.rest.values().flatten().flat_map(|segment| &segment.records)
+    }
+
+    fn actions(&self) -> impl Iterator<Item = (RequestId, &Action)> {
+        self.records().filter_map(|record| match record {
+            Record::Accepted { id, action, .. } => Some((*id, action)),
+            _ => None,
+        })
+    }
+
+    fn has_lost(&self, position: Position) -> bool {
+        self.rest.get(&position).is_some_and(Option::is_none)
+    }
+
+    fn as_later_checkpoint(&self, record: &Record) -> Option<Checkpoint> {
+        let Record::Accepted { action: Action::Checkpoint(it), .. } = record else { return None };
+        (it.position > self.before.position).then_some(*it)
+    }
+
+    /// Whether a table's record means the same without the lost ones.
+    fn stands_alone(&self, action: &Action) -> bool {
+        let revision = self.before.definitions().map(|it| it.revision).max();
+        match action {
+            Action::Change(change) => {
+                !change.needs_basis()
+                    && change.definition.is_none()
+                    && change.add.iter().all(|file| Some(file.revision) <= revision)
+            }
+            Action::Nothing | Action::Checkpoint(_) | Action::Claim { .. } | Action::Bar(_) => true,
+            _ => false,
+        }
+    }
+
+    fn refusal(&self) -> Error {
+        let problem = "it is lost, and later segments or other tables depend on it: put it back";
+        Error::corrupt(&layout::segment(self.log.id(), self.before.position + 1), problem)
+    }
+
+    /// Segments with no records for the empty positions, with the ids by which those are known.
+    async fn fillers(&self, random: impl Fn() -> u64) -> Result<Vec<Segment>> {
+        let (mut fillers, mut named) = (Vec::new(), BTreeMap::new());
+        named.extend(self.log.bookmark().await?.map(|it| (it.position, it.segment)));
+        let (mut last, mut time) = (self.before.link(), self.before.time);
+        for (&position, found) in &self.rest {
+            if let Some(segment) = found {
+                if segment.parent != last.at.segment {
+                    return Err(self.refusal());
+                }
+                (last, time) = (segment.link(), segment.time);
+                continue;
+            }
+            for receipt in [self.log.receipt_for(last).await?, self.log.receipt(position).await?] {
+                let names = receipt.into_iter().flat_map(|it| it.names());
+                named.extend(names.map(|it| (it.position, it.segment)));
+            }
+            let next = self.rest.get(&(position + 1)).and_then(|it| Some(it.as_ref()?.parent));
+            let id = next.or(named.get(&position).copied()).unwrap_or_else(&random);
+            let (parent, by) = (last.at.segment, random());
+            let checkpoint = self.before.checkpoints.newest();
+            let filler =
+                Segment { position, id, parent, time, by, checkpoint, ..Segment::default() };
+            last = filler.link();
+            fillers.push(filler);
+        }
+        Ok(fillers)
+    }
+}
+
+impl Repair {
+    pub(super) async fn bridge(&mut self, gap: Gap) -> Result<()> {
+        let (id, objects) = (gap.log.id(), &self.logs.objects().clone());
+        gap.before.check_writable()?;
+        objects.prepare_to_write().await?;
+        let mut fillers = gap.fillers(|| objects.env().random()).await?;
+        match id {
+            LogId::Lake => self.recover_verdicts(&gap, &mut fillers).await?,
+            LogId::Table(table) => {
+                if !gap.actions().all(|(_, action)| gap.stands_alone(action)) {
+                    return Err(gap.refusal());
+                }
+                fillers[0].records.extend(self.recover_files(table, &gap).await?);
+                self.drop_checkpoints(table, &gap).await?;
+                let queued = gap.before.queue.iter().map(|entry| entry.id);
+                let parts = queued.chain(gap.actions().map(|(id, _)| id)).collect();
+                self.bridged.insert(table, Bridged { since: gap.before.table.mark.lake, parts });
+            }
+        }
+        // The log stays refused until the first is there.
+        for filler in fillers.iter().rev() {
+            objects.create(&layout::segment(id, filler.position), codec::encode(filler)).await?;
+        }
+        let (lost, table) =
+            (Vec::from_iter(fillers.iter().map(|it| it.position)), &gap.before.table);
+        let kept = format!("goes on without its lost segments {lost:?}, and keeps the later ones");
+        self.did(match id {
+            LogId::Lake => format!("the log of the lake {kept}"),
+            LogId::Table(id) => format!(
+                "the log of table {:?} {kept}: its versions after {} are numbered anew",
+                table.name.as_deref().unwrap_or(&id.to_string()),
+                table.mark.version
+            ),
+        });
+        self.gap = Some(layout::segment(id, lost[0]));
+        Ok(())
+    }
+
+    async fn recover_verdicts(&self, gap: &Gap, fillers: &mut [Segment]) -> Result<()> {
+        let mut verdicts = Vec::new();
+        for &table in self.heads.keys() {
+            verdicts.extend(self.commit_notes(table, |it| gap.has_lost(it.position)).await?);
+        }
+        for at in Vec::from_iter(gap.records().filter_map(|it| gap.as_later_checkpoint(it))) {
+            let root = gap.log.root(at).await?.ok_or_else(|| gap.refusal())?;
+            verdicts.extend(root.state.catalog.verdicts().cloned());
+        }
+        verdicts.sort_by_key(|Verdict { ruling, txn, .. }| match ruling {
+            Ruling::Commit { time, .. } => (*time, *txn),
+            _ => (Time::MIN, *txn),
+        });
+        verdicts.dedup();
+        for filler in fillers {
+            let own = verdicts.iter().filter(|it| it.position == filler.position);
+            filler.records = own.map(|it| Record::Verdict(it.clone(), Arc::default())).collect();
+        }
+        Ok(())
+    }
+
+    /// An append of the lost commits' files, if a later checkpoint lists them and they lie elsewhere.
+    async fn recover_files(&self, table: TableId, gap: &Gap) -> Result<Option<Record>> {
+        let newest = gap.records().filter_map(|it| gap.as_later_checkpoint(it)).last();
+        let Some(newest) = newest else { return Ok(None) };
+        let root = gap.log.root(newest).await?.ok_or_else(|| gap.refusal())?;
+        let (then, before) = (&root.state.table, &gap.before.table);
+        // Readers have seen what the lost commits did, and only their appends could be made again.
+        if then.last_rewrite.max(then.defined_at) > before.mark.version {
+            return Err(gap.refusal());
+        }
+        let mut known = std::collections::HashSet::new();
+        let queued = gap.before.queue.iter().map(|entry| &entry.action);
+        for action in queued.chain(gap.actions().map(|(_, action)| action)) {
+            if let Action::Change(change) = action {
+                known.extend(change.add.iter().map(|file| &file.location));
+            }
+        }
+        let live = self.logs.manifests().files(table, &root.manifest, &[], &Filter::ALL).await?;
+        let survives = |it: &DataFile| {
+            it.place().is_none_or(|at| at.pack.is_some() || !gap.has_lost(at.position))
+        };
+        let files = live.into_iter().filter(|it| it.id >= before.next_file).map(|it| it.file);
+        let files = files.filter(|file| !known.contains(&file.location) && survives(file));
+        let mut change = Change::from(Vec::from_iter(files));
+        if change.add.is_empty() {
+            return Ok(None);
+        }
+        self.copy_out(table, &mut change).await?;
+        let (id, action) = (self.writer.new_txn().request, Action::Change(Arc::new(change)));
+        Ok(Some(Record::Accepted { id, action, part: None, time: None }))
+    }
+
+    /// Takes the checkpoints that hold lost commits out of the later segments.
+    async fn drop_checkpoints(&self, table: TableId, gap: &Gap) -> Result<()> {
+        let (id, objects) = (gap.log.id(), self.logs.objects());
+        objects
+            .delete(&[layout::hint(id), layout::second_hint(id), layout::index_root(table)])
+            .await?;
+        let mut newest = gap.before.checkpoints.newest();
+        for mut segment in Vec::from_iter(gap.rest.values().flatten().cloned()) {
+            let count = segment.records.len();
+            segment.records.retain(|record| gap.as_later_checkpoint(record).is_none());
+            if segment.checkpoint.is_none_or(|it| it.position <= gap.before.position) {
+                newest = segment.checkpoint;
+                if segment.records.len() == count {
+                    continue;
+                }
+            }
+            segment.checkpoint = newest;
+            for record in &mut segment.records {
+                if let Record::Accepted { action: Action::Change(change), .. } = record {
+                    self.copy_out(table, Arc::make_mut(change)).await?;
+                }
+            }
+            objects
+                .put(&layout::segment(id, segment.position), codec::encode(&segment), Normal)
+                .await?;
+        }
+        Ok(())
+    }
+}

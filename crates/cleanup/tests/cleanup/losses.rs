@@ -1,0 +1,125 @@
+//! Whichever segments the bucket loses, committers stop, and a repair leaves all whole or refuses.
+
+use std::time::Duration;
+
+use ledgerline_bucket::Bucket;
+use ledgerline_cleanup::{Repaired, repair, repair_giving_up, verify_agreement};
+use ledgerline_format::{Change, Error, LogId, TableId, layout};
+use ledgerline_kit::{on_each_seed, simulate};
+use ledgerline_log::Target;
+use tokio::time::sleep;
+
+use crate::common::{HOUR, MINUTE, Process, World, adding, edit};
+
+async fn end(me: &Process, log: LogId) -> u64 {
+    me.logs.log(log).refresh().await.unwrap().state.position
+}
+
+/// Every file comes from a transaction on both tables. The first is renamed, dropped and undropped.
+async fn live(me: &Process) -> [TableId; 2] {
+    let tables = [me.create("a", HOUR, HOUR).await, me.create("b", HOUR, HOUR).await];
+    let mut name = Some("a".to_owned());
+    for step in 0..10 {
+        let next = format!("a{step}");
+        name = match (name, me.logs.objects().env().random() % 4) {
+            (None, _) => {
+                me.writer.undrop_table(tables[0], &next, Change::default()).await.unwrap();
+                Some(next)
+            }
+            (Some(name), 0) => me.writer.drop_table(&name).await.map(|()| None).unwrap(),
+            (Some(name), 1) => {
+                me.writer.rename_table(&name, &next).await.map(|()| Some(next)).unwrap()
+            }
+            (name, _) => {
+                let mut edits = Vec::new();
+                for table in tables {
+                    edits.push(edit(table, adding(me.upload(table).await.unwrap()), None));
+                }
+                me.writer.commit(edits).await.unwrap();
+                name
+            }
+        };
+    }
+    sleep(MINUTE).await;
+    tables
+}
+
+/// Says whether anything had to be given up.
+async fn lose_a_tail_and_repair(seed: u64) -> bool {
+    let world = World::new(seed / 3);
+    let me = world.process();
+    let [a, b] = live(&me).await;
+    let log = [LogId::Lake, a.into(), b.into()][seed as usize % 3];
+    let last = end(&me, log).await;
+    let first = last.saturating_sub(me.logs.objects().env().random() % 6).max(3);
+    me.writer.close().await;
+    let lost = Vec::from_iter((first..=last).map(|at| layout::segment(log, at)));
+    world.bucket.delete(&lost).await.unwrap();
+
+    let (before, writer) = (world.keys_under("tables/").await, world.process().writer);
+    let refused = repair(&writer, false).await.unwrap().unrepaired;
+    if !refused.is_empty() {
+        assert_eq!(world.keys_under("tables/").await, before, "{seed}");
+        let id = |text: &String| text.rsplit(' ').next().unwrap().replace('`', "");
+        let ids = Vec::from_iter(refused.iter().map(id));
+        let report = repair_giving_up(&writer, false, &ids).await.unwrap();
+        assert!(report.unrepaired.is_empty(), "{seed}: {report:?}");
+    }
+    let me = world.process();
+    assert_eq!(repair(&me.writer, false).await, Ok(Repaired::default()), "{seed}");
+    verify_agreement(&me.logs).await.unwrap();
+    if me.logs.lake().refresh().await.unwrap().state.catalog.name_of(a).is_none() {
+        me.writer.undrop_table(a, "back", Change::default()).await.unwrap();
+    }
+    let mut counts = Vec::new();
+    for table in [a, b] {
+        let lake = me.logs.lake().refresh().await.unwrap();
+        let own = me.logs.settled(&me.logs.log(table)).await.unwrap();
+        assert_eq!(own.state.table.name.as_deref(), lake.state.catalog.name_of(table), "{seed}");
+        counts.push(me.files(table, Target::Latest).await.unwrap().len());
+        me.append(table).await.unwrap();
+        me.verify(table).await.unwrap();
+    }
+    assert_eq!(counts[0].abs_diff(counts[1]), refused.len(), "{seed}");
+    !refused.is_empty()
+}
+
+#[test]
+fn a_repair_of_any_lost_tail_leaves_all_whole_but_what_is_given_up() {
+    let runs = on_each_seed(0..240, |seed| simulate(Box::pin(lose_a_tail_and_repair(seed))));
+    assert!(runs.iter().any(|(_, gave_up)| *gave_up));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_committer_stops_within_five_seconds_of_a_loss_and_a_repair_keeps_its_commits() {
+    for (pace, back) in [50, 300, 6000].into_iter().flat_map(|pace| [(pace, 0), (pace, 1)]) {
+        let (world, pace) = (World::new(pace), Duration::from_millis(pace));
+        let me = world.process();
+        let table = me.create("t", HOUR, HOUR).await;
+        for _ in 0..9 {
+            me.append(table).await.unwrap();
+            sleep(pace).await;
+        }
+        let place = end(&world.process(), table.into()).await - back;
+        world.bucket.delete(&[layout::segment(table.into(), place)]).await.unwrap();
+        let mut saved = Vec::new();
+        let error = loop {
+            let file = me.upload(table).await.unwrap();
+            match me.commit(table, adding(file.clone()), None).await {
+                Ok(_) => saved.push(file),
+                Err(error) => break error,
+            }
+            assert!(pace * saved.len() as u32 <= Duration::from_secs(5));
+            sleep(pace).await;
+        };
+        assert!(matches!(error, Error::Corrupt { .. }), "{error}");
+        me.writer.close().await;
+        let me = world.process();
+        assert!(repair(&me.writer, false).await.unwrap().unrepaired.is_empty());
+        let live = me.files(table, Target::Latest).await.unwrap();
+        assert!(saved.iter().all(|file| live.iter().any(|it| it.file == *file)));
+        assert!(live.len() >= 8 + saved.len());
+        me.append(table).await.unwrap();
+        me.verify(table).await.unwrap();
+    }
+}
