@@ -5,6 +5,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -18,6 +19,9 @@ import requests
 os.environ["LEDGERLINE_CREATE"] = "1"
 # Likewise, only the tests of tokens have a server make one up.
 os.environ["LEDGERLINE_NO_TOKEN"] = "1"
+# The notes on folders' lakes stay out of the user's home.
+STATE_HOME = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
+os.environ["XDG_STATE_HOME"] = STATE_HOME.name
 
 # No test may find the profiles or the role of the machine that runs it.
 CLOSED_PORT = socket.socket()

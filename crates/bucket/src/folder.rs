@@ -54,7 +54,7 @@ impl Folder {
         Self::with_notes(root.into(), None)
     }
 
-    /// The same, but it refuses an older copy of a lake that this user has seen at that path.
+    /// The same, but it refuses an old copy of a lake that this user has seen there on another volume.
     pub(crate) fn remembered(root: PathBuf) -> Self {
         // Imported files are read from the root of all, and no lake lies there.
         let notes = root.parent().and_then(|_| Notes::of(&root));

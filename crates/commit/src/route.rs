@@ -91,7 +91,7 @@ impl Delivery {
     }
 
     /// Lets no more copies leave, and says whether any is out.
-    pub(crate) fn cancel(&self) -> bool {
+    pub fn cancel(&self) -> bool {
         let mut copies = self.0.lock();
         copies.is_cancelled = true;
         copies.out > 0

@@ -81,10 +81,19 @@ impl Writer {
             {
                 return Ok(ending);
             }
+            self.recheck_logs(txn).await?;
             if let (Some(ending), _) = self.try_once(job, &mut attempt).await? {
                 return Ok(ending);
             }
         }
+    }
+
+    /// Fails if one of a transaction's logs is found to have lost a segment. It looks at all of them
+    /// at once, and before a part is placed that could then get no verdict.
+    pub async fn recheck_logs(&self, txn: &Transaction) -> Result<()> {
+        let logs = txn.writes.iter().map(|(table, ..)| LogId::from(*table)).chain([LogId::Lake]);
+        let logs = Vec::from_iter(logs.map(|log| self.logs().log(log)));
+        try_join_all(logs.iter().map(|log| log.recheck_for_transaction())).await.map(drop)
     }
 
     /// Takes another process's transaction to its end.

@@ -167,6 +167,9 @@ pub fn check_write(
     if let Some(change) = change {
         let is_founded = !change.needs_basis() || change.creates_with_dead_rows();
         require(is_founded || basis.is_some(), Refusal::Malformed)?;
+        // It names its own rows by the ids that they will get, if no other row is added first (R18).
+        let reads_all = basis.is_none_or(|basis| basis.read == Some(crate::Filter::ALL));
+        require(change.undone == 0 || reads_all, Refusal::Malformed)?;
         if let (Operation::Restore(version), Some(basis)) = (change.operation, basis) {
             require(version <= basis.version, Refusal::Malformed)?;
         }

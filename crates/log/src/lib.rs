@@ -23,7 +23,7 @@ mod segment;
 
 pub use carried::Carried;
 pub use follow::{Follower, Poller, purged_under_follower};
-pub use guard::{Look, Loss, Recheck, long_away};
+pub use guard::{Look, Loss, Needed, long_away};
 pub use ledgerline_manifest::PieceSource;
 pub use log::{Base, Log};
 pub use logs::Logs;

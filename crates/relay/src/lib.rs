@@ -182,6 +182,11 @@ enum Reply {
     Logs(Vec<LogId>),
     /// The table is gone, files and all.
     Gone,
+    /// This object of a log is lost or damaged, and this call has had no effect.
+    Corrupt {
+        key: String,
+        problem: String,
+    },
     /// Try elsewhere.
     Failed(String),
 }

@@ -252,6 +252,10 @@ impl Router {
             }
             let sent = Instant::now();
             match Box::pin(relays.call(&relay, call, delivery)).await {
+                Some(Reply::Corrupt { key, problem }) => {
+                    delivery.bounced();
+                    return Err(Error::corrupt(&key, problem));
+                }
                 Some(Reply::Failed(why)) => return Ok(Asked::Failed(why)),
                 Some(Reply::Unproven) if proofs == MOST_PROOFS => {
                     return Ok(Asked::Failed(

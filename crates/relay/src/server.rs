@@ -229,14 +229,21 @@ impl Relay {
         if is_mine && !writer.logs().has_read(log) {
             Box::pin(self.reads.open(log)).await;
         }
+        let delivery = &Delivery::default();
         let answer = match request {
-            Request::Coordinate(txn) => Box::pin(self.coordinate(txn, place, forwarded)).await,
-            _ if is_mine => {
-                self.router.inbox().submit(writer, log, request, &Delivery::default()).await
+            Request::Coordinate(txn) => {
+                Box::pin(self.coordinate(txn, place, forwarded, delivery)).await
             }
-            _ => writer.ask(log, request).await,
+            _ if is_mine => self.router.inbox().submit(writer, log, request, delivery).await,
+            _ => writer.submit(log, request, delivery).await,
         };
-        answer.map(Reply::Answer)
+        match answer {
+            // Such a log takes no withdrawal, so its writer could not find out that nothing was saved.
+            Err(Error::Corrupt { key, problem }) if !delivery.cancel() => {
+                Ok(Reply::Corrupt { key, problem })
+            }
+            answer => answer.map(Reply::Answer),
+        }
     }
 
     /// Writes the permits that other relays will want for a transaction's parts. Otherwise one part
@@ -253,15 +260,24 @@ impl Relay {
 
     /// The lake log's relay coordinates all transactions. That puts their parts in the same order in
     /// every table, and leaves a frozen writer holding nothing up.
-    async fn coordinate(&self, txn: Transaction, place: Place, forwarded: bool) -> Result<Answer> {
+    async fn coordinate(
+        &self,
+        txn: Transaction,
+        place: Place,
+        forwarded: bool,
+        delivery: &Delivery,
+    ) -> Result<Answer> {
         // A writer may have given up on that relay too soon.
         if !forwarded
             && self.relays.owner(LogId::Lake).await.is_some()
             && let ended @ Answer::Coordinated(Some(_)) =
-                self.writer.ask(LogId::Lake, Request::Coordinate(txn.clone())).await?
+                self.writer.submit(LogId::Lake, Request::Coordinate(txn.clone()), delivery).await?
         {
             return Ok(ended);
         }
+        self.writer.recheck_logs(&txn).await?;
+        // From here on, a part may be placed.
+        let _ = delivery.send();
         Box::pin(self.permit_parts(&txn)).await;
         let work = self.writer.take_turn_to_coordinate(txn).await;
         // A task of its own, so that a writer who hangs up leaves no part undecided.

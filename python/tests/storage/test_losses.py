@@ -1,14 +1,14 @@
 """Losses must be noticed, and a repair must leave a lake whole or refuse."""
 
+import contextlib
 import os
-import shutil
 import subprocess
 import sys
-
+import time
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, ids, rows, run_json
+from conftest import SCHEMA, Server, ids, rows, run_json
 from pyarrow.fs import FileSelector, S3FileSystem
 
 from storage.test_lost_segments import append_to_both, lose_all_but
@@ -35,19 +35,20 @@ def test_a_part_that_kills_its_own_rows_is_not_put_over_anothers(folder):
         lake.create_table("b", SCHEMA, key=["id"])
         (b,) = folder.glob("tables/*")
         lake.create_table("a", SCHEMA)
-        before = set(segments(folder / "lake"))
-        with lake.transaction() as transaction:
+        lake.table("b").append(rows(*range(20)))
+        with lake.transaction(on_conflict="yield") as transaction:
             transaction.table("a").append(rows(1))
-            transaction.table("b").upsert(rows(*range(20)), since=0, on_conflict="yield")
+            transaction.table("b").update({"kg": "kg + 1"})
             lake.table("b").upsert(rows(0))
     lose_all_but(b, set(segments(b)[:-1]))
-    lose_all_but(folder / "lake", before)
+    lose_all_but(folder / "lake", set(segments(folder / "lake")[:-1]))
     with ll.open(folder) as lake:
         lake.table("b").append(rows(*range(100, 120)))
     (problem,) = repair(folder, exit_code=1)["unrepaired"]
+    assert "cannot take it now" in problem
     assert not ll.open(folder).repair(give_up=[id_in(problem)]).unrepaired
     assert not repaired(folder)
-    assert ids(ll.open(folder).table("b").scan()) == [0, *range(100, 120)]
+    assert ids(ll.open(folder).table("b").scan()) == [*range(20), *range(100, 120)]
 
 
 def test_a_drop_that_a_repair_has_dated_anew_can_be_undone(folder):
@@ -95,6 +96,69 @@ def test_a_repair_keeps_the_transactions_after_a_gap_in_the_lake_log(folder, cou
         assert ids(ll.open(folder).snapshot().table(name).scan()) == list(range(count))
 
 
+def test_neither_a_backup_nor_a_running_writer_follows_a_log_that_was_joined_up(folder, tmp_path):
+    with ll.open(folder, via="direct") as lake:
+        table = lake.create_table("t", SCHEMA)
+        (log,) = folder.glob("tables/*")
+        for id in range(6):
+            table.append(rows(id))
+            if id == 3:
+                lake.backup(tmp_path / "backup")
+                lost = next(it for it in segments(log) if b"oslo" in it.read_bytes())
+        lost.unlink()
+        repaired(folder)
+        with contextlib.suppress(ll.CorruptError, ll.CommitUnknownError):
+            table.delete("id = 2")
+    lake = ll.open(folder)
+    lake.table("t").delete("id = 2")
+    assert ids(lake.table("t").scan()) == [1, 3, 4, 5]
+    with pytest.raises(ll.LedgerlineError):
+        lake.backup(tmp_path / "backup")
+    assert ids(ll.open(tmp_path / "backup").table("t").scan()) == [0, 1, 2, 3]
+
+
+def lose_segment(uri, log, index):
+    endpoint = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
+    store = S3FileSystem(endpoint_override=endpoint, region="us-east-1")
+    found = store.get_file_info(FileSelector(f"{uri.removeprefix('s3://')}/{log}", recursive=True))
+    keys = [it.path for it in found if it.is_file and "/log/" in it.path]
+    store.delete_file(sorted(keys, key=os.path.basename)[index])
+
+
+@pytest.mark.parametrize("via", ["relay", "direct"])
+@pytest.mark.parametrize(("log", "names"), [("tables", "a"), ("tables", "ab"), ("lake", "ab")])
+def test_a_running_committer_puts_nothing_on_a_lost_segment(
+    shared_cluster, tmp_path, via, log, names
+):
+    def write(lake, id):
+        with contextlib.nullcontext(lake) if names == "a" else lake.transaction() as writer:
+            for name in names:
+                writer.table(name).append(rows(id))
+
+    uri = f"s3://corvid/{tmp_path.name}"
+    with ll.open(uri, via="direct") as lake:
+        for name in names:
+            lake.create_table(name, SCHEMA)
+    with contextlib.ExitStack() as running:
+        if via == "relay":
+            running.enter_context(Server("--lake", uri, "relay", "--listen", "127.0.0.1:0"))
+        lake = running.enter_context(ll.open(uri, via=via))
+        for id in range(3):
+            write(lake, id)
+        lake.table("a").append(rows(3))
+        time.sleep(6)
+        lose_segment(uri, log, -1)
+        time.sleep(5)
+        for _ in range(3):
+            with pytest.raises(ll.CorruptError):
+                write(lake, 9)
+    assert not ll.open(uri, via="direct").repair().unrepaired
+    with ll.open(uri, via="direct") as lake:
+        write(lake, 4)
+        for name in names:
+            assert [id for id in ids(lake.table(name).scan()) if id != 3] == [0, 1, 2, 4]
+
+
 def test_a_writer_that_dies_once_its_log_is_quiet_has_left_a_receipt(shared_cluster, tmp_path):
     uri = f"s3://corvid/{tmp_path.name}"
     job = (
@@ -104,50 +168,25 @@ def test_a_writer_that_dies_once_its_log_is_quiet_has_left_a_receipt(shared_clus
         "time.sleep(2); os._exit(0)"
     )
     subprocess.run([sys.executable, "-c", job, uri], check=True, timeout=60)
-    endpoint = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
-    store = S3FileSystem(endpoint_override=endpoint, region="us-east-1")
-    found = store.get_file_info(FileSelector(f"corvid/{tmp_path.name}/tables", recursive=True))
-    keys = [it.path for it in found if it.is_file and "/log/" in it.path]
-    store.delete_file(max(keys, key=os.path.basename))
+    lose_segment(uri, "tables", -1)
     with pytest.raises(ll.CorruptError):
         ll.open(uri, via="direct").table("t").scan().count()
 
 
-@pytest.fixture
-def old_copy(tmp_path, monkeypatch):
-    """A lake was copied, went on at its path, and has given way to the copy."""
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    path = tmp_path / "point"
-    with ll.open(path) as lake:
-        lake.create_table("t", SCHEMA).append(rows(1))
-    shutil.copytree(path.rename(tmp_path / "hidden"), path)
-    with ll.open(path) as lake:
-        lake.table("t").append(rows(2))
-    path.rename(tmp_path / "volume")
-    return (tmp_path / "hidden").rename(path)
-
-
-def test_an_older_copy_is_refused_until_its_note_is_removed(old_copy, tmp_path):
-    untouched, (note,) = contents(old_copy), tmp_path.glob("state/ledgerline/folders/*/*")
-    for statement in "SELECT * FROM t", "INSERT INTO t (id) VALUES (3)", "CREATE TABLE u (a INT)":
-        with pytest.raises(ll.UnavailableError, match=f"older copy.*{note.name}"):
-            ll.open(old_copy, timeout=2).sql(statement)
-    assert contents(old_copy) == untouched
-    note.unlink()
-    assert ll.open(old_copy).table("t").append(rows(3)).version == 2
-
-
-def test_neither_a_new_lake_nor_a_whole_copy_is_refused(old_copy, tmp_path):
-    shutil.rmtree(old_copy)
-    with ll.open(old_copy) as lake:
-        lake.create_table("t", SCHEMA)
-    assert ids(ll.open(old_copy).table("t").scan()) == []
-    shutil.rmtree(old_copy)
-    shutil.copytree(tmp_path / "volume", old_copy)
-    assert ids(ll.open(old_copy).table("t").scan()) == [1, 2]
-
-
-def test_a_user_who_can_keep_no_notes_is_not_refused(folder, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", "/dev/null")
-    ll.open(folder).create_table("t", SCHEMA).append(rows(1))
-    assert ids(ll.open(folder).table("t").scan()) == [1]
+@pytest.mark.parametrize(("rounds", "index"), [(1, -1), (3, -1), (3, 1), (3, 0)])
+def test_a_repair_writes_a_lost_floor_again(folder, rounds, index):
+    with ll.open(folder) as lake:
+        table = lake.create_table("t", SCHEMA, retention=0)
+        for id in range(rounds):
+            table.append(rows(id))
+            table.vacuum()
+    lost = sorted(folder.glob("tables/*/floor/*"))[index]
+    lost.unlink()
+    with pytest.raises(ll.CorruptError, match="floor"):
+        ll.open(folder).verify()
+    assert str(lost.relative_to(folder)) in repaired(folder)
+    with ll.open(folder) as lake:
+        lake.table("t").append(rows(rounds))
+        lake.vacuum()
+        lake.verify()
+        assert ids(lake.table("t").scan()) == list(range(rounds + 1))

@@ -122,8 +122,11 @@ def test_a_process_notices_that_a_bucket_was_rolled_back(
             file.write(body)
     # Longer than a committer relies on what it has read.
     time.sleep(0.05)
-    with pytest.raises(ll.CommitUnknownError if call == "append" else ll.CorruptError):
+    with pytest.raises(ll.LedgerlineError) as raised:
         table.append(rows(4)) if call == "append" else table.scan().count()
+    # After a rest, a committer looks before it claims.
+    has_claimed = any("/log/" in path for path in objects().keys() - backup.keys())
+    assert raised.type is (ll.CommitUnknownError if has_claimed else ll.CorruptError)
 
 
 @pytest.fixture(params=["folder", "bucket"])

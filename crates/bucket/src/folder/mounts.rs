@@ -1,8 +1,10 @@
-//! Tells when two mounts show the same folder.
+//! Tells which mount shows a folder, and when two show the same one.
 
-use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A folder of a file system, shown at a point.
 struct Mount {
@@ -30,6 +32,24 @@ fn unescape(field: &str) -> PathBuf {
 fn holder<'a>(mounts: &'a [Mount], path: &Path) -> Option<&'a Mount> {
     let above = mounts.iter().filter(|mount| path.starts_with(&mount.point));
     above.max_by_key(|mount| mount.point.as_os_str().len())
+}
+
+/// The mounted file system that has a folder.
+pub(super) struct Volume {
+    /// Tells it from others, but may change when it is mounted again.
+    pub id: u64,
+    /// How many names the path of its mount point has. One that was mounted deeper hid this one.
+    pub depth: usize,
+}
+
+impl Volume {
+    /// `path` has no links in it.
+    pub fn of(path: &Path) -> io::Result<Self> {
+        let (device, mounts) = (path.metadata()?.dev(), mounts().unwrap_or_default());
+        let mount = holder(&mounts, path).map(|it| (&it.folder, &it.point));
+        let depth = mount.map_or(0, |(_, point)| point.components().count());
+        Ok(Self { id: xxh3_64(format!("{device} {mount:?}").as_bytes()), depth })
+    }
 }
 
 /// Of the paths by which mounts show one place, the same one whichever is given.

@@ -1,22 +1,32 @@
 //! Joining a log up again over lost segments, so that the commits which followed them are kept.
 //!
-//! Each empty position gets a segment with the lost one's id. In the lake log it has the verdicts that
-//! tables have noted. In a table's, later commits then get other versions and ids, so none may name any.
+//! Each empty position gets a *filler*. In the lake log it has the lost segment's id, and the verdicts
+//! that tables have noted. In a table's, later commits get other versions and row ids, so none may name any.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use ledgerline_bucket::Claim;
 use ledgerline_bucket::Hedging::Normal;
 use ledgerline_format::{
-    Action, Change, Checkpoint, DataFile, Error, Filter, LogId, Position, Record, RequestId,
-    Result, Ruling, Segment, State, TableId, Time, Verdict, codec, layout,
+    Action, Change, Checkpoint, DataFile, Error, Filter, LogId, Position, Record, Result, Ruling,
+    Segment, State, TableId, Time, Verdict, codec, layout,
 };
 use ledgerline_log::{Head, Log, Logs};
 use ledgerline_manifest::Shape;
 
-use super::Repair;
+use super::{Repair, another_writer, each};
 use crate::listing::Listing;
 use crate::trim::segment_at;
+
+/// The bits of a segment's id that a repair changes. The others show the chain if it stops halfway.
+const TAG_BITS: u64 = u32::MAX as u64;
+
+fn retag(segment: &mut Segment, tag: u64) {
+    for id in [&mut segment.id, &mut segment.parent] {
+        *id = *id & !TAG_BITS | tag & TAG_BITS;
+    }
+}
 
 /// A log that has segments after an empty position.
 pub struct Gap {
@@ -25,13 +35,6 @@ pub struct Gap {
     before: State,
     /// All positions from that one to the last segment.
     rest: BTreeMap<Position, Option<Segment>>,
-}
-
-/// Which parts a table has, of the transactions that were decided after `since`. Its state cannot
-/// tell, as it takes a client's later request for proof that it has had the earlier ones.
-pub struct Bridged {
-    pub since: Position,
-    pub parts: BTreeSet<RequestId>,
 }
 
 pub async fn find_gap(logs: &Logs, id: LogId) -> Result<Option<Gap>> {
@@ -70,9 +73,9 @@ impl Gap {
         self.rest.values().flatten().flat_map(|segment| &segment.records)
     }
 
-    fn actions(&self) -> impl Iterator<Item = (RequestId, &Action)> {
+    fn actions(&self) -> impl Iterator<Item = &Action> {
         self.records().filter_map(|record| match record {
-            Record::Accepted { id, action, .. } => Some((*id, action)),
+            Record::Accepted { action, .. } => Some(action),
             _ => None,
         })
     }
@@ -112,7 +115,7 @@ impl Gap {
         let (mut last, mut time) = (self.before.link(), self.before.time);
         for (&position, found) in &self.rest {
             if let Some(segment) = found {
-                if segment.parent != last.at.segment {
+                if (segment.parent ^ last.at.segment) & !TAG_BITS != 0 {
                     return Err(self.refusal());
                 }
                 (last, time) = (segment.link(), segment.time);
@@ -144,19 +147,21 @@ impl Repair {
         match id {
             LogId::Lake => self.recover_verdicts(&gap, &mut fillers).await?,
             LogId::Table(table) => {
-                if !gap.actions().all(|(_, action)| gap.stands_alone(action)) {
+                if !gap.actions().all(|action| gap.stands_alone(action)) {
                     return Err(gap.refusal());
                 }
                 fillers[0].records.extend(self.recover_files(table, &gap).await?);
-                self.drop_checkpoints(table, &gap).await?;
-                let queued = gap.before.queue.iter().map(|entry| entry.id);
-                let parts = queued.chain(gap.actions().map(|(id, _)| id)).collect();
-                self.bridged.insert(table, Bridged { since: gap.before.table.mark.lake, parts });
+                let tag = objects.env().random();
+                self.rewrite_rest(table, &gap, tag).await?;
+                fillers.iter_mut().for_each(|filler| retag(filler, tag));
+                fillers[0].parent = gap.before.segment;
             }
         }
-        // The log stays refused until the first is there.
+        // The log stays refused until the first is there. A folder would not let the others be claimed.
         for filler in fillers.iter().rev() {
-            objects.create(&layout::segment(id, filler.position), codec::encode(filler)).await?;
+            objects
+                .put(&layout::segment(id, filler.position), codec::encode(filler), Normal)
+                .await?;
         }
         let (lost, table) =
             (Vec::from_iter(fillers.iter().map(|it| it.position)), &gap.before.table);
@@ -206,7 +211,7 @@ impl Repair {
         }
         let mut known = std::collections::HashSet::new();
         let queued = gap.before.queue.iter().map(|entry| &entry.action);
-        for action in queued.chain(gap.actions().map(|(_, action)| action)) {
+        for action in queued.chain(gap.actions()) {
             if let Action::Change(change) = action {
                 known.extend(change.add.iter().map(|file| &file.location));
             }
@@ -226,32 +231,56 @@ impl Repair {
         Ok(Some(Record::Accepted { id, action, part: None, time: None }))
     }
 
-    /// Takes the checkpoints that hold lost commits out of the later segments.
-    async fn drop_checkpoints(&self, table: TableId, gap: &Gap) -> Result<()> {
+    /// Takes the checkpoints that hold lost commits out of the later segments, and gives those new ids.
+    ///
+    /// A backup or a running process may still have the lost commits, and so other row ids. With the
+    /// new ids, and one more segment in the place of that process's next claim, neither can follow on.
+    async fn rewrite_rest(&self, table: TableId, gap: &Gap, tag: u64) -> Result<()> {
         let (id, objects) = (gap.log.id(), self.logs.objects());
-        objects
-            .delete(&[layout::hint(id), layout::second_hint(id), layout::index_root(table)])
-            .await?;
+        let mut rest = Vec::from_iter(gap.rest.values().flatten().cloned());
         let mut newest = gap.before.checkpoints.newest();
-        for mut segment in Vec::from_iter(gap.rest.values().flatten().cloned()) {
-            let count = segment.records.len();
+        for segment in &mut rest {
             segment.records.retain(|record| gap.as_later_checkpoint(record).is_none());
-            if segment.checkpoint.is_none_or(|it| it.position <= gap.before.position) {
-                newest = segment.checkpoint;
-                if segment.records.len() == count {
-                    continue;
-                }
-            }
+            newest = segment.checkpoint.filter(|it| it.position <= gap.before.position).or(newest);
             segment.checkpoint = newest;
+            retag(segment, tag);
+        }
+        let last = rest.last().ok_or_else(|| gap.refusal())?;
+        let next = Segment {
+            position: last.position + 1,
+            id: objects.env().random(),
+            parent: last.id,
+            time: last.time,
+            by: objects.env().random(),
+            checkpoint: newest,
+            floors: last.floors,
+            ..Segment::default()
+        };
+        let mut outdated =
+            vec![layout::hint(id), layout::second_hint(id), layout::index_root(table)];
+        // What names a later position tells of lost last segments, which are the next step's business.
+        if gap.log.bookmark().await?.is_none_or(|it| it.position <= last.position) {
+            gap.log.put_bookmark(last.link().at).await?;
+        }
+        let runs = gap.rest.keys().copied().chain([gap.before.link().run, gap.before.position]);
+        let receipts = each(runs.map(|from| gap.log.receipt(from))).await?.into_iter().flatten();
+        let receipts = receipts.filter(|it| gap.rest.contains_key(&it.through().position));
+        outdated.extend(receipts.map(|it| layout::receipt(id, it.from())));
+        objects.delete(&outdated).await?;
+
+        for mut segment in rest {
             for record in &mut segment.records {
                 if let Record::Accepted { action: Action::Change(change), .. } = record {
                     self.copy_out(table, Arc::make_mut(change)).await?;
                 }
             }
-            objects
-                .put(&layout::segment(id, segment.position), codec::encode(&segment), Normal)
-                .await?;
+            let key = layout::segment(id, segment.position);
+            objects.put(&key, codec::encode(&segment), Normal).await?;
         }
-        Ok(())
+        let key = layout::segment(id, next.position);
+        match objects.claim(&key, codec::encode(&next), Normal).await? {
+            Claim::Won => Ok(()),
+            Claim::Lost(_) => Err(another_writer()),
+        }
     }
 }

@@ -7,9 +7,11 @@
 //! A repair is first rehearsed in memory, so one that cannot leave the lake whole changes nothing.
 
 mod ends;
+mod floors;
 mod gaps;
 mod names;
 mod namings;
+mod parts;
 mod places;
 mod rehearsal;
 mod verdicts;
@@ -27,7 +29,7 @@ use ledgerline_log::{Head, Logs};
 use ledgerline_manifest::Shape;
 use serde::Serialize;
 
-use self::gaps::{Bridged, find_gap};
+use self::gaps::find_gap;
 use self::rehearsal::Rehearsal;
 use crate::listing::Folders;
 use crate::{pins, view_of_pin};
@@ -99,7 +101,6 @@ struct Repair {
     torn: Vec<String>,
     /// The key of a lost segment that had others after it.
     gap: Option<String>,
-    bridged: BTreeMap<TableId, Bridged>,
 }
 
 impl Repair {
@@ -107,8 +108,8 @@ impl Repair {
         // This process, or a relay, may remember the segments that are gone.
         let logs = Logs::new(objects, Shape::USUAL);
         let writer = Writer::new(logs.clone(), Arc::new(Local), writer.options().clone());
-        let (heads, report, torn, gap, bridged) = Default::default();
-        Self { logs, writer, heads, report, give_up: give_up.to_vec(), torn, gap, bridged }
+        let (heads, report, torn, gap) = Default::default();
+        Self { logs, writer, heads, report, give_up: give_up.to_vec(), torn, gap }
     }
 
     async fn run(&mut self, accept_dates: bool) -> Result<()> {
@@ -117,6 +118,7 @@ impl Repair {
             listed.extend(tables);
         }
         self.open_tables(listed).await?;
+        self.restore_floors(vec![LogId::Lake]).await?;
         if let Some(gap) = find_gap(&self.logs, LogId::Lake).await? {
             self.bridge(gap).await?;
         }
@@ -135,7 +137,7 @@ impl Repair {
         self.lengthen_lake().await?;
         self.restore_names().await?;
         self.redo_namings().await?;
-        self.redo_aborted_parts().await?;
+        self.complete_transactions().await?;
         // While a transaction is in only some of its tables, `verify` must go on failing.
         if self.torn.is_empty() {
             self.withdraw_lost_parts().await?;
@@ -146,6 +148,7 @@ impl Repair {
     }
 
     async fn open_tables(&mut self, tables: BTreeSet<TableId>) -> Result<()> {
+        self.restore_floors(tables.iter().copied().map(LogId::from).collect()).await?;
         let logs = &self.logs.clone();
         let gaps = each(tables.iter().map(|table| find_gap(logs, (*table).into()))).await?;
         for gap in gaps.into_iter().flatten() {
@@ -236,8 +239,7 @@ impl Repair {
         objects.create(&layout::segment(id, segment.position), codec::encode(&segment)).await?;
         let head = log.refresh().await?;
         if head.state.segment != segment.id {
-            let why = "another process is writing to the lake: stop it, and repair again";
-            return Err(Error::Unavailable(why.to_owned()));
+            return Err(another_writer());
         }
         log.put_bookmark(head.end()).await?;
         Ok(head)
@@ -279,6 +281,12 @@ impl Repair {
     fn left(&mut self, what: String) {
         self.report.unrepaired.push(what);
     }
+}
+
+fn another_writer() -> Error {
+    Error::Unavailable(
+        "another process is writing to the lake: stop it, and repair again".to_owned(),
+    )
 }
 
 /// Works on a few tables at a time.

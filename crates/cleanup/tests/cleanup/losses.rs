@@ -1,15 +1,18 @@
 //! Whichever segments the bucket loses, committers stop, and a repair leaves all whole or refuses.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_bucket::Bucket;
+use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_cleanup::{Repaired, repair, repair_giving_up, verify_agreement};
-use ledgerline_format::{Change, Error, LogId, TableId, layout};
+use ledgerline_format::{Change, Error, LogId, TableId, feature, layout};
 use ledgerline_kit::{on_each_seed, simulate};
 use ledgerline_log::Target;
 use tokio::time::sleep;
 
-use crate::common::{HOUR, MINUTE, Process, World, adding, edit};
+use crate::common::{HOUR, MINUTE, Process, World, adding, definition, edit};
 
 async fn end(me: &Process, log: LogId) -> u64 {
     me.logs.log(log).refresh().await.unwrap().state.position
@@ -17,7 +20,10 @@ async fn end(me: &Process, log: LogId) -> u64 {
 
 /// Every file comes from a transaction on both tables. The first is renamed, dropped and undropped.
 async fn live(me: &Process) -> [TableId; 2] {
-    let tables = [me.create("a", HOUR, HOUR).await, me.create("b", HOUR, HOUR).await];
+    let mut definition = definition(HOUR, HOUR);
+    definition.writer_features.push(feature::UNDROP.to_owned());
+    let first = me.writer.create_table("a", definition).await.unwrap().id.table;
+    let tables = [first, me.create("b", HOUR, HOUR).await];
     let mut name = Some("a".to_owned());
     for step in 0..10 {
         let next = format!("a{step}");
@@ -92,7 +98,8 @@ fn a_repair_of_any_lost_tail_leaves_all_whole_but_what_is_given_up() {
 
 #[tokio::test(start_paused = true)]
 async fn a_committer_stops_within_five_seconds_of_a_loss_and_a_repair_keeps_its_commits() {
-    for (pace, back) in [50, 300, 6000].into_iter().flat_map(|pace| [(pace, 0), (pace, 1)]) {
+    let last_ones = [50, 300, 6000].into_iter().flat_map(|pace| [(pace, 0), (pace, 1)]);
+    for (pace, back) in last_ones.chain([(50, 7), (300, 7), (1000, 7)]) {
         let (world, pace) = (World::new(pace), Duration::from_millis(pace));
         let me = world.process();
         let table = me.create("t", HOUR, HOUR).await;
@@ -109,7 +116,7 @@ async fn a_committer_stops_within_five_seconds_of_a_loss_and_a_repair_keeps_its_
                 Ok(_) => saved.push(file),
                 Err(error) => break error,
             }
-            assert!(pace * saved.len() as u32 <= Duration::from_secs(5));
+            assert!(pace * saved.len() as u32 <= Duration::from_secs(5), "{pace:?}, {back}");
             sleep(pace).await;
         };
         assert!(matches!(error, Error::Corrupt { .. }), "{error}");
@@ -121,5 +128,41 @@ async fn a_committer_stops_within_five_seconds_of_a_loss_and_a_repair_keeps_its_
         assert!(live.len() >= 8 + saved.len());
         me.append(table).await.unwrap();
         me.verify(table).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_of_gaps_that_stops_at_any_write_is_finished_by_the_next() {
+    for lost in [[2, 4, 5], [0, 1, 4]] {
+        for stop in 0.. {
+            let world = World::new(stop);
+            let me = world.process();
+            let table = me.create("t", HOUR, HOUR).await;
+            let mut places = Vec::new();
+            for _ in 0..9 {
+                me.append(table).await.unwrap();
+                places.push(me.logs.log(table).last_seen().unwrap().state.position);
+                sleep(Duration::from_millis(me.logs.objects().env().random() % 600)).await;
+            }
+            me.writer.close().await;
+            let lost = lost.map(|back| layout::segment(table.into(), places[8 - back]));
+            world.bucket.delete(&lost).await.unwrap();
+
+            let (first, writes) = (world.process(), AtomicU64::new(0));
+            first.faulty.script(move |verb, _| {
+                let is_write = !matches!(verb, Verb::Get | Verb::List);
+                (is_write && writes.fetch_add(1, Relaxed) >= stop).then_some(Fault::Rejected)
+            });
+            let has_ended =
+                repair(&first.writer, false).await.is_ok_and(|it| it.unrepaired.is_empty());
+            let report = repair(&world.process().writer, false).await;
+            assert_eq!(report.map(|it| it.unrepaired), Ok(Vec::new()), "{stop}");
+            let me = world.process();
+            assert_eq!(me.append(table).await, Ok(7), "{stop}");
+            me.verify(table).await.unwrap();
+            if has_ended {
+                break;
+            }
+        }
     }
 }

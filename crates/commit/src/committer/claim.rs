@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::{OptionFuture, try_join};
 use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_format::{Bookmark, Result, Segment, Time, Trail, codec, layout};
-use ledgerline_log::{Head, Log, Look, Loss, Recheck};
+use ledgerline_log::{Head, Log, Look, Loss, Needed};
 use tokio::time::{Instant, timeout};
 
 use super::receipts::{Receipts, WAITED_FOR};
@@ -22,34 +22,34 @@ const HELD_UP: Duration = Duration::from_millis(500);
 pub(super) struct Tip {
     trail: Trail,
     time: Time,
+    needed: Needed,
     /// How long ago the log was found to end there.
     staleness: Duration,
 }
 
 impl Tip {
-    pub fn new(head: Option<&Head>, staleness: Duration) -> Self {
+    pub fn new(log: &Log, head: Option<&Head>, staleness: Duration) -> Self {
         let (trail, time) = head.map(|head| (head.trail(), head.state.time)).unwrap_or_default();
-        Self { trail, time, staleness }
+        Self {
+            trail,
+            time,
+            needed: head.map(|head| log.needed(head)).unwrap_or_default(),
+            staleness,
+        }
     }
 }
 
 /// Fails if the bucket is found to have lost a segment that this process has seen. It puts nothing.
 pub(super) async fn check_tip(writer: &Writer, log: &Arc<Log>, tip: &Tip) -> Result<()> {
-    let last = tip.trail.last().at;
-    match log.take_recheck(tip.time) {
-        Some(Recheck::First) => Box::pin(log.recheck(last, Hedging::Prompt)).await?,
-        Some(Recheck::Meanwhile) => {
-            let (log, owner) = (log.clone(), writer.clone());
-            writer.spawn(async move {
-                tokio::select! {
-                    biased;
-                    () = owner.closing() => {}
-                    // The log remembers a loss.
-                    _ = log.recheck(last, Hedging::Idle) => {}
-                }
-            });
-        }
-        None => {}
+    if let Some(look) = log.recheck_for_claim(tip.needed).await? {
+        let owner = writer.clone();
+        writer.spawn(async move {
+            tokio::select! {
+                biased;
+                () = owner.closing() => {}
+                () = look => {}
+            }
+        });
     }
     Ok(())
 }

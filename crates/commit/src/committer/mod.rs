@@ -333,7 +333,7 @@ impl Committer {
         self.log.note_claim(&segment);
         self.packer.claiming(requests);
         let hedging = self.packer.hedging(&segment, hedging);
-        let tip = Tip::new(self.machine.tip(), self.tactics.staleness());
+        let tip = Tip::new(&self.log, self.machine.tip(), self.tactics.staleness());
         let log = self.log.clone();
         self.start(async move {
             if let Err(error) = check_tip(&writer, &log, &tip).await {

@@ -42,11 +42,8 @@ impl Log {
 
     /// Finds a short gap among the last segments of a committer that died before their receipt.
     pub(crate) async fn look_beyond_uncovered(&self, head: &Head) -> Result<()> {
+        self.recheck_for_read(head).await?;
         let known = *self.guard.lock();
-        // Those who read through a committer would otherwise be the last to learn of a loss.
-        if known.own.position > 0 && self.must_recheck(head.state.time) {
-            Box::pin(self.recheck(head.end(), Hedging::Prompt)).await?;
-        }
         if known.covered() >= head.state.position || known.own == head.end() {
             return Ok(());
         }

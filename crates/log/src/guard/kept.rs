@@ -3,109 +3,169 @@
 //! A committer builds on the state in its memory, which no receipt contradicts when the bucket loses
 //! one of those segments. Unless it looks, it goes on acknowledging commits that nobody can read.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{Bookmark, Error, Position, Result, Time, layout};
+use ledgerline_format::{Bookmark, Error, LogId, Position, Result, Time, layout};
 use tokio::time::Instant;
 
 use super::PUT_BACK_OR_REPAIR;
-use crate::Log;
+use crate::{Head, Log};
 
-/// A recheck takes in the segments since the one before, but at least and at most so many.
-const FEWEST: Position = 4;
-const MOST: Position = 256;
-const AT_ONCE: usize = 16;
-/// Not even a folder is rechecked more often than this.
+/// A committer looks this often for all the segments that a new reader would need.
+const WIDE_APART: Duration = Duration::from_secs(4);
+/// Not even a folder's last segment is looked for more often than this.
 const SOONEST: Duration = Duration::from_millis(400);
+const MOST: usize = 512;
+const AT_ONCE: usize = 48;
 
 /// How far, and when, a process last saw a log's segments in the bucket.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Kept {
-    through: Position,
+    /// When it last looked for the last segment.
     at: Instant,
-    /// One that was missing then.
+    /// When it last looked for the earlier ones too, and how far the log then went.
+    wide: (Instant, Position),
+    /// One that was missing.
     lost: Option<Position>,
 }
 
 impl Kept {
     pub fn new(through: Position, at: Instant) -> Self {
-        Self { through, at, lost: None }
+        Self { at, wide: (at, through), lost: None }
     }
 }
 
-/// When a committer must call [`Log::recheck`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Recheck {
-    /// Before it claims, so that it leaves no segment on top of a lost one.
-    First,
-    /// While it goes on, since the log is busy. A loss then stops its next claim.
-    Meanwhile,
+/// The segments after a head's newest checkpoint, without which no new reader can open the log.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Needed {
+    after: Position,
+    last: Bookmark,
+    /// The date of the last.
+    time: Time,
+    /// Whether this process wrote the last.
+    is_own: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Last,
+    Wide,
 }
 
 impl Log {
-    /// Whether a recheck is due, for a claim on top of a segment with this date.
-    pub fn take_recheck(&self, tip_time: Time) -> Option<Recheck> {
-        if self.must_recheck(tip_time) {
-            return Some(Recheck::First);
-        }
-        let mut known = self.guard.lock();
-        known.kept.as_mut().filter(|it| it.at.elapsed() >= self.rechecks_apart())?.at =
-            Instant::now();
-        Some(Recheck::Meanwhile)
+    /// What a claim on top of this head builds on.
+    pub fn needed(&self, head: &Head) -> Needed {
+        let after = head.state.checkpoints.newest().map_or(0, |it| it.position);
+        Needed { after, last: head.end(), time: head.state.time, is_own: self.wrote(head) }
     }
 
-    /// Whether the last recheck found a loss, or the log has rested since.
-    pub(super) fn must_recheck(&self, tip_time: Time) -> bool {
-        let (rest, kept) = (self.objects.now().since(tip_time), self.guard.lock().kept);
-        kept.is_some_and(|it| {
-            it.lost.is_some() || rest.min(it.at.elapsed()) >= self.rechecks_apart()
-        })
+    /// Fails if the bucket is found to have lost a segment that a claim would build on.
+    ///
+    /// After a rest it looks first, so that the claim leaves no segment on top of a lost one. In a busy
+    /// log it gives back the look, to be run meanwhile. A loss then stops a later claim.
+    pub async fn recheck_for_claim(
+        self: &Arc<Self>,
+        needed: Needed,
+    ) -> Result<Option<BoxFuture<'static, ()>>> {
+        self.recheck_if_rested(needed, Reach::Wide).await?;
+        let Some(reach) = self.due(Reach::Wide) else { return Ok(None) };
+        if let Some(kept) = &mut self.guard.lock().kept {
+            kept.at = Instant::now();
+            kept.wide.0 = if reach == Reach::Wide { kept.at } else { kept.wide.0 };
+        }
+        let log = self.clone();
+        Ok(Some(Box::pin(async move { drop(log.recheck(needed, reach, Hedging::Idle).await) })))
+    }
+
+    /// The look that a claim would need first, for a transaction that has yet to place any part.
+    pub async fn recheck_for_transaction(&self) -> Result<()> {
+        match self.cached().filter(|head| self.id == LogId::Lake || self.wrote(head)) {
+            Some(head) => self.recheck_if_rested(self.needed(&head), Reach::Wide).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Those who read through a committer would otherwise be the last to learn of a loss.
+    pub(super) async fn recheck_for_read(&self, head: &Head) -> Result<()> {
+        let has_committed = self.guard.lock().own.position > 0;
+        if has_committed {
+            self.recheck_if_rested(self.needed(head), Reach::Last).await
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn recheck_if_rested(&self, needed: Needed, most: Reach) -> Result<()> {
+        let has_lost = self.guard.lock().kept.is_some_and(|it| it.lost.is_some());
+        let has_rested = self.objects.now().since(needed.time) >= self.rechecks_apart();
+        match self.due(most).filter(|_| has_rested).or(has_lost.then_some(Reach::Wide)) {
+            Some(reach) => Box::pin(self.recheck(needed, reach, Hedging::Prompt)).await,
+            None => Ok(()),
+        }
+    }
+
+    fn due(&self, most: Reach) -> Option<Reach> {
+        let kept = self.guard.lock().kept?;
+        if most == Reach::Wide && kept.wide.0.elapsed() >= WIDE_APART {
+            return Some(Reach::Wide);
+        }
+        (kept.at.elapsed() >= self.rechecks_apart()).then_some(Reach::Last)
     }
 
     fn rechecks_apart(&self) -> Duration {
         self.receipt_delay().max(SOONEST)
     }
 
-    /// Fails if the bucket has lost `tip`, or one of the segments just before it.
-    pub async fn recheck(&self, tip: Bookmark, hedging: Hedging) -> Result<()> {
+    async fn recheck(&self, needed: Needed, reach: Reach, hedging: Hedging) -> Result<()> {
         let (began, Some(kept)) = (Instant::now(), self.guard.lock().kept) else { return Ok(()) };
         // A process that wakes thousands of logs at once asks only for the last segment of each.
-        let permit = self.wide_looks.try_acquire();
-        let unseen = tip.position.saturating_sub(kept.through).saturating_add(1);
-        let (count, through) = match permit {
-            Ok(_) => (unseen.clamp(FEWEST, MOST), tip.position),
-            Err(_) => (1, kept.through),
-        };
-        let floors = self.known_floors();
-        let places = (1..=tip.position).rev().take(count as usize).chain(kept.lost);
-        let places = Vec::from_iter(places.filter(|at| !floors.cover(*at)));
-        let looks = stream::iter(places).map(|at| self.if_missing(at, tip, hedging));
+        let permit = (reach == Reach::Wide).then(|| self.wide_looks.try_acquire().ok()).flatten();
+        let (last, is_wide) = (needed.last, permit.is_some() || kept.lost.is_some());
+        // A steady committer's checkpoints come faster than its looks, and would hide a loss.
+        let is_steady = needed.is_own;
+        let after = if is_steady { needed.after.min(kept.wide.1) } else { needed.after };
+        let first = if is_wide { after + 1 } else { last.position.max(1) };
+        let (places, floors) = ((first..=last.position).rev().take(MOST), self.known_floors());
+        let places = Vec::from_iter(places.chain(kept.lost).filter(|at| !floors.cover(*at)));
+        let looks = stream::iter(places).map(|at| self.if_missing(at, last, hedging));
         let missing: Vec<_> = looks.buffered(AT_ONCE).try_collect().await?;
         let mut lost = missing.into_iter().flatten().max();
         // A folder itself refuses a segment that would follow none, since its log may only be away.
         if let Some(at) = lost
-            && (at == tip.position && self.objects.bucket().is_folder()
+            && (at == last.position && self.objects.bucket().is_folder()
                 || self.is_trimmed(at).await?)
         {
             lost = None;
         }
-        let through = if lost.is_some() { kept.through } else { through };
-        self.guard.lock().kept = Some(Kept { through, at: began, lost });
+        if let Some(now) = &mut self.guard.lock().kept {
+            // A look that ran beside this one may have found another loss.
+            now.lost = lost.or(now.lost.filter(|_| now.lost != kept.lost));
+            now.at = began.max(now.at);
+            if reach == Reach::Wide {
+                now.wide =
+                    (began, if is_wide && lost.is_none() { last.position } else { now.wide.1 });
+            }
+        }
         let Some(lost) = lost else { return Ok(()) };
-        let problem = format!("it was there and is gone: {PUT_BACK_OR_REPAIR}");
+        let problem = format!(
+            "it was there and is gone: {PUT_BACK_OR_REPAIR}. After a repair or a rollback, restart \
+             every process that uses the lake, relays too"
+        );
         Err(Error::corrupt(&layout::segment(self.id, lost), problem))
     }
 
     async fn if_missing(
         &self,
         at: Position,
-        tip: Bookmark,
+        last: Bookmark,
         hedging: Hedging,
     ) -> Result<Option<Position>> {
-        let is_there = if at == tip.position {
-            self.has(tip).await?
+        let is_there = if at == last.position {
+            self.has(last).await?
         } else {
             self.objects.get(&layout::segment(self.id, at), Some(0..1), hedging).await?.is_some()
         };

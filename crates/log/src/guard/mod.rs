@@ -25,7 +25,7 @@ use tokio::time::Instant;
 pub(crate) use self::beyond::WIDE_LOOKS;
 pub use self::beyond::long_away;
 use self::kept::Kept;
-pub use self::kept::Recheck;
+pub use self::kept::Needed;
 use crate::{Head, Log};
 
 /// What to do about a lost segment.

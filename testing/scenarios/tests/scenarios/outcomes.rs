@@ -146,6 +146,8 @@ async fn a_call_that_takes_no_version_is_resolved_for_a_week_and_then_is_too_old
         let edit = NamespaceEdit { name: "n".to_owned(), from: None, to: Some([].into()) };
         let (log, action) =
             if in_lake { (LogId::Lake, Action::Namespace(edit)) } else { (table.into(), claim(1)) };
+        // Otherwise it looks for the last segment first, and never comes to claim.
+        me.logs.log(log).refresh().await.unwrap();
         cut_off(&me, lands);
         let id = unknown(me.writer.commit_record(log, action).await);
 

@@ -151,7 +151,7 @@ fn a_busy_log_gets_a_receipt_in_four_seconds_and_no_key_is_overwritten_twice_in_
 }
 
 #[test]
-fn a_servers_commit_is_its_put_alone_and_after_a_long_rest_still_one_round() {
+fn a_servers_commit_is_its_put_alone_and_after_a_long_rest_follows_one_round_of_gets() {
     meets_its_limit_on_every_seed(async |seed| {
         let world = unhedged(seed);
         let (me, table) = (server(&world), quiet_table(&world, false).await);
@@ -163,14 +163,18 @@ fn a_servers_commit_is_its_put_alone_and_after_a_long_rest_still_one_round() {
 
         sleep(Duration::from_mins(3)).await;
         let (change, began) = (me.staged(table).await, Instant::now());
+        let segments = me.logs.log(table).last_seen().unwrap().state.position;
         trace.lock().clear();
         me.writer.commit(vec![ledgerline_kit::edit(table, change)]).await.unwrap();
-        let of_table = trace
-            .lock()
-            .iter()
-            .filter(|it| it.2.starts_with("tables/"))
-            .map(|it| it.0)
-            .collect::<Vec<_>>();
+        let trace = trace.lock();
+        let times = |of_rechecks: bool| {
+            let of_table = trace.iter().filter(|it| it.2.starts_with("tables/"));
+            let chosen =
+                of_table.filter(|it| (it.1 == Verb::Get && it.2.contains("/log/")) == of_rechecks);
+            Vec::from_iter(chosen.map(|it| it.0))
+        };
+        let (rechecks, of_table) = (times(true), times(false));
+        assert_eq!(rechecks, vec![rechecks[0]; segments as usize]);
         at_most(3, of_table.len() as u64, "requests after a rest")?;
         assert!(of_table.iter().all(|at| *at == of_table[0] && *at >= began));
         Ok(())
