@@ -5,8 +5,8 @@ And wherever `/tmp` is a mount, each temporary lake left a note in the user's st
 
 **Cause.** [The note of a lake's volume](D6-empty-mount-point.md) was made for every mount point but the root.
 
-**Fix.** No notes are kept any more. The user says when to start a lake.
+**Fix.** A note of a volume alone refuses nothing any more. The user says when to start a lake.
 
 **Test.** `test_a_lake_can_be_deleted_and_begun_again`.
 
-**Cost.** [An old copy under a mount point](copy-under-a-volume.md) is opened like any other lake.
+**Cost.** [An old copy under a mount point](copy-under-a-volume.md) needs a note that also knows its lake.

@@ -96,6 +96,21 @@ def test_a_repair_keeps_the_transactions_after_a_gap_in_the_lake_log(folder, cou
         assert ids(ll.open(folder).snapshot().table(name).scan()) == list(range(count))
 
 
+@pytest.mark.xfail(
+    reason="it names row ids that the gap hides", raises=ll.CorruptError, strict=True
+)
+def test_a_repair_keeps_a_delete_after_a_gap(folder):
+    with ll.open(folder, via="direct") as lake:
+        table = lake.create_table("t", SCHEMA)
+        table.append(rows(1))
+        lost = segments(next(folder.glob("tables/*")))[-1]
+        table.append(rows(2, 3))
+        table.delete("id = 2")
+    lost.unlink()
+    ll.open(folder).repair()
+    assert ids(ll.open(folder).table("t").scan()) == [3]
+
+
 def test_neither_a_backup_nor_a_running_writer_follows_a_log_that_was_joined_up(folder, tmp_path):
     with ll.open(folder, via="direct") as lake:
         table = lake.create_table("t", SCHEMA)

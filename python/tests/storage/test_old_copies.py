@@ -46,6 +46,11 @@ print(json.dumps(said))
         ("copy mount more newcomer 1 umount 2", [[1], "refused"]),
         ("copy 1 mount 2 umount 3", [[1], "refused", [1, 3]]),
         ("copy mount 1 umount remove create 2 mount 3", [[1], [2], [1, 3]]),
+        pytest.param(
+            "copy mount 1 umount newcomer 2",
+            [[1], "refused"],
+            marks=pytest.mark.xfail(reason="this user has no note of the volume", strict=True),
+        ),
     ],
 )
 def test_only_an_old_copy_on_another_volume_is_refused(tmp_path, steps, said):

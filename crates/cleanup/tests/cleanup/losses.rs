@@ -98,9 +98,10 @@ fn a_repair_of_any_lost_tail_leaves_all_whole_but_what_is_given_up() {
 
 #[tokio::test(start_paused = true)]
 async fn a_committer_stops_within_five_seconds_of_a_loss_and_a_repair_keeps_its_commits() {
-    let last_ones = [50, 300, 6000].into_iter().flat_map(|pace| [(pace, 0), (pace, 1)]);
-    for (pace, back) in last_ones.chain([(50, 7), (300, 7), (1000, 7)]) {
-        let (world, pace) = (World::new(pace), Duration::from_millis(pace));
+    let cases = |pace| [(6, 0), (6, 1), (32, 0), (32, 7)].map(|(every, back)| (pace, every, back));
+    for (pace, every, back) in [50, 300, 1000, 6000].into_iter().flat_map(cases) {
+        let world = World::new(pace).checkpointing_every(every);
+        let pace = Duration::from_millis(pace);
         let me = world.process();
         let table = me.create("t", HOUR, HOUR).await;
         for _ in 0..9 {
@@ -133,9 +134,10 @@ async fn a_committer_stops_within_five_seconds_of_a_loss_and_a_repair_keeps_its_
 
 #[tokio::test(start_paused = true)]
 async fn a_repair_of_gaps_that_stops_at_any_write_is_finished_by_the_next() {
-    for lost in [[2, 4, 5], [0, 1, 4]] {
+    for (seed, lost) in (0..6).zip([[2, 4, 7], [0, 1, 7]].into_iter().cycle()) {
+        let mut files = None;
         for stop in 0.. {
-            let world = World::new(stop);
+            let world = World::new(seed);
             let me = world.process();
             let table = me.create("t", HOUR, HOUR).await;
             let mut places = Vec::new();
@@ -158,7 +160,10 @@ async fn a_repair_of_gaps_that_stops_at_any_write_is_finished_by_the_next() {
             let report = repair(&world.process().writer, false).await;
             assert_eq!(report.map(|it| it.unrepaired), Ok(Vec::new()), "{stop}");
             let me = world.process();
-            assert_eq!(me.append(table).await, Ok(7), "{stop}");
+            // A later checkpoint lists the lost commits' files, which come back as one commit.
+            assert_eq!(me.append(table).await, Ok(8), "{stop}");
+            let live = me.files(table, Target::Latest).await.unwrap();
+            assert_eq!(*files.get_or_insert(live.len()), live.len(), "{stop}");
             me.verify(table).await.unwrap();
             if has_ended {
                 break;

@@ -33,15 +33,18 @@ async fn warm(world: &World, tables: usize) -> (Process, Vec<TableId>, [Arc<Rela
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_transaction_is_two_rounds_however_many_tables_it_has_and_after_a_pause_three() {
+async fn a_transaction_is_two_rounds_however_many_tables_it_has_and_after_a_pause_follows_its_looks()
+ {
     let round = MS * 40;
     let mut world = World::new(Profile::None, 1);
     world.policy.hedge = false;
     let (me, tables, _) = warm(&world, 16).await;
     world.slow_down(round);
-    for (count, pause) in [(2, 1), (16, 1), (2, 20), (16, 20)] {
-        // The first of these begins with a look for lost segments.
-        for (pause, most) in [(MS * 1000 * pause, round * 7 / 2), (MS * 300, round * 5 / 2)] {
+    // After 1 s the lake log is looked at for lost segments, and after 20 s each table's too.
+    for (count, pause, looks) in [(2, 1, 1), (16, 1, 1), (2, 20, 2), (16, 20, 2)] {
+        for (pause, most) in
+            [(MS * 1000 * pause, round * looks + round * 5 / 2), (MS * 300, round * 5 / 2)]
+        {
             sleep(pause).await;
             let began = Instant::now();
             me.append(&tables[..count]).await.unwrap();

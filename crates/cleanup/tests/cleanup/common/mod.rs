@@ -40,6 +40,11 @@ impl World {
         Self { bucket: kit.memory.clone(), kit }
     }
 
+    pub fn checkpointing_every(mut self, positions: u64) -> Self {
+        self.kit.options.checkpoint_every = positions;
+        self
+    }
+
     /// A process that never gives up waiting, so that a stalled request is as good as a freeze.
     pub fn process(&self) -> Process {
         self.process_via(Via::Direct)
