@@ -10,4 +10,4 @@
 
 **Test.** `test_a_running_committer_puts_nothing_on_a_lost_segment`, and `a_committer_stops_within_five_seconds_of_a_loss_and_a_repair_keeps_its_commits`.
 
-**Cost.** A commit after a rest waits for one round of gets, and a transaction for up to two. A busy log takes one more get for each segment, in the background.
+**Cost.** A commit after a rest waits for one round of gets, and a transaction for up to two. A log that is being written takes a get for each segment since its checkpoint every 4 s, which is about 16, and one for each new segment.

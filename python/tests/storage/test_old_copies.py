@@ -15,10 +15,14 @@ import json, os, shutil, subprocess, sys
 import ledgerline as ll
 point, volume, *steps = sys.argv[1:]
 lake, said = point + "/lake", []
+def create(*names):
+    with ll.open(lake) as opened:
+        for name in names:
+            opened.sql(f"CREATE TABLE {name} (id BIGINT)")
 for step in steps:
     match step:
-        case "create": ll.open(lake).sql("CREATE TABLE t (id BIGINT)")
-        case "more": [ll.open(lake).sql(f"CREATE TABLE u{n} (id BIGINT)") for n in range(9)]
+        case "create": create("t")
+        case "more": create(*"abcdefghi")
         case "copy": shutil.copytree(lake, volume + "/lake")
         case "remove": shutil.rmtree(lake)
         case "mount": subprocess.run(["mount", "--bind", volume, point], check=True)

@@ -150,9 +150,9 @@ impl Repair {
                 if !gap.actions().all(|action| gap.stands_alone(action)) {
                     return Err(gap.refusal());
                 }
-                fillers[0].records.extend(self.recover_files(table, &gap).await?);
+                let recovered = self.recover_files(table, &gap).await?;
                 let tag = objects.env().random();
-                self.rewrite_rest(table, &gap, tag).await?;
+                self.rewrite_rest(table, &gap, recovered, tag).await?;
                 fillers.iter_mut().for_each(|filler| retag(filler, tag));
                 fillers[0].parent = gap.before.segment;
             }
@@ -235,7 +235,13 @@ impl Repair {
     ///
     /// A backup or a running process may still have the lost commits, and so other row ids. With the
     /// new ids, and one more segment in the place of that process's next claim, neither can follow on.
-    async fn rewrite_rest(&self, table: TableId, gap: &Gap, tag: u64) -> Result<()> {
+    async fn rewrite_rest(
+        &self,
+        table: TableId,
+        gap: &Gap,
+        mut recovered: Option<Record>,
+        tag: u64,
+    ) -> Result<()> {
         let (id, objects) = (gap.log.id(), self.logs.objects());
         let mut rest = Vec::from_iter(gap.rest.values().flatten().cloned());
         let mut newest = gap.before.checkpoints.newest();
@@ -243,6 +249,8 @@ impl Repair {
             segment.records.retain(|record| gap.as_later_checkpoint(record).is_none());
             newest = segment.checkpoint.filter(|it| it.position <= gap.before.position).or(newest);
             segment.checkpoint = newest;
+            // In the first, so that it is saved before the checkpoint that it came from is gone.
+            segment.records.splice(..0, recovered.take());
             retag(segment, tag);
         }
         let last = rest.last().ok_or_else(|| gap.refusal())?;

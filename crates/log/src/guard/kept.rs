@@ -27,7 +27,7 @@ const AT_ONCE: usize = 48;
 pub(super) struct Kept {
     /// When it last looked for the last segment.
     at: Instant,
-    /// When it last looked for the earlier ones too, and how far the log then went.
+    /// When it last looked for the earlier ones too, and where the newest checkpoint then was.
     wide: (Instant, Position),
     /// One that was missing.
     lost: Option<Position>,
@@ -147,7 +147,7 @@ impl Log {
             now.at = began.max(now.at);
             if reach == Reach::Wide {
                 now.wide =
-                    (began, if is_wide && lost.is_none() { last.position } else { now.wide.1 });
+                    (began, if is_wide && lost.is_none() { needed.after } else { now.wide.1 });
             }
         }
         let Some(lost) = lost else { return Ok(()) };
