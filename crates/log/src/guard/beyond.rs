@@ -42,6 +42,7 @@ impl Log {
 
     /// Finds a short gap among the last segments of a committer that died before their receipt.
     pub(crate) async fn look_beyond_uncovered(&self, head: &Head) -> Result<()> {
+        self.recheck_for_read(head).await?;
         let known = *self.guard.lock();
         if known.covered() >= head.state.position || known.own == head.end() {
             return Ok(());
