@@ -51,6 +51,9 @@ async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Rep
         // A fence has such a part aborted, so its verdict must not lie past a gap.
         check_end_of_lake(sweep.logs).await?;
     }
+    if !options.dry_run {
+        writer.stop_misleading(&sweep.log, &head).await?;
+    }
     let lapsed = sweep.release_lapsed_pins(&head).await?;
     if head.state.table.dropped {
         sweep.sweep_index(table, &head, &definition).await?;

@@ -586,6 +586,7 @@ impl NextSegment {
             cursors: plan.notice.cursors.clone(),
             records: Vec::new(),
             object: None,
+            misleads: false,
         };
         let mut head = tip.clone();
         head.state.begin(&segment);

@@ -22,7 +22,8 @@ impl Writer {
     }
 
     async fn try_to_undrop(&self, table: TableId, name: &str, change: Change) -> Result<Saved> {
-        let state = &self.logs().settled(&self.logs().log(table)).await?.state;
+        let head = self.logs().settled(&self.logs().log(table)).await?;
+        let state = &head.state;
         let definition = state.table.definition.as_deref().filter(|_| state.table.dropped);
         let definition = definition.ok_or_else(|| not_dropped(name))?;
         let last = state.table.mark.version.saturating_sub(1);
@@ -32,8 +33,16 @@ impl Writer {
                  still purge it: read it as of a time before the drop, and copy its rows"
             )));
         }
+        // Such a cleaner raises no fence, so nothing tells whether one has begun.
+        if head.misleads() && state.time + definition.retention <= self.objects().now() {
+            return Err(Error::Unsupported(format!(
+                "{name:?} is past its retention, and was stored so that a cleaner of release 0.1 \
+                 may be purging it: read it as of a time before the drop, and copy its rows"
+            )));
+        }
         // A damaged table would hold up snapshots and the cleanup of the lake log.
         self.logs().view(table, Target::Version(last)).await?;
+        self.stop_misleading(&self.logs().log(table), &head).await?;
         let next = Definition { revision: definition.revision + 1, ..definition.clone() };
         let (operation, definition) = (Operation::Undrop, Some(Arc::new(next)));
         let offsets = self.logs().shedding_places(table, &state.table).await;

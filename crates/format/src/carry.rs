@@ -7,7 +7,8 @@
 //! ```text
 //! "LDGL" | CRC-32C of all that follows | 2 | "C" | 0 | length of the frame (4) | the frame | the files
 //! ```
-//! An older release finds a sound frame of a later version there, and asks to be upgraded.
+//! An older release finds a sound frame of a later version there, and asks to be upgraded. So a
+//! segment whose records that release cannot decode has this form too, with or without files.
 
 use std::fmt;
 use std::sync::Arc;
@@ -238,10 +239,8 @@ impl Record {
 impl Segment {
     /// Takes on the files that its records have placed in it. It then is what a reader will decode.
     pub fn carry(&mut self, contents: &[Bytes]) {
-        let frame = codec::encode(self);
-        let length = (frame.len() as u32).to_le_bytes();
-        let parts = [&length[..], &frame].into_iter().chain(contents.iter().map(|it| &it[..]));
-        self.object = Some(codec::frame(CARRYING, &Vec::from_iter(parts)));
+        let frame = codec::encode_padded(self, 0);
+        self.object = Some(carrying(&frame, contents));
         self.count_offsets_from(PREAMBLE_BYTES + frame.len());
     }
 
@@ -261,6 +260,12 @@ impl Segment {
     }
 }
 
+fn carrying(frame: &[u8], contents: &[Bytes]) -> Bytes {
+    let length = (frame.len() as u32).to_le_bytes();
+    let parts = [&length[..], frame].into_iter().chain(contents.iter().map(|it| &it[..]));
+    codec::frame(CARRYING, &Vec::from_iter(parts))
+}
+
 impl Framed for Segment {
     const KIND: u8 = b'S';
 
@@ -270,12 +275,18 @@ impl Framed for Segment {
     }
 
     fn to_object(&self) -> Bytes {
-        self.object.clone().unwrap_or_else(|| codec::encode_padded(self, 0))
+        self.object.clone().unwrap_or_else(|| {
+            let frame = codec::encode_padded(self, 0);
+            if self.has_later_words() { carrying(&frame, &[]) } else { frame }
+        })
     }
 
     /// The files need not be there. Each has a checksum of its own.
     fn from_object(object: &[u8]) -> Result<Self, DecodeError> {
-        let Some(end) = Self::frame_end(object) else { return codec::decode_frame(object) };
+        let Some(end) = Self::frame_end(object) else {
+            let segment: Self = codec::decode_frame(object)?;
+            return Ok(Self { misleads: segment.has_later_words(), ..segment });
+        };
         let frame = object.get(PREAMBLE_BYTES..end).ok_or(DecodeError::Checksum)?;
         let mut segment: Self = codec::decode_frame(frame)?;
         segment.count_offsets_from(end);

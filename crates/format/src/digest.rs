@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::note::{Author, Note};
 use crate::{Commit, Mark, Operation, RequestId, TableId, Token};
 
 /// What history says of a commit. Its size does not depend on how much the commit did.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Digest {
     /// Its version and time.
     pub mark: Mark,
@@ -36,6 +37,30 @@ pub struct Digest {
     /// What they said of it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<Arc<Note>>,
+    /// An undrop is stored as an alter with this, since release 0.1.0 must be able to decode a root.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub undoes_drop: bool,
+}
+
+impl Serialize for Digest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.operation != Operation::Undrop {
+            return Self::serialize(self, serializer);
+        }
+        let stored = Self { operation: Operation::Alter, undoes_drop: true, ..self.clone() };
+        Self::serialize(&stored, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Digest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let stored = Self::deserialize(deserializer)?;
+        Ok(if stored.undoes_drop {
+            Self { operation: Operation::Undrop, ..stored }
+        } else {
+            stored
+        })
+    }
 }
 
 impl Digest {
@@ -69,6 +94,7 @@ impl From<&Commit> for Digest {
             tables: tables.clone(),
             by: change.by.clone(),
             note: change.note.clone(),
+            undoes_drop: change.operation == Operation::Undrop,
         }
     }
 }

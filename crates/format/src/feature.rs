@@ -8,7 +8,7 @@ use crate::{Definition, Error, Result};
 /// A reader feature: some field holds UUIDs.
 pub const UUID: &str = "uuid";
 
-/// A writer feature: the table holds its writers' offsets.
+/// A writer feature: the table may hold its writers' offsets, or has outgrown the writers of 0.1.0.
 pub const OFFSETS: &str = "offsets";
 
 /// A reader feature: small data files may lie within segments and packs (R17).
@@ -38,7 +38,8 @@ const KNOWN: &[&str] =
 /// The reader features that a new table has, and that an upgrade gives an older one.
 const USUAL: &[&str] = &[CARRIED_FILES, OWN_KILLS, SUBSCRIBERS, UNDROP, OPEN_PARTS];
 
-/// A table that has this property, whose one value is `0.1`, takes up no feature.
+/// A table that has this property, whose one value is `0.1`, takes up no feature until it
+/// [outgrows](Definition::has_outgrown_its_writers) that release's writers.
 pub const COMPATIBLE_WITH: &str = "compatible-with";
 
 /// The features that a request's writer knows. A request that names none has the default.

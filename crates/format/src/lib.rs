@@ -25,6 +25,7 @@ mod definition;
 mod digest;
 mod error;
 pub mod feature;
+mod first_release;
 mod ids;
 mod inbox;
 pub mod layout;

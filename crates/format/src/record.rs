@@ -55,6 +55,9 @@ pub struct Segment {
     /// In its committer: the object to put, if that carries files (R17).
     #[serde(skip)]
     pub object: Option<Bytes>,
+    /// Whether release 0.1.0 would take the object that it was read from for a damaged one.
+    #[serde(skip)]
+    pub misleads: bool,
 }
 
 impl Segment {

@@ -170,7 +170,7 @@ impl State {
             Record::Accepted { id, action, part, time } => {
                 self.apply_bookkeeping(action);
                 let attempt = part.as_ref().map(|part| part.attempt);
-                let (action, part) = (action.clone(), part.clone());
+                let (action, part) = (action.queued(), part.clone());
                 let time = time.unwrap_or(self.time);
                 let entry = Entry { id: *id, action, time, part, verdict: None };
                 if attempt.is_none() && self.queue.is_empty() {

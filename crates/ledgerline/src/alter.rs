@@ -64,6 +64,10 @@ impl Table {
             next.take_up_usual_features();
             Ok(())
         };
+        self.lake
+            .writer()
+            .stop_misleading(&self.lake.logs().log(self.id), &*self.head().await?)
+            .await?;
         let now = self.definition().await?;
         let mut next = Definition::clone(&now);
         upgrade(&mut next)?;

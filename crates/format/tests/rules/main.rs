@@ -6,6 +6,7 @@ mod bookkeeping;
 mod catalog;
 mod conflicts;
 mod features;
+mod first_release;
 mod left_out;
 mod log;
 mod offsets;

@@ -27,11 +27,21 @@ impl Draft {
         Ok(())
     }
 
-    /// Has its commit take up the feature, if it moves offsets and the table never had any.
+    /// Has its commit take up the feature, if it moves offsets and the table never had any, or if an
+    /// earlier release has left the table open to writers that would erase its values.
     pub(super) async fn take_up_offsets(&mut self) -> Result<()> {
         let (writer, id) = (self.table.lake.writer(), self.table.id);
         self.upgrade = None;
-        if self.offsets.is_none() || writer.definition(id).await?.has_feature(OFFSETS) {
+        let is_wanted = match self.offsets {
+            Some(_) => !writer.definition(id).await?.has_feature(OFFSETS),
+            None => {
+                let known = writer.logs().log(id).last_definition();
+                self.has_written()
+                    && !self.grows()
+                    && known.is_some_and(|it| it.has_outgrown_its_writers())
+            }
+        };
+        if !is_wanted {
             return Ok(());
         }
         let latest = match self.grown.as_ref().filter(|it| it.is_new()) {
@@ -41,7 +51,10 @@ impl Draft {
         if !latest.has_feature(OFFSETS) {
             let list = |next: &mut Definition| {
                 self.new_definition().iter().for_each(|grown| next.clone_from(grown));
-                next.writer_features.push(OFFSETS.to_owned());
+                next.shut_out_outgrown_writers();
+                if self.offsets.is_some() && !next.has_feature(OFFSETS) {
+                    next.writer_features.push(OFFSETS.to_owned());
+                }
                 Ok(())
             };
             self.upgrade = Some(Arc::new(evolve::revise(&latest, list)?));

@@ -60,6 +60,9 @@ pub struct Head {
     pub unchecked: Vec<Link>,
     /// Whether the state came from a summary. Only [`Need::Summary`] gets such a head, which is never shared.
     pub(crate) is_abridged: bool,
+    /// If release 0.1.0 would take something on the way here for damage, the first position from
+    /// whose checkpoint it would not.
+    pub misleads_until: Option<Position>,
 }
 
 /// What a caller needs of a log's head.
@@ -82,6 +85,14 @@ impl Head {
         self.state.apply(segment, &mut self.tail);
         self.floors.note_reported(segment.floors);
         self.drop_old_commits();
+        if segment.misleads {
+            self.misleads_until = Some(segment.position);
+        }
+    }
+
+    /// Whether release 0.1.0 takes the log for damaged, until it has another checkpoint.
+    pub fn misleads(&self) -> bool {
+        self.misleads_until > self.state.checkpoints.newest().map(|newest| newest.position)
     }
 
     /// Names its last segment.
@@ -406,7 +417,8 @@ impl Log {
         let (root, probed) = futures::try_join!(self.root(at), probe)?;
         Ok(root.map(|root| {
             let tail = Tail::new(root.state.table.mark.version);
-            (Head { state: root.state, tail, floors, ..Head::default() }, probed)
+            let misleads_until = root.misleads().then(|| at.position.saturating_add(1));
+            (Head { state: root.state, tail, floors, misleads_until, ..Head::default() }, probed)
         }))
     }
 

@@ -51,6 +51,7 @@ pub async fn commit(
         Ok(both) => both,
         Err(why) => return as_it_is(draft, sources, why).await,
     };
+    draft.take_up_offsets().await?;
     let (table, writer) = (draft.table.clone(), draft.table.lake.writer().clone());
     // Writers of 0.1.0 do not wait for a lock, and may write to a table that lacks this feature.
     let is_shared = !draft.base.iter().all(|it| it.definition.has_feature(feature::OWN_KILLS));
