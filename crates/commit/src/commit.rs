@@ -14,6 +14,7 @@ use ledgerline_log::check_name;
 use ledgerline_manifest::detach_large_sets;
 use tokio::time::{Instant, timeout};
 
+use crate::inspect::{Checks, take_over_premises};
 use crate::send::timed_out;
 use crate::{Delivery, Inspection, Writer};
 
@@ -259,11 +260,14 @@ impl Writer {
             // Checking a large set of rows or keys for conflicts would hold up the committer. So the
             // writer checks against the commits so far, and leaves it only those that come meanwhile.
             let mut must_catch_up = edits.iter().any(Edit::has_large_sets);
+            let mut checks_premises = false;
             loop {
                 if must_catch_up {
                     try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
                 }
-                let (id, ending) = self.send(&edits, naming.clone(), inspection, deadline).await?;
+                let premises = if checks_premises { &edits[..] } else { &[] };
+                let checks = Checks { rows: inspection, premises };
+                let (id, ending) = self.send(&edits, naming.clone(), checks, deadline).await?;
                 match ending {
                     Ending::Saved(marks) => {
                         marks.iter().for_each(|mark| self.logs().observed().note(mark.time));
@@ -271,6 +275,10 @@ impl Writer {
                         return Ok(Saved { id, marks, replayed: false });
                     }
                     Ending::Refused(_, Refusal::Behind) => must_catch_up = true,
+                    // So says a committer of an earlier release, which has dropped a premise.
+                    Ending::Refused(_, Refusal::Malformed) if take_over_premises(&mut edits) => {
+                        checks_premises = true
+                    }
                     Ending::Refused(index, refusal) => {
                         return self.refused(&edits, index, refusal).await;
                     }

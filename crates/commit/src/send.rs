@@ -22,7 +22,8 @@ use ledgerline_format::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{Delivery, Edit, Inspection, Sent, Writer};
+use crate::inspect::Checks;
+use crate::{Delivery, Edit, Sent, Writer};
 
 /// How long past its timeout a commit may take to find out that it was not saved.
 const WITHDRAW_TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,7 +34,7 @@ impl Writer {
         &self,
         edits: &[Edit],
         naming: Option<Naming>,
-        inspection: Option<Inspection<'_>>,
+        inspection: Checks<'_, '_>,
         deadline: Instant,
     ) -> Result<(CommitId, Ending)> {
         let request = self.0.clients.begin(self.objects());
@@ -132,11 +133,11 @@ impl Writer {
     async fn deliver(
         &self,
         txn: &Transaction,
-        inspection: Option<Inspection<'_>>,
+        inspection: Checks<'_, '_>,
         delivery: &Delivery,
     ) -> Result<Ending> {
-        let ([(table, action, basis)], None, None) =
-            (txn.writes.as_slice(), &txn.naming, inspection)
+        let ([(table, action, basis)], None, true) =
+            (txn.writes.as_slice(), &txn.naming, inspection.is_none())
         else {
             return self.transact(txn, inspection, delivery).await;
         };

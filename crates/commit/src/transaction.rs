@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub(crate) use self::openings::{CloseByRecord, Openings};
 pub(crate) use self::turns::Turns;
-use crate::{Delivery, Inspection, Writer, write_time};
+use crate::inspect::Checks;
+use crate::{Delivery, Writer, write_time};
 
 /// How old a lake position a part may name. The lake log remembers verdicts for much longer.
 const FRESH_ENOUGH: Duration = Duration::from_secs(5);
@@ -35,7 +36,7 @@ const PATIENCE: Duration = Duration::from_millis(900);
 #[derive(Clone, Copy)]
 struct Job<'a, 'b> {
     txn: &'a Transaction,
-    inspection: Option<Inspection<'b>>,
+    inspection: Checks<'a, 'b>,
     delivery: &'a Delivery,
     /// Whether to ask for brief tickets first. They pay only where many transactions meet.
     is_brief: bool,
@@ -70,7 +71,7 @@ impl Writer {
     pub(crate) async fn transact(
         &self,
         txn: &Transaction,
-        inspection: Option<Inspection<'_>>,
+        inspection: Checks<'_, '_>,
         delivery: &Delivery,
     ) -> Result<Ending> {
         let (mut attempt, job) =
@@ -94,7 +95,7 @@ impl Writer {
     async fn coordinate(&self, txn: &Transaction) -> Result<Ending> {
         let (mut attempt, delivery) = (0, &Delivery::default());
         let may_open = self.options().is_server && txn.naming.is_none();
-        let job = Job { txn, inspection: None, delivery, is_brief: true, may_open };
+        let job = Job { txn, inspection: Checks::NONE, delivery, is_brief: true, may_open };
         loop {
             let (mut ending, was_placed) = self.try_once(job, &mut attempt).await?;
             if ending.is_none() && was_placed && self.options().is_server {
@@ -157,8 +158,8 @@ impl Writer {
             let proposal = Proposal::new(id, tables.clone(), &tickets, naming);
             let may_commit = match job.inspection {
                 _ if tickets.len() < tables.len() => Ok(false),
-                Some(inspection) => Box::pin(self.inspect(id, &tables, inspection)).await,
-                None => Ok(true),
+                checks if checks.is_none() => Ok(true),
+                checks => Box::pin(self.inspect(id, &tables, checks)).await,
             };
             if answers.iter().any(|answer| matches!(answer, Answer::Saved(_))) {
                 // Another coordinator has got the verdict, and each table's committer will look it up.

@@ -129,8 +129,7 @@ fn check_left_out(state: &State, change: &Change) -> Result<(), Obstacle> {
         return Ok(());
     };
     let must_read = Refusal::Conflict(table.mark.version, Reason::ReadChanged);
-    // Once a name has passed to another field, it leaves out other fields than those that it lists.
-    let is_listed = change.by_key.iter().all(|it| it.revision >= definition.reads_from_revision);
+    let is_listed = definition.keeps_omissions_of(change);
     require(is_listed && !table.may_have_values_in(left_out), must_read)?;
     let ids = BTreeSet::from_iter(left_out.among(definition).iter().map(|field| field.id));
     let mut ahead = queued_changes(state).filter(|_| !ids.is_empty());

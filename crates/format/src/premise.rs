@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Change, ColumnId, Definition, Field, Isolation, Type};
+use crate::{Change, ColumnId, Definition, Field, Isolation, Operation, Type};
 
 /// What must be true of a definition for a write to mean there what it meant to its writer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,9 @@ pub struct Premise {
     /// The table's properties have this [hash](Definition::hash_of_properties).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub properties: Option<u64>,
+    /// Its writer checks it once the write has its place, so a committer may pass it over.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_inspected: bool,
 }
 
 impl Premise {
@@ -89,9 +92,24 @@ impl Premise {
     }
 }
 
+impl Change {
+    /// Whether only a committer that knows premises may accept it.
+    pub fn leaves_premise_to_committer(&self) -> bool {
+        self.operation != Operation::Resolve
+            && self.premise.as_ref().is_some_and(|it| !it.is_inspected)
+    }
+}
+
 impl Definition {
+    /// Whether a change leaves out just the fields that it lists. It does not once a name has passed
+    /// to another field.
+    pub fn keeps_omissions_of(&self, change: &Change) -> bool {
+        change.left_out.is_none()
+            || change.by_key.iter().all(|it| it.revision >= self.reads_from_revision)
+    }
+
     /// Whether a change would mean here what it meant to its writer.
-    pub(crate) fn keeps_meaning_of(&self, change: &Change) -> bool {
+    pub fn keeps_meaning_of(&self, change: &Change) -> bool {
         change.premise.as_ref().is_none_or(|premise| premise.holds_in(self))
             && change.add.iter().all(|file| self.accepts(file))
             && change.by_key.as_ref().is_none_or(|by_key| {

@@ -27,7 +27,8 @@ impl Draft {
                 ..Premise::default()
             });
         }
-        (!premise.is_empty()).then(|| Arc::new(premise))
+        // Keys are judged by their revision, but only by a committer that knows premises.
+        (!premise.is_empty() || !self.unread.is_empty()).then(|| Arc::new(premise))
     }
 
     /// Has it refused unless the table still has just the fields that it read.

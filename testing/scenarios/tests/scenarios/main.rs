@@ -11,6 +11,7 @@ mod giants;
 mod inboxes;
 mod late_writes;
 mod many_tables;
+mod old_committers;
 mod old_parts;
 mod order;
 mod outcomes;
