@@ -18,24 +18,6 @@ def found(uri):
         lake.create_table("t", SCHEMA)
 
 
-@known("it sees no file that is newer than its own last read of the log", strict=False)
-def test_a_full_compaction_rewrites_every_file_with_a_dropped_column(uri, relay):
-    found(uri)
-    relay()
-    writer, job = (ll.open(uri).table("t") for _ in range(2))
-    job.compact()
-    for id in range(20):
-        writer.append(rows(id))
-    for _ in range(45):  # These bring a checkpoint, with no new file after it.
-        writer.delete("id = -1")
-    time.sleep(1)
-    direct = ll.open(uri, via="direct").table("t")
-    old = set(direct.scan().files())
-    job.drop_column("depot")
-    job.compact(effort="full")
-    assert not old & set(direct.scan().files())
-
-
 @known("it takes the lake for empty, and does not close the time", strict=False)
 def test_a_read_at_a_past_time_is_repeatable_for_the_handle_that_began_the_lake(uri, relay):
     holding, held, released = (threading.Event() for _ in range(3))

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::slice;
-use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::{Commit, FileId, Filter, IdSet, RowId};
@@ -31,8 +30,10 @@ pub struct Horizon {
 
 impl Horizon {
     pub async fn of(view: &TableView) -> Result<Self> {
-        let log = view.table().lake().logs().log(view.table().id());
-        let head = log.recent(Duration::MAX).await?;
+        let mut head = view.table().last_head().await?;
+        if view.log_view().base.checkpoint.is_some_and(|it| it.position > head.state.position) {
+            head = view.table().head().await?;
+        }
         let known = Self { file: head.state.table.next_file, row: head.state.table.next_row };
         // The view may also have commits whose verdicts the log has yet to note.
         let later = view.log_view().tail.iter().rev();
