@@ -47,7 +47,9 @@ pub async fn apply(
     let (old, new) = (old_columns(&change, &view), new_columns(&change, &view));
     let (planned, shape) = (plan(&change, &view, &old, &new, engine).await?, view.shape());
     let (answer, mut plan) = (engine.answer(planned.clone())?, engine.optimize(&planned).await?);
-    let (key, inserts) = (shape.key_names(), change.has(Side::SourceOnly));
+    let (key, join) = (shape.key_names(), KeyJoin::of(&plan, shape));
+    let inserts =
+        change.has(Side::SourceOnly) && (join.is_some() || !has_no_source(&change, engine).await?);
     let named_keys = match !key.is_empty() && change.may_pass_over_a_key(&key) {
         true => claims::named_keys(&plan, shape, engine).await?,
         false => Named::Keys(Vec::new()),
@@ -56,7 +58,6 @@ pub async fn apply(
     let inserts_by_key = !key.is_empty() && change.keeps_key(Side::SourceOnly, &key, &new)?;
     let reads = (inserts && !inserts_by_key).then(|| redo::filter_of(&plan, shape));
 
-    let join = KeyJoin::of(&plan, shape);
     let mut redone = if !kept::scans_of(&planned, &change.table).is_empty() {
         Err(NotRedone::ReadsTarget)
     } else if inserts && !(inserts_by_key && join.is_some()) {
@@ -72,14 +73,15 @@ pub async fn apply(
     let mut room = if keeps_all { redo::room() } else { ROOM_FOR_LOOKUPS };
     let source = match join.filter(|it| keeps_all || it.drops_the_rest && view.may_have_index()) {
         Some(join) => join.keep(&mut plan, shape, &mut room, engine).await?,
-        None => None,
+        None => Err(NotRedone::InsertsWithoutKey),
     };
     if keeps_all {
-        redone = match inserts && source.is_none() {
-            true => Err(NotRedone::TooLarge),
-            false => redo::keep_sides(&mut plan, room, engine).await?,
+        redone = match source {
+            Err(why) if inserts => Err(why),
+            _ => redo::keep_sides(&mut plan, room, engine).await?,
         };
     }
+    let source = source.ok();
     let first = match &source {
         Some(source) => source.narrow(plan.clone(), &view).await?,
         None => plan.clone(),
@@ -100,6 +102,15 @@ pub async fn apply(
     let claims_keys = key.iter().any(|name| change.operation == Operation::Merge || sets(name));
     let how = Editing { operation: change.operation, claims_keys, named_keys, reads, alone };
     table.edit(how, edits.boxed()).await
+}
+
+/// Whether the planner can tell that a merge's source is empty. It then leaves the join out.
+async fn has_no_source(change: &Change, engine: &Engine) -> Result<bool> {
+    let source =
+        change.from.iter().map(|it| ast::TableWithJoins { joins: Vec::new(), ..it.clone() });
+    let query = select(vec![ast::Expr::value(ast::Value::Null)], source.collect(), None)?;
+    let plan = engine.optimize(&engine.plan(query).await?).await?;
+    Ok(matches!(plan, LogicalPlan::EmptyRelation(it) if !it.produce_one_row))
 }
 
 /// The query whose rows are all that a change would do.

@@ -6,15 +6,17 @@
 
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
 use arrow::compute::{cast, filter_record_batch, take_record_batch};
+use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::DFSchemaRef;
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan};
+use datafusion::logical_expr::{Cast, Expr, Join, JoinType, LogicalPlan};
 use datafusion::physical_plan::PhysicalExpr;
 use futures::future::try_join_all;
-use ledgerline::{Result, TableView};
+use ledgerline::{NotRedone, Result, TableView};
 use ledgerline_data::{KeyCollector, Keys, Shape, Task, arrow_type, compute, key_hashes};
 use ledgerline_expr::column_of;
+use ledgerline_format::Field;
 use tokio::sync::OnceCell;
 
 use crate::change::TARGET;
@@ -32,6 +34,7 @@ pub const ROOM_FOR_LOOKUPS: Room = Room { rows: MOST_LOOKUPS, bytes: 256 << 20 }
 
 /// A join in which a row of the target meets only those of the other side that give its key.
 pub struct KeyJoin {
+    join: Join,
     other_side: LogicalPlan,
     /// For each column of the key, what it must equal.
     values: Vec<Expr>,
@@ -40,17 +43,16 @@ pub struct KeyJoin {
 }
 
 impl KeyJoin {
-    /// The one that an optimized plan ends with, if any.
+    /// The first that the target's rows meet in an optimized plan. Later joins are those of subqueries.
     pub fn of(plan: &LogicalPlan, shape: &Shape) -> Option<Self> {
         use JoinType::{Full, Inner, Left, LeftSemi, Right, RightSemi};
-        let mut node = plan;
-        while let [input] = node.inputs()[..] {
-            node = input;
+        let mut node = Some(plan).filter(|plan| kept::scans_of(plan, TARGET).len() == 1)?;
+        while !node.inputs().into_iter().any(is_target) {
+            node = node.inputs().into_iter().find(|it| !kept::scans_of(it, TARGET).is_empty())?;
         }
         let LogicalPlan::Join(join) = node else { return None };
         let is_left = is_target(&join.left);
-        let (own, other) =
-            if is_left { (&join.left, &join.right) } else { (&join.right, &join.left) };
+        let other = if is_left { &join.right } else { &join.left };
         let drops_the_rest = match (join.join_type, is_left) {
             (Inner | LeftSemi | RightSemi, _) | (Right, true) | (Left, false) => true,
             (Full | Left | Right, _) => false,
@@ -58,33 +60,43 @@ impl KeyJoin {
         };
         let values = shape.key().map(|field| {
             let pairs = join.on.iter().map(|(a, b)| if is_left { (a, b) } else { (b, a) });
-            let is_it = |mine| column_of(shape, mine).is_some_and(|column| column.id == field.id);
+            let is_it =
+                |mine| column_compared(shape, mine).is_some_and(|column| column.id == field.id);
             let mut pairs = pairs.filter(|(mine, value)| is_it(mine) && !value.is_volatile());
             pairs.next().map(|(_, value)| value.clone())
         });
         let values = values.collect::<Option<Vec<_>>>().filter(|values| !values.is_empty())?;
-        let is_apart = kept::scans_of(other, TARGET).is_empty();
-        let other_side = (is_target(own) && is_apart).then(|| (**other).clone())?;
-        Some(Self { other_side, values, drops_the_rest })
+        let other_side = kept::stands_alone(other).then(|| (**other).clone())?;
+        Some(Self { join: join.clone(), other_side, values, drops_the_rest })
     }
 
-    /// Runs the other side, and has `plan` read it from memory. None if there is no room for it.
+    /// Runs the other side, and has `plan` read it from memory. Or else says why that is of no use.
     pub async fn keep(
         self,
         plan: &mut LogicalPlan,
         shape: &Shape,
         room: &mut Room,
         engine: &Engine,
-    ) -> Result<Option<Source>> {
-        let Some(rows) = room.fill(&self.other_side, engine).await? else { return Ok(None) };
+    ) -> Result<Result<Source, NotRedone>> {
+        let Some(rows) = room.fill(&self.other_side, engine).await? else {
+            return Ok(Err(NotRedone::TooLarge));
+        };
         let schema = self.other_side.schema().clone();
         let values = self.values.iter().map(|value| engine.compile(value, &schema));
         let keying = Keying { shape: shape.clone(), values: values.collect::<Result<_>>()? };
-        let keys = Arc::new(keying.keys(&rows).await?);
+        let Some(keys) = keying.keys(&rows).await?.map(Arc::new) else {
+            return Ok(Err(NotRedone::InsertsWithoutKey));
+        };
         let scan = kept::scan_of(SOURCE, rows.clone(), &schema)?;
-        *plan = kept::replace(plan.clone(), &self.other_side, &scan)?;
+        // A subquery may have an equal part, which must not be cut down with this one.
+        let join = LogicalPlan::Join(self.join);
+        *plan = kept::replace(
+            plan.clone(),
+            &join,
+            &kept::replace(join.clone(), &self.other_side, &scan)?,
+        )?;
         let (drops_the_rest, places) = (self.drops_the_rest, OnceCell::new());
-        Ok(Some(Source { keys, drops_the_rest, rows, schema, keying, places }))
+        Ok(Ok(Source { keys, drops_the_rest, rows, schema, keying, places }))
     }
 }
 
@@ -165,9 +177,7 @@ impl Keying {
     fn of(&self, batch: &RecordBatch) -> Result<(RecordBatch, BooleanArray)> {
         let mut columns = Vec::new();
         for (field, value) in self.shape.key().zip(&self.values) {
-            let given = value.evaluate(batch).and_then(|it| it.into_array(batch.num_rows()));
-            let column = cast(&given.map_err(failed)?, &arrow_type(&field.kind));
-            columns.push((&field.name, column.map_err(invalid)?));
+            columns.push((&field.name, evaluate(value, batch, &arrow_type(&field.kind))?));
         }
         let all = RecordBatch::try_from_iter(columns).map_err(invalid)?;
         let is_whole = |row| Some(all.columns().iter().all(|column| column.is_valid(row)));
@@ -175,17 +185,64 @@ impl Keying {
         Ok((filter_record_batch(&all, &is_whole).map_err(invalid)?, is_whole))
     }
 
-    async fn keys(&self, rows: &[RecordBatch]) -> Result<Keys> {
+    /// Whether a float is so large that several whole numbers equal it.
+    fn is_vague(&self, batch: &RecordBatch) -> Result<bool> {
+        for (field, value) in self.shape.key().zip(&self.values) {
+            let digits = match value.data_type(batch.schema_ref()).map_err(failed)? {
+                _ if !arrow_type(&field.kind).is_integer() => continue,
+                DataType::Float32 => f32::MANTISSA_DIGITS,
+                DataType::Float64 => f64::MANTISSA_DIGITS,
+                _ => continue,
+            };
+            let (numbers, least) =
+                (evaluate(value, batch, &DataType::Float64)?, f64::from(digits).exp2());
+            let mut numbers = numbers.as_primitive::<Float64Type>().iter().flatten();
+            if numbers.any(|it| it.is_finite() && it.abs() >= least) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// None if a row may give several.
+    async fn keys(&self, rows: &[RecordBatch]) -> Result<Option<Keys>> {
         let (this, rows) = (self.clone(), rows.to_vec());
         compute(rows.iter().map(ledgerline_data::weight).sum(), move || {
             let mut keys = KeyCollector::new(&this.shape)?;
             for batch in &rows {
+                if this.is_vague(batch)? {
+                    return Ok(None);
+                }
                 keys.add(&this.shape, &this.of(batch)?.0)?;
             }
-            Ok(keys.distinct())
+            Ok(Some(keys.distinct()))
         })
         .await
     }
+}
+
+fn evaluate(value: &Arc<dyn PhysicalExpr>, batch: &RecordBatch, to: &DataType) -> Result<ArrayRef> {
+    let given = value.evaluate(batch).and_then(|it| it.into_array(batch.num_rows()));
+    cast(&given.map_err(failed)?, to).map_err(invalid)
+}
+
+/// The column that one side of an equality is, perhaps in a type from which a cast gives it back.
+fn column_compared<'a>(shape: &'a Shape, side: &Expr) -> Option<&'a Field> {
+    use DataType::{Date32, Decimal128, Decimal256, Float32, Float64, Timestamp};
+    let Expr::Cast(Cast { expr, field: to }) = side else { return column_of(shape, side) };
+    let field = column_of(shape, expr)?;
+    let is_utc = |zone: &Option<Arc<str>>| zone.as_deref().is_none_or(|it| it == "UTC");
+    let comes_back = match (&arrow_type(&field.kind), to.data_type()) {
+        (Decimal128(_, from), Decimal128(_, to) | Decimal256(_, to)) => from <= to,
+        (Decimal128(digits, _), Float64) => u32::from(*digits) <= f64::DIGITS,
+        (from, Decimal128(_, 0..) | Decimal256(_, 0..) | Float32 | Float64) => from.is_integer(),
+        (Timestamp(from, own), Timestamp(to, zone)) => {
+            from <= to && if own.is_some() { zone.is_some() } else { is_utc(zone) }
+        }
+        (Date32, Timestamp(_, zone)) => is_utc(zone),
+        _ => false,
+    };
+    column_of(shape, side).or(comes_back.then_some(field))
 }
 
 /// Whether a plan gives rows of the target, with their columns as they are.

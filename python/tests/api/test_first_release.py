@@ -1,6 +1,6 @@
 """Release 0.1.0 must refuse the tables that it would harm.
 
-These look at the bytes that it goes by. If `LEDGERLINE_PREVIOUS` names its command, they run it too.
+These look at the bytes that it goes by, and run it too if `LEDGERLINE_PREVIOUS` is its command.
 """
 
 import os

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use ledgerline_commit::{Edit, Saved};
 use ledgerline_data::Reader;
@@ -22,8 +22,12 @@ use crate::alter::is_out_of_date;
 use crate::stage::Stager;
 use crate::view::Overlay;
 use crate::{
-    Commit, CommitId, Error, LiveFile, Operation, Plan, Reason, Result, Table, invalid, writers,
+    Commit, CommitId, Error, LiveFile, Operation, Plan, Reason, Result, Table, TableView, invalid,
+    writers,
 };
+
+/// Each holds a file in memory.
+const REWRITES_AT_ONCE: usize = 4;
 
 /// Commits a write that stands alone.
 pub async fn commit_one(draft: Draft) -> Result<Commit> {
@@ -73,6 +77,9 @@ pub(super) fn commit_as_they_are(
         let (writer, mut tries) = (drafts[0].table.lake.writer().clone(), Tries::begin());
         try_join_all(drafts.iter_mut().map(Draft::prepare)).await?;
         try_join_all(drafts.iter_mut().map(Draft::take_up_offsets)).await?;
+        for draft in &mut drafts {
+            draft.claim_appended().await?;
+        }
         let mut way = Way::Plain;
         loop {
             let known = Vec::from_iter(drafts.iter().map(Draft::known_properties));
@@ -83,7 +90,10 @@ pub(super) fn commit_as_they_are(
                     let edits = edits.try_collect()?;
                     writer.commit(edits).await
                 }
-                Way::InDoubt => Box::pin(commit_in_doubt(&writer, &drafts)).await,
+                Way::InDoubt => {
+                    let edits = drafts.iter().map(Draft::edit).try_collect()?;
+                    Box::pin(commit_in_doubt(&writer, &drafts, edits)).await
+                }
                 Way::Locked => {
                     Box::pin(writer.commit_locked(&mut Refilling(&writer, &mut drafts))).await
                 }
@@ -110,20 +120,10 @@ pub(super) fn commit_as_they_are(
                     let locks = Box::pin(tries.answer(&writer, &mut drafts, &error)).await?;
                     way = if locks { Way::Locked } else { Way::Plain };
                 }
-                Error::Conflict { reason: Reason::SameFile, .. }
-                    if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
-                {
-                    drafts.iter_mut().for_each(Draft::keep_files);
-                }
                 _ if yielding::may_answer(&drafts, &error) => {
                     return Box::pin(yielding::commit(drafts, error)).await;
                 }
-                // It may be only the bounds of the rows taken away that meet a change by key.
-                Error::Conflict { reason: Reason::SameKey, .. }
-                    if drafts.iter().any(Draft::lacks_claims) =>
-                {
-                    try_join_all(drafts.iter_mut().map(Draft::claim_taken)).await?;
-                }
+                _ if name_rows_exactly(&mut drafts, &error).await? => {}
                 _ => {
                     return Err(drafts
                         .iter()
@@ -133,6 +133,25 @@ pub(super) fn commit_as_they_are(
             }
         }
     })
+}
+
+/// Has drafts say more exactly what they take away, if that may answer a refusal.
+pub(super) async fn name_rows_exactly(drafts: &mut [Draft], error: &Error) -> Result<bool> {
+    match error {
+        Error::Conflict { reason: Reason::SameFile, .. }
+            if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
+        {
+            drafts.iter_mut().for_each(Draft::keep_files);
+        }
+        // It may be only the bounds of the rows taken away that meet a change by key.
+        Error::Conflict { reason: Reason::SameKey, .. }
+            if drafts.iter().any(Draft::lacks_claims) =>
+        {
+            try_join_all(drafts.iter_mut().map(Draft::claim_taken)).await?;
+        }
+        _ => return Ok(false),
+    }
+    Ok(true)
 }
 
 /// What the caller is told of each saved draft that has a write.
@@ -156,32 +175,22 @@ pub(super) async fn results(drafts: Vec<Draft>, saved: Saved) -> Vec<(Table, Com
 }
 
 impl Draft {
-    /// The draft's own rows have no ids yet to be killed by, so their files are written again.
+    /// The draft's own rows have no ids yet to be killed by, so their files are written again. Each
+    /// keeps its place, since the order of a key's rows tells which is the newer.
     pub(super) async fn drop_own_dead_rows(&mut self) -> Result<()> {
         if self.overlay.killed.range_cardinality(Overlay::FIRST_ID..) == 0 {
             return Ok(());
         }
         let (view, dead) = (self.peek().await?, Arc::new(self.overlay.killed.clone()));
-        let is_intact = |live: &LiveFile| dead.range_cardinality(live.row_range()) == 0;
-        let (mut added, files): (Vec<_>, _) =
-            self.overlay.added.iter().cloned().partition(is_intact);
-        let amends = files.iter().all(|live| live.file.amends);
-        files.iter().for_each(|live| self.spend(live));
-        if !amends && files.iter().any(|live| live.file.amends) {
-            // Claimed rows are about to lie among the appended ones.
-            self.appended = None;
-        }
-        let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
-        let mut batches = view.read(reader, Plan { files, dead, superseded: None });
-        let mut writer = Stager::new(&self.table, Some(view.shape().clone())).await?.writer()?;
-        while let Some(batch) = batches.try_next().await? {
-            writer.write_shaped(&batch).await?;
-        }
-        let unnumbered = |file| LiveFile { id: 0, first_row: 0, file: DataFile { amends, ..file } };
-        added.extend(writer.finish().await?.into_iter().map(unnumbered));
+        let given = self.overlay.added.clone();
+        let files = Vec::from_iter(given.iter().map(|live| survivors(&view, live, &dead)));
+        let files = stream::iter(files).buffered(REWRITES_AT_ONCE).try_concat().await?;
+        let spent = given.iter().filter(|live| dead.range_cardinality(live.row_range()) > 0);
+        spent.for_each(|live| self.spend(live));
         let overlay = Arc::make_mut(&mut self.overlay);
-        overlay.added = added;
+        overlay.added.clear();
         overlay.killed.remove_range(Overlay::FIRST_ID..);
+        self.add_files(files.into_iter());
         Ok(())
     }
 
@@ -204,8 +213,11 @@ impl Draft {
         let read =
             Some(self.reads.lock().clone()).filter(|reads| !reads.is_empty()).map(Filter::Or);
         let seen = self.base.iter().map(|base| base.mark.version).chain(self.since);
-        let change =
-            self.change()?.map(|it| self.condition().into_iter().fold(it, Change::leaving_out));
+        let change = self.change()?.map(|it| {
+            let condition =
+                self.condition().filter(|_| self.yielded.is_empty() || it.by_key.is_some());
+            condition.into_iter().fold(it, Change::leaving_out)
+        });
         Ok(Edit {
             table: self.table.id,
             name: self.table.name().to_owned(),
@@ -262,12 +274,34 @@ impl Draft {
 
     /// The keys whose old rows it has not looked for, and their bounds.
     fn by_key(&self) -> Option<(ByKey, Vec<Bounds>)> {
-        let writes = self.unread.iter().filter(|(keys, _)| !keys.hashes().is_empty());
+        let is_kept = |key: &u128| !self.yielded.contains(key);
+        let writes = self.unread.iter().filter(|(keys, _)| keys.hashes().iter().any(is_kept));
         let revision = writes.clone().map(|(_, revision)| *revision).min()?;
-        let hashes = writes.clone().flat_map(|(keys, _)| keys.hashes()).copied().collect();
+        let hashes =
+            writes.clone().flat_map(|(keys, _)| keys.hashes()).copied().filter(is_kept).collect();
         let bounds = Vec::from_iter(writes.map(|(keys, _)| keys.bounds().clone()));
         Some((ByKey::new(hashes, revision), Bounds::at_most(MOST_BOUNDS, &bounds)))
     }
+}
+
+/// The files that hold what is left of one of a draft's own.
+async fn survivors(view: &TableView, live: &LiveFile, dead: &Arc<IdSet>) -> Result<Vec<DataFile>> {
+    match dead.range_cardinality(live.row_range()) {
+        0 => return Ok(vec![live.file.clone()]),
+        count if count == live.file.rows => return Ok(Vec::new()),
+        _ => {}
+    }
+    let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
+    let plan = Plan { files: vec![live.clone()], dead: dead.clone(), superseded: None };
+    let mut batches = view.read(reader, plan);
+    let stager = Stager::new(view.table(), Some(view.shape().clone())).await?;
+    let mut writer =
+        if live.file.enclosed().is_some() { stager } else { stager.uploading() }.writer()?;
+    while let Some(batch) = batches.try_next().await? {
+        writer.write_shaped(&batch).await?;
+    }
+    let amends = live.file.amends;
+    Ok(writer.finish().await?.into_iter().map(|file| DataFile { amends, ..file }).collect())
 }
 
 fn packed(ids: &IdSet) -> Option<Attached<IdSet>> {

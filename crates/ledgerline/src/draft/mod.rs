@@ -117,6 +117,10 @@ pub struct Draft {
     on_conflict: OnConflict,
     /// Present if it may have to take some of its writes back.
     trail: Option<Trail>,
+    /// The keys that it leaves alone after all, though it has not read its table.
+    yielded: BTreeSet<u128>,
+    /// Cover the keys to which its one statement gives a first row.
+    inserted: Vec<Arc<Keys>>,
 }
 
 impl Draft {
@@ -159,6 +163,8 @@ impl Draft {
             alone: None,
             on_conflict: OnConflict::Refuse,
             trail: None,
+            yielded: BTreeSet::new(),
+            inserted: Vec::new(),
         }
     }
 

@@ -122,7 +122,7 @@ impl Draft {
         }
     }
 
-    async fn fill_from_latest(&mut self) -> Result<()> {
+    pub(super) async fn fill_from_latest(&mut self) -> Result<()> {
         let latest = self.table.lake.logs().view(self.table.id, Target::Latest).await?;
         self.filled_at = Some(latest.mark.version);
         self.filled_by = Some(latest.definition.revision);
@@ -134,7 +134,7 @@ impl Draft {
     }
 
     /// Whether an error says that its condition was not met, or that an older release lost it.
-    fn has_unmet_condition(&self, error: &Error) -> bool {
+    pub(super) fn has_unmet_condition(&self, error: &Error) -> bool {
         let name = self.table.name();
         self.condition().is_some()
             && match error {
@@ -148,7 +148,7 @@ impl Draft {
         self.filled_at.is_some() && self.since.is_none()
     }
 
-    fn has_stale_values(&self, error: &Error) -> bool {
+    pub(super) fn has_stale_values(&self, error: &Error) -> bool {
         let Error::Conflict { table, reason, version, .. } = error else { return false };
         // A definition that it has gone by already would refuse the next copy too.
         let is_final =

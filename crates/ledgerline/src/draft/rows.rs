@@ -290,14 +290,19 @@ impl Draft {
     /// Makes some edits a write of the draft. Gives the keys that they wrote, if those were counted.
     async fn take_in(
         &mut self,
-        Edited { removals, keys, files, causes, .. }: Edited,
+        Edited { removals, keys, files, causes, inserted }: Edited,
         operation: Operation,
         named: Named,
-    ) -> Result<Option<Keys>> {
+    ) -> Result<Option<Arc<Keys>>> {
         let view = self.view().await?;
         let written = OptionFuture::from(keys.map(|keys| Box::pin(keys.finish(&view))));
-        let written = written.await.transpose()?;
-        self.keys.extend(written.iter().flat_map(Keys::hashes).copied().map(KeySet::claim));
+        let written = written.await.transpose()?.map(Arc::new);
+        if self.alone.is_some()
+            && (inserted > 0 || self.alone.iter().any(|it| it.statement.is_err()))
+        {
+            self.inserted.extend(written.clone());
+        }
+        self.keys.extend(written.iter().flat_map(|it| it.hashes()).copied().map(KeySet::claim));
         self.kill(removals);
         self.claim(named);
         self.trail.iter_mut().zip([causes]).for_each(|(trail, causes)| trail.causes = causes);

@@ -10,8 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use futures::future::try_join_all;
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
-use itertools::Itertools;
-use ledgerline_commit::{Saved, Writer};
+use ledgerline_commit::{Edit, Saved, Writer};
 use ledgerline_data::{ROW_ID_COLUMN, Reader, key_hashes, row_ids};
 use ledgerline_format::{Bounds, Filter, Guard, KeySet, RowId};
 
@@ -19,9 +18,12 @@ use super::Draft;
 use super::rows::MOST_BOUNDS;
 use crate::{Error, Plan, Reason, Result, TableView, Target, Version};
 
-/// Commits drafts whose keys a committer could not tell from those of some new rows.
-pub async fn commit_in_doubt(writer: &Writer, drafts: &[Draft]) -> Result<Saved> {
-    let mut edits: Vec<_> = drafts.iter().map(Draft::edit).try_collect()?;
+/// Commits drafts whose keys a committer could not tell from those of some new rows. `edits` begins with theirs.
+pub async fn commit_in_doubt(
+    writer: &Writer,
+    drafts: &[Draft],
+    mut edits: Vec<Edit>,
+) -> Result<Saved> {
     let versions = edits.iter().map(|edit| edit.basis.as_ref().map_or(0, |basis| basis.version));
     let looked = Vec::from_iter(versions.map(AtomicU64::new));
     for change in edits.iter_mut().filter_map(|edit| edit.change.as_mut()) {

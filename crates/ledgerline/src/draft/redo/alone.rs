@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use ledgerline_commit::{Edit, Redo, Saved};
 use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
-use ledgerline_format::{Attached, KeySet, Missed, Reach, feature};
+use ledgerline_format::{Attached, Cause, KeySet, Missed, Reach, feature};
 
 use super::{Revised, Trail};
 use crate::alter::is_out_of_date;
@@ -32,7 +32,8 @@ pub async fn commit(
     Alone { statement, run }: Alone,
     sources: Vec<Draft>,
 ) -> Result<Vec<(Table, Commit)>> {
-    let as_it_is = async |draft, sources: Vec<Draft>, why| {
+    let as_it_is = async |mut draft: Draft, sources: Vec<Draft>, why| {
+        draft.guard_inserted();
         let drafts = [draft].into_iter().chain(sources).collect();
         commit_as_they_are(drafts).await.map_err(|error| match error {
             Error::Conflict { reason, .. } if reason.is_over_rows() => error.not_redone(why),
@@ -51,6 +52,13 @@ pub async fn commit(
         Ok(both) => both,
         Err(why) => return as_it_is(draft, sources, why).await,
     };
+    let inserts = statement.extent().inserts.clone();
+    // A value may have been rounded as it was stored.
+    let is_unforeseen = |cause: &Cause| matches!(cause, Cause::Key(key) if inserts.iter().all(|it| it.hashes().binary_search(key).is_err()));
+    if trail.causes.iter().flatten().any(is_unforeseen) {
+        return as_it_is(draft, sources, NotRedone::InsertsWithoutKey).await;
+    }
+    draft.inserted = Vec::from_iter(inserts);
     draft.take_up_offsets().await?;
     let (table, writer) = (draft.table.clone(), draft.table.lake.writer().clone());
     // Writers of 0.1.0 do not wait for a lock, and may write to a table that lacks this feature.
@@ -106,12 +114,7 @@ impl Redo for Redoing {
         Box::pin(async move {
             let statement = &*self.statement;
             if let Some((draft, trail)) = self.first.take() {
-                let revised = self.revised.insert(Revised::begin(draft, trail).await?);
-                let reach = reach_of(statement.extent(), &revised.base);
-                // A value may have been rounded as it was stored.
-                if !revised.effects.inserted().all(|key| reach.may_insert(key)) {
-                    return Err(revised.stop(revised.seen, NotRedone::InsertsWithoutKey));
-                }
+                self.revised = Some(Revised::begin(draft, trail).await?);
             }
             self.revised.as_mut().ok_or_else(never_begun)?.redo(statement).await
         })

@@ -4,6 +4,7 @@
 //! that [yields](yielding) drops its changes to them. Both take back parts of a draft, which this does.
 
 pub mod alone;
+mod others;
 pub mod yielding;
 
 use std::sync::Arc;

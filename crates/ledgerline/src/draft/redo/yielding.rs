@@ -1,15 +1,21 @@
 //! The commit of a transaction that drops its changes to the keys of blind changes that it missed.
 
+use std::slice::from_mut;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join_all};
+use itertools::Itertools;
 use ledgerline_commit::{Redo, Saved};
-use ledgerline_format::{Cause, Change, Filter, IdSet, conflict};
+use ledgerline_format::{Cause, Change, Filter, IdSet, KeySet, conflict};
 
+use super::others::Rival;
 use super::{Revised, Trail};
+use crate::alter::is_out_of_date;
 use crate::draft::Draft;
-use crate::draft::commit::results;
+use crate::draft::commit::{name_rows_exactly, results};
+use crate::draft::offsets::upgrade_again;
+use crate::draft::since::commit_in_doubt;
 use crate::view::Overlay;
 use crate::{Commit, Error, Reason, Result, Table, TableId, invalid};
 
@@ -53,10 +59,25 @@ impl Draft {
         self.on_conflict == OnConflict::Yield && self.operation.is_some() && is_keyed && !minds_more
     }
 
+    /// Has a missed change of a key that it appends refuse it, and so make it yield.
+    pub(in crate::draft) async fn claim_appended(&mut self) -> Result<()> {
+        if !self.may_yield() || self.cut.is_none() {
+            return Ok(());
+        }
+        let mut rows = IdSet::new();
+        for live in self.overlay.added.iter().filter(|live| !live.file.amends) {
+            rows.insert_range(live.row_range());
+        }
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let (view, claim) = (Box::pin(self.peek()).await?, |(key, _)| KeySet::claim(key));
+        let note = |keys: Vec<_>| self.keys.extend(keys.into_iter().map(claim));
+        Box::pin(view.keys_of_rows(rows, &Filter::ALL, note)).await
+    }
+
     /// Makes ready to take back any key. Its own rows are told by theirs.
     async fn revised(mut self) -> Result<Revised> {
-        let files = std::mem::take(&mut Arc::make_mut(&mut self.overlay).added);
-        self.add_files(files.into_iter().map(|live| live.file));
         let rows = self.overlay.next_row() - Overlay::FIRST_ID;
         let (mut own, mut causes) = (IdSet::new(), vec![Cause::Key(0); rows as usize]);
         own.insert_range(Overlay::FIRST_ID..Overlay::FIRST_ID + rows);
@@ -85,17 +106,27 @@ pub async fn commit(drafts: Vec<Draft>, refusal: Error) -> Result<Vec<(Table, Co
         let revised = draft.revised().await?;
         let mut whole = revised.as_it_stands();
         whole.keys.extend(revised.stored_claims());
-        Result::<_>::Ok(Giving { first: whole.edit()?.change, revised, dropped: 0 })
+        Result::<_>::Ok(Giving {
+            first: whole.edit()?.change,
+            revised,
+            dropped: 0,
+            rivals: Vec::new(),
+        })
     };
     let tables = try_join_all(Vec::from_iter(yielding.into_iter().map(begin))).await?;
     let writer = tables.first().ok_or(refusal.clone())?.revised.draft.table.lake.writer().clone();
-    let mut work = Yielding { tables, others };
+    let mut work = Yielding { tables, others, sent: Vec::new(), dropped: Vec::new() };
     let saved = writer.redo_after(&mut work, refusal).await?;
-    let drafts = work.tables.iter().map(|it| it.revised.draft.clone()).chain(work.others);
+    let others = work.sent.iter().zip(work.dropped).filter(|(draft, _)| draft.has_written());
+    let dropped =
+        Vec::from_iter(work.tables.iter().map(|it| it.dropped).chain(others.map(|it| it.1)));
+    let drafts = work.tables.iter().map(|it| it.revised.draft.clone()).chain(work.sent);
     let mut commits = results(drafts.collect(), saved).await;
     for (table, (_, commit)) in work.tables.iter().zip(&mut commits) {
         table.revised.count(commit);
-        commit.keys_dropped = if commit.replayed { 0 } else { table.dropped };
+    }
+    for (dropped, (_, commit)) in dropped.into_iter().zip(&mut commits) {
+        commit.keys_dropped = if commit.replayed { 0 } else { dropped };
     }
     Ok(commits)
 }
@@ -106,19 +137,23 @@ struct Giving {
     /// Its change as it was made, by which it conflicts with what it does not yield to.
     first: Option<Arc<Change>>,
     dropped: u64,
+    /// Those that the other tables have yet to hear of.
+    rivals: Vec<Rival>,
 }
 
 impl Giving {
     async fn pass(&mut self) -> Result<u64> {
         let backlog = self.revised.backlog(&|change| !change.operation.keeps_rows()).await?;
         for commit in &backlog.commits {
+            let check = conflict::check(self.first.as_deref(), None, &commit.change);
+            let (reason, table) =
+                (check.unwrap_or(Some(Reason::SameKey)), self.revised.draft.table.name());
             if let Some(dropped) = self.revised.effects.yield_to(&commit.change) {
                 self.dropped += dropped;
-                continue;
-            }
-            let check = conflict::check(self.first.as_deref(), None, &commit.change);
-            if let Some(reason) = check.unwrap_or(Some(Reason::SameKey)) {
-                let table = self.revised.draft.table.name();
+                if reason.is_some() && commit.tables.len() > 1 {
+                    self.rivals.push(Rival { table: table.to_owned(), commit: commit.clone() });
+                }
+            } else if let Some(reason) = reason {
                 return Err(Error::conflict(table, commit.mark.version, reason));
             }
         }
@@ -130,28 +165,89 @@ impl Giving {
 struct Yielding {
     tables: Vec<Giving>,
     others: Vec<Draft>,
+    /// The others as they were last sent, and how many keys each had dropped.
+    sent: Vec<Draft>,
+    dropped: Vec<u64>,
+}
+
+impl Yielding {
+    /// The drafts that a pass brings up to date.
+    fn passing(&self) -> impl Iterator<Item = &Draft> {
+        let others = self.others.iter().filter(|it| it.may_fill_again());
+        self.tables.iter().map(|it| &it.revised.draft).chain(others)
+    }
+
+    async fn send(&mut self, lock: Option<u64>, is_in_doubt: bool) -> Result<Saved> {
+        let own = Vec::from_iter(self.tables.iter().map(|it| it.revised.edit(lock, |_| {})));
+        let others = Vec::from_iter(self.others.iter().map(Draft::less_yielded));
+        let (own, others) = futures::try_join!(try_join_all(own), try_join_all(others))?;
+        (self.sent, self.dropped) = others.into_iter().unzip();
+        let mut edits: Vec<_> = self.sent.iter().map(Draft::edit).try_collect()?;
+        for change in edits.iter_mut().filter_map(|edit| edit.change.as_mut()) {
+            Arc::make_mut(change).lock = lock;
+        }
+        edits.extend(own);
+        let writer = self.tables[0].revised.draft.table.lake.writer();
+        let mut saved = match is_in_doubt {
+            true => Box::pin(commit_in_doubt(writer, &self.sent, edits)).await?,
+            false => writer.commit(edits).await?,
+        };
+        saved.marks.rotate_left(self.sent.len());
+        Ok(saved)
+    }
+
+    /// Answers a refusal that needs no pass, as any commit would. Says whether it did.
+    async fn answer(&mut self, error: &Error) -> Result<bool> {
+        for table in &mut self.tables {
+            if upgrade_again(from_mut(&mut table.revised.draft), error).await? {
+                return Ok(true);
+            }
+        }
+        let must_fill = |it: &&mut Draft| {
+            it.has_unmet_condition(error) || is_out_of_date(error) && it.has_stale_values(error)
+        };
+        if let Some(draft) = self.others.iter_mut().find(must_fill) {
+            return draft.fill_from_latest().await.map(|()| true);
+        }
+        Ok(upgrade_again(&mut self.others, error).await?
+            || name_rows_exactly(&mut self.others, error).await?)
+    }
 }
 
 impl Redo for Yielding {
     fn tables(&self) -> Vec<TableId> {
-        self.tables.iter().map(|it| it.revised.draft.table.id).collect()
+        self.passing().map(|it| it.table.id).sorted().collect()
     }
 
     fn can_answer(&self, table: &str, reason: Reason) -> bool {
-        reason.is_over_rows() && self.tables.iter().any(|it| it.revised.draft.table.name() == table)
+        reason.is_over_rows() && self.passing().any(|it| it.table.name() == table)
     }
 
     fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
-        let passes = Vec::from_iter(self.tables.iter_mut().map(Giving::pass));
-        Box::pin(async move { Ok(try_join_all(passes).await?.into_iter().sum()) })
+        Box::pin(async move {
+            let weights =
+                try_join_all(Vec::from_iter(self.tables.iter_mut().map(Giving::pass))).await?;
+            let rivals = Vec::from_iter(self.tables.iter_mut().flat_map(|it| it.rivals.drain(..)));
+            try_join_all(Vec::from_iter(self.others.iter_mut().map(|it| it.come_before(&rivals))))
+                .await?;
+            let stale = self.others.iter_mut().filter(|it| it.may_fill_again());
+            try_join_all(Vec::from_iter(stale.map(Draft::fill_from_latest))).await?;
+            Ok(weights.into_iter().sum())
+        })
     }
 
     fn commit(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>> {
         Box::pin(async move {
-            let own = Vec::from_iter(self.tables.iter().map(|it| it.revised.edit(lock, |_| {})));
-            let own = try_join_all(own).await?.into_iter().map(Ok);
-            let edits = own.chain(self.others.iter().map(Draft::edit)).collect::<Result<_>>()?;
-            self.tables[0].revised.draft.table.lake.writer().commit(edits).await
+            let mut is_in_doubt = false;
+            loop {
+                match self.send(lock, is_in_doubt).await {
+                    Err(Error::Conflict { reason: Reason::NewRows, .. }) if !is_in_doubt => {
+                        is_in_doubt = true
+                    }
+                    Err(error) if self.answer(&error).await? => {}
+                    result => return result,
+                }
+            }
         })
     }
 }

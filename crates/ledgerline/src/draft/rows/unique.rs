@@ -15,9 +15,17 @@ use crate::{Error, Result, TableView, Version, invalid};
 
 impl Draft {
     /// Guards the keys that an insert has claimed, as with `since`, so that an append of one refuses it.
-    pub(super) fn guard_written(&mut self, keys: Keys, seen: Version) {
+    pub(super) fn guard_written(&mut self, keys: impl Into<Arc<Keys>>, seen: Version) {
         self.since = self.since.into_iter().chain([seen]).min();
-        self.by_key.push(Arc::new(keys));
+        self.by_key.push(keys.into());
+    }
+
+    /// The same for a statement that stands alone, and will not be redone.
+    pub(in crate::draft) fn guard_inserted(&mut self) {
+        let Some(seen) = self.base.as_ref().map(|base| base.mark.version) else { return };
+        std::mem::take(&mut self.inserted)
+            .into_iter()
+            .for_each(|keys| self.guard_written(keys, seen));
     }
 }
 

@@ -1,0 +1,111 @@
+"""A transaction that yields leaves every table as if it had come before those that it yields to."""
+
+import ledgerline as ll
+import pytest
+from conftest import SCHEMA, rows
+
+
+def depots(table):
+    found = table.scan().to_arrow().sort_by("id")
+    return list(zip(found["id"].to_pylist(), found["depot"].to_pylist(), strict=True))
+
+
+# Which refusal it hears first may go by the tables' ids, so each table takes each part.
+@pytest.fixture(params=[False, True])
+def tables(request, lake):
+    both = [lake.create_table(name, SCHEMA, key=["id"]) for name in "ab"]
+    for table in both:
+        table.append(rows(1))
+    return sorted(both, key=lambda it: it._id, reverse=request.param)
+
+
+@pytest.mark.parametrize("last", [5, 50])
+@pytest.mark.parametrize("updates", [False, True])
+def test_it_yields_an_appended_row(lake, table, last, updates):
+    table.append(rows(1))
+    with lake.transaction(on_conflict="yield") as job:
+        if updates:
+            job.table(table).update({"kg": 2}, "id = 1")
+        else:
+            job.table(table).scan().count()
+        job.table(table).append(rows(*range(5, last + 1)))
+        table.upsert(rows(5, depot="rome"))
+    assert depots(table) == [(1, "oslo"), (5, "rome"), *((it, "oslo") for it in range(6, last + 1))]
+    assert job.commits["shipments"].keys_dropped == 1
+
+
+WRITES = {
+    "upsert": lambda table, keys: table.upsert(rows(*keys, depot="job")),
+    "partial": lambda table, keys: table.upsert({"id": keys, "depot": ["job"] * len(keys)}),
+    "append": lambda table, keys: table.append(rows(*keys, depot="job")),
+    "delete": lambda table, keys: table.delete(keys={"id": keys}),
+}
+
+
+@pytest.mark.parametrize("keys", [[1], [1, 2]])
+@pytest.mark.parametrize("write", WRITES)
+def test_it_yields_to_a_transaction_in_a_table_that_it_has_not_read(lake, tables, write, keys):
+    read, unread = tables
+    with lake.transaction(on_conflict="yield") as job:
+        job.table(read).update({"depot": "'job'"})
+        WRITES[write](job.table(unread), keys)
+        with lake.transaction() as stream:
+            for table in tables:
+                stream.table(table).upsert(rows(1, 9, depot="rome"))
+    rest = [(2, "job")] if 2 in keys and write != "delete" else []
+    assert depots(read) == [(1, "rome"), (9, "rome")]
+    assert depots(unread) == [(1, "rome"), *rest, (9, "rome")]
+    for table in tables:
+        commit = job.commits[table.name]
+        assert (commit.keys_dropped, commit.version) == (1, table.version())
+    lake.verify()
+
+
+def test_it_is_refused_if_it_can_yield_to_only_half_of_a_transaction(lake, tables):
+    read, unread = tables
+    job = lake.transaction(on_conflict="yield")
+    job.table(read).update({"depot": "'job'"})
+    job.table(unread).upsert(rows(1, depot="job"))
+    with lake.transaction() as stream:
+        stream.table(read).upsert(rows(1, depot="rome"))
+        stream.table(unread).update({"depot": "'rome'"})
+    with pytest.raises(ll.ConflictError):
+        job.commit()
+    assert depots(read) == depots(unread) == [(1, "rome")]
+
+
+@pytest.mark.parametrize("column", ["depot", "unfilled"])
+def test_a_partial_upsert_is_not_refused_because_it_yields_elsewhere(lake, folder, tables, column):
+    read, unread = tables
+    given = {"id": [1], "kg": [50]}
+    if column == "unfilled":
+        lake.sql(f"ALTER TABLE {unread.name} ADD COLUMN unfilled TEXT")
+        given["depot"] = ["oslo"]
+    with lake.transaction(on_conflict="yield") as job:
+        job.table(read).update({"kg": "kg + 1"})
+        job.table(unread).upsert(given)
+        read.upsert(rows(1))
+        ll.open(folder).table(unread.name).upsert({"id": [1], column: ["rome"]})
+    [found] = unread.scan().to_arrow().to_pylist()
+    assert (found["kg"], found[column]) == (50, "rome")
+
+
+def test_an_overwrite_passes_a_compaction_though_it_yields_elsewhere(lake, tables):
+    read, other = tables
+    other.append(rows(2))
+    with lake.transaction(on_conflict="yield") as job:
+        job.table(read).update({"kg": "kg + 1"})
+        job.table(other).overwrite(rows(3))
+        read.upsert(rows(1))
+        other.compact(effort="full")
+    assert depots(other) == [(3, "oslo")]
+
+
+def test_since_passes_other_keys_though_it_yields_elsewhere(lake, tables):
+    read, other = tables
+    with lake.transaction(on_conflict="yield") as job:
+        job.table(read).update({"kg": "kg + 1"})
+        job.table(other).upsert(rows(7, depot="job"), since=1)
+        read.upsert(rows(1))
+        other.append(rows(*range(2, 100, 2)))
+    assert (7, "job") in depots(other)
