@@ -7,7 +7,7 @@ import ledgerline as ll
 import pytest
 from conftest import SCHEMA, rows
 
-from known_issues import known
+from known_issues import known, values
 
 
 @known("it is refused before its sequence is looked at", ll.ConflictError)
