@@ -75,7 +75,11 @@ pub(super) fn commit_as_they_are(
 ) -> BoxFuture<'static, Result<Vec<(Table, Commit)>>> {
     Box::pin(async move {
         let (writer, mut tries) = (drafts[0].table.lake.writer().clone(), Tries::begin());
-        try_join_all(drafts.iter_mut().map(Draft::prepare)).await?;
+        let prepared = try_join_all(drafts.iter_mut().map(Draft::prepare)).await;
+        if prepared.as_ref().is_err_and(is_out_of_date) {
+            join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
+        }
+        prepared?;
         try_join_all(drafts.iter_mut().map(Draft::take_up_offsets)).await?;
         for draft in &mut drafts {
             draft.claim_appended().await?;

@@ -97,7 +97,9 @@ async fn any_write_shuts_out_the_writers_that_an_earlier_release_let_a_table_out
 
     for write in ["append", "upsert", "update"] {
         let properties = [("compatible-with".into(), "0.1".into())].into();
-        let (lake, options) = (World::new(1).lake(), TableOptions { properties, ..keyed() });
+        let options =
+            TableOptions { properties, key: vec!["id".into()], ..TableOptions::default() };
+        let lake = World::new(1).lake();
         let table = lake.create_table("t", &schema(), &options).await.unwrap();
         table.append(rows(&[(1, 10)])).await.unwrap();
         let first = Definition::clone(&table.definition().await.unwrap());
