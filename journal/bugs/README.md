@@ -476,3 +476,27 @@ One that is marked open may be so only in part, and its file says which.
 - [A subscriber resumed from the stale copy of a damaged output](stopped-copy-held-a-stale-place.md)
 - [A damaged table's copy in an old backup was refused at times that it had](stopped-copy-in-an-old-backup.md)
 - [After a takeover, the copy of a damaged table showed half a transaction](stopped-copy-tore-a-transaction.md)
+- [A running committer acknowledged commits on top of a lost segment](commits-on-a-lost-segment.md)
+- [Beside a relay, a full compaction left a dropped column's values](compaction-beside-a-relay-skipped-files.md)
+- [A fenced transaction with no writes saved one of its two places](fenced-transaction-saved-one-place.md)
+- [Release 0.1.0 took newer tables for damaged, and destroyed them](first-release-destroyed-newer-tables.md)
+- [Writers of 0.1.0 nulled the columns that were added beside them](first-release-nulled-added-columns.md)
+- [A lost floor could not be put back from a backup](lost-floor-not-in-the-backup.md)
+- [A merge that was not redone doubled a key](merges-that-were-not-redone.md)
+- [Subscribing with a new name ended a backup](new-name-ended-a-backup.md)
+- [An older relay saved a write without its premise](old-committers-dropped-premises.md)
+- [The older of a key's two rows gave the kept values](older-row-gave-kept-values.md)
+- [A partial upsert was refused for half a second after a name was reused](partial-upsert-kept-an-old-definition.md)
+- [A purge lost a place whose first transaction had failed](purge-lost-a-place-that-had-no-offset.md)
+- [A commit vanished with a segment whose relay had died](receipt-died-with-its-relay.md)
+- [A refused first transaction blocked every later `done()`](refused-output-blocked-done.md)
+- [`repair` deleted the wrong rows](repair-killed-the-wrong-rows.md)
+- [`repair` left a drop torn](repair-left-a-drop-torn.md)
+- [`repair` let a lake go on with half of a transaction](repair-left-half-a-transaction.md)
+- [After `repair`, a name that had begun again repeated all its batches](repair-replayed-a-names-first-life.md)
+- [`repair` of a sound lake revived an unsubscribed name](repair-revived-an-unsubscribed-name.md)
+- [`repair` said nothing of a subscriber whose output had lost a batch](repair-was-silent-on-a-lost-batch.md)
+- [A drop that `repair` had put back could not be undone](repaired-drop-could-not-be-undone.md)
+- [A slow `unsubscribe` removed its successor's place](slow-unsubscribe-removed-a-successors-place.md)
+- [A transaction yielded only in a table that refused it](yielding-only-where-refused.md)
+- [Yielding in one table had a partial upsert of another refused](yielding-refused-a-partial-upsert.md)
