@@ -21,8 +21,7 @@ fn a_queue_holds_no_record_of_a_subscriber() {
     log.commit(defining(Operation::Create, 0));
     log.submit(&part(txn(1, 0), append()));
     let ledgerline_format::Request::Write(mut edit) = write(id(2, 0), append()) else { panic!() };
-    edit.action =
-        Action::Subscriber(SubscriberEdit { name: "a".into(), from: None, to: None }.into());
+    edit.action = Action::Subscriber(SubscriberEdit::new("a".into(), None, None).into());
     log.submit(&ledgerline_format::Request::Write(edit));
     assert_eq!(log.state.queue.len(), 2);
     assert!(!log.state.has_later_words());
