@@ -22,26 +22,20 @@ const HELD_UP: Duration = Duration::from_millis(500);
 pub(super) struct Tip {
     trail: Trail,
     time: Time,
-    needed: Needed,
     /// How long ago the log was found to end there.
     staleness: Duration,
 }
 
 impl Tip {
-    pub fn new(log: &Log, head: Option<&Head>, staleness: Duration) -> Self {
+    pub fn new(head: Option<&Head>, staleness: Duration) -> Self {
         let (trail, time) = head.map(|head| (head.trail(), head.state.time)).unwrap_or_default();
-        Self {
-            trail,
-            time,
-            needed: head.map(|head| log.needed(head)).unwrap_or_default(),
-            staleness,
-        }
+        Self { trail, time, staleness }
     }
 }
 
-/// Fails if the bucket is found to have lost a segment that this process has seen. It puts nothing.
-pub(super) async fn check_tip(writer: &Writer, log: &Arc<Log>, tip: &Tip) -> Result<()> {
-    if let Some(look) = log.recheck_for_claim(tip.needed).await? {
+/// Has a winner look for its log's segments in the background, if that is due.
+pub(super) fn recheck_meanwhile(writer: &Writer, log: &Arc<Log>, needed: Needed) {
+    if let Some(look) = log.recheck_after_win(needed) {
         let owner = writer.clone();
         writer.spawn(async move {
             tokio::select! {
@@ -51,7 +45,6 @@ pub(super) async fn check_tip(writer: &Writer, log: &Arc<Log>, tip: &Tip) -> Res
             }
         });
     }
-    Ok(())
 }
 
 /// Puts a segment if its position is empty. A position that the store has lost is not won, and nor

@@ -27,7 +27,7 @@ use ledgerline_format::{
 use ledgerline_log::{Floors, Head, Log};
 use tokio::time::timeout;
 
-use self::claim::{Tip, check_tip, claim};
+use self::claim::{Tip, claim, recheck_meanwhile};
 pub(crate) use self::copies::Output;
 use self::locks::Locks;
 use self::packer::Packer;
@@ -333,14 +333,18 @@ impl Committer {
         self.log.note_claim(&segment);
         self.packer.claiming(requests);
         let hedging = self.packer.hedging(&segment, hedging);
-        let tip = Tip::new(&self.log, self.machine.tip(), self.tactics.staleness());
+        let tip = Tip::new(self.machine.tip(), self.tactics.staleness());
         let log = self.log.clone();
+        let needed = self.machine.tip().map(|head| log.needed(head)).unwrap_or_default();
         self.start(async move {
-            if let Err(error) = check_tip(&writer, &log, &tip).await {
+            if let Err(error) = log.recheck_for_claim(needed).await {
                 sent.iter().for_each(Delivery::bounced);
                 return Done::Put(Box::new(segment), Err(error));
             }
             let result = claim(&writer, &receipts, &segment, tip, hedging).await;
+            if matches!(result, Ok(Claim::Won)) {
+                recheck_meanwhile(&writer, &log, needed);
+            }
             Done::Put(Box::new(segment), result)
         });
     }

@@ -21,6 +21,8 @@ const WIDE_APART: Duration = Duration::from_secs(4);
 const SOONEST: Duration = Duration::from_millis(400);
 const MOST: usize = 512;
 const AT_ONCE: usize = 48;
+/// A look that nobody waits for must not crowd out commits.
+const AT_ONCE_MEANWHILE: usize = 4;
 
 /// How far, and when, a process last saw a log's segments in the bucket.
 #[derive(Clone, Copy, Debug)]
@@ -63,22 +65,21 @@ impl Log {
         Needed { after, last: head.end(), time: head.state.time, is_own: self.wrote(head) }
     }
 
-    /// Fails if the bucket is found to have lost a segment that a claim would build on.
-    ///
-    /// After a rest it looks first, so that the claim leaves no segment on top of a lost one. In a busy
-    /// log it gives back the look, to be run meanwhile. A loss then stops a later claim.
-    pub async fn recheck_for_claim(
-        self: &Arc<Self>,
-        needed: Needed,
-    ) -> Result<Option<BoxFuture<'static, ()>>> {
-        self.recheck_if_rested(needed, Reach::Wide).await?;
-        let Some(reach) = self.due(Reach::Wide) else { return Ok(None) };
+    /// Fails if the bucket is found to have lost a segment that a claim would build on. After a rest it
+    /// looks, so that the claim leaves no segment on top of a lost one.
+    pub async fn recheck_for_claim(&self, needed: Needed) -> Result<()> {
+        self.recheck_if_rested(needed, Reach::Wide).await
+    }
+
+    /// The look that is due in a busy log, for a winner to run meanwhile. A loss stops a later claim.
+    pub fn recheck_after_win(self: &Arc<Self>, needed: Needed) -> Option<BoxFuture<'static, ()>> {
+        let reach = self.due(Reach::Wide)?;
         if let Some(kept) = &mut self.guard.lock().kept {
             kept.at = Instant::now();
             kept.wide.0 = if reach == Reach::Wide { kept.at } else { kept.wide.0 };
         }
         let log = self.clone();
-        Ok(Some(Box::pin(async move { drop(log.recheck(needed, reach, Hedging::Idle).await) })))
+        Some(Box::pin(async move { drop(log.recheck(needed, reach, Hedging::Idle).await) }))
     }
 
     /// The look that a claim would need first, for a transaction that has yet to place any part.
@@ -132,7 +133,8 @@ impl Log {
         let (places, floors) = ((first..=last.position).rev().take(MOST), self.known_floors());
         let places = Vec::from_iter(places.chain(kept.lost).filter(|at| !floors.cover(*at)));
         let looks = stream::iter(places).map(|at| self.if_missing(at, last, hedging));
-        let missing: Vec<_> = looks.buffered(AT_ONCE).try_collect().await?;
+        let at_once = if matches!(hedging, Hedging::Idle) { AT_ONCE_MEANWHILE } else { AT_ONCE };
+        let missing: Vec<_> = looks.buffered(at_once).try_collect().await?;
         let mut lost = missing.into_iter().flatten().max();
         // A folder itself refuses a segment that would follow none, since its log may only be away.
         if let Some(at) = lost
