@@ -43,7 +43,8 @@ def test_a_json_row_that_gives_a_column_twice_is_refused(table, folder, tmp_path
         line = [command(), "--lake", folder, "append", "shipments", file]
         return subprocess.run(line, capture_output=True, text=True)
 
-    assert '"kg" twice' in append(f'{{"id": 1, "kg": 5, "{again}": 7}}\n').stderr
+    refused = append(f'{{"id": 1, "kg": 5, "{again}": 7}}\n')
+    assert refused.returncode == 2 and '"kg" twice' in refused.stderr
     append('{"id": 2, "depot": "kg", "kg": 5}\n{"id": 3, "depot": "\\"id\\":"}').check_returncode()
     assert ids(table.scan()) == [2, 3]
 
