@@ -255,8 +255,8 @@ class Lake:
         `AlreadyExistsError`, or with `only_new` is passed over. Every row is decoded first, and a
         file that is damaged, is not Parquet or belongs to another table raises `InvalidInputError`.
 
-        `folder` may also be one file, or a list of files. A prefix is listed once the bucket's
-        listing has caught up, or at once if `trust_listing` states that it shows every file.
+        `folder` may also be one file, or a list of files. A prefix is refused if the bucket's
+        listing lags, unless `trust_listing` states that it shows every file.
         """
         if isinstance(folder, str | os.PathLike):
             place, files = os.fspath(folder), []

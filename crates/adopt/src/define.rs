@@ -43,6 +43,7 @@ pub fn definition(
         if !needed.all(|id| next.fields.iter().any(|field| field.id == *id)) {
             return Err(refuse(format!("the loss of a key's or a partition's column: {ANEW}")));
         }
+        inventory.defaulted.retain_mut(|id| ids.get(id).map(|own| *id = *own).is_some());
         for entry in &mut inventory.files {
             entry.partitions.retain_mut(|((id, _), _)| ids.get(id).map(|own| *id = *own).is_some());
         }

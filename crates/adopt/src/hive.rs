@@ -1,42 +1,66 @@
 //! A folder of Parquet files, in subfolders such as `day=2027-01-01`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use arrow::array::{ArrayRef, StringArray};
 use arrow::datatypes::{DataType, Field as ArrowField, Fields};
 use itertools::Itertools;
-use ledgerline::{Definition, Error, Result, sources};
+use ledgerline::{Definition, Error, Result, Shape, sources};
 use ledgerline_data::adopted::{Outline, parse_value};
 use ledgerline_data::extension::json_as_text;
-use ledgerline_data::{arrow_type, evolve, leaf_type, merge};
+use ledgerline_data::foreign::{are_alike, check_spellings};
+use ledgerline_data::{arrow_type, evolve, from_text, leaf_type, merge};
 use ledgerline_format::adoption::StoredField;
-use ledgerline_format::{ColumnBounds, Field, Transform, Type, Value};
+use ledgerline_format::{Field, Location, Transform, Type, Value};
 use percent_encoding::percent_decode_str;
 
 use crate::AdoptOptions;
-use crate::inventory::{Entry, Format, Inventory, malformed, refuse, unreadable};
+use crate::inventory::{Entry, Format, Inventory, malformed, misfit, refuse, unreadable};
 use crate::store::Store;
+use crate::sync::Before;
 
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
+/// DuckDB up to 1.4 writes this instead.
+const DUCKDB_NULL: &str = "NULL";
+/// The types that a partition may get by the look of its values. Any other is text.
+const GUESSED: [Type; 2] = [Type::Int64, Type::Date];
 
 /// A column and its value, as a folder's name gives them.
 type Level = (String, Option<String>);
+
+/// What tells the types of partitions, besides their values.
+struct Typing<'a> {
+    /// By the caller.
+    given: &'a Fields,
+    /// The first file's own columns.
+    stored: Fields,
+    /// The paths of the files that the table has already.
+    had: Vec<Vec<Level>>,
+}
 
 /// Its fields are only the table's, the first file's and the partitions. [`grown`] adds the others.
 pub async fn read(
     store: Store<'_>,
     place: &str,
     options: &AdoptOptions,
-    earlier: Option<&Definition>,
+    before: &Before,
 ) -> Result<Inventory> {
     let folder = sources::files_under(store.0, place, options.trust_listing).await?;
     let entry = |it: sources::Found| Entry { uri: it.uri, bytes: it.bytes, ..Entry::default() };
     let mut files = Vec::from_iter(folder.files.into_iter().map(entry));
-    let mut columns = earlier.cloned().unwrap_or_default();
+    let (mut columns, mut stored) =
+        (before.definition().cloned().unwrap_or_default(), Fields::empty());
     if let Some(first) = files.first() {
-        merge(&mut columns, &typed_fields(&store.outline(&first.uri, first.bytes).await?))?;
+        stored = typed_fields(&store.outline(&first.uri, first.bytes).await?);
+        add_fields(&mut columns, &stored).map_err(|why| misfit(&first.uri, why))?;
     }
-    let partitions =
-        add_partitions(&folder.uri, &mut files, &mut columns, &options.partition_types)?;
+    let had = before.files().filter_map(|file| match &file.location {
+        Location::Imported(uri) if uri.starts_with(&folder.uri) => Some(levels(&folder.uri, uri)),
+        _ => None,
+    });
+    let typing = Typing { given: &options.partition_types, stored, had: had.try_collect()? };
+    let partitions = add_partitions(&folder.uri, &mut files, &mut columns, &typing)?;
     let is_telling =
         |path: &&String| !path.rsplit('/').next().is_some_and(|it| it.starts_with(['_', '.']));
     let warning = |path| format!("hidden, empty and text files were left out, such as {path}");
@@ -56,9 +80,6 @@ pub async fn read(
 /// What an import checks of a file, as far as no table's metadata vouches for it.
 pub async fn check(uri: &str, outline: &Outline) -> Result<()> {
     sources::refuse_iceberg(uri, outline.schema())?;
-    if let Some(index) = ledgerline_data::RangeIndex::of(outline.schema()) {
-        return Err(index.lost_from_file(uri));
-    }
     match outline.would_be_rounded().await.map_err(unreadable)? {
         true => {
             Err(refuse(format!("the 96-bit times of {uri}, which would lose their nanoseconds")))
@@ -71,7 +92,7 @@ pub async fn check(uri: &str, outline: &Outline) -> Result<()> {
 pub fn grown(definition: &Definition, outline: &Outline) -> Result<Definition> {
     evolve::revise(definition, |next| {
         next.revision = definition.revision;
-        merge(next, &typed_fields(outline))?;
+        add_fields(next, &typed_fields(outline))?;
         next.added_at.retain(|(_, revision)| *revision > 0);
         let fields = by_name(&next.fields);
         next.adoption.iter_mut().for_each(|it| Arc::make_mut(it).fields.clone_from(&fields));
@@ -79,20 +100,9 @@ pub fn grown(definition: &Definition, outline: &Outline) -> Result<Definition> {
     })
 }
 
-/// Whether a row group's statistics prove that it holds another value. Readers of such a folder
-/// disagree on which counts.
-pub fn contradicts(group: &ColumnBounds, value: &Option<Value>) -> bool {
-    match (value, &group.min, &group.max) {
-        (None, min, _) => min.is_some(),
-        // The ends of a text may have been cut.
-        (Some(value @ Value::Bytes(bytes)), Some(min), Some(max)) if bytes.len() >= 16 => {
-            value < min || value > max
-        }
-        (Some(value), Some(min), Some(max)) => {
-            value < min || value > max || min < max && !matches!(value, Value::Float(0.0))
-        }
-        (Some(_), ..) => !group.values,
-    }
+fn add_fields(columns: &mut Definition, file: &Fields) -> Result<()> {
+    check_spellings(Shape::new(Arc::new(columns.clone())).schema().fields(), file)?;
+    merge(columns, file)
 }
 
 /// A column of only nulls may have any type in other files.
@@ -111,7 +121,7 @@ fn add_partitions(
     root: &str,
     files: &mut [Entry],
     columns: &mut Definition,
-    types: &Fields,
+    Typing { given: types, stored, had }: &Typing<'_>,
 ) -> Result<Vec<Field>> {
     let paths: Vec<_> = files.iter().map(|entry| levels(root, &entry.uri)).try_collect()?;
     let names = |path: &[Level]| Vec::from_iter(path.iter().map(|(name, _)| name.clone()));
@@ -130,12 +140,12 @@ fn add_partitions(
         let texts = || paths.iter().map(|path| path[level].1.as_deref());
         // Hive writes the names of its folders in lower case.
         let find = |within: &Definition| {
-            let alike = within.fields.iter().filter(|it| it.name.eq_ignore_ascii_case(name));
+            let alike = within.fields.iter().filter(|it| are_alike(&it.name, name));
             alike.min_by_key(|field| field.name != *name).cloned()
         };
         let given = types.find(name).map(|(_, it)| it.data_type());
         if find(columns).is_none() {
-            let kind = given.cloned().unwrap_or_else(|| guess(texts().flatten()));
+            let kind = given.cloned().map_or_else(|| guess(name, &texts_of(&paths, name)), Ok)?;
             merge(columns, &vec![ArrowField::new(name, kind, true)].into())?;
         }
         let field = find(columns).filter(|field| !fields.contains(field));
@@ -144,6 +154,9 @@ fn add_partitions(
         if given.is_some_and(|given| leaf_type(given).as_ref() != Some(&field.kind)) {
             let kind = arrow_type(&field.kind);
             return Err(Error::InvalidInput(format!("the partition {name:?} is {kind} already")));
+        }
+        if given.is_none() && stored.find(&field.name).is_none() {
+            check_guess(&field, &texts_of(had, name), &texts_of(&paths, name))?;
         }
         for (entry, text) in files.iter_mut().zip(texts()) {
             let value = text.map(|text| value_of(text, &field, &entry.uri)).transpose()?;
@@ -156,13 +169,6 @@ fn add_partitions(
 
 /// The partitions in a file's path: those under the root, and those with which the root ends.
 fn levels(root: &str, uri: &str) -> Result<Vec<Level>> {
-    let is_transactional = |name: &str| {
-        let rest = ["base_", "delta_", "delete_delta_"].iter().find_map(|it| name.strip_prefix(it));
-        rest.is_some_and(|rest| rest.bytes().take_while(u8::is_ascii_digit).count() >= 7)
-    };
-    if uri[root.len()..].rsplit('/').skip(1).any(is_transactional) {
-        return Err(refuse(format!("the files of a transactional Hive table, such as {uri}")));
-    }
     let decoded = |text| {
         let text = percent_decode_str(text).decode_utf8().map_err(|error| malformed(uri, error));
         text.map(String::from)
@@ -171,22 +177,56 @@ fn levels(root: &str, uri: &str) -> Result<Vec<Level>> {
     sources::partitions(root, uri, |_| false).into_iter().rev().map(level).collect()
 }
 
+/// Fails if the type would round the text or cut it.
 fn value_of(text: &str, field: &Field, uri: &str) -> Result<Value> {
-    parse_value(text, &field.kind).ok_or_else(|| {
-        let (name, kind) = (&field.name, arrow_type(&field.kind));
+    let (name, kind) = (&field.name, arrow_type(&field.kind));
+    let texts: ArrayRef = Arc::new(StringArray::from(vec![text]));
+    let is_exact = kind.is_binary() || from_text(&texts, &kind).is_ok();
+    parse_value(text, &field.kind).filter(|_| is_exact).ok_or_else(|| {
         malformed(uri, format!("{text:?} is no {kind}: give the partition {name:?} another type"))
     })
 }
 
-/// A number or a date only if every value would be spelt the same again, so `007` stays text.
-fn guess<'a>(texts: impl Iterator<Item = &'a str> + Clone) -> DataType {
-    let is_number = |text: &str| text.parse::<i64>().is_ok_and(|it| it.to_string() == text);
-    let is_date = |text: &str| {
-        text.split('-').map(str::len).eq([4, 2, 2]) && parse_value(text, &Type::Date).is_some()
-    };
-    match texts.clone().next() {
-        Some(_) if texts.clone().all(is_number) => DataType::Int64,
-        Some(_) if texts.dedup().all(is_date) => DataType::Date32,
-        _ => DataType::Utf8,
+/// Whether a type is one that is guessed, and would spell this value the same again.
+fn spells(kind: &Type, text: &str) -> bool {
+    match kind {
+        Type::Int64 => text.parse::<i64>().is_ok_and(|it| it.to_string() == text),
+        Type::Date => {
+            text.split('-').map(str::len).eq([4, 2, 2]) && parse_value(text, kind).is_some()
+        }
+        _ => false,
     }
+}
+
+/// A number or a date only if every value would be spelt the same again, so `007` stays text.
+fn guess(name: &str, texts: &BTreeSet<&str>) -> Result<DataType> {
+    let values = || texts.iter().filter(|text| **text != DUCKDB_NULL);
+    let fits = |kind: &&Type| values().next().is_some() && values().all(|it| spells(kind, it));
+    match GUESSED.iter().find(fits) {
+        Some(_) if texts.contains(DUCKDB_NULL) => Err(refuse(format!(
+            "the folders {name}={DUCKDB_NULL}, which may mean null or that text: rename them to \
+             {name}={NULL}, or state that the partition is text"
+        ))),
+        kind => Ok(kind.map_or(DataType::Utf8, arrow_type)),
+    }
+}
+
+/// Fails if a partition's type is what the texts that it `had` suggest, and would change one that it has now.
+fn check_guess(field: &Field, had: &BTreeSet<&str>, texts: &BTreeSet<&str>) -> Result<()> {
+    let Field { name, kind, .. } = field;
+    let is_guess = GUESSED.contains(kind) && had.iter().all(|text| spells(kind, text));
+    match texts.iter().find(|text| is_guess && !spells(kind, text)) {
+        Some(text) => Err(refuse(format!(
+            "{text:?} as it is written into the partition {name:?}, which is {}: adopt the folder \
+             under another name, or state that type in partition_types",
+            arrow_type(kind)
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// The values that some paths give a partition, without null.
+fn texts_of<'a>(paths: &'a [Vec<Level>], name: &str) -> BTreeSet<&'a str> {
+    let levels = paths.iter().flatten().filter(|(own, _)| are_alike(own, name));
+    levels.filter_map(|(_, text)| text.as_deref()).collect()
 }

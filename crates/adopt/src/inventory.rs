@@ -41,6 +41,8 @@ pub struct Inventory {
     pub last_id: ColumnId,
     /// How those fields are found in files.
     pub stored: Vec<StoredField>,
+    /// The columns that have some value other than null in a file that lacks them.
+    pub defaulted: Vec<ColumnId>,
     pub partitions: Vec<Partition>,
     pub key: Vec<ColumnId>,
     pub files: Vec<Entry>,
@@ -77,6 +79,11 @@ pub fn is_comparable(field: &Field) -> bool {
 /// The error for something that a table cannot represent.
 pub fn refuse(what: impl Display) -> Error {
     Error::Unsupported(format!("nothing was adopted, as a table cannot take {what}"))
+}
+
+/// The error for a file that the table would misread.
+pub fn misfit(uri: &str, why: impl Display) -> Error {
+    Error::Unsupported(format!("nothing was adopted, as {uri} does not fit: {why}"))
 }
 
 /// The error for an object of the source that makes no sense.

@@ -1,8 +1,9 @@
 //! Taking over a Delta table, an Iceberg table or a Hive-style folder, with no data copied.
 //!
 //! Each format has a module that reads its metadata into an `Inventory`. `define` gives the table that
-//! inventory's columns, `inspect` reads the end of each file, and `sync` works out the commit that
-//! leaves the table with exactly the source's rows. `spec/adoption.md` has the rules.
+//! inventory's columns, `inspect` reads the end of each file, `misread` refuses those that would give other
+//! values, and `sync` works out the commit that leaves the table with exactly the source's rows.
+//! `spec/adoption.md` has the rules.
 
 mod define;
 mod delta;
@@ -10,6 +11,7 @@ mod hive;
 mod iceberg;
 mod inspect;
 mod inventory;
+mod misread;
 mod store;
 mod sync;
 mod vector;
@@ -111,7 +113,7 @@ async fn take_inventory(
     } else if let Some(file) = iceberg::hinted_metadata_file(store, &root).await? {
         iceberg::read(store, &file).await?
     } else {
-        return hive::read(store, place, options, before.definition()).await;
+        return hive::read(store, place, options, before).await;
     };
     if !options.partition_types.is_empty() {
         let problem = format!("{place} gives its partitions their types itself");
@@ -138,6 +140,7 @@ async fn take_in(
     let definition = define::definition(&mut inventory, earlier, &options.table)?;
     let (definition, files) =
         inspect::inspect(store, &mut inventory, definition, earlier, progress).await?;
+    inventory.warnings.extend(misread::judge(before, &definition, &files)?);
     let rows = files.iter().map(|it| it.file.rows - it.deleted.len()).fold(0, u64::saturating_add);
     let (count, change) = (files.len() as u64, before.change_to(files));
     let mut report = AdoptReport {

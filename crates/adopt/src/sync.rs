@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use ledgerline::{
     Bounds, Definition, Error, Filter, Lake, LiveFile, Operation, Result, TableView, Target,
 };
-use ledgerline_format::{Attached, Change, IdSet, RowId};
+use ledgerline_format::{Attached, Change, DataFile, IdSet, RowId};
 
 use crate::inspect::Inspected;
 
@@ -50,6 +50,10 @@ impl Before {
         self.view.as_ref().map(|view| &**view.definition())
     }
 
+    pub fn files(&self) -> impl Iterator<Item = &DataFile> {
+        self.files.iter().map(|live| &live.file)
+    }
+
     /// The change after which the table has exactly the live rows of these files.
     pub fn change_to(&self, files: Vec<Inspected>) -> Change {
         let by_location = self.files.iter().map(|live| (&live.file.location, live));
@@ -57,7 +61,7 @@ impl Before {
         let (mut change, mut next_row) = (Change::default(), self.next_row);
         let (mut add, mut kill, mut retire, mut taken) =
             (Vec::new(), IdSet::new(), IdSet::new(), Vec::new());
-        for Inspected { file, deleted, reads_as_before } in files {
+        for Inspected { file, deleted, reads_as_before, .. } in files {
             let ids_from = |first: RowId| IdSet::from_iter(deleted.iter().map(|at| first + at));
             let is_same =
                 |old: &&LiveFile| (old.file.bytes, &old.file.seal) == (file.bytes, &file.seal);

@@ -13,8 +13,8 @@ use arrow::json::writer::{JsonArray, JsonFormat, LineDelimited, WriterBuilder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Error};
-use ledgerline_data::compute;
 use ledgerline_data::uuids::with_uuids_spelt;
+use ledgerline_data::{compute, exported};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
@@ -245,9 +245,11 @@ async fn write_parquet(
 ) -> Result<()> {
     let properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
     let properties = properties.set_max_row_group_bytes(Some(ROW_GROUP_BYTES)).build();
-    let mut writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties))
+    let stored = exported::schema(schema);
+    let mut writer = ArrowWriter::try_new(Vec::new(), stored.clone(), Some(properties))
         .map_err(ArrowError::from)?;
     while let Some(batch) = batches.try_next().await? {
+        let batch = if stored == *schema { batch } else { exported::rows(&batch, &stored)? };
         writer.write(&batch).map_err(ArrowError::from)?;
         out.write_all(&std::mem::take(writer.inner_mut()))?;
     }

@@ -8,6 +8,7 @@ use arrow::array::{
 };
 use arrow::datatypes::{DataType, Field as ArrowField, Fields, SchemaRef};
 use arrow::error::ArrowError;
+use itertools::Itertools;
 use ledgerline_format::adoption::{Adopted, Adoption};
 use ledgerline_format::{
     Bounds, ColumnBounds, ColumnId, DataFile, Definition, Field, Location, Result, Seal, Type,
@@ -17,15 +18,11 @@ use ledgerline_format::{
 use crate::conform::{Conform, Origin, cast};
 use crate::evolve::all_fields;
 use crate::footer::Footer;
+use crate::foreign::{are_alike, leaves, values_of};
+use crate::int96::rounded_leaves;
 use crate::types::{Form, always_fits, is_nested, stored_id};
-use crate::value::{Cell, value_at};
-use crate::{Shape, Source, WriteOptions, arrow_type, invalid, seal, stats};
-
-/// Spark puts this in every footer. Its times are whole microseconds.
-const BY_SPARK: &str = "org.apache.spark.version";
-/// With these it says that its early dates are in the Julian calendar, and its early times in local mean time.
-const LEGACY_CALENDARS: [&str; 2] =
-    ["org.apache.spark.legacyDateTime", "org.apache.spark.legacyINT96"];
+use crate::value::{Cell, for_each, value_at};
+use crate::{Shape, Source, WriteOptions, arrow_type, calendar, invalid, seal, stats};
 
 /// Whether a file's field is this one of the table's.
 pub(crate) fn is_field(adoption: &Adoption, candidate: &ArrowField, field: &Field) -> bool {
@@ -86,10 +83,21 @@ pub fn exactly(column: ColumnId, value: Option<Value>) -> ColumnBounds {
     ColumnBounds { column, min: end.clone(), max: end, nulls, values }
 }
 
-/// What the end of a file says. Nothing else of it has been read.
+/// What the timestamps in a file's field mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Times {
+    /// They have no zone.
+    Local,
+    /// They have one.
+    Instants,
+    /// They have 96 bits, and may be either.
+    Unsaid,
+}
+
+/// What the end of a file says. A column is read only for a question that the end leaves open.
 #[derive(Debug)]
 pub struct Outline {
-    footer: Footer,
+    footer: Arc<Footer>,
     location: Location,
     bytes: u64,
     seal: Seal,
@@ -101,7 +109,7 @@ impl Outline {
         let (seal, end) = seal::seal_end(&source, bytes).await?;
         let (location, guard) = (Location::Imported(uri), seal::Guard::new(&seal, bytes));
         let footer = Footer::ending_in(source, &location, bytes, end, Some(guard)).await?;
-        Ok(Self { footer, location, bytes, seal })
+        Ok(Self { footer: Arc::new(footer), location, bytes, seal })
     }
 
     /// Its columns, with what its writer noted.
@@ -116,7 +124,67 @@ impl Outline {
 
     /// Whether a reader would drop the nanoseconds of its 96-bit times. It may have to read those.
     pub async fn would_be_rounded(&self) -> Result<bool> {
-        Ok(!self.has_note(BY_SPARK) && self.footer.would_be_rounded().await?)
+        // Spark's times are whole microseconds.
+        let spark = calendar::note(self.footer.metadata.metadata(), calendar::SPARK_VERSION);
+        Ok(spark.is_none() && self.footer.would_be_rounded().await?)
+    }
+
+    /// Why its calendar rules it out, if it does. It may have to read its dates and times.
+    pub async fn calendar_objection(&self) -> Result<Option<String>> {
+        self.footer.calendar_objection().await
+    }
+
+    /// Each of an adopted table's fields of timestamps that it has, at any depth.
+    pub fn times(&self, table: &Definition) -> Vec<(ColumnId, Times)> {
+        let Some(adoption) = &table.adoption else { return Vec::new() };
+        let (given, nothing) = (self.footer.fields(), Adopted::default());
+        let (leaves, int96) = (leaves(given), rounded_leaves(&self.footer.metadata));
+        let of = |(field, stored): Pair<'_>| {
+            let stored = stored?;
+            let times = match values_of(stored.data_type()) {
+                _ if int96.iter().any(|at| std::ptr::eq(leaves[*at], stored)) => Times::Unsaid,
+                DataType::Timestamp(_, None) => Times::Local,
+                DataType::Timestamp(_, Some(_)) => Times::Instants,
+                _ => return None,
+            };
+            Some((field.id, times))
+        };
+        pairs(Origin::Adopted(adoption, &nothing), given, table)
+            .into_iter()
+            .filter_map(of)
+            .collect()
+    }
+
+    /// Whether it has this column of an adopted table, with a field id.
+    pub fn has_by_id(&self, table: &Definition, field: &Field) -> bool {
+        self.root(table, field).is_some_and(|at| stored_id(&self.footer.fields()[at]).is_some())
+    }
+
+    /// Reads a column of an adopted table, and says whether every row has this value. None is null.
+    pub async fn holds_only(
+        &self,
+        table: &Definition,
+        field: &Field,
+        value: Option<Value>,
+    ) -> Result<bool> {
+        let Some(root) = self.root(table, field) else { return Ok(value.is_none()) };
+        let (field, conform) = (field.clone(), Conform { origin: Origin::File, form: Form::Plain });
+        let test = move |stored: &ArrayRef| {
+            let Ok(values) = conform.array(stored, &field) else { return false };
+            let (wanted, mut same) = (value.as_ref().map(Cell::from), 0);
+            let is_nan = |cell: Cell<'_>| matches!(cell, Cell::Float(it) if it.is_nan());
+            for_each(&values, |_, it| {
+                same +=
+                    usize::from(wanted.is_some_and(|own| it == own || is_nan(it) && is_nan(own)));
+            });
+            values.len() == if wanted.is_some() { same } else { values.null_count() }
+        };
+        self.footer.all_pass(root, test).await
+    }
+
+    fn root(&self, table: &Definition, field: &Field) -> Option<usize> {
+        let nothing = Adopted::default();
+        Origin::Adopted(table.adoption.as_ref()?, &nothing).find(self.footer.fields(), 0, field)
     }
 
     /// None if it lacks this column of an adopted table. Otherwise what each row group holds, if it says.
@@ -147,8 +215,8 @@ impl Outline {
             Some(value) => Some(vec![exactly(field.id, value.clone())]),
             None => self.footer.bounds(origin, field),
         };
-        for field in &definition.fields {
-            self.check_values(origin, definition, field, groups)?;
+        for field in definition.fields.iter().filter(|it| definition.key.contains(&it.id)) {
+            self.check_key(origin, field, groups(field))?;
         }
         let recorded = stats::recorded(shape, WriteOptions::of(definition)?.bounds_columns);
         Ok(DataFile {
@@ -166,43 +234,21 @@ impl Outline {
         })
     }
 
-    /// Fails if the statistics leave room for a value that the table would misread, or a null in its key.
-    fn check_values(
+    /// Fails if the statistics leave room for a null in a column of the key.
+    fn check_key(
         &self,
         origin: Origin<'_>,
-        table: &Definition,
         field: &Field,
-        groups: impl Fn(&Field) -> Option<Vec<ColumnBounds>>,
+        groups: Option<Vec<ColumnBounds>>,
     ) -> Result<()> {
         let stored =
             origin.find(self.footer.fields(), 0, field).map(|at| &self.footer.fields()[at]);
-        let all = |test: &dyn Fn(&ColumnBounds) -> bool| {
-            groups(field).is_some_and(|it| it.iter().all(test))
-        };
-        if table.key.contains(&field.id)
-            && stored.is_none_or(|it| it.is_nullable())
-            && !all(&|it| !it.nulls)
+        if stored.is_none_or(|it| it.is_nullable())
+            && groups.is_none_or(|groups| groups.iter().any(|it| it.nulls))
         {
             return Err(invalid(format!("it may hold nulls in the key's column {:?}", field.name)));
         }
-        if stored.is_none() || !LEGACY_CALENDARS.iter().any(|key| self.has_note(key)) {
-            return Ok(());
-        }
-        let is_dated = |it: &Field| matches!(it.kind, Type::Date | Type::Timestamp { .. });
-        let modern = parse_value("1900-01-02", &field.kind);
-        let is_modern = |it: &ColumnBounds| !it.values || it.min.is_some() && it.min >= modern;
-        if all_fields(std::slice::from_ref(field)).iter().any(is_dated) && !all(&is_modern) {
-            let name = &field.name;
-            return Err(invalid(format!(
-                "{name:?} may have dates before 1900 in Spark's legacy calendar"
-            )));
-        }
         Ok(())
-    }
-
-    fn has_note(&self, key: &str) -> bool {
-        let notes = self.footer.metadata.metadata().file_metadata().key_value_metadata();
-        notes.into_iter().flatten().any(|note| note.key == key)
     }
 }
 
@@ -218,10 +264,19 @@ fn check_fit(origin: Origin<'_>, given: &Fields, table: &Definition) -> Result<(
     if is_lost && given.iter().all(|field| stored_id(field).is_none()) {
         return Err(invalid("it has no field ids, and none of the table's names"));
     }
-    if table.adoption.as_ref().is_some_and(|it| it.ignores_case)
-        && crate::portable::has_names_alike(given)
-    {
-        return Err(invalid("it has two fields whose names differ only in case"));
+    if let Some(adoption) = table.adoption.as_ref().filter(|it| it.ignores_case) {
+        if crate::portable::has_names_alike(given) {
+            return Err(invalid("it has two fields whose names differ only in case"));
+        }
+        let read = table.fields.iter().filter(|it| origin.constant(it).is_none());
+        check_capitals(adoption, given, read)?;
+        for (field, stored) in &pairs {
+            if let (Type::Struct(members), Some(DataType::Struct(given))) =
+                (&field.kind, stored.map(ArrowField::data_type))
+            {
+                check_capitals(adoption, given, members.iter())?;
+            }
+        }
     }
     pairs.into_iter().try_for_each(|(field, given)| match given.map(ArrowField::data_type) {
         None if let Some(Some(value)) = origin.constant(field) => check_constant(value, field),
@@ -233,6 +288,25 @@ fn check_fit(origin: Origin<'_>, given: &Fields, table: &Definition) -> Result<(
             Err(invalid(format!("its column {name:?} is {given}, and not {wanted}")))
         }
     })
+}
+
+/// A source ignores the case of every letter, and a table only that of ASCII's.
+fn check_capitals<'a>(
+    adoption: &Adoption,
+    given: &Fields,
+    fields: impl Iterator<Item = &'a Field>,
+) -> Result<()> {
+    let missing = fields.filter(|field| !given.iter().any(|it| is_field(adoption, it, field)));
+    for stored in missing.filter_map(|field| adoption.field(field.id)) {
+        let by_name = given.iter().filter(|it| stored.id.and(stored_id(it)).is_none());
+        let mut names = by_name.map(|it| it.name()).cartesian_product(&stored.names);
+        if let Some((its, own)) = names.find(|(its, own)| are_alike(its, own)) {
+            return Err(invalid(format!(
+                "it spells {own:?} as {its:?}: have the source rewrite it, as OPTIMIZE does"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// The parts of a nested type are judged apart. No row is read, so every possible value must fit.

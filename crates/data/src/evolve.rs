@@ -113,6 +113,7 @@ pub fn revert(next: &mut Definition, earlier: &Definition) {
     list_names(&earlier.fields, 0, next.revision, &mut then);
     next.former_names.extend(now.into_iter().filter(|name| !then.contains(name)));
     next.fields.clone_from(&earlier.fields);
+    next.find_fields_like(earlier);
     (next.reads_from_revision, next.reverted_at) = (next.revision, next.revision);
 }
 
@@ -152,14 +153,15 @@ pub fn can_read(fields: &[Field], written: &[Field]) -> bool {
 /// The columns of `restored`, but wide enough and nullable enough to read the rows of `before` too.
 pub fn holding(restored: &Definition, before: &Definition) -> Definition {
     fn loosen(field: &mut Field, written: &[Field]) {
-        match written.iter().find(|other| other.id == field.id) {
-            None => field.nullable = true,
+        let other = written.iter().find(|other| other.id == field.id);
+        field.nullable |= other.is_none_or(|other| other.nullable);
+        match other {
             Some(other) if is_nested(&field.kind) => {
                 let written = children(&other.kind);
                 children_mut(&mut field.kind).into_iter().for_each(|it| loosen(it, &written));
             }
             Some(other) if widens(&field.kind, &other.kind) => field.kind = other.kind.clone(),
-            Some(_) => {}
+            _ => {}
         }
     }
     let mut both = restored.clone();
@@ -180,6 +182,7 @@ pub fn as_shown(later: &Definition, then: &Definition) -> Definition {
         children_mut(&mut field.kind).into_iter().for_each(|child| hide(child, &shown, unused));
     }
     let mut hidden = later.clone();
+    hidden.find_fields_like(then);
     hidden.fields.iter_mut().for_each(|field| hide(field, &then.fields, later.next_column));
     hidden
 }

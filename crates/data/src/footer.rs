@@ -5,7 +5,7 @@ mod cached;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Fields, SchemaRef};
 use bytes::{Buf, Bytes};
 use crc32c::crc32c;
@@ -36,7 +36,7 @@ use crate::seal::Guard;
 use crate::types::Form;
 use crate::width::rows_at_once;
 use crate::work::{compute, decode};
-use crate::{Shape, WriteOptions, checksums, invalid, stats};
+use crate::{Shape, WriteOptions, calendar, checksums, invalid, stats};
 
 /// A file up to this long is read with one request, whatever is wanted of it.
 pub const SMALL_FILE_BYTES: u64 = 2 << 20;
@@ -379,28 +379,74 @@ impl Footer {
 
     /// Whether it has 96-bit times of which a reader would drop the nanoseconds.
     pub async fn would_be_rounded(&self) -> Result<bool> {
-        let (leaves, schema) = (rounded_leaves(&self.metadata), self.metadata.parquet_schema());
-        let roots = Vec::from_iter(leaves.iter().map(|leaf| schema.get_column_root_idx(*leaf)));
-        let mut fit = Fit::ANY;
+        let (leaves, mut fit) = (rounded_leaves(&self.metadata), Fit::ANY);
         for group in 0..if leaves.is_empty() { 0 } else { self.group_rows().count() } {
-            let mut chunks = self.chunks(group, &roots)?;
-            chunks.retain(|chunk| leaves.contains(&chunk.leaf));
-            let (fetched, leaves) = (Arc::new(self.fetch(&chunks).await?), leaves.clone());
-            let (key, metadata) = (self.source.key.clone(), self.metadata.metadata().clone());
-            let see = move || fit.see(&fetched, metadata.row_group(group), &leaves).map(|()| fit);
-            let bytes = chunks.iter().map(Chunk::bytes).sum();
-            fit = compute(bytes, move || decode(&key, see)).await?;
+            let own = leaves.clone();
+            let see = move |file: &_, group: &_| fit.see(file, group, &own).map(|()| fit);
+            fit = self.look_at(group, &leaves, see).await?;
         }
         Ok(!fit.microseconds)
     }
 
-    /// Checks that some top-level columns of a row group decode to so many rows.
+    /// Why its calendar rules it out, if it does. It may have to read its dates and times.
+    pub async fn calendar_objection(&self) -> Result<Option<String>> {
+        for group in 0..self.group_rows().count() {
+            let doubts = calendar::doubts(&self.metadata, group);
+            let leaves = Vec::from_iter(doubts.iter().map(|it| it.leaf));
+            let see = move |file: &_, group: &_| calendar::objection(file, group, &doubts);
+            if !leaves.is_empty()
+                && let Some(why) = self.look_at(group, &leaves, see).await?
+            {
+                return Ok(Some(why));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fetches some leaf columns of a row group, and has `see` decode them.
+    async fn look_at<T: Send + 'static>(
+        &self,
+        group: usize,
+        leaves: &[usize],
+        see: impl FnOnce(&Arc<Fetched>, &RowGroupMetaData) -> Result<T, ParquetError> + Send + 'static,
+    ) -> Result<T> {
+        let mut chunks = self.chunks_where(group, |_| true)?;
+        chunks.retain(|chunk| leaves.contains(&chunk.leaf));
+        let fetched = Arc::new(self.fetch(&chunks).await?);
+        let (key, metadata) = (self.source.key.clone(), self.metadata.metadata().clone());
+        let see = move || see(&fetched, metadata.row_group(group));
+        compute(chunks.iter().map(Chunk::bytes).sum(), move || decode(&key, see)).await
+    }
+
+    /// Whether every batch of a top-level column passes a test.
+    pub async fn all_pass(
+        self: &Arc<Self>,
+        root: usize,
+        test: impl Fn(&ArrayRef) -> bool + Clone + Send + 'static,
+    ) -> Result<bool> {
+        for (group, rows) in Vec::from_iter(self.group_rows().enumerate()) {
+            let chunks = self.chunks(group, &[root])?;
+            let (fetched, footer, test) = (self.fetch(&chunks).await?, self.clone(), test.clone());
+            let passes = compute(decoded_bytes(&chunks), move || {
+                let mut passes = true;
+                let see = |batch: &RecordBatch| passes &= batch.columns().iter().all(&test);
+                footer.check_decodes(fetched, group, vec![root], rows, see).map(|()| passes)
+            });
+            if !passes.await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Checks that some top-level columns of a row group decode to so many rows, which `see` is shown.
     fn check_decodes(
         &self,
         fetched: Fetched,
         group: usize,
         roots: Vec<usize>,
         rows: u64,
+        mut see: impl FnMut(&RecordBatch),
     ) -> Result<()> {
         let decoded = decode(&self.source.key, || {
             let columns = ProjectionMask::roots(self.metadata.parquet_schema(), roots);
@@ -410,7 +456,8 @@ impl Footer {
                 ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, self.metadata.clone())
                     .with_batch_size(batch_rows.min(CHECKED_ROWS));
             let batches = builder.with_row_groups(vec![group]).with_projection(columns).build()?;
-            batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64, ParquetError>>()
+            let counts = batches.map(|batch| Ok(batch.inspect(&mut see)?.num_rows() as u64));
+            counts.sum::<Result<u64, ParquetError>>()
         })?;
         if decoded == rows { Ok(()) } else { Err(Error::corrupt(&self.source.key, WRONG_ROWS)) }
     }
@@ -518,6 +565,11 @@ pub async fn describe(
             return Err(misfit(format!("it may hold nulls in {:?}", field.name)));
         }
     }
+    if matches!(origin, Origin::User)
+        && let Some(why) = footer.calendar_objection().await?
+    {
+        return Err(misfit(why));
+    }
     if footer.would_be_rounded().await? {
         let advice = "copy its rows in with the command's `append` or `create --from`";
         return Err(misfit(format!("its 96-bit times would lose their nanoseconds: {advice}")));
@@ -552,7 +604,7 @@ pub async fn check_file(source: Source, file: &DataFile) -> Result<u64> {
                 (footer.fetch(&chunks).await?, footer.clone(), roots.to_vec());
             compute(decoded_bytes(&chunks), move || {
                 footer.check(&chunks, &fetched)?;
-                footer.check_decodes(fetched, group, roots, rows)
+                footer.check_decodes(fetched, group, roots, rows, |_| ())
             })
             .await?;
         }

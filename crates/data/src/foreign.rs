@@ -3,12 +3,14 @@
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use arrow::error::ArrowError;
+use ledgerline_format::Error;
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 
 use crate::conform::item_of;
 use crate::extension::{json_as_text, map_fields};
 use crate::int96::int96_as;
-use crate::{leaf_type, widens};
+use crate::text::parts_of;
+use crate::{invalid, leaf_type, widens};
 
 /// The places of a file's columns, without the unnamed index that pandas saves with a filtered
 /// frame. A table that has such a column keeps getting it.
@@ -36,6 +38,66 @@ pub fn for_new_table(files: &Schema) -> Schema {
         |it: Field| if it.data_type().is_null() { it.with_data_type(DataType::Utf8) } else { it };
     let kept = data_columns(files.fields(), &Fields::empty()).into_iter();
     json_as_text(&Schema::new(Vec::from_iter(kept.map(|at| map_fields(files.field(at), &typed)))))
+}
+
+/// The fields that hold no others, in the order of a Parquet file's leaf columns.
+pub(crate) fn leaves(fields: &[FieldRef]) -> Vec<&Field> {
+    let each = fields.iter().flat_map(|field| match within(field.data_type()) {
+        [] => vec![field.as_ref()],
+        parts => leaves(parts),
+    });
+    each.collect()
+}
+
+fn within(kind: &DataType) -> &[FieldRef] {
+    use DataType::{LargeList, LargeListView, ListView};
+    match kind {
+        LargeList(item) | ListView(item) | LargeListView(item) => std::slice::from_ref(item),
+        _ => parts_of(kind),
+    }
+}
+
+/// The type of a column's values, however they are encoded.
+pub(crate) fn values_of(kind: &DataType) -> &DataType {
+    match kind {
+        DataType::Dictionary(_, values) => values,
+        DataType::RunEndEncoded(_, values) => values.data_type(),
+        _ => kind,
+    }
+}
+
+/// Whether two names are one to a reader that ignores the case of every letter.
+pub fn are_alike(one: &str, other: &str) -> bool {
+    one == other || one.to_lowercase() == other.to_lowercase()
+}
+
+/// Fails if a file has one of the `known` fields, at any depth, only in other capitals. Most readers
+/// take those for one field, and a table would get two that are half empty.
+pub fn check_spellings(known: &Fields, file: &Fields) -> Result<(), Error> {
+    fn check_parts(known: &DataType, file: &DataType) -> Result<(), Error> {
+        if let (DataType::Struct(known), DataType::Struct(file)) = (known, file) {
+            return check_spellings(known, file);
+        }
+        let mut parts = within(known).iter().zip(within(file));
+        parts.try_for_each(|(known, file)| check_parts(known.data_type(), file.data_type()))
+    }
+    if known == file {
+        return Ok(());
+    }
+    for field in file {
+        let name = field.name();
+        let is_meant =
+            |it: &&FieldRef| are_alike(it.name(), name) && file.find(it.name()).is_none();
+        if let Some((_, same)) = known.find(name) {
+            check_parts(same.data_type(), field.data_type())?;
+        } else if let Some(meant) = known.iter().find(is_meant) {
+            return Err(invalid(format!(
+                "it spells {:?} as {name:?}: give that name one spelling in all the files",
+                meant.name()
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Whether `more` holds every value of `known`.

@@ -12,7 +12,7 @@ use parquet::arrow::ARROW_SCHEMA_META_KEY;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::Type as Physical;
 use parquet::column::reader::ColumnReaderImpl;
-use parquet::data_type::{Int96, Int96Type};
+use parquet::data_type::{self, Int96, Int96Type};
 use parquet::errors::Result;
 use parquet::file::metadata::RowGroupMetaData;
 use parquet::file::reader::ChunkReader;
@@ -39,7 +39,8 @@ pub fn int96_as(
     }
     let leaves = read.parquet_schema().columns().iter();
     let mut units = leaves.map(|leaf| (leaf.physical_type() == Physical::INT96).then_some(unit));
-    let schema = Schema::new(retype_all(read.schema().fields(), table, &mut units));
+    let fields = retype_all(read.schema().fields(), table, &mut units);
+    let schema = Schema::new_with_metadata(fields, read.schema().metadata().clone());
     let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
     ArrowReaderMetadata::try_new(read.metadata().clone(), options)
 }
@@ -70,20 +71,8 @@ impl Fit {
         group: &RowGroupMetaData,
         leaves: &[usize],
     ) -> Result<()> {
-        for column in leaves.iter().map(|leaf| group.column(*leaf)) {
-            let rows = group.num_rows().unsigned_abs() as usize;
-            let pages = Box::new(SerializedPageReader::new(file.clone(), column, rows, None)?);
-            let mut reader = ColumnReaderImpl::<Int96Type>::new(column.column_descr_ptr(), pages);
-            loop {
-                let (mut defined, mut repeated, mut times) = (Vec::new(), Vec::new(), Vec::new());
-                let levels = (Some(&mut defined), Some(&mut repeated));
-                if reader.read_records(ROWS_AT_ONCE, levels.0, levels.1, &mut times)?.2 == 0 {
-                    break;
-                }
-                times.iter().for_each(|time| self.see_one(time));
-            }
-        }
-        Ok(())
+        let see = |leaf: &usize| each_value::<Int96Type>(file, group, *leaf, |it| self.see_one(it));
+        leaves.iter().try_for_each(see)
     }
 
     fn see_one(&mut self, time: &Int96) {
@@ -92,6 +81,26 @@ impl Fit {
         self.microseconds &= rest == 0;
         self.nanoseconds &=
             i128::from(time.to_micros()) * 1000 + i128::from(rest) == time.to_nanos().into();
+    }
+}
+
+/// Visits the values of one leaf in a row group as they are stored, without the nulls.
+pub fn each_value<T: data_type::DataType>(
+    file: &Arc<impl ChunkReader + 'static>,
+    group: &RowGroupMetaData,
+    leaf: usize,
+    mut visit: impl FnMut(&T::T),
+) -> Result<()> {
+    let (column, rows) = (group.column(leaf), group.num_rows().unsigned_abs() as usize);
+    let pages = Box::new(SerializedPageReader::new(file.clone(), column, rows, None)?);
+    let mut reader = ColumnReaderImpl::<T>::new(column.column_descr_ptr(), pages);
+    loop {
+        let (mut defined, mut repeated, mut values) = (Vec::new(), Vec::new(), Vec::new());
+        let levels = (Some(&mut defined), Some(&mut repeated));
+        if reader.read_records(ROWS_AT_ONCE, levels.0, levels.1, &mut values)?.2 == 0 {
+            return Ok(());
+        }
+        values.iter().for_each(&mut visit);
     }
 }
 

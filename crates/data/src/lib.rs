@@ -10,6 +10,7 @@
 pub mod adopted;
 mod assign;
 pub mod cache;
+mod calendar;
 mod checksums;
 mod condition;
 pub mod conform;
@@ -17,6 +18,7 @@ pub mod dates;
 mod define;
 mod encode;
 pub mod evolve;
+pub mod exported;
 pub mod extension;
 pub mod filters;
 mod footer;

@@ -15,6 +15,7 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaData};
 use parquet::file::reader::{ChunkReader, Length};
 
+use crate::calendar;
 use crate::footer::{WRONG_ROWS, arrow_metadata};
 use crate::int96::{Fit, int96_as, rounded_leaves};
 use crate::nesting::decode_metadata;
@@ -33,6 +34,7 @@ pub fn read_local(
     };
     let open = || {
         let metadata = arrow_metadata(footer(&file)?)?;
+        check_calendar(&metadata, &file)?;
         let metadata = with_nanoseconds_kept(metadata, &file, table)?;
         let rows = metadata.metadata().file_metadata().num_rows();
         let (shared, all) = (Arc::new(file.try_clone()?), ProjectionMask::all());
@@ -64,6 +66,16 @@ fn footer(file: &File) -> Result<ParquetMetaData, ParquetError> {
     let length = FooterTail::try_from(&file.get_bytes(end, FOOTER_SIZE)?[..])?.metadata_length();
     let start = end.checked_sub(length as u64).ok_or_else(cut_short)?;
     decode_metadata(&file.get_bytes(start, length)?)
+}
+
+fn check_calendar(read: &ArrowReaderMetadata, file: &File) -> Result<(), ParquetError> {
+    let file = Arc::new(file.try_clone()?);
+    for (index, group) in read.metadata().row_groups().iter().enumerate() {
+        if let Some(why) = calendar::objection(&file, group, &calendar::doubts(read, index))? {
+            return Err(ParquetError::General(why));
+        }
+    }
+    Ok(())
 }
 
 /// Reads 96-bit times as nanoseconds if any has some.

@@ -1,9 +1,11 @@
 //! What a table remembers of the table, in another format, whose files it has taken in place.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::feature::OWN_KILLS;
-use crate::{Change, ColumnId, DataFile, Operation, Table, Value};
+use crate::{Change, ColumnId, DataFile, Definition, Operation, Table, Value};
 
 /// A table's source, and how its columns are found in that source's files.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +65,27 @@ impl DataFile {
     /// Present if it was adopted.
     pub fn adopted(&self) -> Option<&Adopted> {
         self.seal.as_ref()?.adopted.as_deref()
+    }
+}
+
+impl Definition {
+    /// Whether a `later` revision has the same columns, and finds them alike in adopted files.
+    pub fn reads_like(&self, later: &Self) -> bool {
+        let mut stored = self.adoption.iter().flat_map(|it| &it.fields);
+        let entry = |column| later.adoption.as_ref()?.field(column);
+        self.fields == later.fields && stored.all(|it| entry(it.column) == Some(it))
+    }
+
+    /// Has it find each field in adopted files as another revision does, if that has an entry for it.
+    pub fn find_fields_like(&mut self, other: &Self) {
+        let Some((own, other)) = self.adoption.as_mut().zip(other.adoption.as_ref()) else {
+            return;
+        };
+        for stored in &mut Arc::make_mut(own).fields {
+            if let Some(theirs) = other.field(stored.column) {
+                stored.clone_from(theirs);
+            }
+        }
     }
 }
 

@@ -160,7 +160,7 @@ impl Restore {
     fn new(then: &TableView, now: &TableView) -> Result<Self> {
         let operation = Operation::Restore(then.version());
         let mut change = Change { operation, replaces: Some(Filter::ALL), ..Change::default() };
-        if then.definition().fields != now.definition().fields {
+        if !then.definition().reads_like(now.definition()) {
             let revert = |next: &mut _| {
                 evolve::revert(next, then.definition());
                 Ok(())

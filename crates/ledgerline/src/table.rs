@@ -240,7 +240,7 @@ impl Table {
     pub(crate) async fn head_through(&self, version: Version) -> Result<Arc<Head>> {
         let (logs, log) = (self.lake.logs(), self.lake.logs().log(self.id));
         match log.cached().filter(|head| head.state.table.mark.version >= version) {
-            Some(head) if log.staleness() < JUST_READ => Ok(head),
+            Some(head) if head.state.table.exists() && log.staleness() < JUST_READ => Ok(head),
             _ => logs.settled(&log).await,
         }
     }

@@ -8,6 +8,7 @@ from decimal import Decimal
 
 import duckdb
 import pyarrow as pa
+import pyarrow.parquet as pq
 from conftest import ids
 from deltalake import DeltaTable
 from engines import by_id
@@ -103,3 +104,16 @@ def inline_vector(*positions):
     text = "".join(z85[word // 85**place % 85] for word in words for place in (4, 3, 2, 1, 0))
     sizes = {"sizeInBytes": len(vector), "cardinality": len(positions)}
     return {"storageType": "i", "pathOrInlineDv": text, **sizes}
+
+
+def put(path, columns, notes=None, row_group_size=None, **options):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    rows = pa.table(columns)
+    with pq.ParquetWriter(path, rows.schema, **options) as writer:
+        writer.write_table(rows, row_group_size)
+        writer.add_key_value_metadata(notes or {})
+    return path
+
+
+def values(table, column, **options):
+    return table.scan(**options).to_arrow().sort_by("id")[column].to_pylist()

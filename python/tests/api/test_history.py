@@ -1,7 +1,7 @@
 import ledgerline as ll
 import pyarrow as pa
 import pytest
-from conftest import run_json
+from conftest import SCHEMA, run_json
 
 ROWS = 100_000
 
@@ -26,3 +26,8 @@ def test_history_counts_the_rows_that_a_large_write_took(lake, folder, statement
     expected = [deleted, 10_000, 0, 0]
     assert [entry.rows_deleted for entry in ll.open(folder).table("t").history()] == expected
     assert [it["rows_deleted"] for it in run_json("--lake", folder, "history", "t")] == expected
+
+
+def test_a_new_table_has_no_changes(lake):
+    for name in "abcde":
+        assert lake.create_table(name, SCHEMA).changes(0).to_arrow().num_rows == 0

@@ -104,9 +104,3 @@ def test_an_append_to_a_purged_table_has_a_known_outcome(uri):
         with pytest.raises(ll.CommitUnknownError) as unknown:
             table.append(rows(2))
         assert operator.resolve(unknown.value.commit_id) is None
-
-
-@known("it goes by a head from before the table was made", ll.NotFoundError, strict=False)
-def test_a_new_table_has_no_changes(lake):
-    for name in "abcde":
-        assert lake.create_table(name, SCHEMA).changes(0).to_arrow().num_rows == 0

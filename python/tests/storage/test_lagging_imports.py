@@ -1,6 +1,7 @@
 """An import misses no file that a lagging listing hides."""
 
 import os
+import re
 
 import ledgerline as ll
 import pyarrow.parquet as pq
@@ -34,12 +35,14 @@ def through(hook):
 
 
 @pytest.mark.parametrize("is_local", [False, True])
-def test_an_import_waits_for_the_listing(upload, cluster, folder, is_local):
+def test_a_prefix_is_taken_only_if_the_listing_does_not_lag(upload, cluster, folder, is_local):
     lake = ll.open(folder if is_local else "s3://corvid/lake")
-    store = upload(lag=3000)
+    store = upload(lag=600_000)
+    with pytest.raises(ll.NotFoundError, match="lags"):
+        lake.import_files("t", OLD)
+    cluster("set", "--listing-lag-ms", 0)
     report = lake.import_files("t", OLD)
     assert (report.left_out, ids(lake.table("t").scan())) == ([], [0, 1])
-    cluster("set", "--listing-lag-ms", 0)
     left = store.get_file_info(FileSelector("corvid", recursive=True))
     assert not [file for file in left if "listing" in file.path]
 
@@ -56,17 +59,27 @@ def test_a_list_of_files_needs_no_listing(upload, tmp_path):
     assert [ids(lake.table(name).scan()) for name in "abc"] == [[0, 1]] * 3
 
 
-def test_a_listing_that_does_not_catch_up_refuses_an_import(upload):
-    def hide_the_marker(method, _, forward):
+@pytest.mark.parametrize("call", ["import_files", "adopt"])
+@pytest.mark.parametrize("looks", [1, 1000])
+def test_a_listing_that_lags_at_all_is_refused(upload, call, looks):
+    """The marker shows after so many looks, and one file never does."""
+    due = [True] * looks
+
+    def shown(entry):
+        is_late = b".tmp<" in entry[0] and due and due.pop()
+        return b"" if is_late or b"b.parquet<" in entry[0] else entry[0]
+
+    def hide(_method, _path, forward):
         status, headers, body = forward()
-        return status, headers, body.replace(b".tmp<", b".old<") if method == "GET" else body
+        return status, headers, re.sub(rb"(?s)<Contents>.*?</Contents>", shown, body)
 
     upload(lag=0)
-    with through(hide_the_marker) as url:
+    with through(hide) as url:
         lake = ll.open("s3://corvid/lake", storage_options={"endpoint": url}, timeout=5)
-        with pytest.raises(ll.UnavailableError, match="list of the files"):
-            lake.import_files("t", OLD)
+        with pytest.raises(ll.InvalidInputError, match="list of the files"):
+            getattr(lake, call)("t", OLD)
         assert lake.tables() == []
+        assert getattr(lake, call)("t", OLD, trust_listing=True).files == 1
 
 
 def test_a_lag_that_cannot_be_measured_needs_the_users_word(upload, folder):

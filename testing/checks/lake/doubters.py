@@ -50,11 +50,15 @@ class Upload:
 
 
 def _import(lake, _, new, file):
-    """Imports the file's folder, or the file by name if a lagging listing did not show it."""
+    """Imports the file's folder, or the file by name if the listing lags."""
     try:
         lake.import_files(new, file.folder)
     except ll.NotFoundError:
         if not file.hidden:
+            raise
+        lake.import_files(new, file.uri)
+    except ll.InvalidInputError as error:
+        if "lags, and may hide files" not in str(error):
             raise
         lake.import_files(new, file.uri)
 

@@ -6,6 +6,7 @@ mod schema;
 use futures::TryStreamExt;
 use ledgerline::Result;
 use ledgerline_data::adopted::parse_value;
+use ledgerline_data::foreign::are_alike;
 use ledgerline_format::adoption::StoredField;
 use ledgerline_format::{Field, IdSet, Transform, Type};
 
@@ -40,7 +41,7 @@ pub async fn read(store: Store<'_>, root: &str) -> Result<Option<Inventory>> {
     let mode = mapping_mode(&protocol, &metadata)?;
     let schema = Schema::parse(root, &metadata.schema_string, mode != "none")?;
     let column = |name: &String| {
-        let field = schema.fields.iter().find(|field| field.name.eq_ignore_ascii_case(name));
+        let field = schema.fields.iter().find(|field| are_alike(&field.name, name));
         field.ok_or_else(|| malformed(root, format!("its partition {name:?} is no column")))
     };
     let partitions = metadata.partition_columns.iter().map(column).collect::<Result<Vec<_>>>()?;
@@ -72,6 +73,7 @@ pub async fn read(store: Store<'_>, root: &str) -> Result<Option<Inventory>> {
         partitions: partitions.iter().map(|field| (field.id, Transform::Identity)).collect(),
         warnings: rules.chain(zoned).collect(),
         fields: schema.fields.clone(),
+        defaulted: schema.defaulted.clone(),
         files,
         ..Inventory::default()
     }))
@@ -113,7 +115,7 @@ async fn entry(
     let mut entry = Entry { uri: uri.to_owned(), bytes: add.size, ..Entry::default() };
     for field in partitions {
         let mut values = add.partition_values.iter();
-        let text = values.find(|(name, _)| name.eq_ignore_ascii_case(schema.name(field)));
+        let text = values.find(|(name, _)| are_alike(name, schema.name(field)));
         let text = text.and_then(|(_, text)| text.as_deref()).filter(|text| !text.is_empty());
         let bad = |text| malformed(uri, format!("{text:?} is no value of {:?}", field.name));
         let value =

@@ -16,6 +16,8 @@ pub struct Schema {
     /// The physical names.
     pub names: Vec<(ColumnId, String)>,
     pub rules: Vec<String>,
+    /// The fields that have a default for the rows from before them.
+    pub defaulted: Vec<ColumnId>,
     is_mapped: bool,
     /// Counts down, for the fields that have no id.
     last_id: ColumnId,
@@ -51,6 +53,10 @@ impl Schema {
             self.names.push((field.id, physical.to_owned()));
             let rules = RULES.iter().filter(|rule| metadata.get(rule).is_some());
             self.rules.extend(rules.map(|rule| format!("{rule} of {name:?}")));
+            let default = metadata["EXISTS_DEFAULT"].as_str().map(str::to_ascii_uppercase);
+            if default.is_some_and(|it| it != "NULL" && !it.starts_with("CAST(NULL AS ")) {
+                self.defaulted.push(field.id);
+            }
             Ok(field)
         };
         json["fields"].as_array().into_iter().flatten().map(member).collect()

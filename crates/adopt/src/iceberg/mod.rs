@@ -89,6 +89,7 @@ pub async fn read(store: Store<'_>, uri: &str) -> Result<Inventory> {
         last_id: schema::id(&metadata["last-column-id"]).unwrap_or(0),
         stored: schema::stored(&metadata, &fields).map_err(|error| malformed(uri, error))?,
         fields,
+        defaulted: Vec::new(),
         partitions: layout.partitions.clone(),
         key,
         files,

@@ -87,6 +87,8 @@ impl Input {
     /// `known`, and after its own the columns and nested fields that only this file has.
     pub async fn with_new_columns(&mut self, known: &Schema) -> Result<SchemaRef> {
         let own = self.columns(known).await?;
+        foreign::check_spellings(known.fields(), own.fields())
+            .map_err(|why| self.source.bad(why))?;
         Ok(Schema::new(foreign::union(known.fields(), own.fields(), |_, _| false)).into())
     }
 

@@ -10,6 +10,7 @@ use ledgerline_bucket::{Hedging, Listed, is_plain_key};
 use ledgerline_data::Source;
 use ledgerline_format::Location;
 
+use super::jobs;
 use super::lag::{self, Listing};
 use super::outside::absolute;
 use super::paths::{self, MARKER_FOLDERS};
@@ -53,7 +54,7 @@ pub async fn under(lake: &Lake, place: &str, trusts_listing: bool) -> Result<Fol
     }
     let nothing = |hint| Error::NotFound(format!("there is no file to import at {place}{hint}"));
     if place.contains("://") && !trusts_listing {
-        match lag::wait_out(lake, &folder.uri, folder.source(lake)?).await? {
+        match lag::test(lake, &folder.uri, folder.source(lake)?).await? {
             Listing::Current => folder = Folder::listed(lake, &place).await?,
             Listing::InDoubt(why) if folder.files.is_empty() => {
                 return Err(nothing(format!(" so far, but {why}")));
@@ -67,6 +68,8 @@ pub async fn under(lake: &Lake, place: &str, trusts_listing: bool) -> Result<Fol
     }
     refuse_reserved(&folder.files)?;
     refuse_enclosing_tables(lake, [folder.uri.trim_end_matches('/')].into()).await?;
+    let others = Vec::from_iter(folder.left_out.iter().map(|path| format!("{}{path}", folder.uri)));
+    folder.refuse_what_may_not_count(lake, &others).await?;
     Ok(folder)
 }
 
@@ -121,7 +124,35 @@ impl Folder {
         refuse_reserved(&files)?;
         let parents = files.iter().filter_map(|it| Some(it.uri.rsplit_once('/')?.0)).collect();
         refuse_enclosing_tables(lake, parents).await?;
-        Ok(Self { uri, files, left_out: Vec::new() })
+        let of_jobs = files.iter().filter(|it| jobs::job_of(&it.uri).is_some());
+        let parents =
+            BTreeSet::from_iter(of_jobs.filter_map(|it| Some(it.uri.rsplit_once('/')?.0)));
+        let looks = Vec::from_iter(parents.into_iter().map(|it| Self::at(it).uris(lake)));
+        let others = stream::iter(looks).buffered(LOOKS_AT_ONCE).try_concat().await?;
+        let folder = Self { uri, files, left_out: Vec::new() };
+        folder.refuse_what_may_not_count(lake, &others).await?;
+        Ok(folder)
+    }
+
+    /// Those of all that a listing shows under it.
+    async fn uris(self, lake: &Lake) -> Result<Vec<String>> {
+        list(self.source(lake)?)
+            .map_ok(|(path, _)| format!("{}{path}", self.uri))
+            .try_collect()
+            .await
+    }
+
+    /// Fails if their writer's own reader may pass over some of its files, by their paths or by the
+    /// markers among `others`.
+    async fn refuse_what_may_not_count(&self, lake: &Lake, others: &[String]) -> Result<()> {
+        match self.files.iter().find(|it| paths::is_transactional(&self.uri, &it.uri)) {
+            Some(Found { uri, .. }) => Err(Error::Unsupported(format!(
+                "the folder of {uri} is named as in a transactional table of Hive or Impala, whose \
+                 files may hold overwritten rows: read the table there and append the rows, or if \
+                 it is none, rename the folder"
+            ))),
+            None => jobs::refuse_uncommitted(lake, &self.files, others).await,
+        }
     }
 
     fn source(&self, lake: &Lake) -> Result<Source> {

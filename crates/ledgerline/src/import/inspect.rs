@@ -37,8 +37,11 @@ impl Folder {
     pub async fn schema(&self, lake: &Lake) -> Result<Schema> {
         let footers = Vec::from_iter(self.files.iter().take(MOST_FILES).map(|it| it.schema(lake)));
         let (mut schemas, mut all) = (stream::iter(footers).buffered(FOOTERS_AT_ONCE), None);
-        while let Some(more) = schemas.try_next().await? {
+        let mut files = self.files.iter();
+        while let Some((more, Found { uri, .. })) = schemas.try_next().await?.zip(files.next()) {
             let known = all.as_ref().unwrap_or(more.fields());
+            foreign::check_spellings(known, more.fields())
+                .map_err(|why| invalid(format!("{uri} does not fit: {why}")))?;
             all = Some(foreign::union(known, more.fields(), foreign::is_wider));
         }
         Ok(foreign::for_new_table(&Schema::new(all.unwrap_or_default())))

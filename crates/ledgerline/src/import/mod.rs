@@ -2,6 +2,7 @@
 
 mod find;
 mod inspect;
+mod jobs;
 mod lag;
 mod outside;
 mod paths;
@@ -69,7 +70,7 @@ impl Lake {
     /// Adds the Parquet files under a folder or a prefix to a table, in place and as one commit.
     ///
     /// A missing table is created with the columns of all the files. Every file is read through first,
-    /// and `progress` hears how many have been, and of how many. A listing that lags is waited for.
+    /// and `progress` hears how many have been, and of how many. A listing that lags is refused.
     pub async fn import(
         &self,
         name: &str,

@@ -27,6 +27,30 @@ pub fn table_format(uri: &str) -> Option<&'static str> {
     })
 }
 
+/// The first number in the name of a folder of a transactional table: `base_2`, or `delta_3_4`.
+fn write_id(folder: &str) -> Option<&str> {
+    let is_number = |it: &&str| it.trim_start_matches('v').parse::<u64>().is_ok();
+    match &Vec::from_iter(folder.split('_'))[..] {
+        ["base", id, rest @ ..] if rest.iter().all(|it| it.starts_with('v')) => Some((*id, rest)),
+        ["delta", id, rest @ ..] | ["delete", "delta", id, rest @ ..] if !rest.is_empty() => {
+            Some((*id, rest))
+        }
+        _ => None,
+    }
+    .filter(|(id, rest)| id.parse::<u64>().is_ok() && rest.iter().all(is_number))
+    .map(|(id, _)| id)
+}
+
+/// Whether a file under `folder` is a transactional table's, where a base replaces the deltas before it.
+///
+/// Hive pads their numbers, and Impala does not. An unpadded name may mean anything, so it counts only
+/// below the folder that the user named.
+pub fn is_transactional(folder: &str, uri: &str) -> bool {
+    let (above, within) = uri.split_at(folder.len());
+    within.rsplit('/').skip(1).any(|name| write_id(name).is_some())
+        || above.split('/').filter_map(write_id).any(|id| id.len() == 7 && id.starts_with('0'))
+}
+
 /// Whether it lies in the folder of a table of any lake. Purging that table empties the folder.
 pub fn is_in_a_table(uri: &str) -> bool {
     let is_id = |id: &str| id.len() == 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
