@@ -16,7 +16,10 @@ over `serde_json`, `apache-avro` and `parquet`, in a crate that the core and the
 | **The last 128 KiB, with the store's date** | One request a file gives a seal, sound bounds and a check of every file's types. No reader of either format's statistics is needed |
 
 The price is that a new date cannot be cleared by reading the file, so a file that was only touched counts as changed. A catch-up also reads every end again, which is how it finds overwritten files.
-And the cache keeps no adopted file of over 128 KiB, since it keeps only what has passed a checksum.
+And the cache keeps no such file of over 128 KiB, since it keeps only what has passed a checksum.
+
+That alone let [damage give wrong rows](bugs/damage-to-an-adopted-file.md), so new files are now also read through. A maintainer could have sealed them later instead, but that needs a new kind of commit, and leaves them unchecked until it runs.
+The times below are of the ends alone, as with `LEDGERLINE_ADOPT_ENDS_ONLY=1`. Reading through has not been timed.
 
 ## Finding the columns
 

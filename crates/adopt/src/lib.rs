@@ -3,7 +3,7 @@
 //! Each format has a module that reads its metadata into an `Inventory`. `define` gives the table that
 //! inventory's columns, `inspect` reads the end of each file, `misread` refuses those that would give other
 //! values, and `sync` works out the commit that leaves the table with exactly the source's rows.
-//! `spec/adoption.md` has the rules.
+//! `seal` reads its new files through. `spec/adoption.md` has the rules.
 
 mod define;
 mod delta;
@@ -12,6 +12,7 @@ mod iceberg;
 mod inspect;
 mod inventory;
 mod misread;
+mod seal;
 mod store;
 mod sync;
 mod vector;
@@ -67,10 +68,11 @@ pub struct AdoptReport {
 }
 
 /// Gives a table the rows of a Delta table, an Iceberg metadata file or a Hive-style folder of Parquet
-/// files, as one commit. The files stay where they are, and only their ends are read.
+/// files, as one commit. The files stay where they are, and each is read through once.
 ///
 /// A missing table is created. A later call brings in what the source has gained and lost, and fails if
-/// the table has been changed here. `progress` hears how many files are done, and of how many.
+/// the table has been changed here. `progress` hears how many files are done, and of how many: first
+/// of all the footers, and then of the new files.
 pub fn adopt<'a>(
     lake: &'a Lake,
     name: &'a str,
@@ -142,7 +144,8 @@ async fn take_in(
         inspect::inspect(store, &mut inventory, definition, earlier, progress).await?;
     inventory.warnings.extend(misread::judge(before, &definition, &files)?);
     let rows = files.iter().map(|it| it.file.rows - it.deleted.len()).fold(0, u64::saturating_add);
-    let (count, change) = (files.len() as u64, before.change_to(files));
+    let (count, mut change) = (files.len() as u64, before.change_to(files));
+    change.add = seal::sealed(store.0, change.add.to_vec(), progress).await?.into();
     let mut report = AdoptReport {
         format: inventory.format.name(),
         source_version: inventory.version,

@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 
+use bytes::Bytes;
 use ledgerline::{
     Bounds, Definition, Error, Filter, Lake, LiveFile, Operation, Result, TableView, Target,
 };
-use ledgerline_format::{Attached, Change, DataFile, IdSet, RowId};
+use ledgerline_format::{Attached, Change, DataFile, IdSet, RowId, Seal};
 
 use crate::inspect::Inspected;
 
@@ -63,8 +64,7 @@ impl Before {
             (Vec::new(), IdSet::new(), IdSet::new(), Vec::new());
         for Inspected { file, deleted, reads_as_before, .. } in files {
             let ids_from = |first: RowId| IdSet::from_iter(deleted.iter().map(|at| first + at));
-            let is_same =
-                |old: &&LiveFile| (old.file.bytes, &old.file.seal) == (file.bytes, &file.seal);
+            let is_same = |old: &&LiveFile| by_its_end(&old.file) == by_its_end(&file);
             let old = unmatched
                 .get(&file.location)
                 .copied()
@@ -108,6 +108,11 @@ impl Before {
         ids.advance_to(live.first_row);
         ids.take_while(|id| live.row_range().contains(id)).collect()
     }
+}
+
+/// All that is known of a file without reading it through.
+fn by_its_end(file: &DataFile) -> (u64, Option<Seal>) {
+    (file.bytes, file.seal.clone().map(|seal| Seal { parts: Bytes::new(), ..seal }))
 }
 
 fn attached(mut ids: IdSet) -> Option<Attached<IdSet>> {

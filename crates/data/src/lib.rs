@@ -73,7 +73,7 @@ pub use portable::{
 };
 pub use properties::check_property_name;
 pub use read::{Batches, FileBatches, Positions, Reader};
-pub use seal::{check_seal, seal};
+pub use seal::{check_seal, seal, seal_parts};
 pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};
 pub use spool::Spool;
 pub use stats::batch_bounds;

@@ -6,7 +6,8 @@
 //! Damage, on a disk or on the way, changes no date. So a long file is fetched in whole parts, of
 //! each of which the seal has a checksum.
 //!
-//! Of an adopted file only the end was read. If it is longer than that, another date counts as a change.
+//! An adopted file is known by its end, so that catching up need not read it again. If it is longer
+//! than that, another date counts as a change.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
@@ -51,19 +52,34 @@ pub async fn seal_end(source: &Source, length: u64) -> Result<(Seal, Bytes)> {
     Ok((Seal { checksums, modified, parts: Bytes::new(), adopted }, end.bytes))
 }
 
+/// Reads an adopted file through, and gives its seal the checksums of its parts.
+pub async fn seal_parts(source: &Source, file: &mut DataFile) -> Result<()> {
+    let length = file.bytes;
+    let Some(seal) = file.seal.as_mut().filter(|_| length > END_BYTES as u64) else {
+        return Ok(());
+    };
+    let read = read_through(source, length, count_parts(length).max(1)).await?;
+    require(
+        source,
+        (read.checksums as u32, read.modified) == (seal.checksums as u32, seal.modified),
+    )?;
+    seal.parts = read.parts;
+    Ok(())
+}
+
 async fn get_end(source: &Source, length: u64) -> Result<Object> {
     source.get(length.saturating_sub(END_BYTES as u64)..length, length).await
 }
 
 /// Reads a whole file, and gives what it will be known by.
 pub async fn seal(source: &Source, length: u64) -> Result<Seal> {
-    let seal = read_through(source, length).await?;
+    let seal = read_through(source, length, count_parts(length)).await?;
     let is_young = source.objects.now().since(seal.modified) < TICK * 5;
     if length <= SMALL_FILE_BYTES || !is_young || !source.objects.bucket().is_remote() {
         return Ok(seal);
     }
     tokio::time::sleep(TICK).await;
-    read_through(source, length).await
+    read_through(source, length, count_parts(length)).await
 }
 
 /// Checks a file for one who will not read it. Gives a date by which the next check, told that it is
@@ -86,10 +102,10 @@ pub async fn check_seal(
     Ok((!is_young).then_some(modified))
 }
 
-async fn read_through(source: &Source, length: u64) -> Result<Seal> {
+async fn read_through(source: &Source, length: u64, parts: u64) -> Result<Seal> {
     let (mut whole, mut end, mut modified) = (0, 0, None);
     let end_from = length.saturating_sub(END_BYTES as u64);
-    let mut parts = vec![0; count_parts(length) as usize];
+    let mut parts = vec![0; parts as usize];
     for start in (0..length).step_by(STRIDE as usize) {
         let part = source.get(start..length.min(start + STRIDE), length).await?;
         let before_end = end_from.saturating_sub(start).min(part.bytes.len() as u64);
@@ -191,10 +207,15 @@ impl Guard {
     async fn get_parts(&self, source: &Source, parts: Range<u64>, size: u64) -> Result<Bytes> {
         let range = parts.start * size..self.length.min(parts.end.saturating_mul(size));
         let bytes = self.get_dated(source, range).await?;
-        let sealed = self.seal.parts.chunks(4).skip(parts.start as usize);
+        self.check_parts(source, parts.start, &bytes).map(|()| bytes)
+    }
+
+    /// Checks whole parts, from the `first` on, if it has any.
+    fn check_parts(&self, source: &Source, first: u64, bytes: &[u8]) -> Result<()> {
+        let Some(size) = self.part_bytes() else { return Ok(()) };
+        let sealed = self.seal.parts.chunks(4).skip(first as usize);
         let mut pairs = bytes.chunks(size as usize).zip(sealed);
-        require(source, pairs.all(|(part, sealed)| crc32c(part).to_le_bytes() == sealed))?;
-        Ok(bytes)
+        require(source, pairs.all(|(part, sealed)| crc32c(part).to_le_bytes() == sealed))
     }
 
     async fn get_dated(&self, source: &Source, range: Range<u64>) -> Result<Bytes> {
@@ -210,7 +231,8 @@ impl Guard {
             return require(source, join(crc32c(bytes), end) == self.seal.checksums);
         }
         require(source, end == self.seal.checksums as u32)?;
-        self.check_date(source, modified).await
+        self.check_date(source, modified).await?;
+        if bytes.len() as u64 == self.length { self.check_parts(source, 0, bytes) } else { Ok(()) }
     }
 
     /// Checks the date that came with any other bytes.
@@ -233,11 +255,19 @@ impl Guard {
             return self.check_whole(source).await;
         }
         let Object { bytes, modified } = get_end(source, self.length).await?;
-        self.check_end(source, &bytes, modified).await
+        self.check_end(source, &bytes, modified).await?;
+        let (sealed, count) = (&self.seal.parts, self.seal.parts.len() as u64 / 4);
+        require(
+            source,
+            count == 0 || read_through(source, self.length, count).await?.parts == sealed,
+        )
     }
 
     async fn check_whole(&self, source: &Source) -> Result<()> {
-        require(source, read_through(source, self.length).await?.checksums == self.seal.checksums)
+        require(
+            source,
+            read_through(source, self.length, 0).await?.checksums == self.seal.checksums,
+        )
     }
 }
 

@@ -104,8 +104,7 @@ pub struct Seal {
     /// For a long file: the CRC-32C of each of its equal parts, in 4 little-endian bytes.
     #[serde(default, skip_serializing_if = "Bytes::is_empty")]
     pub parts: Bytes,
-    /// Present for an adopted file. Only its last 128 KiB were read, and both halves of `checksums`
-    /// are of those.
+    /// Present for an adopted file. Both halves of its `checksums` are of its last 128 KiB.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub adopted: Option<Arc<Adopted>>,
 }

@@ -1,6 +1,7 @@
 """Adopting, importing and exporting files."""
 
 import contextlib
+import re
 
 import ledgerline as ll
 import pyarrow as pa
@@ -18,7 +19,9 @@ def source(tmp_path):
 
 
 @known("its seal covers only its last 128 KiB")
-def test_a_damaged_adopted_file_gives_no_wrong_row(uri, proxy, source):
+def test_damage_to_a_file_adopted_by_its_end_gives_no_wrong_row(uri, proxy, source, monkeypatch):
+    """Earlier releases adopted every file so."""
+    monkeypatch.setenv("LEDGERLINE_ADOPT_ENDS_ONLY", "1")
     ids, is_damaged = range(10**12, 10**12 + 100_000), []
     good, bad = (it.to_bytes(8, "little") for it in (ids[500], ids[500] ^ 1 << 20))
     file = put(source / "a.parquet", {"id": ids}, compression="none", use_dictionary=False)
@@ -47,3 +50,21 @@ def test_an_older_iceberg_metadata_file_does_not_take_a_table_backwards(lake, so
     with or_refused():
         lake.adopt("t", older)
     assert values(lake.table("t"), "id") == [1]
+
+
+@known("a listing that shows the marker at once is taken to show everything")
+def test_an_import_misses_no_file_that_alone_is_hidden(uri, proxy, source):
+    def shown(entry):
+        return b"" if b"2.parquet<" in entry[0] else entry[0]
+
+    def hide(method, path, forward):
+        status, headers, body = forward()
+        return status, headers, re.sub(rb"(?s)<Contents>.*?</Contents>", shown, body)
+
+    lake = ll.open(uri, proxy(hide))
+    store = pyarrow.fs.S3FileSystem(endpoint_override=endpoint(), region="us-east-1")
+    for id in 1, 2:
+        with store.open_output_stream(f"{uri.removeprefix('s3://')}-old/{id}.parquet") as stream:
+            stream.write(put(source / "a.parquet", {"id": [id]}).read_bytes())
+    with or_refused():
+        assert lake.import_files("t", f"{uri}-old").rows == 2
