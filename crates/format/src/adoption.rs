@@ -76,6 +76,14 @@ impl Definition {
         self.fields == later.fields && stored.all(|it| entry(it.column) == Some(it))
     }
 
+    /// Whether a catch-up since an `earlier` revision may have changed the names by which a field with
+    /// an id is found in the files that have none.
+    pub fn may_have_remapped_since(&self, earlier: &Self) -> bool {
+        let mut stored = self.adoption.iter().chain(&earlier.adoption).flat_map(|it| &it.fields);
+        self.adoption.as_ref().is_some_and(|it| it.revision > earlier.revision)
+            && stored.any(|it| it.id.is_some() && !it.names.is_empty())
+    }
+
     /// Has it find each field in adopted files as another revision does, if that has an entry for it.
     pub fn find_fields_like(&mut self, other: &Self) {
         let Some((own, other)) = self.adoption.as_mut().zip(other.adoption.as_ref()) else {

@@ -46,6 +46,7 @@ def test_a_restore_finds_columns_as_its_version_did(lake, tmp_path, change):
 
 def test_changes_find_columns_as_each_version_did(lake, tmp_path):
     table = adopt_twice(lake, tmp_path, swap_the_mapping)
+    assert table.changes(0).to_arrow()["town"].to_pylist() == ["Oslo", "Oslo", "Moss"]
     table.restore(1)
     changes = table.changes(0).to_arrow()
     assert changes["_change_type"].to_pylist() == ["insert", "delete", "insert", "delete", "insert"]

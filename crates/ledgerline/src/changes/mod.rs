@@ -49,7 +49,7 @@ pub struct Changes {
     old_rows: bool,
     /// Those of its commits that may change rows, if they are at hand.
     commits: Option<Arc<[Commit]>>,
-    /// Whether a restore among them may have brought back a column.
+    /// Whether a restore among them may have brought back a column, or an adoption have remapped one.
     reverts: bool,
     /// Present if a named subscriber was given it.
     pub(crate) done: Option<Done>,
@@ -63,24 +63,32 @@ impl Table {
         if after > through.version() {
             return Err(invalid(format!("version {after} is later than {}", through.version())));
         }
-        let reverts = match self.check_columns(&first, &through).await {
-            Ok(reverts) => reverts,
+        let earlier = match self.check_columns(&first, &through).await {
+            Ok(earlier) => earlier,
             Err(error) => return Err(first.log_view().explain(error).await),
         };
+        let last = through.definition();
+        let reverts = earlier.iter().any(|then| !then.reads_like(last))
+            || last.may_have_remapped_since(first.definition());
+        let held = earlier.iter().fold(last.clone(), |it, then| evolve::holding(&it, then).into());
+        let shape = if reverts { Shape::new(held) } else { through.shape().clone() };
         let first = first.cached();
-        let changes =
-            Changes::new(first.table(), after, through.version(), through.shape().clone())?;
+        let changes = Changes::new(first.table(), after, through.version(), shape)?;
         Ok(Changes { reverts, first: Some(first.into()), ..changes })
     }
 
     /// Only a restore can narrow a column, or bring back one that later rows cannot fill.
-    /// Says whether one may have brought back any.
-    async fn check_columns(&self, first: &TableView, through: &TableView) -> Result<bool> {
+    /// Gives the definitions before the last restore, if there is one.
+    async fn check_columns(
+        &self,
+        first: &TableView,
+        through: &TableView,
+    ) -> Result<Vec<Arc<Definition>>> {
         let log = self.lake.logs().log(self.id);
         let head = self.head_through(through.version()).await?;
         let versions = first.version() + 1..=through.version();
         let restores = head.state.table.restores.iter().filter(|it| versions.contains(it));
-        let Some(&last) = restores.max() else { return Ok(false) };
+        let Some(&last) = restores.max() else { return Ok(Vec::new()) };
 
         let mut definitions = vec![first.definition().clone()];
         let mut commits = pin!(log.commits(&head, first.version() + 1..=last - 1));
@@ -94,7 +102,7 @@ impl Table {
                  read that version whole, and the changes after it"
             )));
         }
-        Ok(definitions.iter().any(|then| then.fields != *fields))
+        Ok(definitions)
     }
 }
 
