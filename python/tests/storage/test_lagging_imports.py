@@ -38,7 +38,7 @@ def through(hook):
 def test_a_prefix_is_taken_only_if_the_listing_does_not_lag(upload, cluster, folder, is_local):
     lake = ll.open(folder if is_local else "s3://corvid/lake")
     store = upload(lag=600_000)
-    with pytest.raises(ll.NotFoundError, match="lags"):
+    with pytest.raises(ll.InvalidInputError, match="lags"):
         lake.import_files("t", OLD)
     cluster("set", "--listing-lag-ms", 0)
     report = lake.import_files("t", OLD)

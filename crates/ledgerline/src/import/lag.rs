@@ -19,11 +19,11 @@ const TIME_TO_DELETE: Duration = Duration::from_secs(2);
 
 pub enum Listing {
     Current,
-    /// It may hide files, for this reason.
+    /// It could not be tested, for this reason.
     InDoubt(Error),
 }
 
-/// `source` is the folder at `uri`, in a bucket.
+/// Fails if the listing lags. `source` is the folder at `uri`, in a bucket.
 pub async fn test(lake: &Lake, uri: &str, source: Source) -> Result<Listing> {
     let (scheme, _) = uri.split_once("://").unwrap_or_default();
     // Within one scheme, a handle reaches one store. So the lake's own folder can take the marker.
@@ -40,10 +40,10 @@ pub async fn test(lake: &Lake, uri: &str, source: Source) -> Result<Listing> {
         if objects.list(&folder, Some(&just_before)).await?.iter().any(|it| it.key == marker) {
             return Ok(Listing::Current);
         }
-        Ok(Listing::InDoubt(invalid(format!(
+        Err(invalid(format!(
             "the listing of {uri} lags, and may hide files: import a list of the files, or once \
              you have seen that it shows them all, pass --trust-listing or trust_listing=True"
-        ))))
+        )))
     };
     let tested = test.await;
     // A writer need not have the right to delete, and an empty object does no harm.
