@@ -500,3 +500,21 @@ One that is marked open may be so only in part, and its file says which.
 - [A slow `unsubscribe` removed its successor's place](slow-unsubscribe-removed-a-successors-place.md)
 - [A transaction yielded only in a table that refused it](yielding-only-where-refused.md)
 - [Yielding in one table had a partial upsert of another refused](yielding-refused-a-partial-upsert.md)
+- [`adopt` merged times with and without a zone](adopt-merged-local-times-and-instants.md)
+- [`adopt` shifted early dates of Spark 2, and 96-bit times of Spark 3.0](adopt-shifted-dates-of-spark-2.md)
+- [A folder that an earlier release had adopted could not catch up](adopted-folder-could-not-catch-up.md)
+- [Catching up changed a Hive partition's values](catch-up-changed-partition-values.md)
+- [`changes` called a sound file corrupt at a restore](changes-called-a-null-corrupt.md)
+- [A column in two spellings became two half-empty columns](column-in-two-spellings.md)
+- [Damage to an adopted file gave a row that was never written](damage-to-an-adopted-file.md)
+- [Uncommitted and removed files of Databricks' Parquet folders were taken](databricks-uncommitted-files.md)
+- [A Delta column was null in files that spell it with other accented capitals](delta-accented-capitals.md)
+- [A Delta column's default for older rows became null](delta-default-became-null.md)
+- [`--output x.parquet` wrote times in seconds as bare integers](exported-seconds.md)
+- [A file's own values were replaced by its folder's](folder-replaced-a-files-values.md)
+- [A migrated Iceberg file's own column won over its partition](iceberg-file-contradicted-its-partition.md)
+- [`import` and the command shifted dates in Spark's legacy calendar](import-shifted-legacy-dates.md)
+- [An import missed files if a listing lagged unevenly](import-trusted-one-keys-lag.md)
+- [`changes(0)` said that a new table was dropped](new-table-seemed-dropped.md)
+- [`restore` gave an adopted table nulls, or another column's values](restore-kept-a-later-name-mapping.md)
+- [Transactional Hive tables brought back overwritten rows](transactional-hive-files-were-taken.md)

@@ -10,6 +10,7 @@
 pub mod adopted;
 mod assign;
 pub mod cache;
+mod calendar;
 mod checksums;
 mod condition;
 pub mod conform;
@@ -17,6 +18,7 @@ pub mod dates;
 mod define;
 mod encode;
 pub mod evolve;
+pub mod exported;
 pub mod extension;
 pub mod filters;
 mod footer;
@@ -71,7 +73,7 @@ pub use portable::{
 };
 pub use properties::check_property_name;
 pub use read::{Batches, FileBatches, Positions, Reader};
-pub use seal::{check_seal, seal};
+pub use seal::{check_seal, seal, seal_parts};
 pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};
 pub use spool::Spool;
 pub use stats::batch_bounds;

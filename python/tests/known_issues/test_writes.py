@@ -45,12 +45,6 @@ def test_an_append_to_a_purged_table_has_a_known_outcome(uri):
         assert operator.resolve(unknown.value.commit_id) is None
 
 
-@known("it goes by a head from before the table was made", ll.NotFoundError, strict=False)
-def test_a_new_table_has_no_changes(lake):
-    for name in "abcde":
-        assert lake.create_table(name, SCHEMA).changes(0).to_arrow().num_rows == 0
-
-
 @known("an update writes its rows in the order of their partitions", strict=False)
 def test_an_update_of_both_rows_of_a_key_keeps_their_order(lake):
     for older, newer in ("oslo", "rome"), ("rome", "oslo"):
