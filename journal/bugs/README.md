@@ -420,3 +420,83 @@ One that is marked open may be so only in part, and its file says which.
 - [A released pin came back](released-pin-came-back.md)
 - [A JSON row that gave a name twice kept its last value](repeated-json-name.md)
 - [A transaction that changed one table and then showed another was saved on no snapshot](shown-after-a-write.md)
+- [A handle renewed its credentials from another's profile](credentials-of-another-handle.md)
+- [Empty keys in the options hid the environment's](empty-keys-in-options.md)
+- [A console called itself unwell when the lake's log was damaged](health-of-a-damaged-lake.md)
+- [`status` missed a maintainer that could delete nothing](status-missed-failing-vacuums.md)
+- [`status` called a lake well whose tables could not be read](status-missed-tables.md)
+- [A relay that could not write stalled every commit, and called itself healthy](relay-that-cannot-write.md)
+- [Spark and Flink misread retentions and grace periods](engines-misread-spans.md)
+- [`scan.after-version` dropped deletes](flink-after-version-dropped-deletes.md)
+- [Flink saved a decimal that did not fit as null](flink-decimal-became-null.md)
+- [Flink answered wrongly for a key that appends had doubled](flink-doubled-keys.md)
+- [Flink passed over hints that it did not know](flink-ignored-hints.md)
+- [Flink's refusal named a `sink.replay-from` that was refused too](flink-named-useless-replay.md)
+- [Flink reordered a key's changes in three ways](flink-reordered-a-keys-changes.md)
+- [A failed `REPLACE TABLE` in Flink left the table empty](flink-replace-emptied-table.md)
+- [A restore, or a name that passed to another column, stopped a Flink sink for good](flink-sink-stuck-after-restore.md)
+- [A Flink source that was never behind could not resume](flink-source-expired-on-quiet-table.md)
+- [Flink wiped unlisted columns when a source row was updated](flink-wiped-unlisted-columns.md)
+- [Spark refused safe writes from a copy of their table](spark-copies-refused-too-much.md)
+- [Spark's `count(DISTINCT 'x')` gave the number of rows](spark-distinct-count.md)
+- [Spark's `DROP COLUMN a.b` dropped another column](spark-dotted-path.md)
+- [Spark's lengths, defaults and `NOT NULL` were ignored](spark-ignored-declarations.md)
+- [Spark's merge missed an upsert of a key that it only looked for](spark-keys-only-looked-for.md)
+- [Spark's `MERGE WITH SCHEMA EVOLUTION` dropped new columns](spark-merge-dropped-columns.md)
+- [A session's `onDuplicateKey` changed what a merge did](spark-merge-took-duplicate-setting.md)
+- [Spark gave two reads of `changes` the range of the first](spark-options-of-second-read.md)
+- [A table's `partitionOverwriteMode` was ignored](spark-overwrite-mode-property.md)
+- [Spark read a pin that was named by digits as that version](spark-pin-named-by-digits.md)
+- [A write from the RDD of a broadcast join undid other writes](spark-rdd-of-a-broadcast.md)
+- [`skipChangeCommits` missed appends to an adopted table](spark-skipped-adoption.md)
+- [A Spark stream of two tables saw half a transaction](spark-stream-half-transaction.md)
+- [Spark's stream skipped inserts that had read their table](spark-stream-skipped-inserts.md)
+- [Spark took a batch that a restore had undone for saved](spark-undone-batch.md)
+- [A Spark job that upserted a key twice kept one row](spark-upsert-of-a-key-twice.md)
+- [Spark saved write skew between serializable tables](spark-write-skew.md)
+- [Widening a column to a list panicked](widening-to-a-list-panicked.md)
+- [`apply` dropped the fields that an earlier row gave in an encoded struct](apply-dropped-encoded-structs.md)
+- [`apply` refused partial structs that were valid one by one](apply-refused-partial-structs.md)
+- [`apply` through an open handle revived a field that a null struct had cleared](apply-revived-a-cleared-field.md)
+- [A backup of a backup claimed times that it lacked](backup-of-a-backup-claimed-later-times.md)
+- [A backup neither refused nor named a dropped table's imported files](backup-passed-over-dropped-imports.md)
+- [`Lake.backup` refused a path that began with `~`](backup-refused-a-tilde.md)
+- [Connect ran with a consumer that commits by itself](connect-allowed-auto-commit.md)
+- [Connect saved numbers that its converter had changed](connect-changed-json-numbers.md)
+- [Connect ignored a required field's default](connect-ignored-defaults.md)
+- [A reset of Connect's offsets replayed nothing](connect-reset-replayed-nothing.md)
+- [Connect skipped the first records of a topic that was made again](connect-skipped-a-new-topic.md)
+- [A tolerated bad record that came again stopped Connect](connect-stopped-at-a-tolerated-record.md)
+- [Connect went by a table's old columns and its old name](connect-went-by-old-columns.md)
+- [Connect wiped a struct's left-out fields, and refused a left-out required column](connect-wiped-left-out-fields.md)
+- [Java refused sliced string views and dictionary vectors](java-refused-views-and-dictionaries.md)
+- [In Java, a retry with the same reader saved no rows](java-retry-saved-no-rows.md)
+- [A lake that was rolled back overwrote its backup](rolled-back-lake-overwrote-its-backup.md)
+- [A round during a purge lost a subscriber's place](round-during-a-purge-lost-a-place.md)
+- [A subscriber resumed from the stale copy of a damaged output](stopped-copy-held-a-stale-place.md)
+- [A damaged table's copy in an old backup was refused at times that it had](stopped-copy-in-an-old-backup.md)
+- [After a takeover, the copy of a damaged table showed half a transaction](stopped-copy-tore-a-transaction.md)
+- [A running committer acknowledged commits on top of a lost segment](commits-on-a-lost-segment.md)
+- [Beside a relay, a full compaction left a dropped column's values](compaction-beside-a-relay-skipped-files.md)
+- [A fenced transaction with no writes saved one of its two places](fenced-transaction-saved-one-place.md)
+- [Release 0.1.0 took newer tables for damaged, and destroyed them](first-release-destroyed-newer-tables.md)
+- [Writers of 0.1.0 nulled the columns that were added beside them](first-release-nulled-added-columns.md)
+- [A lost floor could not be put back from a backup](lost-floor-not-in-the-backup.md)
+- [A merge that was not redone doubled a key](merges-that-were-not-redone.md)
+- [Subscribing with a new name ended a backup](new-name-ended-a-backup.md)
+- [An older relay saved a write without its premise](old-committers-dropped-premises.md)
+- [The older of a key's two rows gave the kept values](older-row-gave-kept-values.md)
+- [A partial upsert was refused for half a second after a name was reused](partial-upsert-kept-an-old-definition.md)
+- [A purge lost a place whose first transaction had failed](purge-lost-a-place-that-had-no-offset.md)
+- [A commit vanished with a segment whose relay had died](receipt-died-with-its-relay.md)
+- [A refused first transaction blocked every later `done()`](refused-output-blocked-done.md)
+- [`repair` deleted the wrong rows](repair-killed-the-wrong-rows.md)
+- [`repair` left a drop torn](repair-left-a-drop-torn.md)
+- [`repair` let a lake go on with half of a transaction](repair-left-half-a-transaction.md)
+- [After `repair`, a name that had begun again repeated all its batches](repair-replayed-a-names-first-life.md)
+- [`repair` of a sound lake revived an unsubscribed name](repair-revived-an-unsubscribed-name.md)
+- [`repair` said nothing of a subscriber whose output had lost a batch](repair-was-silent-on-a-lost-batch.md)
+- [A drop that `repair` had put back could not be undone](repaired-drop-could-not-be-undone.md)
+- [A slow `unsubscribe` removed its successor's place](slow-unsubscribe-removed-a-successors-place.md)
+- [A transaction yielded only in a table that refused it](yielding-only-where-refused.md)
+- [Yielding in one table had a partial upsert of another refused](yielding-refused-a-partial-upsert.md)

@@ -39,6 +39,7 @@ async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Rep
     let mut sweep = Sweep::begin(writer, table.into(), options).await?;
     let began = sweep.now();
     let head = writer.logs().settled(&sweep.log).await?;
+    sweep.objects.check_not_stopped(table.into())?;
     let Some(definition) = head.state.table.definition.clone() else {
         verify_known(sweep.logs, table).await?;
         return Err(Error::NotFound(format!("there is no table with the id {table}")));
@@ -50,6 +51,9 @@ async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Rep
     if head.state.undecided().next().is_some() {
         // A fence has such a part aborted, so its verdict must not lie past a gap.
         check_end_of_lake(sweep.logs).await?;
+    }
+    if !options.dry_run {
+        writer.stop_misleading(&sweep.log, &head).await?;
     }
     let lapsed = sweep.release_lapsed_pins(&head).await?;
     if head.state.table.dropped {

@@ -129,8 +129,7 @@ fn check_left_out(state: &State, change: &Change) -> Result<(), Obstacle> {
         return Ok(());
     };
     let must_read = Refusal::Conflict(table.mark.version, Reason::ReadChanged);
-    // Once a name has passed to another field, it leaves out other fields than those that it lists.
-    let is_listed = change.by_key.iter().all(|it| it.revision >= definition.reads_from_revision);
+    let is_listed = definition.keeps_omissions_of(change);
     require(is_listed && !table.may_have_values_in(left_out), must_read)?;
     let ids = BTreeSet::from_iter(left_out.among(definition).iter().map(|field| field.id));
     let mut ahead = queued_changes(state).filter(|_| !ids.is_empty());
@@ -167,6 +166,9 @@ pub fn check_write(
     if let Some(change) = change {
         let is_founded = !change.needs_basis() || change.creates_with_dead_rows();
         require(is_founded || basis.is_some(), Refusal::Malformed)?;
+        // It names its own rows by the ids that they will get, if no other row is added first (R18).
+        let reads_all = basis.is_none_or(|basis| basis.read == Some(crate::Filter::ALL));
+        require(change.undone == 0 || reads_all, Refusal::Malformed)?;
         if let (Operation::Restore(version), Some(basis)) = (change.operation, basis) {
             require(version <= basis.version, Refusal::Malformed)?;
         }

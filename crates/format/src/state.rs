@@ -170,7 +170,7 @@ impl State {
             Record::Accepted { id, action, part, time } => {
                 self.apply_bookkeeping(action);
                 let attempt = part.as_ref().map(|part| part.attempt);
-                let (action, part) = (action.clone(), part.clone());
+                let (action, part) = (action.queued(), part.clone());
                 let time = time.unwrap_or(self.time);
                 let entry = Entry { id: *id, action, time, part, verdict: None };
                 if attempt.is_none() && self.queue.is_empty() {
@@ -250,6 +250,11 @@ impl State {
     /// What became of a request, if it is still its client's last.
     pub fn outcome(&self, id: RequestId) -> Option<&Outcome> {
         self.clients.get(&id.client).filter(|(last, _)| *last == id).map(|(_, outcome)| outcome)
+    }
+
+    /// The last request of each client that it remembers.
+    pub(crate) fn last_requests(&self) -> impl Iterator<Item = RequestId> {
+        self.clients.values().map(|(request, _)| *request)
     }
 
     /// Whether it has had this request, or can no longer tell.

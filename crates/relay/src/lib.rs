@@ -21,6 +21,7 @@ mod known;
 mod lookout;
 mod membership;
 mod news;
+mod own_writes;
 mod pacer;
 mod pings;
 mod reads;
@@ -182,6 +183,11 @@ enum Reply {
     Logs(Vec<LogId>),
     /// The table is gone, files and all.
     Gone,
+    /// This object of a log is lost or damaged, and this call has had no effect.
+    Corrupt {
+        key: String,
+        problem: String,
+    },
     /// Try elsewhere.
     Failed(String),
 }

@@ -100,6 +100,9 @@ pub enum Call {
     Count {
         scan: Asked,
     },
+    RequireUniqueKeys {
+        scan: Asked,
+    },
     Size {
         scan: Asked,
     },
@@ -109,6 +112,14 @@ pub enum Call {
     },
     Open {
         scan: Asked,
+        schema: SchemaAt,
+    },
+    /// Opens the rows that have the keys in `array`.
+    Get {
+        view: Handle<TableView>,
+        columns: Vec<String>,
+        fields: SchemaAt,
+        array: ArrayAt,
         schema: SchemaAt,
     },
     OpenSplit {
@@ -158,6 +169,10 @@ impl Call {
                 let scan = scan.scan()?;
                 caller.wait(async move { scan.count().await.map(Value::from) })
             }
+            Self::RequireUniqueKeys { mut scan } => {
+                let scan = scan.scan()?;
+                caller.wait(async move { scan.require_unique_keys().await.map(Value::from) })
+            }
             Self::Size { mut scan } => {
                 let scan = scan.scan()?;
                 let files = caller.wait(async move { scan.files().await })?;
@@ -177,6 +192,12 @@ impl Call {
                 let scan = asked.scan()?;
                 schema.write(scan.schema())?;
                 asked.view.hold(Cursor::new(scan.stream()))
+            }
+            Self::Get { view: handle, columns, fields, array, schema } => {
+                let (view, keys) = (handle.get()?, array.take(&fields.read()?)?);
+                let scan = caller.wait(async move { view.get(keys, Some(columns)).await })?;
+                schema.write(scan.schema())?;
+                handle.hold(Cursor::new(scan.stream()))
             }
             Self::OpenSplit { lake, split, wanted, schema } => {
                 let split = Split::from_bytes(&split.0)?;

@@ -52,6 +52,14 @@ pub enum Call {
         table: Named,
         limit: usize,
     },
+    IsUndone {
+        table: Named,
+        version: Version,
+    },
+    AdoptsFiles {
+        table: Named,
+        version: Version,
+    },
     WriterState {
         table: Named,
         writer: String,
@@ -68,6 +76,9 @@ pub enum Call {
         table: Named,
         edits: Vec<Alteration>,
         fields: SchemaAt,
+    },
+    ParseSpan {
+        text: String,
     },
     Destination {
         table: Named,
@@ -108,6 +119,14 @@ impl Call {
                 let table = table.table()?;
                 caller.wait(async move { Ok(json!(table.history(limit).await?)) })
             }
+            Self::IsUndone { table, version } => {
+                let table = table.table()?;
+                caller.wait(async move { table.is_undone(version).await.map(Value::from) })
+            }
+            Self::AdoptsFiles { table, version } => {
+                let table = table.table()?;
+                caller.wait(async move { table.adopts_files(version).await.map(Value::from) })
+            }
             Self::WriterState { table, writer } => {
                 let table = table.table()?;
                 caller.wait(async move { Ok(json!(table.writer(&writer).await?)) })
@@ -127,6 +146,7 @@ impl Call {
                 };
                 caller.wait(async move { table.alter(edit).await.map(values::commit) })
             }
+            Self::ParseSpan { text } => Ok(json!(ledgerline::parse_span(&text)?)),
             Self::Destination { table } => {
                 let table = table.table()?;
                 caller.wait(async move { Ok(values::destination(&table.destination().await?)) })

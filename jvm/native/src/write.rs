@@ -23,11 +23,12 @@ type Work = BoxFuture<'static, ledgerline::Result<Value>>;
 pub enum Call {
     Begin { table: Named, how: How, deleted: Option<String>, missing_as_null: bool },
     BeginStaging { to: Bound, by_key: bool, deleted: Option<String> },
-    Give { feed: Handle<Feed>, schema: SchemaAt, array: ArrayAt },
+    Give { feed: Handle<Feed>, fields: SchemaAt, array: ArrayAt },
     Finish { feed: Handle<Feed> },
     Commit { table: Named, staged: Vec<Blob> },
     MoveOffsets { table: Named, offsets: Offsets },
     StagedRows { staged: Blob },
+    Restage { to: Bound, staged: Blob, from: Blob },
 }
 
 #[derive(Deserialize)]
@@ -67,8 +68,8 @@ impl Call {
                 let to = bound.get()?;
                 bound.lake.hold(Feed::new(|rows| stage(to, by_key, rows, deleted).boxed()))
             }
-            Self::Give { feed, schema, array } => {
-                let batch = schema.read().and_then(|schema| array.take(&schema));
+            Self::Give { feed, fields, array } => {
+                let batch = fields.read().and_then(|schema| array.take(&schema));
                 feed.get()?.give(batch, caller).map(Value::from)
             }
             Self::Finish { feed } => feed.get()?.finish(caller),
@@ -81,6 +82,11 @@ impl Call {
             Self::MoveOffsets { table, offsets } => {
                 let table = table.joined()?.ok_or_else(|| invalid("offsets need a transaction"))?;
                 caller.wait(async move { table.move_offsets(offsets).await.map(Value::from) })
+            }
+            Self::Restage { to, staged, from } => {
+                let from = Destination::from_bytes(&*to.lake.get()?, &from.0)?;
+                let (to, staged) = (to.get()?, Staged::from_bytes(&staged.0)?);
+                caller.wait(async move { Ok(blob(to.restage(staged, &from).await?.to_bytes())) })
             }
             Self::StagedRows { staged } => Ok(Staged::from_bytes(&staged.0)?.rows().into()),
         }

@@ -27,7 +27,7 @@ use ledgerline_format::{
 use ledgerline_log::{Floors, Head, Log};
 use tokio::time::timeout;
 
-use self::claim::{Tip, claim};
+use self::claim::{Tip, check_tip, claim};
 pub(crate) use self::copies::Output;
 use self::locks::Locks;
 use self::packer::Packer;
@@ -318,6 +318,10 @@ impl Committer {
     }
 
     fn put(&mut self, segment: Segment, requests: &[Number]) {
+        if let Err(error) = self.writer.objects().check_not_stopped(self.log.id()) {
+            self.machine.handle(Event::PutFailed);
+            return self.fail(&error);
+        }
         let waiters = requests.iter().filter_map(|number| self.waiters.get(number));
         let deliveries = waiters.map(|waiter| waiter.delivery.clone());
         let sent: Vec<_> = deliveries.filter(Delivery::send).collect();
@@ -333,8 +337,13 @@ impl Committer {
         self.log.note_claim(&segment);
         self.packer.claiming(requests);
         let hedging = self.packer.hedging(&segment, hedging);
-        let tip = Tip::new(self.machine.tip(), self.tactics.staleness());
+        let tip = Tip::new(&self.log, self.machine.tip(), self.tactics.staleness());
+        let log = self.log.clone();
         self.start(async move {
+            if let Err(error) = check_tip(&writer, &log, &tip).await {
+                sent.iter().for_each(Delivery::bounced);
+                return Done::Put(Box::new(segment), Err(error));
+            }
             let result = claim(&writer, &receipts, &segment, tip, hedging).await;
             Done::Put(Box::new(segment), result)
         });

@@ -6,6 +6,7 @@ mod by_key;
 mod commit;
 mod label;
 mod split;
+mod unique;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -47,6 +48,8 @@ pub struct Changes {
     shape: Shape,
     schema: SchemaRef,
     old_rows: bool,
+    /// Whether a row is part of an update just if its key has rows both before its commit and after.
+    updates_by_key: bool,
     /// Those of its commits that may change rows, if they are at hand.
     commits: Option<Arc<[Commit]>>,
     /// Whether a restore among them may have brought back a column, or an adoption have remapped one.
@@ -119,6 +122,7 @@ impl Changes {
             shape,
             schema,
             old_rows,
+            updates_by_key: false,
             commits,
             reverts,
             done,
@@ -279,7 +283,13 @@ impl Changes {
 
     /// Whether a commit's changes are just the rows of its new files.
     fn only_appends(&self, commit: &Commit) -> bool {
-        (commit.change.is_blind() || commit.change.inserts.is_some()) && !self.may_refill(commit)
+        let change = &commit.change;
+        let spares_rows = change.by_key.is_none()
+            && change.kill.is_none()
+            && change.retire.is_none()
+            && change.remove.is_empty()
+            && !matches!(change.operation, Operation::Restore(_));
+        (change.is_blind() || spares_rows) && !self.may_refill(commit)
     }
 
     /// Its columns, for reading rows as a version with this definition showed them.

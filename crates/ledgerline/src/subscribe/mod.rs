@@ -3,6 +3,7 @@
 mod done;
 mod named;
 mod names;
+mod output;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledgerline_data::Task;
 use ledgerline_format::{Commit, Mark};
-use ledgerline_log::Follower;
+use ledgerline_log::{Follower, purged_under_follower};
 use tokio::sync::Mutex;
 
 pub(crate) use self::named::Done;
@@ -105,15 +106,26 @@ impl Subscription {
     /// the table's retention with [`Error::Expired`]. A call that fails or is cancelled skips nothing.
     pub async fn next(&mut self) -> Result<Changes> {
         loop {
-            while !self.waiting.is_empty() {
-                Box::pin(self.stop_at_drop()).await?;
-                if let Some(changes) = self.take()? {
-                    return Ok(changes);
-                }
+            if let Some(changes) = self.step().await? {
+                return Ok(changes);
             }
+        }
+    }
+
+    /// The same, but it also returns, with nothing, once it has [passed](Self::passed) other commits.
+    pub async fn step(&mut self) -> Result<Option<Changes>> {
+        while self.waiting.is_empty() {
             self.save_skipped();
             self.fetch().await?;
         }
+        Box::pin(self.stop_at_drop()).await?;
+        self.take()
+    }
+
+    /// The last version that it has dealt with. No row has changed between [`Self::version`] and this,
+    /// which is the better place to resume from, since it expires later.
+    pub fn passed(&self) -> Version {
+        self.passed.0.version
     }
 
     /// All that [`Self::next`] gives, up to its first error.
@@ -153,7 +165,14 @@ impl Subscription {
         let logs = self.table.lake.logs();
         match logs.settled(&logs.log(self.table.id)).await {
             Ok(head) if head.state.table.mark != drop => return Ok(()),
-            Ok(_) | Err(Error::NotFound(_)) => {}
+            Ok(_) => {}
+            // It is purged, so only the lake still knows whether this drop was its last.
+            Err(error @ Error::NotFound(_)) => {
+                let last = logs.lake().refresh().await?.state.catalog.last_unnamed(self.table.id);
+                if last.is_none_or(|time| time > drop.time) {
+                    return Err(purged_under_follower(error, self.given));
+                }
+            }
             Err(error) => return Err(error),
         }
         // Its caller may now exit. A place that stays short of the drop only delays the purge.

@@ -77,12 +77,32 @@ public final class Destination implements Serializable {
         new Feed(call("edits", "stage", lake.handle).with("plan", plan), lake.handle));
   }
 
+  /** Begins a share that writes nothing, but claims the keys that its statement has looked for. */
+  public Upload stageLookups(Lake lake) {
+    return new Upload(new Feed(call("edits", "stage_lookups", lake.handle), lake.handle));
+  }
+
+  /**
+   * What to commit, with a token, in place of a write whose table has since been restored or has
+   * given one of its names to another column. The latter takes a job that was planned again.
+   *
+   * @param from what the write was staged for: this destination, or that of an earlier plan
+   */
+  public Staged restage(Lake lake, Staged staged, Destination from) {
+    Call call = call("write", "restage", lake.handle).with("from", from.bytes);
+    return new Staged(Values.bytes(call.with("staged", staged.toBytes()).run()));
+  }
+
   /** Commits all the shares of a statement that read this view. */
   public Commit commitEdits(Lake lake, EditPlan plan, TableView view, List<Staged> shares) {
-    return commit(
-        call("edits", "commit", lake.handle).with("plan", plan).with("view", view.handle),
-        lake,
-        shares);
+    return commitEdits(lake, plan, view, shares, List.of());
+  }
+
+  /** The same for one that has read these sources, which must be different tables of its lake. */
+  public Commit commitEdits(
+      Lake lake, EditPlan plan, TableView view, List<Staged> shares, List<Source> sources) {
+    Call call = call("edits", "commit", lake.handle).with("plan", plan).with("view", view.handle);
+    return commit(call.with("sources", sources), lake, shares);
   }
 
   /** Creates the table that {@link Lake#reserveTable} gave, with these rows as its version 1. */

@@ -3,37 +3,51 @@ package dev.ledgerline.spark;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
+import dev.ledgerline.InvalidInputException;
+import dev.ledgerline.spark.Inputs.Insert;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
+import org.apache.spark.sql.catalyst.analysis.EliminateSubqueryAliases;
+import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier;
+import org.apache.spark.sql.catalyst.analysis.ResolvedTable;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.OverwritePartitionsDynamic;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.ReplaceTableAsSelect;
+import org.apache.spark.sql.catalyst.plans.logical.TruncateTable;
+import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
 import org.apache.spark.sql.catalyst.plans.logical.WriteDelta;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connector.catalog.CatalogV2Util;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.WriteToDataSourceV2;
 import org.apache.spark.sql.execution.streaming.sources.MicroBatchWrite;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.Option;
 import scala.collection.immutable.Seq;
 import scala.runtime.BoxedUnit;
 
 /**
  * Shows a write what Spark tells no catalog: where its rows come from, and which columns it left
- * out. It changes no plan. Spark loads it as a service, if it has the jar when a session starts.
+ * out. It also gives each read {@link OwnOptions its own options}. Spark loads it as a service, if
+ * it has the jar when a session starts.
  */
 public final class LakeExtension implements SparkSessionExtensionsProvider {
-  private static final TreeNodeTag<Set<String>> LEFT_OUT = new TreeNodeTag<>("ledgerline.leftOut");
+  private static final TreeNodeTag<Insert> INSERT = new TreeNodeTag<>("ledgerline.insert");
 
   @Override
   public BoxedUnit apply(SparkSessionExtensions extensions) {
@@ -45,7 +59,16 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
             });
     extensions.injectPlanNormalizationRule(session -> new Analyzed());
     extensions.injectPlannerStrategy(session -> new Optimized());
+    extensions.injectColumnar(session -> new TracedRows.Inserter());
+    extensions.injectHintResolutionRule(OwnOptions::new);
     return BoxedUnit.UNIT;
+  }
+
+  static InvalidInputException missing(String use) {
+    return new InvalidInputException(
+        ("%s cannot be checked without the extension %s: "
+                + "give Spark the jar before the session starts, as with --jars")
+            .formatted(use, LakeExtension.class.getName()));
   }
 
   /** Runs before the optimizer, after which the nulls that Spark filled in look like any others. */
@@ -53,16 +76,35 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
       if (plan instanceof AppendData append) {
-        append.setTagValue(LEFT_OUT, leftOut(append));
+        append.setTagValue(INSERT, new Insert(leftOut(append), isMerge(append)));
       } else if (plan instanceof DeleteFromTable delete
           && delete.table().collectLeaves().head() instanceof DataSourceV2Relation target
           && target.table() instanceof LakeTable table) {
         table.requirePresent();
         // Spark runs it as a truncation, which is given no options.
         Usage.TRUNCATION.check(target.options());
+        if (delete.condition().equals(Literal.TrueLiteral())
+            && EliminateSubqueryAliases.apply(delete.table()) instanceof DataSourceV2Relation
+            && target.catalog().getOrElse(() -> null) instanceof LakeCatalog catalog) {
+          // As a delete, it would fail once a cache had taken its table's place.
+          return new TruncateTable(ResolvedTable.create(catalog, target.identifier().get(), table));
+        }
+      } else if (plan instanceof UpdateTable update
+          && update.table().collectLeaves().head() instanceof DataSourceV2Relation target
+          && target.table() instanceof LakeTable table) {
+        // Spark would say that the table itself takes no updates.
+        table.requirePresent();
       }
       asJava(plan.children()).forEach(this::apply);
       return plan;
+    }
+
+    /** Only the rewrite of a merge reads the very relation that it writes to. */
+    private static boolean isMerge(AppendData append) {
+      var target = ((LogicalPlan) append.table()).outputSet();
+      return append
+          .query()
+          .exists(it -> it instanceof Join join && target.subsetOf(join.right().outputSet()));
     }
 
     /** Unlike a null that the job selects, one that is filled in has its column's metadata. */
@@ -86,15 +128,37 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
   private static final class Optimized extends SparkStrategy {
     @Override
     public Seq<SparkPlan> apply(LogicalPlan plan) {
+      if (plan instanceof ReplaceTableAsSelect replace) {
+        checkCaches(replace);
+      }
       Option<?> write = writeOf(plan);
       if (write.isDefined() && write.get() instanceof Inputs.Owner owner) {
-        Option<Set<String>> leftOut =
-            plan instanceof AppendData ? plan.getTagValue(LEFT_OUT) : Option.apply(Set.of());
-        if (leftOut.isDefined()) {
-          owner.inputs().show(Lineage.of(plan), leftOut.get());
+        Option<Insert> insert =
+            plan instanceof AppendData ? plan.getTagValue(INSERT) : Option.apply(Insert.PLAIN);
+        if (insert.isDefined()) {
+          owner.inputs().show(plan, insert.get());
         }
       }
       return asScala(List.<SparkPlan>of()).toList();
+    }
+
+    /**
+     * Spark drops a table's caches before it builds the write that replaces it. That would save
+     * other rows than the job has seen in a stale one.
+     */
+    private static void checkCaches(ReplaceTableAsSelect replace) {
+      if (replace.name() instanceof ResolvedIdentifier name
+          && name.catalog() instanceof LakeCatalog catalog
+          && CatalogV2Util.loadTable(catalog, name.identifier(), Option.empty(), Option.empty())
+                  .getOrElse(() -> null)
+              instanceof LakeTable table) {
+        SparkSession session = SparkSession.active();
+        var rows = QueryExecution.normalize(session, replace.query(), Option.empty());
+        var inputs = new Inputs(table);
+        inputs.show(session.sharedState().cacheManager().useCachedData(rows), Insert.PLAIN);
+        var options = new Options(new CaseInsensitiveStringMap(asJava(replace.writeOptions())));
+        inputs.requireCurrent(table.loaded, options.token());
+      }
     }
 
     @SuppressWarnings("deprecation") // Spark still plans each batch of a stream with that node.

@@ -90,7 +90,6 @@ class InputsTest extends WithSpark {
   }
 
   @Test
-  @Disabled("REPLACE TABLE from a cache is not refused")
   void aCopyOfATableUndoesNoWriteThatItMissed() {
     spark.sparkContext().setCheckpointDir(folder.resolve("checkpoints").toString());
     Map<String, UnaryOperator<Dataset<Row>>> copies =
@@ -134,5 +133,145 @@ class InputsTest extends WithSpark {
         "INSERT INTO t REPLACE WHERE kg > 15 SELECT 7, meanwhile(id) FROM range(70, 71)",
         "ConflictException");
     assertThat(Fixtures.rows(table)).containsExactly("1 10", "2 20", "7 5");
+  }
+
+  @Test
+  void aCopyIsTracedWhereverItsPlanReadsTheTable() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    refusesEachStaleCopy(table);
+    sql("SET spark.sql.adaptive.enabled = false");
+    refusesEachStaleCopy(table);
+  }
+
+  private void refusesEachStaleCopy(Table table) {
+    String counted = "SELECT 1L AS id, count(*) AS kg FROM t";
+    String joined = "SELECT /*+ BROADCAST(t) */ id, kg FROM range(9) JOIN t USING (id)";
+    String none = "SELECT * FROM t WHERE id > 9";
+    String nested = "SELECT 1L AS id, (SELECT max(kg) FROM t) AS kg";
+    Map<String, UnaryOperator<Dataset<Row>>> copies =
+        Map.of(
+            "cache", Dataset::cache,
+            "checkpoint", Dataset::localCheckpoint,
+            "RDD", it -> spark.createDataFrame(it.javaRDD(), it.schema()));
+    for (String query :
+        List.of(
+            counted, none, none + " ORDER BY 2", joined, joined + " WHERE kg % 99 = 98", nested)) {
+      copies.forEach(
+          (name, copy) -> {
+            copy.apply(spark.sql(query)).createOrReplaceTempView("copy");
+            sql("SELECT * FROM copy");
+            write(table::upsert, 2, table.version());
+            refuses("INSERT OVERWRITE t TABLE copy -- " + name + " of " + query, "unpersist");
+            spark.catalog().clearCache();
+          });
+    }
+  }
+
+  @Test
+  void aCachedTableIsChangedAsItIsNow() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    sql("CACHE TABLE t");
+    write(table::upsert, 1, 500);
+    sql("UPDATE t SET kg = kg + 1");
+    write(table::upsert, 2, 20);
+    sql(
+        "MERGE INTO t USING (SELECT * FROM range(1, 3)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET kg = kg + 1");
+    write(table::upsert, 3, 1);
+    refuses("DELETE FROM t WHERE kg <= (SELECT min(kg) FROM t)", "unpersist");
+    assertThat(Fixtures.rows(table)).containsExactly("1 502", "2 21", "3 1");
+    sql("DELETE FROM t");
+    assertThat(sql("TABLE t")).isEmpty();
+    assertThat(Fixtures.rows(table)).isEmpty();
+  }
+
+  @Test
+  void aMergeThatOnlyInsertsNeitherReplacesNorDoublesARow() {
+    Table table = table("t", Fixtures.KEYED, 5, 50);
+    meanwhile(null);
+    for (String duplicates : List.of("replace", "keep")) {
+      sql("SET spark.ledgerline.onDuplicateKey = " + duplicates);
+      refuses(INSERT_FIVE.replace(" WHEN", " AND t.kg > 99 WHEN"), "duplicate key");
+    }
+    sql("INSERT INTO t SELECT t.* FROM range(9) JOIN t USING (id)");
+    assertThat(Fixtures.rows(table)).containsExactly("5 50", "5 50");
+  }
+
+  @Test
+  void aCopyBringsBackNoDroppedColumn() {
+    final Table table = table("t", Fixtures.KEYED, 1, 10);
+    spark.table("t").localCheckpoint().createOrReplaceTempView("copy");
+    sql("ALTER TABLE t DROP COLUMN kg");
+    sql("ALTER TABLE t ADD COLUMN kg BIGINT");
+    refuses("INSERT OVERWRITE t TABLE copy", "the column \"kg\"");
+    assertThat(Fixtures.rows(table)).containsExactly("1 null");
+  }
+
+  @Test
+  @Disabled("A known issue: an RDD's own checkpoint forgets its parents")
+  void anRddThatCutItsLineageUndoesNoWrite() {
+    final Table table = table("t", Fixtures.KEYED, 1, 10);
+    var rows = spark.table("t").javaRDD();
+    rows.rdd().localCheckpoint().count();
+    spark.createDataFrame(rows, spark.table("t").schema()).createOrReplaceTempView("copy");
+    write(table::upsert, 1, 500);
+    refuses("INSERT OVERWRITE t TABLE copy", "unpersist");
+  }
+
+  @Test
+  void aJobUpsertsNoKeyTwice() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    sql("SET spark.ledgerline.onDuplicateKey = replace");
+    for (Isolation isolation : Isolation.values()) {
+      table.alter(List.of(Alteration.isolation(isolation)));
+      for (int tasks : List.of(1, 2)) {
+        String rows = " FROM range(0, 2, 1, " + tasks + ")";
+        refuses("INSERT INTO t SELECT 1, id" + rows, "duplicate key");
+        refuses("INSERT INTO t (id) SELECT (SELECT max(id) FROM t)" + rows, "duplicate key");
+        sql("INSERT INTO t (id) SELECT id + (SELECT min(id) FROM t)" + rows);
+      }
+    }
+    assertThat(Fixtures.rows(table)).containsExactly("1 10", "2 null");
+  }
+
+  @Test
+  void aMergeFromACopyConflictsOnlyOnItsOwnKeys() {
+    String merge = "MERGE INTO t USING copy ON t.id = copy.id WHEN MATCHED THEN UPDATE SET *";
+    String mirror =
+        merge + " WHEN NOT MATCHED THEN INSERT * WHEN NOT MATCHED BY SOURCE THEN DELETE";
+    for (TableOptions options : List.of(TableOptions.DEFAULT, Fixtures.KEYED)) {
+      for (String missed :
+          List.of(
+              "UPDATE t SET kg = 500",
+              "DELETE FROM t WHERE id = 1",
+              "TRUNCATE TABLE t",
+              "INSERT INTO t VALUES (2, 20)",
+              "INSERT INTO t WITH (onDuplicateKey = 'keep') SELECT id, 0 FROM range(2, 99)",
+              "INSERT INTO t WITH (onDuplicateKey = 'keep') VALUES (2, 20)")) {
+        sql("DROP TABLE IF EXISTS t");
+        table("t", options, 1, 10);
+        spark.sql(ADD_ONE).localCheckpoint().createOrReplaceTempView("copy");
+        sql(missed);
+        refuses(mirror + " -- after " + missed, "unpersist");
+      }
+    }
+    sql(merge);
+    assertThat(sql("TABLE t")).containsExactly("1 11", "2 20");
+  }
+
+  @Test
+  void aSavedOverwriteFromACopyMayBeRepeated() throws Exception {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    var writer =
+        spark
+            .sql(ADD_ONE)
+            .localCheckpoint()
+            .writeTo("t")
+            .option("writer", "w")
+            .option("sequence", 1);
+    writer.overwrite(lit(true));
+    write(table::append, 2, 20);
+    writer.overwrite(lit(true));
+    writer.replace();
+    assertThat(Fixtures.rows(table)).containsExactly("1 11", "2 20");
   }
 }
