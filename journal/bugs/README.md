@@ -518,3 +518,4 @@ One that is marked open may be so only in part, and its file says which.
 - [`changes(0)` said that a new table was dropped](new-table-seemed-dropped.md)
 - [`restore` gave an adopted table nulls, or another column's values](restore-kept-a-later-name-mapping.md)
 - [Transactional Hive tables brought back overwritten rows](transactional-hive-files-were-taken.md)
+- [Closing a gap doubled or skipped a batch](gap-doubled-or-skipped-a-batch.md)

@@ -205,3 +205,38 @@ def test_a_repair_writes_a_lost_floor_again(folder, rounds, index):
         lake.vacuum()
         lake.verify()
         assert ids(lake.table("t").scan()) == list(range(rounds + 1))
+
+
+@pytest.mark.parametrize("kind", ["named writer", "output", "source", "transaction"])
+def test_a_gap_is_not_closed_if_that_would_double_or_skip_a_batch(folder, kind):
+    with ll.open(folder, via="direct") as lake:
+        table = lake.create_table("t", SCHEMA, properties={"carry-files": "false"})
+        (log,) = folder.glob("tables/*")
+        other = lake.create_table("other", SCHEMA)
+        stage = (table if kind == "source" else other).subscribe(0, name="stage")
+        for id in range(2):
+            before = set(segments(log))
+            if kind in ("output", "transaction"):
+                other.append(rows(id))
+                with lake.transaction() as transaction:
+                    transaction.table("t").append(rows(id))
+                    if kind == "output":
+                        stage.poll(5).done(transaction)
+                    else:
+                        transaction.table("other").append(rows(id))
+            else:
+                table.append(
+                    rows(id), **({} if kind == "source" else {"writer": "w", "sequence": id})
+                )
+        lost = next(it for it in segments(log) if it not in before and b"oslo" in it.read_bytes())
+        for id in range(2, 92):
+            table.append(rows(id))
+    lost.unlink()
+    untouched = contents(folder)
+    with pytest.raises(ll.CorruptError, match="put it back"):
+        try:
+            problems = ll.open(folder).repair().unrepaired
+        except ll.CorruptError as error:
+            problems = [str(error)]
+        ll.open(folder).repair(give_up=[id_in(it) for it in problems])
+    assert contents(folder) == untouched

@@ -96,11 +96,26 @@ impl Gap {
             Action::Change(change) => {
                 !change.needs_basis()
                     && change.definition.is_none()
+                    && change.offsets.is_none()
                     && change.add.iter().all(|file| Some(file.revision) <= revision)
             }
             Action::Nothing | Action::Checkpoint(_) | Action::Claim { .. } | Action::Bar(_) => true,
             _ => false,
         }
+    }
+
+    /// Whether anybody's progress is kept in the table. A lost commit may have moved it, and a
+    /// subscriber's place goes by the old numbers.
+    fn holds_places(&self) -> bool {
+        let table = &self.before.table;
+        !table.offsets.is_empty() || !table.subscribers.is_empty()
+    }
+
+    /// Whether a commit of this named writer follows the gap, and so restores its sequence.
+    fn has_later_commit_of(&self, writer: &str) -> bool {
+        self.actions().any(|action| {
+            matches!(action, Action::Change(it) if it.token.as_ref().is_some_and(|it| it.name == writer))
+        })
     }
 
     fn refusal(&self) -> Error {
@@ -147,7 +162,7 @@ impl Repair {
         match id {
             LogId::Lake => self.recover_verdicts(&gap, &mut fillers).await?,
             LogId::Table(table) => {
-                if !gap.actions().all(|action| gap.stands_alone(action)) {
+                if gap.holds_places() || !gap.actions().all(|action| gap.stands_alone(action)) {
                     return Err(gap.refusal());
                 }
                 let recovered = self.recover_files(table, &gap).await?;
@@ -225,6 +240,15 @@ impl Repair {
         let mut change = Change::from(Vec::from_iter(files));
         if change.add.is_empty() {
             return Ok(None);
+        }
+        // Only the files come back. Whoever is told that their commit is lost would add them again.
+        let mut moved =
+            then.streams.iter().filter(|(name, it)| before.streams.get(*name) != Some(it));
+        if moved.any(|(name, _)| !gap.has_later_commit_of(name))
+            || !then.offsets.is_empty()
+            || !self.give_up.is_empty()
+        {
+            return Err(gap.refusal());
         }
         self.copy_out(table, &mut change).await?;
         let (id, action) = (self.writer.new_txn().request, Action::Change(Arc::new(change)));
