@@ -1,11 +1,13 @@
 """Adopting, importing and exporting files."""
 
 import contextlib
+import json
 import re
 
 import ledgerline as ll
 import pyarrow as pa
 import pyarrow.fs
+import pyarrow.parquet as pq
 import pytest
 from adopt import iceberg_table, put
 from conftest import endpoint
@@ -68,3 +70,37 @@ def test_an_import_misses_no_file_that_alone_is_hidden(uri, proxy, source):
             stream.write(put(source / "a.parquet", {"id": [id]}).read_bytes())
     with or_refused():
         assert lake.import_files("t", f"{uri}-old").rows == 2
+
+
+@known("only Delta's log is asked for defaults")
+def test_older_rows_have_the_default_that_spark_gave_a_parquet_table(lake, source):
+    field = {"name": "state", "type": "string", "metadata": {"EXISTS_DEFAULT": "'open'"}}
+    spark = json.dumps({"type": "struct", "fields": [field]})
+    put(source / "a.parquet", {"id": [1]})
+    newer = pa.table({"id": [2], "state": ["shut"]})
+    notes = {"org.apache.spark.sql.parquet.row.metadata": spark}
+    pq.write_table(newer.replace_schema_metadata(notes), source / "b.parquet")
+    with or_refused():
+        lake.adopt("t", source)
+        assert values(lake.table("t"), "state") == ["open", "shut"]
+
+
+@known("a type that a file gave is not checked against later folders")
+def test_catching_up_keeps_the_zeros_of_a_partition_that_a_file_stored(lake, source):
+    put(source / "bay=7/a.parquet", {"id": [1], "bay": [7]})
+    lake.adopt("t", source)
+    put(source / "bay=007/a.parquet", {"id": [2]})
+    with or_refused():
+        lake.adopt("t", source)
+        assert len(set(values(lake.table("t"), "bay"))) == 2
+
+
+@known("it is taken for another system's", ll.InvalidInputError)
+@pytest.mark.parametrize(
+    "file, marker", [("a", "_committed_1"), ("delta_2027_01_05/a", "_SUCCESS")]
+)
+def test_an_ordinary_folder_is_imported(lake, source, file, marker):
+    put(source / f"{file}.parquet", {"id": [1]})
+    (source / marker).touch()
+    lake.import_files("t", source)
+    assert values(lake.table("t"), "id") == [1]
