@@ -22,6 +22,7 @@ An older copy that is put back has the same identity and address. Once cleanup h
 | Keep the id of every trimmed segment | Exact, but a log would grow by 8 bytes a segment for ever |
 | A list of committers in the state | It would weigh on every checkpoint and summary, and older releases would drop it |
 | Up to 128 samples in each floor | Chosen. Floors are never deleted, and older releases pass over the field. It is exact up to 128 segments a trim. Past that it rests on a rollback bringing a new process and a pause, and on a clock that was not set back |
+| In a backup, the samples of all the floors that it passes, in an object beside its own floor | Chosen, without measurements. In the floor itself, every reader would fetch 3 kB for each of them. Thinned to 128, they could lose the fork |
 
 ## Fencing a paused copier
 

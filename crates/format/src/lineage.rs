@@ -72,6 +72,14 @@ pub enum SampledFloor {
     Gone,
 }
 
+impl SampledFloor {
+    /// Its checkpoint and its samples, unless the log is gone.
+    pub fn into_parts(self) -> Option<(Checkpoint, BTreeSet<Sample>)> {
+        let Self::At { checkpoint, samples } = self else { return None };
+        Some((checkpoint, samples))
+    }
+}
+
 codec::kinds!(b'F' => SampledFloor);
 
 impl State {

@@ -2,6 +2,7 @@
 
 mod original;
 mod referred;
+mod samples;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -238,6 +239,7 @@ impl LogCopy {
             } else if floor.position > self.state().position {
                 self.check_may_skip(descent, head).await?;
                 let state = self.copy_checkpoint(floor).await?;
+                self.copy_samples(floor, head.floors.count).await?;
                 let (floor, cleaning) = (Some(Floor::At(floor)), Cleaning::All);
                 self.staged = Progress { state, floor, files: None, cleaning, ..self.staged };
                 self.is_all_inside = false;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use ledgerline_bucket::Hedging;
 use ledgerline_cleanup::{check_reaches, was_shut_damaged};
 use ledgerline_format::backup::Cleaning;
-use ledgerline_format::lineage::SampledFloor;
 use ledgerline_format::{Floor, IdSet, codec, layout};
 use ledgerline_log::Head;
 
@@ -66,28 +65,6 @@ impl LogCopy {
                 && self.state().may_lead_to(&later.state)
                 && !self.is_contradicted(later.floors.count).await?;
         if may_skip { Ok(()) } else { Err(self.diverged()) }
-    }
-
-    /// Whether the original's floors show that it has trimmed other segments than the backup has. The
-    /// search ends with those on either side of the backup's last position.
-    async fn is_contradicted(&self, floors: u64) -> Result<bool> {
-        let (mut left, objects) = (0..floors, self.transfer.source.objects());
-        while !left.is_empty() {
-            let (number, _turn) =
-                (left.start.midpoint(left.end), self.transfer.pace.turn(1, 0).await);
-            let floor = objects.read_named(&layout::floor(self.id, number)).await?;
-            let SampledFloor::At { checkpoint, samples } = floor else {
-                return Err(ledgerline_log::trimmed());
-            };
-            if samples.iter().any(|it| it.contradicts(self.state())) {
-                return Ok(true);
-            } else if checkpoint.position < self.state().position {
-                left.start = number + 1;
-            } else {
-                left.end = number;
-            }
-        }
-        Ok(false)
     }
 
     pub(super) async fn note_gone(&mut self, descent: Descent) -> Result<()> {

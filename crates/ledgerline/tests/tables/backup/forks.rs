@@ -78,6 +78,52 @@ fn so_is_one_that_lacks_many_segments_of_a_busy_log() {
     });
 }
 
+async fn back_up(from: &World, to: &World) -> Result<BackupReport> {
+    open(from).backup_to(&open(to), BackupOptions::default())?.run(&|_, _| ()).await
+}
+
+/// Backs each up to the next.
+async fn pass_on(chain: &[World]) {
+    for pair in chain.windows(2) {
+        back_up(&pair[0], &pair[1]).await.unwrap();
+    }
+}
+
+#[test]
+fn so_is_one_that_comes_through_other_backups() {
+    on_each_seed(0..12, |seed| {
+        simulate(Box::pin(async move {
+            let (length, is_remade, trims) = (2 + seed % 2, seed % 4 < 2, 1 + seed as i64 / 4 * 3);
+            let new = |number| World::new(Profile::S3, 100 * seed + number);
+            let (chain, last) = (Vec::from_iter((0..length).map(new)), new(9));
+            create(&open(&chain[0]), "t", SECOND, true).await.lake().close().await;
+            write_and_trim(&chain[0], 0..10, 60 * SECOND).await;
+            pass_on(&chain).await;
+            let mut forks = vec![clone_of(&chain[0], 99).await];
+            for (backup, number) in chain[1..].iter().zip(10..) {
+                forks.push(if is_remade { new(number) } else { clone_of(backup, number).await });
+            }
+            let table = open(&chain[0]).table("t").await.unwrap();
+            fill(&table, -1..0).await;
+            table.lake().close().await;
+            pass_on(&chain).await;
+            back_up(chain.last().unwrap(), &last).await.unwrap();
+            for worlds in [&forks, &chain] {
+                for lot in 1..=trims {
+                    write_and_trim(&worlds[0], lot * 150..(lot + 1) * 150, DAY).await;
+                }
+                pass_on(worlds).await;
+            }
+            let error = back_up(forks.last().unwrap(), &last).await.unwrap_err();
+            assert!(error.to_string().contains("does not go on"), "{error}");
+            assert_eq!(count(&last, "t").await, 11);
+            back_up(chain.last().unwrap(), &last).await.unwrap();
+            assert_eq!(count(&last, "t").await, count(&chain[0], "t").await);
+            open(&last).verify(|_, _| ()).await.unwrap();
+        }))
+    });
+}
+
 /// Has both lakes trimmed, after a pause, by a release whose floors have no samples.
 async fn fork_under_an_earlier_release(sites: Sites, pause: Duration) {
     let options = TableOptions { retention: SECOND, grace: DAY, ..TableOptions::default() };
