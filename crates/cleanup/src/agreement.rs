@@ -17,7 +17,7 @@ use crate::listing::Folders;
 pub async fn verify_known(logs: &Logs, table: TableId) -> Result<()> {
     let (lake, log) = (logs.lake(), logs.log(table));
     let was_known = knows(&lake.refresh().await?.state, table);
-    let state = &logs.settled(&log).await?.state;
+    let state = &logs.settled_or_stopped(&log).await?.state;
     let lake = &lake.refresh().await?.state;
     if state.table.definition.is_none() && was_known {
         return Err(cut_short(table.into(), state));

@@ -29,7 +29,7 @@ pub fn clean_backup(
     Box::pin(async move {
         let mut sweep = Sweep::begin(writer, log, Options::default()).await?;
         let cleaned = async {
-            let head = writer.logs().settled(&sweep.log).await?;
+            let head = writer.logs().settled_or_stopped(&sweep.log).await?;
             // Otherwise the head may be that of a lake of its own, which has its own cleaners.
             if sweep.objects.last_round().await?.is_none_or(|(last, _)| last != round) {
                 return Ok(());

@@ -49,7 +49,7 @@ impl Sweep<'_> {
         if copies.is_empty() {
             return Ok(());
         }
-        let head = self.logs.settled(&self.log).await?;
+        let head = self.logs.settled_or_stopped(&self.log).await?;
         let (state, oldest) = (&head.state.table, head.state.fence.oldest);
         // A file is in the oldest version, or a restore brings it back, or a later commit adds it.
         let mut used = IdSet::new();

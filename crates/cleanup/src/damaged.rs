@@ -69,7 +69,7 @@ pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
 async fn check_readable(logs: &Logs, table: TableId) -> Result<()> {
     let look = async || {
         let logs = Logs::new(logs.objects().clone(), Shape::USUAL);
-        match logs.settled(&logs.log(table)).await?.state.table.definition {
+        match logs.settled_or_stopped(&logs.log(table)).await?.state.table.definition {
             Some(_) => Ok(()),
             None => verify_known(&logs, table).await,
         }

@@ -72,7 +72,7 @@ impl Sweep<'_> {
 
     /// Deals with a table's folder that the lake has no name for.
     pub async fn finish_stray(&mut self) -> Result<()> {
-        let head = match self.logs.settled(&self.log).await {
+        let head = match self.logs.settled_or_stopped(&self.log).await {
             Err(Error::NotFound(_)) if self.is_gone().await? => {
                 return if self.awaits_its_purge().await? {
                     Ok(())
@@ -97,7 +97,7 @@ impl Sweep<'_> {
         if !self.raise_fence(Fence { stamp, ..Fence::default() }).await? {
             return Ok(());
         }
-        let state = &self.logs.settled(&self.log).await?.state;
+        let state = &self.logs.settled_or_stopped(&self.log).await?.state;
         if state.table.definition.is_none() && state.queue.is_empty() {
             self.erase(Some(state)).await?;
         }

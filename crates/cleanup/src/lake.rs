@@ -230,7 +230,10 @@ impl Sweep<'_> {
         // In this order, since no fence checks that the retentions are still in force.
         let now = self.now();
         let catalog = &self.log.refresh().await?.state.catalog;
-        let retention = async |table: TableId| match self.logs.settled(&self.logs.log(table)).await
+        let retention = async |table: TableId| match self
+            .logs
+            .settled_or_stopped(&self.logs.log(table))
+            .await
         {
             Ok(head) => Ok(head.state.table.definition.as_ref().map(|it| it.retention)),
             Err(Error::NotFound(_)) => Ok(None),

@@ -39,7 +39,6 @@ async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Rep
     let mut sweep = Sweep::begin(writer, table.into(), options).await?;
     let began = sweep.now();
     let head = writer.logs().settled(&sweep.log).await?;
-    sweep.objects.check_not_stopped(table.into())?;
     let Some(definition) = head.state.table.definition.clone() else {
         verify_known(sweep.logs, table).await?;
         return Err(Error::NotFound(format!("there is no table with the id {table}")));

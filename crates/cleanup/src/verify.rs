@@ -62,14 +62,14 @@ pub async fn verify(logs: &Logs, log: LogId, check_file: &CheckFile<'_>) -> Resu
     let seen = logs.log(log).cached().map_or(0, |head| head.state.position);
     let logs = &Logs::new(logs.objects().clone(), Shape::USUAL);
     let log = logs.log(log);
-    let mut head = logs.settled(&log).await?;
+    let mut head = logs.settled_or_stopped(&log).await?;
     check_reaches(&log, &head, seen).await?;
     for _ in 0..TRIES {
         let error = match Check::new(logs, &log, &head, check_file).run().await {
             Err(error @ (Error::Corrupt { .. } | Error::Expired(_))) => error,
             result => return result,
         };
-        let later = logs.settled(&log).await?;
+        let later = logs.settled_or_stopped(&log).await?;
         let progress =
             |head: &Head| (head.state.fence, head.floors.count, head.state.table.pins.clone());
         if progress(&later) == progress(&head) {

@@ -199,7 +199,7 @@ impl Writer {
             if asked == Ok(false) {
                 sleep((time + BUSY).since(self.objects().now_or_earlier()).min(BUSY + SKEW)).await;
             }
-            let closed_to = self.logs().settled(&log).await?.state.complete_to();
+            let closed_to = self.logs().settled_or_stopped(&log).await?.state.complete_to();
             if closed_to >= time {
                 return Ok(true);
             }
@@ -216,7 +216,7 @@ impl Writer {
             if log.cached().is_some_and(|head| head.state.complete_to() >= time) {
                 return Ok(true);
             }
-            let head = self.logs().settled(&log).await?;
+            let head = self.logs().settled_or_stopped(&log).await?;
             let is_stopped = objects.stopped_at(id).is_some();
             if head.state.complete_to() >= time || head.state.position == 0 || is_stopped {
                 return Ok(true);

@@ -241,7 +241,7 @@ impl Table {
         let (logs, log) = (self.lake.logs(), self.lake.logs().log(self.id));
         match log.cached().filter(|head| head.state.table.mark.version >= version) {
             Some(head) if log.staleness() < JUST_READ => Ok(head),
-            _ => logs.settled(&log).await,
+            _ => logs.settled_or_stopped(&log).await,
         }
     }
 

@@ -93,7 +93,7 @@ impl Poller {
         };
         self.note(&head);
         self.heard = Some(Instant::now());
-        Ok(head)
+        logs.unless_stopped(&log, head)
     }
 
     fn note(&mut self, head: &Head) {

@@ -170,8 +170,6 @@ impl Logs {
     /// A table's settled head, unless it can never be read again.
     pub async fn unless_gone(&self, table: TableId) -> Result<Option<Arc<Head>>> {
         let position = match self.settled(&self.log(table)).await {
-            // Places may have moved on since that copy was made.
-            Ok(_) if self.objects().stopped_at(table.into()).is_some() => return Ok(None),
             Ok(head) if head.state.table.definition.is_some() => return Ok(Some(head)),
             Err(Error::NotFound(_)) => return Ok(None),
             head => head?.state.position,

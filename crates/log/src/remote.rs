@@ -170,7 +170,7 @@ impl Logs {
 
     /// As [`Self::settled`], but the head is good only for the table's version and definition.
     pub async fn glance(&self, log: &Log) -> Result<Arc<Head>> {
-        self.settle(log, self.skim(log, None).await?).await
+        self.unless_stopped(log, self.settle(log, self.skim(log, None).await?).await?)
     }
 
     /// The verdicts that `lake` gives the parts of `head`, and the head that they are for.

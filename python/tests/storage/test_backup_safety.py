@@ -188,6 +188,34 @@ def test_no_subscriber_resumes_from_a_stopped_copy(lake, table, folder, vault, i
             ll.open(place).table("shipments").subscribe(name="billing").poll(1)
 
 
+@pytest.mark.parametrize("is_taken_over", [True, False])
+@pytest.mark.parametrize("beside", [relay_at, contextlib.nullcontext])
+def test_an_open_handle_finds_no_latest_version_in_a_stopped_copy(
+    lake, table, folder, vault, is_taken_over, beside
+):
+    table.append(rows(1), writer="w", sequence=1)
+    lake.backup(vault)
+    table.append(rows(2), writer="w", sequence=2)
+    lake.close()
+    calls = [ll.Table.version, ll.Table.history, lambda it: it.writer_state("w")]
+    with beside(vault):
+        handles = [ll.open(vault).table("shipments") for _ in calls]
+        assert [it.version() for it in handles] == [1, 1, 1]
+        subscription = ll.open(vault).table("shipments").subscribe()
+        assert subscription.poll(0.2) is None
+        drop_damaged(table, folder)
+        ll.open(folder).backup(vault)
+        if is_taken_over:
+            ll.open(vault).create_table("other", SCHEMA)
+        # It has missed a commit, so this is no normal end.
+        with pytest.raises(ll.ExpiredError, match="dropped and is gone"):
+            subscription.poll(20)
+        for call, handle in zip(calls, handles, strict=True):
+            with pytest.raises(ll.NotFoundError, match="dropped"):
+                call(handle)
+            assert ids(handle.scan(version=1)) == ids(handle.changes(0, 1)) == [1]
+
+
 def test_a_backup_of_a_backup_has_no_later_time_than_that(lake, table, vault):
     table.append(rows(1))
     lake.backup(vault)

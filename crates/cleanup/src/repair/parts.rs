@@ -193,7 +193,7 @@ impl Repair {
             }
         };
         let replayed = self.replay(table, head, &mut see).await?;
-        let settled = self.logs.settled(&log).await?;
+        let settled = self.logs.settled_or_stopped(&log).await?;
         see(&[], &log.commits(&settled, replayed + 1..=Version::MAX).try_concat().await?, 0);
         for entry in &settled.state.queue {
             parts.remove(&entry.id);

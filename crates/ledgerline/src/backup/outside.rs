@@ -25,7 +25,7 @@ pub fn imports(change: &Change) -> bool {
 /// until its versions expire.
 pub async fn needs_outside(logs: &Logs, table: TableId) -> Result<bool> {
     let log = logs.log(table);
-    let head = logs.settled(&log).await?;
+    let head = logs.settled_or_stopped(&log).await?;
     for pin in Vec::from_iter(head.state.table.pins.values()) {
         if has_outside(logs, table, &logs.pinned(&log, pin).await?.base.manifest, &[]).await? {
             return Ok(true);

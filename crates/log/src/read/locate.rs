@@ -117,7 +117,7 @@ impl Logs {
                 if let Some(pin) = only_pin(&head, target) {
                     match self.pinned(log, pin).await {
                         Err(error @ Error::Corrupt { .. }) => {
-                            let later = self.settled(log).await?;
+                            let later = self.settled_or_stopped(log).await?;
                             if later.state.table.pins.contains_key(&pin.id) {
                                 return Err(error);
                             }
@@ -142,7 +142,7 @@ impl Logs {
                     result => return result,
                 };
                 // Cleanup raises the fence and the floor before it deletes, so they tell it from damage.
-                let later = self.settled(log).await?;
+                let later = self.settled_or_stopped(log).await?;
                 if (later.state.fence, later.floors.count) == (head.state.fence, head.floors.count)
                 {
                     return Err(error);

@@ -27,7 +27,20 @@ enum Wanted {
 
 impl Logs {
     /// A table's head with every commit acknowledged before this call, noted or not.
+    ///
+    /// A backup's stopped copy has no such head, so it gives `NotFound`, as a purged table does.
     pub async fn settled(&self, log: &Log) -> Result<Arc<Head>> {
+        self.unless_stopped(log, self.settled_or_stopped(log).await?)
+    }
+
+    /// Every head that stands for a table's latest version passes through here, once it has been read.
+    pub(crate) fn unless_stopped(&self, log: &Log, head: Arc<Head>) -> Result<Arc<Head>> {
+        self.objects().check_not_stopped(log.id).map(|()| head)
+    }
+
+    /// As [`Self::settled`], or else as far as a stopped copy goes. It is for callers that read, check
+    /// or clean a table's past.
+    pub async fn settled_or_stopped(&self, log: &Log) -> Result<Arc<Head>> {
         self.with_latest_verdicts(log, log.refresh().await?).await
     }
 

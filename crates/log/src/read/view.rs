@@ -151,7 +151,7 @@ impl View {
         let log = self.logs.log(self.table);
         let head = match log.last_seen() {
             Some(head) if head.state.table.mark.version >= self.mark.version => head,
-            _ => self.logs.settled(&log).await?,
+            _ => self.logs.settled_or_stopped(&log).await?,
         };
         Ok(log.commits(&head, versions))
     }
@@ -166,7 +166,7 @@ impl View {
 
     async fn reopen(&self) -> Result<Self> {
         let log = self.logs.log(self.table);
-        let head = self.logs.settled(&log).await?;
+        let head = self.logs.settled_or_stopped(&log).await?;
         self.logs.view_in(&log, head, Target::Version(self.mark.version), Position::MAX).await
     }
 

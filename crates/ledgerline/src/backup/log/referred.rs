@@ -86,7 +86,8 @@ impl LogCopy {
         let (log, logs, oldest) =
             (self.source(), self.transfer.source.clone(), head.state.fence.oldest);
         // That version may be a transaction's, whose verdict the log has yet to note.
-        let (base, settled) = futures::try_join!(log.base(retained), logs.settled(&log))?;
+        let (base, settled) =
+            futures::try_join!(log.base(retained), logs.settled_or_stopped(&log))?;
         let first = retained.map_or(0, |it| it.mark.version + 1);
         let tail = log.commits(&settled, first..=oldest).try_concat().await?;
         if !settled.state.table.dropped || oldest < settled.state.table.mark.version {
