@@ -216,6 +216,34 @@ def test_an_open_handle_finds_no_latest_version_in_a_stopped_copy(
             assert ids(handle.scan(version=1)) == ids(handle.changes(0, 1)) == [1]
 
 
+@pytest.mark.parametrize("is_taken_over", [True, False])
+@pytest.mark.parametrize("lacks_a_part", [True, False])
+def test_repair_leaves_a_stopped_copy_alone(
+    lake, table, folder, vault, is_taken_over, lacks_a_part
+):
+    lake.create_table("other", SCHEMA)
+    table.append(rows(1))
+    lake.backup(vault)
+    subscription = table.subscribe(0, name="billing")
+    with lake.transaction() as transaction:
+        transaction.table("other").append(rows(2))
+        subscription.poll(30).done(transaction)
+    if lacks_a_part:
+        with lake.transaction() as transaction:
+            for name in "shipments", "other":
+                transaction.table(name).append(rows(3))
+    lake.close()
+    drop_damaged(table, folder)
+    ll.open(folder).create_table("shipments", SCHEMA)
+    ll.open(folder).backup(vault)
+    if is_taken_over:
+        with ll.open(vault) as copy:
+            copy.table("other").append(rows(9))
+    segments = set(vault.glob("**/log/*/*"))
+    assert ll.open(vault).repair() == ll.RepairReport([], [])
+    assert set(vault.glob("**/log/*/*")) == segments
+
+
 def test_a_backup_of_a_backup_has_no_later_time_than_that(lake, table, vault):
     table.append(rows(1))
     lake.backup(vault)

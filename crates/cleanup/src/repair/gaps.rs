@@ -180,7 +180,7 @@ impl Repair {
 
     async fn recover_verdicts(&self, gap: &Gap, fillers: &mut [Segment]) -> Result<()> {
         let mut verdicts = Vec::new();
-        for &table in self.heads.keys() {
+        for (&table, _) in self.witnesses() {
             verdicts.extend(self.commit_notes(table, |it| gap.has_lost(it.position)).await?);
         }
         for at in Vec::from_iter(gap.records().filter_map(|it| gap.as_later_checkpoint(it))) {

@@ -93,8 +93,10 @@ pub async fn repair_giving_up(
 struct Repair {
     logs: Logs,
     writer: Writer,
-    /// Of the tables that are not purged.
+    /// Of the tables that are neither purged nor stopped.
     heads: BTreeMap<TableId, Arc<Head>>,
+    /// Of a backup's stopped copies. What they have was saved, but what they lack is no loss.
+    stopped: BTreeMap<TableId, Arc<Head>>,
     report: Repaired,
     give_up: Vec<String>,
     /// What cannot be made whole, and has not been given up.
@@ -108,8 +110,8 @@ impl Repair {
         // This process, or a relay, may remember the segments that are gone.
         let logs = Logs::new(objects, Shape::USUAL);
         let writer = Writer::new(logs.clone(), Arc::new(Local), writer.options().clone());
-        let (heads, report, torn, gap) = Default::default();
-        Self { logs, writer, heads, report, give_up: give_up.to_vec(), torn, gap }
+        let (heads, stopped, report, torn, gap) = Default::default();
+        Self { logs, writer, heads, stopped, report, give_up: give_up.to_vec(), torn, gap }
     }
 
     async fn run(&mut self, accept_dates: bool) -> Result<()> {
@@ -130,7 +132,7 @@ impl Repair {
         }
         let catalog = &self.logs.lake().refresh().await?.state.catalog;
         let known = catalog.names.values().chain(catalog.dropped.keys()).copied();
-        let unlisted = known.filter(|table| !self.heads.contains_key(table)).collect();
+        let unlisted = known.filter(|table| self.witness(*table).is_none()).collect();
         self.open_tables(unlisted).await?;
 
         self.copy_notes(true).await?;
@@ -164,7 +166,18 @@ impl Repair {
             Err(error) => Err(error),
         };
         self.heads.extend(each(tables.into_iter().map(read)).await?.into_iter().flatten());
+        let is_stopped = |table: TableId| logs.objects().stopped_at(table.into()).is_some();
+        self.stopped.extend(self.heads.extract_if(.., |table, _| is_stopped(*table)));
         Ok(())
+    }
+
+    /// The heads of all the logs that can show what was saved.
+    fn witnesses(&self) -> impl Iterator<Item = (&TableId, &Arc<Head>)> {
+        self.heads.iter().chain(&self.stopped)
+    }
+
+    fn witness(&self, table: TableId) -> Option<&Arc<Head>> {
+        self.heads.get(&table).or_else(|| self.stopped.get(&table))
     }
 
     async fn check_pins(&mut self) -> Result<()> {
@@ -175,6 +188,7 @@ impl Repair {
                     continue;
                 }
                 match view_of_pin(&self.logs, &named, table, version).await {
+                    Ok(_) if self.stopped.contains_key(&table) => {}
                     Ok(view) if pins::is_in_log(&self.logs, &named, table).await? => drop(view),
                     Ok(view) => {
                         pins::pin_one(&self.writer, name, &view, &named).await?;

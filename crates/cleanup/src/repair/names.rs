@@ -47,7 +47,7 @@ impl Repair {
     /// The changes of names that tables have noted and `lake`, which was read after them, lacks.
     async fn lost_namings(&self, lake: &State) -> Result<Vec<(Time, Naming, TxnId)>> {
         let mut lost = Vec::new();
-        for (&table, head) in &self.heads {
+        for (&table, head) in self.witnesses() {
             let (own, known) = (&head.state.table, lake.catalog.named_at(table));
             let agrees = lake.catalog.knows(table)
                 && lake.catalog.name_of(table) == own.name.as_deref()
@@ -69,7 +69,7 @@ impl Repair {
     }
 
     fn report_names(&mut self, before: &Catalog, after: &Catalog) {
-        for (table, head) in self.heads.clone() {
+        for (table, head) in self.heads.clone().into_iter().chain(self.stopped.clone()) {
             let label = self.label(table);
             if before.named_at(table) != after.named_at(table) {
                 self.did(match after.name_of(table) {

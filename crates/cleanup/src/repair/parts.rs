@@ -61,9 +61,8 @@ impl Survey {
 impl Repair {
     pub(super) async fn complete_transactions(&mut self) -> Result<()> {
         let verdicts = saved_transactions(&self.logs).await?;
-        let surveys = each(self.heads.iter().map(|(id, head)| self.survey(*id, head))).await?;
-        let mut surveys = BTreeMap::from_iter(self.heads.keys().copied().zip(surveys));
-        let aborted = Vec::from_iter(surveys.values_mut().flat_map(|it| it.aborted.drain(..)));
+        let surveys = each(self.witnesses().map(|(id, head)| self.survey(*id, head))).await?;
+        let mut surveys = BTreeMap::from_iter(self.witnesses().map(|(id, _)| *id).zip(surveys));
         let mut saved = Vec::from_iter(surveys.values_mut().flat_map(|it| it.saved.drain(..)));
         for (verdict, tables) in verdicts {
             let txn = verdict.txn;
@@ -73,6 +72,8 @@ impl Repair {
             let witness = tables.iter().copied().find(has_trimmed);
             saved.extend(witness.map(|witness| Witnessed { txn, tables, witness, version: None }));
         }
+        surveys.retain(|table, _| self.heads.contains_key(table));
+        let aborted = Vec::from_iter(surveys.values_mut().flat_map(|it| it.aborted.drain(..)));
         self.give_up_lost_parts(saved, surveys).await?;
         self.redo_aborted_parts(aborted).await
     }

@@ -71,7 +71,7 @@ impl Repair {
     /// Fills the positions that tables speak of, so that no new verdict takes one of them (R7).
     pub(super) async fn lengthen_lake(&mut self) -> Result<()> {
         let mut spoken_of = 0;
-        for State { table, queue, .. } in self.heads.values().map(|head| &head.state) {
+        for State { table, queue, .. } in self.witnesses().map(|(_, head)| &head.state) {
             let sinces = queue.iter().filter_map(|entry| Some(entry.part.as_ref()?.since));
             let verdicts = queue.iter().filter_map(|entry| Some(entry.verdict.as_ref()?.position));
             spoken_of = sinces.chain(verdicts).chain([table.mark.lake]).fold(spoken_of, u64::max);
@@ -114,7 +114,7 @@ impl Repair {
                 }
             }
         };
-        if let Some(head) = self.heads.get(&table) {
+        if let Some(head) = self.witness(table) {
             self.replay(table, head, see).await?;
         }
         Ok(found)
