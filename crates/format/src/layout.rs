@@ -92,7 +92,7 @@ pub fn floor(log: LogId, number: u64) -> String {
 
 /// The samples of a backup's floor at this checkpoint, if it never had the segments under it.
 pub fn samples(log: LogId, floor: crate::Checkpoint) -> String {
-    format!("{}/samples/{}", home(log), floor.root)
+    format!("{}/floor/samples-{}", home(log), floor.root)
 }
 
 /// The positions that stay occupied when a log is gone: see [`crate::State::kept`].
