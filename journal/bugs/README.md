@@ -519,3 +519,6 @@ One that is marked open may be so only in part, and its file says which.
 - [`restore` gave an adopted table nulls, or another column's values](restore-kept-a-later-name-mapping.md)
 - [Transactional Hive tables brought back overwritten rows](transactional-hive-files-were-taken.md)
 - [Closing a gap doubled or skipped a batch](gap-doubled-or-skipped-a-batch.md)
+- [`repair` took a stopped copy for a table that had lost commits](repair-took-a-stopped-copy-for-a-loss.md)
+- [A lake that was rolled back overwrote a backup of its backup](rolled-back-lake-overwrote-a-second-backup.md)
+- [An open handle took a stopped copy for a live table](stopped-copy-passed-for-a-live-table.md)

@@ -87,12 +87,13 @@ def test_older_rows_have_the_default_that_spark_gave_a_parquet_table(lake, sourc
 
 @known("a type that a file gave is not checked against later folders")
 def test_catching_up_keeps_the_zeros_of_a_partition_that_a_file_stored(lake, source):
-    put(source / "bay=7/a.parquet", {"id": [1], "bay": [7]})
+    put(source / "bay=7/a.parquet", {"id": [1]})
     lake.adopt("t", source)
     put(source / "bay=007/a.parquet", {"id": [2]})
+    put(source / "bay=0/a.parquet", {"id": [3], "bay": [0]})
     with or_refused():
         lake.adopt("t", source)
-        assert len(set(values(lake.table("t"), "bay"))) == 2
+        assert len(set(values(lake.table("t"), "bay"))) == 3
 
 
 @known("it is taken for another system's", ll.InvalidInputError)
