@@ -522,3 +522,4 @@ One that is marked open may be so only in part, and its file says which.
 - [`repair` took a stopped copy for a table that had lost commits](repair-took-a-stopped-copy-for-a-loss.md)
 - [A lake that was rolled back overwrote a backup of its backup](rolled-back-lake-overwrote-a-second-backup.md)
 - [An open handle took a stopped copy for a live table](stopped-copy-passed-for-a-live-table.md)
+- [A transaction yielded to half of another, if either had appended](yielded-to-half-a-transaction.md)

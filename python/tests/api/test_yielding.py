@@ -109,3 +109,27 @@ def test_since_passes_other_keys_though_it_yields_elsewhere(lake, tables):
         read.upsert(rows(1))
         other.append(rows(*range(2, 100, 2)))
     assert (7, "job") in depots(other)
+
+
+@pytest.mark.parametrize(
+    "ours, theirs",
+    [
+        (lambda table: table.upsert(rows(2)), lambda table: table.append(rows(2))),
+        (lambda table: table.delete(keys={"id": [2]}), lambda table: table.append(rows(2))),
+        (lambda table: table.append(rows(2)), lambda table: table.upsert({"id": [2], "kg": [1]})),
+        (lambda table: table.append(rows(2)), lambda table: table.overwrite(rows(2))),
+        (lambda table: table.upsert(rows(2)), lambda it: [it.upsert(rows(3)), it.append(rows(2))]),
+    ],
+)
+def test_it_is_refused_if_an_append_keeps_it_from_coming_first_in_every_table(lake, ours, theirs):
+    lake.create_table("read", SCHEMA, key=["id"]).append(rows(1))
+    unread = lake.create_table("unread", SCHEMA, key=["id"])
+    job = lake.transaction(on_conflict="yield")
+    job.table("read").update({"kg": 7})
+    ours(job.table("unread"))
+    with lake.transaction() as rival:
+        rival.table("read").upsert(rows(1))
+        theirs(rival.table("unread"))
+    with pytest.raises(ll.ConflictError):
+        job.commit()
+    assert unread.version() == rival.versions["unread"]

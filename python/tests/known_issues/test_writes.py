@@ -54,3 +54,18 @@ def test_an_update_of_both_rows_of_a_key_keeps_their_order(lake):
         table.update({"kg": 2})
         table.upsert({"id": [1], "kg": [5]})
         assert values(table, "depot") == [newer]
+
+
+@known("an overwrite is not held against the transaction that was yielded to")
+def test_an_overwrite_comes_before_a_transaction_that_was_yielded_to(lake):
+    for name in "ab":
+        lake.create_table(name, SCHEMA, key=["id"]).append(rows(1))
+    job = lake.transaction(on_conflict="yield")
+    job.table("a").update({"kg": 7})
+    job.table("b").overwrite(rows(2))
+    with lake.transaction() as rival:
+        rival.table("a").upsert(rows(1))
+        rival.table("b").delete(keys={"id": [2]})
+    with contextlib.suppress(ll.ConflictError):
+        job.commit()
+        assert values(lake.table("b"), "id") == []

@@ -19,6 +19,11 @@ pub(super) struct Rival {
     pub commit: Commit,
 }
 
+/// An append claims no key, so no rule of conflicts tells whether a change touches its rows.
+fn may_touch_appended(change: &Change, other: &Change) -> bool {
+    (change.by_key.is_some() || change.needs_basis()) && other.add.iter().any(|file| !file.amends)
+}
+
 impl Draft {
     /// Yields the keys that these have changed here. Fails if one did so in a way that nothing yields to.
     pub(super) async fn come_before(&mut self, rivals: &[Rival]) -> Result<()> {
@@ -49,14 +54,18 @@ impl Draft {
 
     /// Says whether the table can now be as if the draft had come before this change.
     fn yield_to(&mut self, theirs: &Change) -> Result<bool> {
+        let Some(own) = self.edit()?.change.map(Arc::unwrap_or_clone) else { return Ok(true) };
+        let own = Change { copied: None, guard: None, ..own };
+        if may_touch_appended(&own, theirs) {
+            return Ok(false);
+        }
         let by_key = theirs.by_key.as_ref().filter(|_| theirs.overrules);
         if let Some(keys) = by_key.and_then(|it| it.keys.get()) {
             self.yielded.extend(keys.as_slice());
             return Ok(true);
         }
-        let own = self.edit()?.change.map(Arc::unwrap_or_clone);
-        let own = own.map(|own| Change { copied: None, guard: None, ..own });
-        Ok(conflict::check(own.as_ref(), None, theirs) == Ok(None))
+        Ok(!may_touch_appended(theirs, &own)
+            && conflict::check(Some(&own), None, theirs) == Ok(None))
     }
 
     /// The same without the rows of the keys that it has yielded, and how many of those it had changed.
