@@ -46,18 +46,17 @@ public final class LakeSinkTask extends SinkTask {
 
   private SinkConfig config;
   private Worker worker;
+  private Positions positions;
   private BadRecords badRecords;
   private Lake lake;
   private Long dueNanos;
   private RuntimeException failure;
 
-  /** A topic that was made again, in which the consumer's positions must not reach the group. */
-  private String madeAgain;
-
   @Override
   public void start(Map<String, String> given) {
     config = new SinkConfig(given);
     worker = new Worker(context);
+    positions = new Positions(worker);
     config.refuseAutoCommit(worker.consumerSettings());
     badRecords = new BadRecords(context.errantRecordReporter(), config.toleratesBadRecords());
     lake = config.open();
@@ -68,7 +67,7 @@ public final class LakeSinkTask extends SinkTask {
     if (failure != null) {
       throw new ConnectException("a commit failed: " + failure.getMessage(), failure);
     }
-    tables.values().stream().flatMap(TableBuffer::places).forEach(this::requireSameTopic);
+    positions.requireSameTopics();
     tables.values().forEach(TableBuffer::doubtColumns);
     try {
       records.stream().filter(it -> !behind.contains(Place.partitionOf(it))).forEach(this::take);
@@ -77,17 +76,6 @@ public final class LakeSinkTask extends SinkTask {
       records.forEach(it -> behind.add(Place.partitionOf(it)));
     }
     askForCommit();
-  }
-
-  /** A consumer keeps its position in a topic that is made again, and may give no record of it. */
-  private void requireSameTopic(Place place) {
-    String topic = place.partition().topic();
-    try {
-      place.requireTopic(worker.topicId(topic));
-    } catch (ConnectException error) {
-      madeAgain = topic;
-      throw error;
-    }
   }
 
   private void take(SinkRecord record) {
@@ -118,16 +106,14 @@ public final class LakeSinkTask extends SinkTask {
       Map<TopicPartition, OffsetAndMetadata> current) {
     dueNanos = null;
     if (!Collections.disjoint(behind, current.keySet())) {
-      close(current.keySet());
+      forget(current.keySet());
       throw new ConnectException("records were dropped while their table was out of reach");
     }
     try {
       tables.values().forEach(table -> table.commit(current.keySet()));
-      var passed = new HashMap<>(current);
-      passed.replaceAll((it, at) -> it.topic().equals(madeAgain) ? new OffsetAndMetadata(0) : at);
-      return passed;
+      return positions.forGroup(current);
     } catch (RuntimeException error) {
-      close(current.keySet());
+      forget(current.keySet());
       boolean mayPass =
           error instanceof UnavailableException
               || error instanceof CommitUnknownException
@@ -139,7 +125,17 @@ public final class LakeSinkTask extends SinkTask {
   }
 
   @Override
+  public void open(Collection<TopicPartition> partitions) {
+    positions.open(partitions);
+  }
+
+  @Override
   public void close(Collection<TopicPartition> partitions) {
+    positions.close(partitions);
+    forget(partitions);
+  }
+
+  private void forget(Collection<TopicPartition> partitions) {
     tables.values().forEach(table -> table.forget(partitions));
     tables.values().removeIf(TableBuffer::isUnused);
     partitions.forEach(behind::remove);

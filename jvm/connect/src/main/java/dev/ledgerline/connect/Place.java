@@ -23,6 +23,12 @@ import org.apache.kafka.connect.sink.SinkRecord;
  * @param held those offsets, by what follows the partition in their names
  */
 record Place(TopicPartition partition, Map<String, Long> held) {
+  static final String HOW_TO_SET =
+      "Stop the connector, and with PATCH /connectors/NAME/offsets set ";
+  static final String FOR_NEW_TOPIC =
+      "the offset of each of the topic's partitions to 0, and to null for any that only the old"
+          + " topic had. Do not set lake.writer to a new name, which may double other rows";
+
   private static final Pattern NAME = Pattern.compile("([^/]+)-(\\d{1,9})(|/.+)");
   private static final String NEXT = "";
   private static final String TIME = "/time";
@@ -98,17 +104,13 @@ record Place(TopicPartition partition, Map<String, Long> held) {
   }
 
   ConnectException madeAgain(String sign) {
-    return refusal(
-        sign + ", so the topic was made again or is another cluster's",
-        "the offset of each of the topic's partitions to 0, and to null for any that only the old"
-            + " topic had. Do not set lake.writer to a new name, which may double other rows");
+    return refusal(sign + ", so the topic was made again or is another cluster's", FOR_NEW_TOPIC);
   }
 
   private ConnectException refusal(String problem, String remedy) {
     return new ConnectException(
-        "the table has %s up to offset %s, but %s.".formatted(partition, next(), problem)
-            + " Stop the connector, and with PATCH /connectors/NAME/offsets set "
-            + remedy);
+        "the table has %s up to offset %s, but %s. %s%s"
+            .formatted(partition, next(), problem, HOW_TO_SET, remedy));
   }
 
   Place after(SinkRecord record, String id) {

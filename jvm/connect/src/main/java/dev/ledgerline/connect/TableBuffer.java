@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
@@ -55,10 +54,6 @@ final class TableBuffer {
   /** Lets the next record that does not fit have the table's columns read again. */
   void doubtColumns() {
     areColumnsFresh = false;
-  }
-
-  Stream<Place> places() {
-    return lanes.values().stream().map(Lane::reached);
   }
 
   /** Takes a record, unless the table has it. It throws for a bad one that is not tolerated. */

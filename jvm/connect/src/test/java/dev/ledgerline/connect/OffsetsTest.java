@@ -172,4 +172,51 @@ class OffsetsTest extends WithWorker {
     connect(Map.of("consumer.override.enable.auto.commit", "false"));
     Fixtures.await("the record", () -> ids(name).equals("1"));
   }
+
+  private void makeAgainWhilePaused(String... topics) throws Exception {
+    rest("PUT", "pause", null);
+    Fixtures.await("the pause", () -> task().path("state").asText().equals("PAUSED"));
+    admin.deleteTopics(List.of(topics)).all().get();
+    for (String topic : topics) {
+      createTopic(topic);
+    }
+    // A producer has the broker create any topic of its own that is still missing.
+    for (String topic : topics) {
+      send(topic, 11, 12, 13, 14, 15);
+    }
+    rest("PUT", "resume", null);
+  }
+
+  @Test
+  void newTopicsAreNoticedThoughTheTableHasNoOffsets() throws Exception {
+    connectBoth();
+    stop();
+    setOffset(name, 3L);
+    send(other, 8);
+    resume();
+    makeAgainWhilePaused(name);
+    // A consumer that sees the topic missing gives up its position, and has no need to fail.
+    Fixtures.await("an outcome", () -> task().has("trace") || ids(name).contains("15"));
+    if (task().has("trace")) {
+      assertThat(awaitFailure()).contains("[" + name + "]", "made again");
+      stop();
+      setOffset(name, 0L);
+      resume();
+    }
+    assertThat(ids(name)).isEqualTo("1 2 3 11 12 13 14 15");
+  }
+
+  @Test
+  void noOldPositionReachesTheGroupWhenSeveralTopicsAreMadeAgain() throws Exception {
+    connectBoth();
+    makeAgainWhilePaused(name, other);
+    assertThat(awaitFailure()).contains("made again");
+    stop();
+    for (String table : List.of(name, other)) {
+      lake.dropTable(table);
+      lake.createTable(table, Fixtures.PAIRS);
+    }
+    resume();
+    assertThat(List.of(ids(name), ids(other))).containsOnly("11 12 13 14 15");
+  }
 }
