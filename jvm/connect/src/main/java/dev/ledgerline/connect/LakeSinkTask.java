@@ -71,7 +71,7 @@ public final class LakeSinkTask extends SinkTask {
     tables.values().forEach(TableBuffer::doubtColumns);
     try {
       records.stream().filter(it -> !behind.contains(Place.partitionOf(it))).forEach(this::take);
-    } catch (UnavailableException | TableBuffer.ReplacedException error) {
+    } catch (UnavailableException | TableBuffer.ReadAgainException error) {
       LOG.warn("These records will be read again", error);
       records.forEach(it -> behind.add(Place.partitionOf(it)));
     }
@@ -118,7 +118,7 @@ public final class LakeSinkTask extends SinkTask {
           error instanceof UnavailableException
               || error instanceof CommitUnknownException
               || error instanceof ConflictException
-              || error instanceof TableBuffer.ReplacedException;
+              || error instanceof TableBuffer.ReadAgainException;
       failure = mayPass ? failure : error;
       throw error;
     }

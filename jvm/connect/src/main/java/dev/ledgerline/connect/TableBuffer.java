@@ -26,12 +26,15 @@ final class TableBuffer {
   /** About how many values take as much memory as Connect's own objects for one record. */
   private static final int RECORD_OVERHEAD = 8;
 
-  /** Its name has passed to another table, so its records must be read again for that one. */
-  static final class ReplacedException extends ConnectException {
+  /** How often a commit is tried while other writers change the rows that it needs. */
+  private static final int MOST_TRIES = 5;
+
+  /** The table has changed under its records, so they must be read again. */
+  static final class ReadAgainException extends ConnectException {
     private static final long serialVersionUID = 1L;
 
-    ReplacedException(String name) {
-      super("another table has the name \"" + name + "\" now");
+    ReadAgainException(String why, Throwable cause) {
+      super(why, cause);
     }
   }
 
@@ -102,7 +105,7 @@ final class TableBuffer {
 
   private void refresh() {
     if (lake.table(table.name()).id() != table.id()) {
-      throw new ReplacedException(table.name());
+      throw new ReadAgainException("another table has the name \"" + table.name() + "\" now", null);
     }
     use(table.destination());
     areColumnsFresh = true;
@@ -126,16 +129,27 @@ final class TableBuffer {
     if (due.isEmpty()) {
       return;
     }
-    for (List<Change> changes = judge(due); ; ) {
+    List<Change> changes = judge(due);
+    long lastRefusedAt = -1;
+    for (int tries = 1; ; tries++) {
       try {
         save(due, changes);
         break;
       } catch (InvalidInputException error) {
         // A column or an old row may have gone since the records were judged.
+        // A row may be back by now, so only a table that stood still shows that it was not that.
+        long version = table.version();
+        boolean mayBeRace =
+            version != lastRefusedAt && changes.stream().anyMatch(OldRows::areNeededBy);
+        lastRefusedAt = version;
         List<Change> refused = changes;
         changes = judge(due);
         if (changes.equals(refused)) {
-          throw error;
+          if (!mayBeRace) {
+            throw error;
+          } else if (tries >= MOST_TRIES) {
+            throw new ReadAgainException("others keep changing \"" + table.name() + "\"", error);
+          }
         }
       }
     }

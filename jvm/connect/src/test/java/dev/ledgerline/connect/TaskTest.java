@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Alteration;
+import dev.ledgerline.ConflictException;
 import dev.ledgerline.FencedException;
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Lake;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -41,6 +43,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -408,5 +411,58 @@ class TaskTest {
             "null ".repeat(cases.size()).strip(),
             cases.stream().map(Case::shown).collect(Collectors.joining(" ")));
     assertThat(reported).hasSameSizeAs(cases).allMatch(it -> it.contains("\""));
+  }
+
+  /** As Connect does, it gives the records again after a commit that fails. */
+  private static void deliver(LakeSinkTask task, SinkRecord... records) throws Exception {
+    Fixtures.await(
+        "a commit",
+        () -> {
+          task.put(List.of(records));
+          try {
+            commit(task, Place.partitionOf(records[0]));
+            return true;
+          } catch (ConflictException | ConnectException again) {
+            return false;
+          }
+        });
+  }
+
+  @Test
+  void rowsThatOthersDeleteAndPutBackDoNotStopTheTask() throws Exception {
+    var fields =
+        List.of(Field.nullable("id", Fixtures.LONG), Field.notNullable("kg", Fixtures.LONG));
+    final Table table = lake.createTable("t", new Schema(fields), Fixtures.KEYED);
+    LakeSinkTask task = task(true);
+    var isDone = new AtomicBoolean();
+    var rival = CompletableFuture.runAsync(() -> deleteAndPutBack(table, isDone));
+    try {
+      for (long n = 1; n <= 100; n++) {
+        deliver(
+            task,
+            record(FIRST, 2 * n, 5, 0, Map.of()),
+            record(FIRST, 2 * n + 1, 5, n, Map.of("kg", n)));
+      }
+    } finally {
+      isDone.set(true);
+      rival.join();
+    }
+    assertThat(Fixtures.rows(table))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(0, 100).mapToObj(n -> n + " " + n).toList());
+  }
+
+  private void deleteAndPutBack(Table table, AtomicBoolean isDone) {
+    Columns columns = Columns.of(lake, table.destination());
+    for (boolean deletes = false; !(deletes && isDone.get()); ) {
+      try (var transaction = lake.transaction()) {
+        var change = new Change(columns, Map.of("id", 0L, "kg", 0L), deletes);
+        Change.write(columns, List.of(change), transaction.join(table));
+        transaction.commit();
+        deletes = !deletes;
+      } catch (ConflictException again) {
+        // The same change is made again.
+      }
+    }
   }
 }
