@@ -118,6 +118,7 @@ final class Cells {
   private static String kind(Object value) {
     return value instanceof JsonNumbers.Changed
         ? "number, of which the converter has lost digits: send it as text to a decimal column"
+            + ", or with a schema whose type holds it"
         : value.getClass().getSimpleName();
   }
 
@@ -165,8 +166,8 @@ final class Cells {
 
   private static double rounded(Object value) {
     if (value instanceof JsonNumbers.Changed it) {
-      require(it.converted() instanceof Double near && Double.isFinite(near));
-      return it.converted().doubleValue();
+      require(it.rounded() != null);
+      return it.rounded();
     }
     return ((Number) value).doubleValue();
   }

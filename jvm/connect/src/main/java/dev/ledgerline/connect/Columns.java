@@ -20,17 +20,23 @@ record Columns(Schema schema, List<String> key) {
   }
 
   /** It throws {@link DataException} unless the table is sure to take the record. */
-  Change convert(SinkRecord record) {
+  Change convert(SinkRecord record, boolean isTransformed) {
     boolean deletes = record.value() == null;
     if (deletes && key.isEmpty()) {
       throw new DataException("a tombstone needs a table with a key");
     }
     var original = Worker.original(record);
-    Object value = JsonNumbers.mark(record.value(), original.map(it -> it.value()).orElse(null));
+    Object rawKey = original.map(it -> it.key()).orElse(null);
+    Object rawValue = original.map(it -> it.value()).orElse(null);
+    Object value = JsonNumbers.mark(record.value(), rawValue, record.valueSchema(), isTransformed);
     var given = new HashMap<>(deletes ? Map.of() : Cells.members("the record's value", value));
     for (String column : key) {
       if (given.get(column) == null) {
-        Object parts = JsonNumbers.mark(record.key(), original.map(it -> it.key()).orElse(null));
+        Object parts = JsonNumbers.mark(record.key(), rawKey, record.keySchema(), isTransformed);
+        if (isTransformed) {
+          // The key may have been made from the value.
+          parts = JsonNumbers.mark(parts, rawValue, record.valueSchema(), true);
+        }
         given.put(column, fromKey(parts, schema.findField(column)));
       }
     }

@@ -2,39 +2,57 @@ package dev.ledgerline.connect;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Date;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
 
 /**
- * Finds the numbers that {@code JsonConverter} has changed. It makes a double of every fraction,
- * and keeps only the low 64 bits of an integer.
+ * Finds the numbers that {@code JsonConverter} has changed. It narrows each to the type in its
+ * schema. With no schema it makes a double of a fraction, and keeps the low 64 bits of an integer.
  */
 final class JsonNumbers {
-  private static final JsonFactory JSON = new JsonFactory();
+  /** Like the converter, it reads one value and ignores what follows. */
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+  private static final JsonNode UNKNOWN = MissingNode.getInstance();
 
   /** No two numbers of so many digits give the same double. */
   private static final MathContext SURE_DIGITS = new MathContext(15);
 
-  /** Only a number with many digits or a long exponent can have changed. */
+  /** With no schema, only a number with many digits or a long exponent can have changed. */
   private static final Pattern LONG_NUMBER = Pattern.compile("\\d([\\d.]{15}|[eE][-+]?\\d{3})");
 
   /**
    * Stands for a number that has lost digits.
    *
-   * @param converted what the converter made of it
+   * @param rounded its value for a float column, or null if it was more than rounded
    */
-  record Changed(Number converted) {}
+  record Changed(Double rounded) {}
+
+  private final Set<JsonNode> changedOriginals = new HashSet<>();
+
+  /** Each value that a changed number may have become, and whether it was only rounded. */
+  private final Map<Object, Boolean> suspects = new HashMap<>();
+
+  /** The doubles that have kept all of more than 15 digits. */
+  private final Map<Double, BigDecimal> intact = new HashMap<>();
 
   private JsonNumbers() {}
 
@@ -43,47 +61,124 @@ final class JsonNumbers {
     return new BigDecimal(value, SURE_DIGITS);
   }
 
-  /** A key or a value with {@link Changed} for each number that its original has otherwise. */
-  static Object mark(Object converted, Object original) {
-    Set<Number> changed = original instanceof byte[] bytes ? changedIn(bytes) : Set.of();
-    return changed.isEmpty() ? converted : replace(converted, changed);
+  /**
+   * A key or a value with {@link Changed} for each number that its original has otherwise.
+   *
+   * @param isTransformed whether a number may have moved, so that only its value can tell it
+   */
+  static Object mark(Object converted, Object original, Schema schema, boolean isTransformed) {
+    JsonNode root = original instanceof byte[] bytes ? parse(bytes, schema != null) : UNKNOWN;
+    if (root.isMissingNode()) {
+      return converted;
+    }
+    boolean isEnvelope = schema != null && root.has("schema") && root.has("payload");
+    JsonNode payload = isEnvelope ? root.get("payload") : root;
+    var numbers = new JsonNumbers();
+    numbers.search(payload, isEnvelope ? root.get("schema") : UNKNOWN);
+    return numbers.suspects.isEmpty() && numbers.intact.isEmpty()
+        ? converted
+        : numbers.replace(converted, isTransformed ? UNKNOWN : payload);
   }
 
-  private static Set<Number> changedIn(byte[] original) {
-    if (!LONG_NUMBER.matcher(new String(original, ISO_8859_1)).find()) {
-      return Set.of();
+  private static JsonNode parse(byte[] original, boolean hasSchema) {
+    // The converter also reads UTF-16 and UTF-32, which have zero bytes between the digits.
+    String text = new String(original, ISO_8859_1).replace("\0", "");
+    boolean mayDiffer = (hasSchema && text.contains("payload")) || LONG_NUMBER.matcher(text).find();
+    try {
+      return mayDiffer ? JSON.readTree(original) : UNKNOWN;
+    } catch (IOException | NumberFormatException notJson) {
+      return UNKNOWN;
     }
-    var changed = new HashSet<Number>();
-    try (JsonParser parser = JSON.createParser(original)) {
-      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        if (token == JsonToken.VALUE_NUMBER_FLOAT) {
-          BigDecimal written = parser.getDecimalValue();
-          double near = written.doubleValue();
-          if (Double.isInfinite(near) || asWritten(near).compareTo(written) != 0) {
-            changed.add(near);
-          }
-        } else if (token == JsonToken.VALUE_NUMBER_INT
-            && parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
-          changed.add(parser.getBigIntegerValue().longValue());
+  }
+
+  private void search(JsonNode node, JsonNode schema) {
+    if (node.isNull() || node.isMissingNode()) {
+      return;
+    }
+    switch (schema.path("type").asText()) {
+      case "int8" -> compare(node, (byte) node.intValue());
+      case "int16" -> compare(node, (short) node.intValue());
+      case "int32" -> compare(node, node.intValue());
+      case "int64" -> compare(node, node.longValue());
+      case "float" -> compare(node, node.floatValue());
+      case "double" -> compare(node, node.doubleValue());
+      case "array" -> node.forEach(it -> search(it, schema.path("items")));
+      case "struct" ->
+          schema.path("fields").forEach(it -> search(node.path(it.path("field").asText()), it));
+      case "map" -> {
+        for (JsonNode entry : node) {
+          search(node.isArray() ? entry.path(0) : UNKNOWN, schema.path("keys"));
+          search(node.isArray() ? entry.path(1) : entry, schema.path("values"));
         }
       }
-    } catch (IOException | NumberFormatException notJson) {
-      return Set.of();
+      case "" -> {
+        if (node.isIntegralNumber()) {
+          compare(node, node.longValue());
+        } else if (node.isNumber()) {
+          compare(node, node.doubleValue());
+        } else {
+          node.forEach(it -> search(it, UNKNOWN));
+        }
+      }
+      default -> {
+        // A decimal is read exactly, and the other types are not numbers.
+      }
     }
-    return changed;
   }
 
-  /** It goes by value, since a transform may have moved a number to another field. */
-  private static Object replace(Object value, Set<Number> changed) {
+  private void compare(JsonNode written, Number converted) {
+    if (!written.isNumber() || !Double.isFinite(converted.doubleValue())) {
+      suspect(written, converted, false);
+      return;
+    }
+    BigDecimal kept =
+        converted instanceof Double near ? shortest(near) : new BigDecimal(converted.toString());
+    if (kept.compareTo(written.decimalValue()) != 0) {
+      suspect(written, converted, converted instanceof Double || converted instanceof Float);
+    } else if (converted instanceof Double near && kept.precision() > SURE_DIGITS.getPrecision()) {
+      intact.put(near, kept);
+    }
+  }
+
+  private static BigDecimal shortest(double value) {
+    BigDecimal found = asWritten(value);
+    for (int digits = SURE_DIGITS.getPrecision() + 1; found.doubleValue() != value; digits++) {
+      found = new BigDecimal(value, new MathContext(digits));
+    }
+    return found;
+  }
+
+  /** Notes a changed number in each type to which a transform may have cast it. */
+  private void suspect(JsonNode written, Number to, boolean isRounded) {
+    changedOriginals.add(written);
+    var casts = new ArrayList<Object>(List.of(to.toString(), to.doubleValue(), to.floatValue()));
+    if (!isRounded || to.doubleValue() == to.longValue()) {
+      casts.addAll(List.of(to.longValue(), to.intValue(), to.shortValue(), to.byteValue()));
+      casts.add(new Date(to.longValue()));
+    }
+    casts.forEach(it -> suspects.merge(it, isRounded, Boolean::logicalAnd));
+  }
+
+  private Object replace(Object value, JsonNode source) {
     if (value instanceof Struct) {
-      return replace(Cells.members("a struct", value), changed);
+      return replace(Cells.members("a struct", value), source);
     } else if (value instanceof Map<?, ?> map) {
       var replaced = new LinkedHashMap<Object, Object>();
-      map.forEach((key, member) -> replaced.put(replace(key, changed), replace(member, changed)));
+      for (var it : map.entrySet()) {
+        JsonNode member = source.path(String.valueOf(it.getKey()));
+        Object key = member.isMissingNode() ? replace(it.getKey(), UNKNOWN) : it.getKey();
+        replaced.put(key, replace(it.getValue(), member));
+      }
       return replaced;
     } else if (value instanceof Collection<?> items) {
-      return items.stream().map(it -> replace(it, changed)).toList();
+      var replaced = new ArrayList<Object>();
+      items.forEach(it -> replaced.add(replace(it, source.path(replaced.size()))));
+      return replaced;
     }
-    return value instanceof Number number && changed.contains(number) ? new Changed(number) : value;
+    Boolean isRounded = suspects.get(value);
+    if (isRounded != null && (source.isMissingNode() || changedOriginals.contains(source))) {
+      return new Changed(isRounded && value instanceof Number it ? it.doubleValue() : null);
+    }
+    return intact.containsKey(value) ? intact.get(value) : value;
   }
 }

@@ -81,8 +81,7 @@ public final class LakeSinkTask extends SinkTask {
   private void take(SinkRecord record) {
     tables
         .computeIfAbsent(
-            config.table(record.topic()),
-            name -> new TableBuffer(lake, name, config.writer(), badRecords))
+            config.table(record.topic()), name -> new TableBuffer(lake, name, config, badRecords))
         .add(record, worker.topicId(record.originalTopic()));
   }
 

@@ -81,8 +81,12 @@ final class SinkConfig extends AbstractConfig {
   /** Whether records may go to a table. A transform may send them to any. */
   boolean mayWrite(String table) {
     return getString(TABLE) == null
-        ? reads(table) || !setting("transforms").isEmpty()
+        ? reads(table) || hasTransforms()
         : getString(TABLE).equals(table);
+  }
+
+  boolean hasTransforms() {
+    return !setting("transforms").isEmpty();
   }
 
   /** Fails if the consumer would pass records that no table has yet. */

@@ -41,14 +41,16 @@ final class TableBuffer {
   private final Lake lake;
   private final Table table;
   private final String writer;
+  private final boolean isTransformed;
   private final BadRecords badRecords;
   private final Map<TopicPartition, Lane> lanes = new HashMap<>();
   private Columns columns;
   private boolean areColumnsFresh = true;
 
-  TableBuffer(Lake lake, String name, String writer, BadRecords badRecords) {
+  TableBuffer(Lake lake, String name, SinkConfig config, BadRecords badRecords) {
     this.lake = lake;
-    this.writer = writer;
+    writer = config.writer();
+    isTransformed = config.hasTransforms();
     this.badRecords = badRecords;
     table = lake.table(name);
     use(table.destination());
@@ -85,7 +87,7 @@ final class TableBuffer {
 
   private boolean fits(SinkRecord record) {
     try {
-      return !OldRows.areNeededBy(columns.convert(record));
+      return !OldRows.areNeededBy(columns.convert(record, isTransformed));
     } catch (DataException error) {
       return false;
     }
@@ -93,13 +95,13 @@ final class TableBuffer {
 
   private Change convert(SinkRecord record) {
     try {
-      return columns.convert(record);
+      return columns.convert(record, isTransformed);
     } catch (DataException error) {
       if (areColumnsFresh) {
         throw error;
       }
       refresh();
-      return columns.convert(record);
+      return columns.convert(record, isTransformed);
     }
   }
 
@@ -171,7 +173,8 @@ final class TableBuffer {
 
   private List<Change> convertAgain(List<Lane> due) {
     for (Lane lane : due) {
-      lane.revise((record, it) -> it.columns() == columns ? it : columns.convert(record));
+      lane.revise(
+          (record, it) -> it.columns() == columns ? it : columns.convert(record, isTransformed));
     }
     return changesOf(due);
   }

@@ -90,4 +90,77 @@ class RecordsTest extends WithWorker {
             "9007199254740993 19.990000000000000000 0.30000000000000004");
     assertThat(deadLetters()).isEqualTo(bad.size());
   }
+
+  private Table createNumbers() {
+    var fields =
+        List.of(
+            Field.nullable("d", new ArrowType.Decimal(38, 8, 128)),
+            Field.nullable("f", new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE)));
+    return lake.createTable(name, new Schema(fields));
+  }
+
+  /** Sends JSON that is written with single quotes. */
+  private void send(String... values) throws Exception {
+    for (String value : values) {
+      produce(name, null, null, value.replace('\'', '"'));
+    }
+    drain();
+  }
+
+  @Test
+  void castsAndTrailingBytesDoNotHideChangedNumbers() throws Exception {
+    final Table table = createNumbers();
+    connect(
+        Map.of(
+            "errors.tolerance", "all",
+            "transforms", "c",
+            "transforms.c.type", "org.apache.kafka.connect.transforms.Cast$Value",
+            "transforms.c.spec", "d:string,f:float64"));
+    send(
+        "{'d': 12345678901.12345678}",
+        "{'d': 100000000000000000000}",
+        "{'f': 100000000000000000000}",
+        "{'d': 100000000000000000000}\0",
+        "{'d': 19.99, 'f': 0.10000000000000001}\0");
+    assertThat(Fixtures.rows(table)).containsExactly("19.99000000 0.1");
+  }
+
+  private static String envelope(String column, String type, String number) {
+    return "{'schema': {'type': 'struct', 'fields': [{'field': '%s', 'type': '%s'}]},"
+            .formatted(column, type)
+        + " 'payload': {'%s': %s}}".formatted(column, number);
+  }
+
+  @Test
+  void numbersThatTheirSchemaNarrowsAreBad() throws Exception {
+    final Table table = createNumbers();
+    connect(Map.of("errors.tolerance", "all", "value.converter.schemas.enable", "true"));
+    send(
+        envelope("d", "int8", "128"),
+        envelope("d", "int16", "32768"),
+        envelope("d", "int32", "3000000000"),
+        envelope("d", "int32", "'12'"),
+        envelope("d", "int64", "19.99"),
+        envelope("f", "int64", "19.99"),
+        envelope("d", "float", "1234567.89"),
+        envelope("f", "float", "1e60"),
+        envelope("d", "int32", "7"),
+        envelope("d", "float", "19.99"),
+        envelope("f", "float", "1234567.89"));
+    assertThat(Fixtures.rows(table))
+        .containsExactlyInAnyOrder("7.00000000 null", "19.99000000 null", "null 1234567.875");
+  }
+
+  @Test
+  void numbersThatKeptTheirDigitsAreSaved() throws Exception {
+    final Table table = createNumbers();
+    connect(Map.of());
+    send(
+        "{'d': 1767945600.123456}",
+        "{'d': 1767945600123456.0}",
+        "{'d': 0.1, 'f': 0.10000000000000001}");
+    assertThat(Fixtures.rows(table))
+        .containsExactlyInAnyOrder(
+            "1767945600.12345600 null", "1767945600123456.00000000 null", "0.10000000 0.1");
+  }
 }
