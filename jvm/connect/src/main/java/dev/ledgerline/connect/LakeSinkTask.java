@@ -49,6 +49,7 @@ public final class LakeSinkTask extends SinkTask {
   private Positions positions;
   private BadRecords badRecords;
   private Lake lake;
+  private TableNames names;
   private Long dueNanos;
   private RuntimeException failure;
 
@@ -60,6 +61,7 @@ public final class LakeSinkTask extends SinkTask {
     config.refuseAutoCommit(worker.consumerSettings());
     badRecords = new BadRecords(context.errantRecordReporter(), config.toleratesBadRecords());
     lake = config.open();
+    names = new TableNames(lake);
   }
 
   @Override
@@ -81,7 +83,8 @@ public final class LakeSinkTask extends SinkTask {
   private void take(SinkRecord record) {
     tables
         .computeIfAbsent(
-            config.table(record.topic()), name -> new TableBuffer(lake, name, config, badRecords))
+            config.table(record.topic()),
+            name -> new TableBuffer(lake, names, name, config, badRecords))
         .add(record, worker.topicId(record.originalTopic()));
   }
 

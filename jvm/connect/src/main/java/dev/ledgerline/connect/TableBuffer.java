@@ -39,6 +39,7 @@ final class TableBuffer {
   }
 
   private final Lake lake;
+  private final TableNames names;
   private final Table table;
   private final String writer;
   private final boolean isTransformed;
@@ -47,12 +48,13 @@ final class TableBuffer {
   private Columns columns;
   private boolean areColumnsFresh = true;
 
-  TableBuffer(Lake lake, String name, SinkConfig config, BadRecords badRecords) {
+  TableBuffer(Lake lake, TableNames names, String name, SinkConfig config, BadRecords badRecords) {
     this.lake = lake;
+    this.names = names;
     writer = config.writer();
     isTransformed = config.hasTransforms();
     this.badRecords = badRecords;
-    table = lake.table(name);
+    table = names.find(name);
     use(table.destination());
   }
 
@@ -106,7 +108,7 @@ final class TableBuffer {
   }
 
   private void refresh() {
-    if (lake.table(table.name()).id() != table.id()) {
+    if (names.find(table.name()).id() != table.id()) {
       throw new ReadAgainException("another table has the name \"" + table.name() + "\" now", null);
     }
     use(table.destination());

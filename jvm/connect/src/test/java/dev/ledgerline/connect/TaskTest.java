@@ -465,4 +465,21 @@ class TaskTest {
       }
     }
   }
+
+  @Test
+  void recordsWaitForTheNextTableToTakeTheName() {
+    lake.createTable("t", Fixtures.PAIRS);
+    LakeSinkTask task = task(false);
+    task.put(events(FIRST, 0, 2));
+    lake.renameTable("t", "archive");
+    assertThatThrownBy(() -> commit(task, FIRST)).hasMessageContaining("no table");
+    task.put(events(FIRST, 0, 2));
+    final Table next = lake.createTable("t", Fixtures.PAIRS);
+    task.put(events(FIRST, 2, 3));
+    assertThatThrownBy(() -> commit(task, FIRST)).hasMessageContaining("out of reach");
+    task.put(events(FIRST, 0, 3));
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(next)).containsExactly("0 0", "1 0", "2 0");
+    assertThat(Fixtures.rows(lake.table("archive"))).isEmpty();
+  }
 }
