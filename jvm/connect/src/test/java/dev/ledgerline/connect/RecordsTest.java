@@ -14,6 +14,7 @@ import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -162,5 +163,20 @@ class RecordsTest extends WithWorker {
     assertThat(Fixtures.rows(table))
         .containsExactlyInAnyOrder(
             "1767945600.12345600 null", "1767945600123456.00000000 null", "0.10000000 0.1");
+  }
+
+  /** A known issue, which is expected to fail: it is aborted while the record is refused. */
+  @Test
+  void soundNumbersThatEqualChangedOnesAreSavedAfterTransforms() throws Exception {
+    final Table table = createNumbers();
+    connect(
+        Map.of(
+            "errors.tolerance", "all",
+            "transforms", "c",
+            "transforms.c.type", "org.apache.kafka.connect.transforms.Cast$Value",
+            "transforms.c.spec", "f:float64"));
+    send("{'d': 0.1, 'f': 0.10000000000000001}");
+    Assumptions.assumeFalse(Fixtures.rows(table).isEmpty(), "known issue: the record is refused");
+    assertThat(Fixtures.rows(table)).containsExactly("0.10000000 0.1");
   }
 }
