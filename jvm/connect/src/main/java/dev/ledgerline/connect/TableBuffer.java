@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
@@ -27,38 +26,41 @@ final class TableBuffer {
   /** About how many values take as much memory as Connect's own objects for one record. */
   private static final int RECORD_OVERHEAD = 8;
 
-  /** Its name has passed to another table, so its records must be read again for that one. */
-  static final class ReplacedException extends ConnectException {
+  /** How often a commit is tried while other writers change the rows that it needs. */
+  private static final int MOST_TRIES = 5;
+
+  /** The table has changed under its records, so they must be read again. */
+  static final class ReadAgainException extends ConnectException {
     private static final long serialVersionUID = 1L;
 
-    ReplacedException(String name) {
-      super("another table has the name \"" + name + "\" now");
+    ReadAgainException(String why, Throwable cause) {
+      super(why, cause);
     }
   }
 
   private final Lake lake;
+  private final TableNames names;
   private final Table table;
   private final String writer;
+  private final boolean isTransformed;
   private final BadRecords badRecords;
   private final Map<TopicPartition, Lane> lanes = new HashMap<>();
   private Columns columns;
   private boolean areColumnsFresh = true;
 
-  TableBuffer(Lake lake, String name, String writer, BadRecords badRecords) {
+  TableBuffer(Lake lake, TableNames names, String name, SinkConfig config, BadRecords badRecords) {
     this.lake = lake;
-    this.writer = writer;
+    this.names = names;
+    writer = config.writer();
+    isTransformed = config.hasTransforms();
     this.badRecords = badRecords;
-    table = lake.table(name);
+    table = names.find(name);
     use(table.destination());
   }
 
   /** Lets the next record that does not fit have the table's columns read again. */
   void doubtColumns() {
     areColumnsFresh = false;
-  }
-
-  Stream<Place> places() {
-    return lanes.values().stream().map(Lane::reached);
   }
 
   /** Takes a record, unless the table has it. It throws for a bad one that is not tolerated. */
@@ -87,7 +89,7 @@ final class TableBuffer {
 
   private boolean fits(SinkRecord record) {
     try {
-      return !OldRows.areNeededBy(columns.convert(record));
+      return !OldRows.areNeededBy(columns.convert(record, isTransformed));
     } catch (DataException error) {
       return false;
     }
@@ -95,19 +97,19 @@ final class TableBuffer {
 
   private Change convert(SinkRecord record) {
     try {
-      return columns.convert(record);
+      return columns.convert(record, isTransformed);
     } catch (DataException error) {
       if (areColumnsFresh) {
         throw error;
       }
       refresh();
-      return columns.convert(record);
+      return columns.convert(record, isTransformed);
     }
   }
 
   private void refresh() {
-    if (lake.table(table.name()).id() != table.id()) {
-      throw new ReplacedException(table.name());
+    if (names.find(table.name()).id() != table.id()) {
+      throw new ReadAgainException("another table has the name \"" + table.name() + "\" now", null);
     }
     use(table.destination());
     areColumnsFresh = true;
@@ -131,16 +133,27 @@ final class TableBuffer {
     if (due.isEmpty()) {
       return;
     }
-    for (List<Change> changes = judge(due); ; ) {
+    List<Change> changes = judge(due);
+    long lastRefusedAt = -1;
+    for (int tries = 1; ; tries++) {
       try {
         save(due, changes);
         break;
       } catch (InvalidInputException error) {
         // A column or an old row may have gone since the records were judged.
+        // A row may be back by now, so only a table that stood still shows that it was not that.
+        long version = table.version();
+        boolean mayBeRace =
+            version != lastRefusedAt && changes.stream().anyMatch(OldRows::areNeededBy);
+        lastRefusedAt = version;
         List<Change> refused = changes;
         changes = judge(due);
         if (changes.equals(refused)) {
-          throw error;
+          if (!mayBeRace) {
+            throw error;
+          } else if (tries >= MOST_TRIES) {
+            throw new ReadAgainException("others keep changing \"" + table.name() + "\"", error);
+          }
         }
       }
     }
@@ -162,7 +175,8 @@ final class TableBuffer {
 
   private List<Change> convertAgain(List<Lane> due) {
     for (Lane lane : due) {
-      lane.revise((record, it) -> it.columns() == columns ? it : columns.convert(record));
+      lane.revise(
+          (record, it) -> it.columns() == columns ? it : columns.convert(record, isTransformed));
     }
     return changesOf(due);
   }
