@@ -173,8 +173,9 @@ public final class LakeSink {
             ? new DataStream<>(env, rows.keyBy(key::hash, Types.INT).getTransformation())
             : rows;
     var upstream = new Upstream(input.getTransformation());
+    upstream.requireAllDeletes();
     if (layout.isKeyed()) {
-      upstream.requireAllDeletes();
+      upstream.giveJoinsOldRows();
       upstream.keepUpdatesWhole();
       if (!layout.covers(schema)) {
         upstream.alignCheckpoints();

@@ -11,7 +11,6 @@ import dev.ledgerline.Where;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
@@ -133,7 +132,7 @@ public final class LakeSource {
               !view.settings().key().isEmpty(),
               oldRows,
               env.getCheckpointConfig().isCheckpointingEnabled(),
-              new AtomicBoolean())
+              new Demands())
           .addTo(env, watermarks);
     }
   }

@@ -6,7 +6,6 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -162,7 +161,7 @@ final class LakeTableSource
                 isKeyed,
                 oldRows,
                 env.getCheckpointConfig().isCheckpointingEnabled(),
-                new AtomicBoolean());
+                new Demands());
         DataStreamSource<RowData> rows = reading.addTo(env, WatermarkStrategy.noWatermarks());
         provider.generateUid("source").ifPresent(rows::uid);
         Integer parallelism = options.get(FactoryUtil.SOURCE_PARALLELISM);

@@ -59,7 +59,7 @@ final class PieceReader implements SourceReader<RowData, Piece> {
     if (!rows.isEmpty()) {
       Entry first = rows.element();
       // No barrier is sent during this call.
-      boolean goesOn = first.retracts() && reading.keepsUpdatesWhole().get();
+      boolean goesOn = first.retracts() && reading.demands().wholeUpdates;
       do {
         give(output);
       } while (goesOn && hasMoreOf(first.version()));

@@ -113,8 +113,8 @@ final class PieceRows implements AutoCloseable {
     return switch (change) {
       case "delete" -> RowKind.DELETE;
       // Flink takes the halves of an update to have the same key.
-      case "update_preimage" -> reading.isKeyed() ? RowKind.UPDATE_BEFORE : RowKind.DELETE;
-      case "update_postimage" -> reading.isKeyed() ? RowKind.UPDATE_AFTER : RowKind.INSERT;
+      case "update_preimage" -> reading.givesUpdates() ? RowKind.UPDATE_BEFORE : RowKind.DELETE;
+      case "update_postimage" -> reading.givesUpdates() ? RowKind.UPDATE_AFTER : RowKind.INSERT;
       case "upsert" -> RowKind.UPDATE_AFTER;
       default -> throw new IllegalArgumentException(change);
     };

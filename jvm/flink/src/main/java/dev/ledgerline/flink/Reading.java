@@ -12,7 +12,6 @@ import dev.ledgerline.Table;
 import dev.ledgerline.TableView;
 import dev.ledgerline.Where;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.Source;
@@ -36,8 +35,6 @@ import org.apache.flink.util.FlinkRuntimeException;
  * @param isSql whether it is for Flink's planner, which applies those too, so that any may be left
  *     out
  * @param awaitsCheckpoint whether the job takes checkpoints
- * @param keepsUpdatesWhole whether checkpoints wait from a commit's first old row to its last new
- *     one. A sink sets it as the job is built
  */
 record Reading(
     Target target,
@@ -49,7 +46,7 @@ record Reading(
     boolean isKeyed,
     boolean oldRows,
     boolean awaitsCheckpoint,
-    AtomicBoolean keepsUpdatesWhole)
+    Demands demands)
     implements Source<RowData, Piece, Backlog> {
   private static final long SPLIT_BYTES = 32 << 20;
   private static final String AFRESH = "Clear what the job wrote and start it with no state";
@@ -57,6 +54,19 @@ record Reading(
   DataStreamSource<RowData> addTo(
       StreamExecutionEnvironment env, WatermarkStrategy<RowData> watermarks) {
     return env.fromSource(this, watermarks, target.destination().name(), InternalTypeInfo.of(type));
+  }
+
+  @Override
+  public boolean oldRows() {
+    return oldRows || demands.oldRows;
+  }
+
+  /**
+   * Whether a key that stays comes as an update. Flink's planner may drop the old row of one where
+   * it is needed, and only a lake's sink mends that.
+   */
+  boolean givesUpdates() {
+    return isKeyed && (!isSql || demands.wholeUpdates);
   }
 
   /** Flink keeps the order of rows only from one subtask to another. */
@@ -75,7 +85,7 @@ record Reading(
   /** What decides the rows and columns of a split. */
   Piece.Terms terms() {
     return new Piece.Terms(
-        target.destination().id(), type.asSerializableString(), filters.toString(), oldRows);
+        target.destination().id(), type.asSerializableString(), filters.toString(), oldRows());
   }
 
   List<Split> cut(TableView view) {

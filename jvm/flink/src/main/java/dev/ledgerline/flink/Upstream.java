@@ -1,6 +1,7 @@
 package dev.ledgerline.flink;
 
 import dev.ledgerline.InvalidInputException;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.flink.api.connector.source.Boundedness;
@@ -23,11 +24,27 @@ record Upstream(Transformation<?> last) {
           "\\w*Group\\w*Aggregate|Join(?!\\(joinType=\\[Inner)|MultiJoin|"
               + "Rank|\\w*Limit|SinkMaterializer");
 
-  /** Those that drop the retraction of a row that they have not seen. */
-  private static final Pattern NEEDS_ALL_ROWS = operator("SinkMaterializer|ChangelogNormalize");
+  /** Those that drop or miscount the retraction of a row that they have not seen. */
+  private static final Pattern NEEDS_ALL_ROWS =
+      operator(
+          "SinkMaterializer|ChangelogNormalize|\\w*(Aggregate|Rank|Limit|Sort|Deduplicate)|"
+              + "MultiJoin|Join(?=\\(joinType=\\[Full)");
+
+  private static final Pattern NORMALIZE = operator("ChangelogNormalize");
+  private static final Pattern DECIDES_ON_OLD_ROWS =
+      operator("ChangelogNormalize|DropUpdateBefore");
+  private static final Pattern JOIN = operator("(Multi|Lookup|Temporal)?Join");
+  private static final Pattern LEFT_JOIN = operator("Join(?=\\(joinType=\\[Left)");
+  private static final Pattern RIGHT_JOIN = operator("Join(?=\\(joinType=\\[Right)");
+  private static final Pattern TEMPORAL_JOIN = operator("TemporalJoin");
+
+  /** A join whose whole condition is that columns are equal. */
+  private static final Pattern EQUI_JOIN =
+      operator(
+          "Join(?=\\(joinType=\\[\\w+], where=\\[(\\(+\\p{L}\\w* = \\p{L}\\w*\\)+( AND )?)+])");
 
   private static Pattern operator(String names) {
-    return Pattern.compile("(\\[\\d+]:)?(" + names + ")\\(");
+    return Pattern.compile("(\\[\\d+]:)?(" + names + ")(\\(|$)");
   }
 
   private <T> Stream<T> steps(Class<T> kind) {
@@ -35,8 +52,11 @@ record Upstream(Transformation<?> last) {
   }
 
   private Stream<Transformation<?>> steps(Pattern operator) {
-    return last.getTransitivePredecessors().stream()
-        .filter(it -> operator.matcher(String.valueOf(it.getDescription())).lookingAt());
+    return last.getTransitivePredecessors().stream().filter(it -> is(it, operator));
+  }
+
+  private static boolean is(Transformation<?> step, Pattern operator) {
+    return operator.matcher(String.valueOf(step.getDescription())).lookingAt();
   }
 
   /** Its sources that read a lake. */
@@ -69,7 +89,40 @@ record Upstream(Transformation<?> last) {
 
   /** Has the lake's sources put no barrier between a commit's old rows and its new ones. */
   void keepUpdatesWhole() {
-    readings().forEach(it -> it.keepsUpdatesWhole().set(true));
+    readings().forEach(it -> it.demands().wholeUpdates = true);
+  }
+
+  /**
+   * Gives joins the old row of each update. The planner leaves it out of a join on the key, though
+   * the new row may fail the rest of the condition, and then nothing retracts the old result.
+   */
+  void giveJoinsOldRows() {
+    steps(JOIN).filter(it -> !is(it, EQUI_JOIN)).forEach(Upstream::giveOldRows);
+    steps(NORMALIZE)
+        .flatMap(it -> new Upstream(it).readings())
+        .forEach(it -> it.demands().noOldRows = true);
+    for (Reading reading : readings().toList()) {
+      if (reading.demands().oldRows && reading.demands().noOldRows) {
+        throw new InvalidInputException(
+            "a join needs the old rows of " + reading.name() + ": set 'scan.old-rows' to 'true'");
+      }
+    }
+  }
+
+  private static void giveOldRows(Transformation<?> step) {
+    if (is(step, DECIDES_ON_OLD_ROWS)) {
+      Operators.giveOldRows(step);
+    } else if (is(step, TEMPORAL_JOIN)) {
+      // On its other side, an old row would erase a version.
+      giveOldRows(step.getInputs().get(0));
+    } else if (step.getInputs().isEmpty()) {
+      new Upstream(step)
+          .readings()
+          .filter(it -> it.isSql() && it.follows() && it.isKeyed() && !it.oldRows())
+          .forEach(it -> it.demands().oldRows = true);
+    } else {
+      step.getInputs().forEach(Upstream::giveOldRows);
+    }
   }
 
   /** Has no barrier overtake rows on their way here. */
@@ -78,9 +131,20 @@ record Upstream(Transformation<?> last) {
         .forEach(it -> it.getPartitioner().disableUnalignedCheckpoints());
   }
 
+  /** The inputs of a step in which it cannot take the retraction of a row that it has not seen. */
+  private static List<Transformation<?>> neededWhole(Transformation<?> step) {
+    if (is(step, LEFT_JOIN)) {
+      return step.getInputs().subList(1, 2);
+    } else if (is(step, RIGHT_JOIN)) {
+      return step.getInputs().subList(0, 1);
+    }
+    return is(step, NEEDS_ALL_ROWS) ? step.getInputs() : List.of();
+  }
+
   /** Fails if Flink would drop the deletes of the rows that a source has skipped. */
   void requireAllDeletes() {
-    steps(NEEDS_ALL_ROWS)
+    last.getTransitivePredecessors().stream()
+        .flatMap(it -> neededWhole(it).stream())
         .flatMap(it -> new Upstream(it).readings())
         .filter(it -> it.start().skipsRows() && it.start().version() > 0 && it.oldRows())
         .findAny()
@@ -90,8 +154,10 @@ record Upstream(Transformation<?> last) {
                   "with 'scan.after-version', Flink's plan would drop the deletes"
                       + " of the older rows of "
                       + it.name()
-                      + ", even with 'scan.old-rows'. Follow from 'scan.version' instead, or"
-                      + " select the source's key unchanged as the sink's");
+                      + ", or take them from a result that never had them."
+                      + " Follow from 'scan.version' instead, or"
+                      + " select the source's key unchanged as the sink's,"
+                      + " with no aggregate, rank or outer join");
             });
   }
 }

@@ -3,7 +3,10 @@ package dev.ledgerline.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.Table;
+import java.util.ArrayDeque;
 import org.apache.flink.table.api.TableResult;
+import org.apache.flink.types.Row;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
@@ -35,5 +38,47 @@ class KnownIssuesTest extends WithSql {
             "INSERT INTO u (id, kg) SELECT ABS(id), SUM(kg) FROM t /*+ OPTIONS('scan.version' = '1', 'scan.follow' = 'true') */ GROUP BY ABS(id)");
     await(job, () -> rows("u").stream().anyMatch(it -> it.startsWith("5 2")));
     expectedToFail(() -> assertThat(rows("u")).allMatch(it -> it.endsWith(" 2 null")));
+  }
+
+  @Test
+  void skippedRowsAreNotTakenFromAggregatesAheadOfOtherSinks() throws Exception {
+    sql.getConfig().set("parallelism.default", "1");
+    elsewhere(
+        "CREATE TABLE t (id BIGINT PRIMARY KEY, kg BIGINT)",
+        "INSERT INTO t VALUES (1, 1)",
+        "INSERT INTO t VALUES (2, 20), (3, 30)",
+        "DELETE FROM t WHERE id = 1",
+        "INSERT INTO t VALUES (9, 0)");
+    var sums =
+        sql.executeSql(
+                "SELECT id / 9, SUM(kg) FROM t /*+ OPTIONS('scan.after-version' = '1') */ GROUP BY id / 9")
+            .collect();
+    var seen = new ArrayDeque<Object>();
+    try {
+      for (Row row = sums.next(); row.getField(0).equals(0L); row = sums.next()) {
+        seen.add(row.getField(1));
+      }
+    } finally {
+      sums.close();
+    }
+    expectedToFail(() -> assertThat(seen.getLast()).isEqualTo(50L));
+  }
+
+  @Test
+  void upsertsThatStopMatchingLeaveJoinsAheadOfOtherSinks() throws Exception {
+    elsewhere(
+        "CREATE TABLE t (id BIGINT PRIMARY KEY, kg BIGINT)",
+        "CREATE TABLE caps (id BIGINT PRIMARY KEY, cap BIGINT)",
+        "INSERT INTO t VALUES (1, 1)",
+        "INSERT INTO caps VALUES (1, 50), (2, 50)");
+    var changes = upserts("SELECT t.id, kg FROM t JOIN caps ON t.id = caps.id AND kg < cap");
+    try {
+      changes.next();
+      Pipeline.write(lake.table("t"), Table::upsert, 1, 99);
+      elsewhere("INSERT INTO t VALUES (2, 2)");
+      expectedToFail(() -> assertThat(changes.next().getField(0)).isEqualTo(1L));
+    } finally {
+      changes.close();
+    }
   }
 }

@@ -149,7 +149,7 @@ class SourceTest extends WithSql {
           "SELECT kg FROM t /*+ OPTIONS('scan.after-version' = '2', 'scan.old-rows' = 'true') */";
       try (CloseableIterator<Row> changes = sql.executeSql(later).collect()) {
         assertThat(take(changes, 6))
-            .containsExactly("-U[10]", "+U[11]", "+I[20]", "-D[11]", "-U[20]", "+U[99]");
+            .containsExactly("-D[10]", "+I[11]", "+I[20]", "-D[11]", "-D[20]", "+I[99]");
       }
       lake.dropTable("t");
       assertThatThrownBy(rows::hasNext).hasStackTraceContaining("finds its table dropped");

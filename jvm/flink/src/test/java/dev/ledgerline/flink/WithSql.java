@@ -13,10 +13,16 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.EnvironmentSettings;
+import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.TableResult;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.table.catalog.Catalog;
+import org.apache.flink.table.connector.ChangelogMode;
+import org.apache.flink.types.Row;
+import org.apache.flink.util.CloseableIterator;
 import org.apache.flink.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +105,10 @@ abstract class WithSql {
         });
   }
 
+  void awaitEnds() {
+    ends.values().forEach(end -> end.handle((result, error) -> null).join());
+  }
+
   void command(String... arguments) throws Exception {
     Stream<String> lakeOption = Stream.of("--lake", folder.resolve("lake").toString());
     Servers.command(Stream.concat(lakeOption, Stream.of(arguments)).toArray(String[]::new));
@@ -115,5 +125,20 @@ abstract class WithSql {
 
   List<String> rows(String table) {
     return Fixtures.rows(lake.table(table));
+  }
+
+  /** What another connector's sink with the key "id" gets of a query. */
+  CloseableIterator<Row> upserts(String query) throws Exception {
+    var env =
+        StreamExecutionEnvironment.createLocalEnvironment(1, sql.getConfig().getConfiguration());
+    var streams = StreamTableEnvironment.create(env);
+    streams.executeSql(
+        "CREATE CATALOG lake WITH ('type' = 'ledgerline', 'uri' = '%s')"
+            .formatted(folder.resolve("lake")));
+    streams.useCatalog("lake");
+    var key = Schema.newBuilder().primaryKey("id").build();
+    return streams
+        .toChangelogStream(streams.sqlQuery(query), key, ChangelogMode.upsert())
+        .executeAndCollect();
   }
 }

@@ -1,0 +1,17 @@
+package dev.ledgerline.flink;
+
+import java.io.Serializable;
+
+/** What a job's sinks ask of a source. They fill it in as the job is built. */
+final class Demands implements Serializable {
+  private static final long serialVersionUID = 1L;
+
+  /** Whether checkpoints wait from a commit's first old row to its last new one. */
+  boolean wholeUpdates;
+
+  /** Whether it gives old rows, though Flink's planner expects none. */
+  boolean oldRows;
+
+  /** Whether Flink works its old rows out, in an operator that takes any given one for a delete. */
+  boolean noOldRows;
+}

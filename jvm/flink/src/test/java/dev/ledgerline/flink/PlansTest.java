@@ -1,0 +1,100 @@
+package dev.ledgerline.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.Table;
+import java.util.HashSet;
+import java.util.List;
+import org.apache.flink.table.api.TableResult;
+import org.apache.flink.types.Row;
+import org.apache.flink.types.RowKind;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Plans in which Flink would lose or miscount a retraction. */
+class PlansTest extends WithSql {
+  private static final String JOIN = "JOIN caps %1$s ON s.id = caps.id AND kg < cap";
+  private static final String ANTI =
+      "WHERE NOT EXISTS (SELECT 1 FROM caps %1$s WHERE s.id = caps.id AND kg > cap)";
+  private static final String OLD_ROWS = "/*+ OPTIONS('scan.old-rows' = 'true') */";
+
+  @BeforeEach
+  void create() throws Exception {
+    sql.getConfig().set("execution.checkpointing.interval", "100 ms");
+    elsewhere(
+        "CREATE TABLE s (id BIGINT PRIMARY KEY, kg BIGINT)",
+        "CREATE TABLE caps (id BIGINT PRIMARY KEY, cap BIGINT)",
+        "CREATE TABLE o (id BIGINT PRIMARY KEY, kg BIGINT, owner VARCHAR)",
+        "INSERT INTO s SELECT value, 1 FROM generate_series(1, 5)",
+        "INSERT INTO caps SELECT id, 50 FROM s",
+        "INSERT INTO o SELECT id, 0, 'ann' FROM s");
+  }
+
+  private void useMiniBatches() {
+    sql.getConfig()
+        .set("table.exec.mini-batch.enabled", "true")
+        .set("table.exec.mini-batch.allow-latency", "5 s")
+        .set("table.exec.mini-batch.size", "1000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    JOIN + ", false, false",
+    JOIN + ", true, false",
+    JOIN + ", false, true",
+    ANTI + ", false, false",
+    ANTI + ", true, false",
+    "WHERE kg * kg < 50 AND id IN (SELECT id FROM caps %1$s WHERE cap * cap > 0), true, false"
+  })
+  void rowsThatStopMatchingLeaveJoins(String join, boolean oldRows, boolean batches)
+      throws Exception {
+    if (batches) {
+      useMiniBatches();
+    }
+    String insert = "INSERT INTO o (id, kg) SELECT s.id, kg FROM s %1$s " + join;
+    TableResult job = start(insert.formatted(oldRows ? OLD_ROWS : ""));
+    await(job, () -> rows("o").stream().filter(it -> it.endsWith(" 1 ann")).count() == 5);
+    Pipeline.write(lake.table("s"), Table::upsert, 1, 99);
+    elsewhere(
+        "UPDATE s SET kg = 99 WHERE id = 2",
+        "DELETE FROM s WHERE id = 3",
+        "UPDATE caps SET cap = 0 WHERE id = 4",
+        "UPDATE s SET kg = 2 WHERE id = 5");
+    await(job, () -> rows("o").equals(List.of("5 2 ann")));
+  }
+
+  @Test
+  void rowsThatStopMatchingLeaveJoinsAheadOfOtherSinks() throws Exception {
+    var ids = new HashSet<Object>();
+    var changes = upserts(("SELECT s.id, kg FROM s %1$s " + JOIN).formatted(OLD_ROWS));
+    try {
+      while (ids.size() < 5) {
+        ids.add(changes.next().getField(0));
+      }
+      elsewhere("UPDATE s SET kg = 99 WHERE id < 5", "UPDATE s SET kg = 2 WHERE id = 5");
+      for (Row row = changes.next(); !row.getField(0).equals(5L); row = changes.next()) {
+        assertThat(row.getKind()).isEqualTo(RowKind.DELETE);
+        ids.remove(row.getField(0));
+      }
+    } finally {
+      changes.close();
+    }
+    assertThat(ids).containsExactly(5L);
+  }
+
+  @Test
+  void skippedRowsAreNotTakenFromResultsThatNeverHadThem() {
+    for (String query :
+        List.of(
+            "id / 9, SUM(kg) FROM s %s GROUP BY id / 9",
+            "id, kg FROM s %s ORDER BY kg LIMIT 2",
+            "caps.id, kg FROM caps LEFT JOIN s %s ON s.id = caps.id")) {
+      refuses(
+          "EXPLAIN JSON_EXECUTION_PLAN INSERT INTO o (id, kg) SELECT "
+              + query.formatted("/*+ OPTIONS('scan.after-version' = '1') */"),
+          "Follow from 'scan.version' instead");
+    }
+  }
+}
