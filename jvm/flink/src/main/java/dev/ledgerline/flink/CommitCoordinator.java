@@ -27,6 +27,9 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
   private final Map<UUID, ByteArrayOutputStream> transfers = new HashMap<>();
   private Committer committer;
 
+  /** The last checkpoint or savepoint that was begun in the sink's attempt, or zero. */
+  private long begun;
+
   private record Key(String address) {}
 
   CommitCoordinator(Context context, Target target) {
@@ -68,6 +71,15 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
       return committer
           .save(context.getOperatorId(), save.checkpoint(), ANSWER_MILLIS)
           .thenApply(Answer::wrap);
+    } else if (request instanceof Messages.Ended ended) {
+      Answer verdict =
+          begun <= ended.barrier()
+              ? Answer.of(Status.DONE)
+              : new Answer(
+                  Status.REFUSED,
+                  "the input ended during a savepoint, so the new table may lack rows,"
+                      + " and no table has been changed");
+      return CompletableFuture.completedFuture(verdict.wrap());
     }
     Answer answer = Answer.of(Status.DONE);
     if (request instanceof Messages.Offer offer) {
@@ -99,6 +111,7 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
   @Override
   public void executionAttemptFailed(int subtask, int attempt, Throwable reason) {
     transfers.clear();
+    begun = 0;
   }
 
   @Override
@@ -108,6 +121,7 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
 
   @Override
   public void checkpointCoordinator(long checkpoint, CompletableFuture<byte[]> result) {
+    begun = checkpoint;
     result.complete(new byte[0]);
   }
 

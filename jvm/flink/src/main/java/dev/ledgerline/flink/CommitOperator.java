@@ -15,14 +15,18 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
+import org.apache.flink.runtime.checkpoint.CheckpointOptions;
+import org.apache.flink.runtime.checkpoint.SavepointType;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.runtime.jobgraph.tasks.TaskOperatorEventGateway;
 import org.apache.flink.runtime.operators.coordination.CoordinationRequest;
+import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.runtime.state.StateSnapshotContext;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.BoundedOneInput;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
 import org.apache.flink.streaming.api.operators.StreamOperatorParameters;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.util.FlinkRuntimeException;
@@ -61,6 +65,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   private transient ListState<byte[]> state;
   private transient Progress progress;
   private transient long restored;
+  private transient long lastBarrier;
   private transient boolean hasEnded;
 
   /** The first checkpoint that has rows for the table that it makes, once there is one. */
@@ -89,6 +94,10 @@ final class CommitOperator extends AbstractStreamOperator<Void>
     state = context.getOperatorStateStore().getListState(descriptor);
     restored = context.getRestoredCheckpointId().orElse(START);
     progress = Progress.fresh(target.destination().id(), run);
+    if (made != null && restored != START) {
+      progress = ownProgress();
+      return;
+    }
     for (byte[] bytes : state.get()) {
       Progress found = Progress.fromBytes(bytes);
       try {
@@ -104,11 +113,24 @@ final class CommitOperator extends AbstractStreamOperator<Void>
     }
   }
 
-  private long lastSaved(Progress found) {
-    if (made != null) {
-      // No other job has the id of its table.
-      return found.saved();
+  /** No other job has the id of the table that it makes, nor has staged rows for that. */
+  private Progress ownProgress() throws Exception {
+    for (byte[] bytes : state.get()) {
+      Progress found = Progress.fromBytes(bytes);
+      if (found.table() == target.destination().id()) {
+        return found;
+      }
     }
+    throw new SuppressRestartsException(
+        new FlinkRuntimeException(
+            "A job that makes \""
+                + made.name()
+                + "\" cannot go on from another job's state, since the table would lack the"
+                + " earlier rows. Start it with no state. If the earlier job has made the table"
+                + " already, restore it as an INSERT INTO"));
+  }
+
+  private long lastSaved(Progress found) {
     try (Lake lake = target.open()) {
       Table table = target.destination().table(lake);
       return table.writerState(found.writer()).sequence().orElse(Progress.NONE);
@@ -137,6 +159,22 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   }
 
   @Override
+  public OperatorSnapshotFutures snapshotState(
+      long checkpoint, long timestamp, CheckpointOptions options, CheckpointStreamFactory streams)
+      throws Exception {
+    lastBarrier = checkpoint;
+    if (made != null
+        && createdAt == null
+        && options.getCheckpointType() instanceof SavepointType savepoint
+        && savepoint.shouldDrain()) {
+      // Draining ends the input, though the query has more rows.
+      hasEnded = false;
+      LOG.warn("This job is stopped before its end, so it does not make {}", made.name());
+    }
+    return super.snapshotState(checkpoint, timestamp, options, streams);
+  }
+
+  @Override
   public void snapshotState(StateSnapshotContext context) throws Exception {
     cut(ThreadLocalRandom.current().nextLong());
     offer(context.getCheckpointId(), false);
@@ -155,6 +193,9 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   public void endInput() throws Exception {
     hasEnded = true;
     if (!takesCheckpoints()) {
+      if (made != null) {
+        ask(new Messages.Ended(lastBarrier));
+      }
       // Another attempt makes the same rows again, so it must give them the same sequence.
       cut(run.getLeastSignificantBits());
       offer(Messages.END, false);

@@ -22,6 +22,9 @@ final class Messages {
   /** This checkpoint is complete, so what was offered for it is to be saved. */
   record Save(long checkpoint) implements CoordinationRequest {}
 
+  /** A sink's input has ended after this barrier. Is that its true end, or may it be drained? */
+  record Ended(long barrier) implements CoordinationRequest {}
+
   enum Status {
     DONE,
     /** The commit is under way. Ask again. */

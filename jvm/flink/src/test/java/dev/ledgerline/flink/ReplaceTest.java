@@ -3,15 +3,35 @@ package dev.ledgerline.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.TableResult;
+import org.apache.flink.table.functions.ScalarFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplaceTest extends WithSql {
   private static final String ONCE = " FROM t /*+ OPTIONS('scan.follow' = 'false') */";
+  private static final String SLOWLY = " AS SELECT counted(id) AS id FROM slow";
+  private static final AtomicInteger SEEN = new AtomicInteger();
+
+  /** Tells a test how many rows its job has read. */
+  public static final class Counted extends ScalarFunction {
+    private static final long serialVersionUID = 1L;
+
+    /** Gives its argument, but fails as the count reaches zero. */
+    public Long eval(Long id) {
+      if (SEEN.incrementAndGet() == 0) {
+        throw new IllegalStateException("a planned failure");
+      }
+      return id;
+    }
+  }
 
   @BeforeEach
   void create() throws Exception {
@@ -65,5 +85,63 @@ class ReplaceTest extends WithSql {
     assertThat(lake.tables()).containsExactly("t");
     run("CREATE TABLE u AS SELECT *" + ONCE);
     assertThat(rows("u")).containsExactly("1", "2");
+  }
+
+  private void createSlowSource(int rows) throws Exception {
+    SEEN.set(0);
+    sql.getConfig().set("parallelism.default", "1");
+    sql.createTemporarySystemFunction("counted", Counted.class);
+    run(
+        "CREATE TEMPORARY TABLE slow (id BIGINT) WITH ('connector' = 'datagen', 'rows-per-second' = '20', 'fields.id.kind' = 'sequence', 'fields.id.start' = '1', 'fields.id.end' = '%1$d', 'number-of-rows' = '%1$d')"
+            .formatted(rows));
+  }
+
+  private JobClient startReplacing() throws Exception {
+    createSlowSource(10_000);
+    TableResult job = start("REPLACE TABLE t" + SLOWLY);
+    await(job, () -> SEEN.get() > 30);
+    return job.getJobClient().orElseThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainedJobsReplaceNothing(boolean takesCheckpoints) throws Exception {
+    if (takesCheckpoints) {
+      sql.getConfig().set("execution.checkpointing.interval", "50 ms");
+    }
+    var stop =
+        startReplacing()
+            .stopWithSavepoint(
+                true, folder.resolve("stop").toString(), SavepointFormatType.CANONICAL);
+    assertThat(stop.handle((path, error) -> error == null).get()).isEqualTo(takesCheckpoints);
+    awaitEnds();
+    assertThat(rows("t")).containsExactly("1", "2");
+    assertThat(lake.tables()).containsExactly("t");
+  }
+
+  @Test
+  void replacementsDoNotResumeFromOtherJobs() throws Exception {
+    sql.getConfig().set("execution.checkpointing.interval", "1 h");
+    String savepoint =
+        startReplacing()
+            .stopWithSavepoint(
+                false, folder.resolve("stop").toString(), SavepointFormatType.CANONICAL)
+            .get();
+    sql.getConfig().set("execution.state-recovery.path", savepoint);
+    for (String options : List.of("", " WITH ('sink.replay-from' = '1')")) {
+      refuses("REPLACE TABLE t" + options + SLOWLY, "Start it with no state");
+    }
+    assertThat(rows("t")).containsExactly("1", "2");
+  }
+
+  @Test
+  void replacementsResumeFromTheirOwnCheckpoints() throws Exception {
+    sql.getConfig().set("execution.checkpointing.interval", "50 ms");
+    // This source can still take a checkpoint after a chained step has failed, and skip that row.
+    sql.getConfig().set("pipeline.operator-chaining.enabled", "false");
+    createSlowSource(80);
+    SEEN.set(-60);
+    run("REPLACE TABLE t" + SLOWLY);
+    assertThat(rows("t")).hasSize(80).doesNotHaveDuplicates();
   }
 }
