@@ -4,11 +4,10 @@ import dev.ledgerline.InvalidInputException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import java.util.regex.MatchResult;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.streaming.api.transformations.MultipleInputTransformation;
@@ -19,6 +18,7 @@ import org.apache.flink.table.runtime.generated.GeneratedOperator;
 import org.apache.flink.table.runtime.operators.CodeGenOperatorFactory;
 import org.apache.flink.table.runtime.operators.multipleinput.BatchMultipleInputStreamOperatorFactory;
 import org.apache.flink.table.runtime.operators.multipleinput.TableOperatorWrapper;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.table.utils.EncodingUtils;
 
@@ -32,7 +32,8 @@ import org.apache.flink.table.utils.EncodingUtils;
 public final class CheckedDecimals {
   private static final Pattern CAST =
       Pattern.compile(
-          "[\\w.]+\\.DecimalDataUtils\\.cast(?:ToDecimal|From)\\([^;]*, (\\d+, \\d+)\\)");
+          "(?<head>(?<variable>[\\w$]+) = [^;=]*?)(?<call>[\\w.]+\\.DecimalDataUtils"
+              + "\\.cast(?:ToDecimal|From)\\([^;]*, (?<digits>\\d+, \\d+)\\))");
 
   private CheckedDecimals() {}
 
@@ -44,73 +45,84 @@ public final class CheckedDecimals {
     return cast;
   }
 
-  /** Checks every cast to the type of one of these columns, except for a TRY_CAST. */
+  /** Checks each cast to the type of one of these columns that fills a field, but no TRY_CAST. */
   static void addTo(Transformation<?> last, RowType columns, ReadableConfig settings) {
-    try {
-      for (Transformation<?> step : last.getTransitivePredecessors()) {
-        String plan = String.valueOf(step.getDescription());
-        for (Object factory : factories(step)) {
-          if (factory instanceof CodeGenOperatorFactory<?> generated) {
-            rewrite(
-                generated,
-                cast -> Matcher.quoteReplacement(checked(cast, columns, plan)),
-                settings);
-          }
+    for (Transformation<?> step : last.getTransitivePredecessors()) {
+      String plan = String.valueOf(step.getDescription());
+      for (Operator operator : operators(step)) {
+        if (operator.factory instanceof CodeGenOperatorFactory<?> generated) {
+          rewrite(
+              generated,
+              columns,
+              it -> it.isStored() && !it.isTried(plan, operator.fields()),
+              settings);
         }
       }
-    } catch (IllegalAccessException error) {
-      throw new IllegalStateException("this connector needs Flink 2.1", error);
     }
   }
 
-  /** Those of a step's operators. Batch mode fuses several into one step. */
-  private static List<Object> factories(Transformation<?> step) throws IllegalAccessException {
-    var factories = new ArrayList<Object>();
+  private record Operator(Object factory, TypeInformation<?> output) {
+    List<String> fields() {
+      return output instanceof InternalTypeInfo<?> row
+          ? row.toRowType().getFieldNames()
+          : List.of();
+    }
+  }
+
+  /** Batch mode fuses several into one step. */
+  private static List<Operator> operators(Transformation<?> step) {
+    var operators = new ArrayList<Operator>();
     if (step instanceof OneInputTransformation<?, ?> single) {
-      factories.add(single.getOperatorFactory());
+      operators.add(new Operator(single.getOperatorFactory(), single.getOutputType()));
     } else if (step instanceof MultipleInputTransformation<?> several
         && several.getOperatorFactory() instanceof BatchMultipleInputStreamOperatorFactory fused) {
       var left = new ArrayDeque<TableOperatorWrapper<?>>();
-      left.add((TableOperatorWrapper<?>) FieldUtils.readField(fused, "tailWrapper", true));
+      left.add((TableOperatorWrapper<?>) Operators.read(fused, "tailWrapper"));
       while (!left.isEmpty()) {
-        left.addAll(left.element().getInputWrappers());
-        factories.add(FieldUtils.readField(left.remove(), "factory", true));
+        TableOperatorWrapper<?> next = left.remove();
+        left.addAll(next.getInputWrappers());
+        operators.add(new Operator(Operators.read(next, "factory"), next.getOutputType()));
       }
     }
-    return factories;
+    return operators;
   }
 
   private static void rewrite(
       CodeGenOperatorFactory<?> factory,
-      Function<MatchResult, String> cast,
-      ReadableConfig settings)
-      throws IllegalAccessException {
+      RowType columns,
+      Predicate<CastSite> needsCheck,
+      ReadableConfig settings) {
     GeneratedClass<?> old = factory.getGeneratedClass();
-    String code = CAST.matcher(old.getCode()).replaceAll(cast);
-    if (!code.equals(old.getCode())) {
+    var code = new StringBuilder();
+    Matcher cast = CAST.matcher(old.getCode());
+    while (cast.find()) {
+      String type = "DECIMAL(" + cast.group("digits") + ")";
+      List<String> names =
+          columns.getFields().stream()
+              .filter(it -> it.getType().asSummaryString().contains(type))
+              .map(it -> '"' + it.getName() + '"')
+              .toList();
+      var site = new CastSite(cast.group("variable"), type, old.getCode().substring(cast.end()));
+      if (!names.isEmpty() && needsCheck.test(site)) {
+        cast.appendReplacement(
+            code,
+            Matcher.quoteReplacement(
+                cast.group("head") + checked(cast.group("call"), type, names)));
+      }
+    }
+    if (!code.isEmpty()) {
+      cast.appendTail(code);
       var checked =
-          new GeneratedOperator<>(old.getClassName(), code, old.getReferences(), settings);
-      FieldUtils.writeField(factory, "generatedClass", checked, true);
+          new GeneratedOperator<>(
+              old.getClassName(), code.toString(), old.getReferences(), settings);
+      Operators.write(factory, "generatedClass", checked);
     }
   }
 
-  private static String checked(MatchResult cast, RowType columns, String plan) {
-    String type = "DECIMAL(" + cast.group(1) + ")";
-    List<String> names =
-        columns.getFields().stream()
-            .filter(it -> it.getType().asSummaryString().contains(type))
-            .map(it -> '"' + it.getName() + '"')
-            .toList();
-    if (names.isEmpty()
-        || Pattern.compile("TRY_CAST\\((?:(?! AS ).)* AS " + Pattern.quote(type))
-            .matcher(plan)
-            .find()) {
-      return cast.group();
-    }
+  private static String checked(String call, String type, List<String> names) {
     String problem =
         "a number is too large for " + type + ", the type of " + String.join(" and ", names);
     return "%s.require(%s, \"%s\")"
-        .formatted(
-            CheckedDecimals.class.getName(), cast.group(), EncodingUtils.escapeJava(problem));
+        .formatted(CheckedDecimals.class.getName(), call, EncodingUtils.escapeJava(problem));
   }
 }

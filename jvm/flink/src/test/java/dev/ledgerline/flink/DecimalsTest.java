@@ -27,6 +27,8 @@ class DecimalsTest extends WithSql {
         "SELECT a.id, a.cost + b.cost FROM wide AS a JOIN wide AS b ON a.id + 1 = b.id",
         "SELECT a.id, a.cost + b.cost + c.cost FROM wide AS a JOIN wide AS b ON a.id = b.id"
             + " JOIN wide AS c ON a.id = c.id",
+        "SELECT id, CASE WHEN id > 0 THEN cost ELSE 1 END FROM wide",
+        "SELECT id, TRY_CAST(cost AS DOUBLE) FROM wide",
         "VALUES (1, 12345.67)",
         "VALUES (1, 12345.67), (2, 1)"
       })
@@ -43,5 +45,39 @@ class DecimalsTest extends WithSql {
     run("INSERT INTO narrow SELECT * FROM wide WHERE id * 2 > 2");
     run("INSERT INTO narrow SELECT id, TRY_CAST(cost AS DECIMAL(4, 2)) FROM wide WHERE id = 1");
     assertThat(rows("narrow")).containsExactly("1 null", "2 12.34", "3 null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queriesMayHandleTheirOwnOverflows(boolean isBatch) throws Exception {
+    if (isBatch) {
+      connect(EnvironmentSettings.inBatchMode());
+    }
+    run(
+        """
+        INSERT INTO narrow
+        SELECT id, TRY_CAST(CAST(cost AS DOUBLE) AS DECIMAL(4, 2)) FROM wide
+        UNION ALL SELECT id + 3, COALESCE(CAST(cost AS DECIMAL(4, 2)), 99.99) FROM wide
+        UNION ALL SELECT id + 6, cost FROM wide WHERE CAST(cost AS DECIMAL(4, 2)) IS NOT NULL
+        """);
+    assertThat(rows("narrow"))
+        .containsExactly("1 null", "2 12.34", "3 null", "4 99.99", "5 12.34", "6 99.99", "8 12.34");
+  }
+
+  @Test
+  void tryCastsCoverOnlyTheirOwnColumns() throws Exception {
+    run("CREATE TABLE two (p DECIMAL(4, 2), q DECIMAL(4, 2))");
+    refuses(
+        "INSERT INTO two SELECT TRY_CAST(cost / 1000 AS DECIMAL(4, 2)), cost FROM wide",
+        "too large");
+  }
+
+  @Test
+  void nestedNumbersThatAreTooLargeAreRefused() throws Exception {
+    run(
+        "CREATE TABLE nests (a ARRAY<DECIMAL(4, 2)>, m MAP<INT, DECIMAL(4, 2)>, r ROW<p DECIMAL(4, 2)>)");
+    refuses("INSERT INTO nests (a) SELECT ARRAY[cost] FROM wide", "too large");
+    refuses("INSERT INTO nests (m) SELECT MAP[1, cost] FROM wide", "too large");
+    refuses("INSERT INTO nests (r) SELECT ROW(cost) FROM wide", "too large");
   }
 }
