@@ -179,6 +179,7 @@ public final class LakeSink {
       upstream.keepUpdatesWhole();
       if (!layout.covers(schema)) {
         upstream.alignCheckpoints();
+        upstream.keepDeletes();
       }
     }
     var updates =

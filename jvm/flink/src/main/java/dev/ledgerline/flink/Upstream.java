@@ -125,6 +125,11 @@ record Upstream(Transformation<?> last) {
     }
   }
 
+  /** Has no mini-batch make an update of a source's delete and insert. */
+  void keepDeletes() {
+    steps(NORMALIZE).forEach(Operators::unbatch);
+  }
+
   /** Has no barrier overtake rows on their way here. */
   void alignCheckpoints() {
     steps(PartitionTransformation.class)

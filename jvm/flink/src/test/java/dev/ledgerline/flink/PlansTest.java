@@ -97,4 +97,21 @@ class PlansTest extends WithSql {
           "Follow from 'scan.version' instead");
     }
   }
+
+  @Test
+  void deletesTakeUnlistedColumnsAwayInMiniBatches() throws Exception {
+    useMiniBatches();
+    sql.getConfig().set("execution.checkpointing.interval", "2 s");
+    elsewhere(
+        "CREATE TABLE strict (id BIGINT PRIMARY KEY, kg BIGINT NOT NULL, owner VARCHAR)",
+        "INSERT INTO strict SELECT * FROM o",
+        "DELETE FROM s WHERE id = 1",
+        "INSERT INTO s VALUES (1, 2)",
+        "UPDATE s SET kg = 2 WHERE id = 2");
+    TableResult job =
+        start(
+            "INSERT INTO `strict` (id, kg) SELECT * FROM s /*+ OPTIONS('scan.version' = '1', 'scan.follow' = 'true') */");
+    await(job, () -> rows("strict").contains("2 2 ann"));
+    await(job, () -> rows("strict").contains("1 2 null"));
+  }
 }
