@@ -41,9 +41,17 @@ public final class TracedRows extends SparkPlan {
       return new Rule<>() {
         @Override
         public SparkPlan apply(SparkPlan plan) {
-          return endsQuery(plan) && !Lineage.of(plan).isEmpty() ? new TracedRows(plan) : plan;
+          if (plan instanceof AdaptiveSparkPlanExec it && !it.isSubquery() && readsLake(it)) {
+            AdaptivePlans.add(it);
+          }
+          boolean isTraced = endsQuery(plan) && (readsLake(plan) || AdaptivePlans.mayEndWith(plan));
+          return isTraced ? new TracedRows(plan) : plan;
         }
       };
+    }
+
+    private static boolean readsLake(SparkPlan plan) {
+      return !Lineage.of(plan).isEmpty();
     }
 
     private static boolean endsQuery(SparkPlan plan) {
@@ -59,7 +67,7 @@ public final class TracedRows extends SparkPlan {
   @Override
   public RDD<InternalRow> doExecute() {
     RDD<InternalRow> rows = child.execute();
-    Lineage.note(rows, child);
+    Lineage.note(rows, AdaptivePlans.whole(this));
     return rows;
   }
 

@@ -274,4 +274,24 @@ class InputsTest extends WithSpark {
     writer.replace();
     assertThat(Fixtures.rows(table)).containsExactly("1 11", "2 20");
   }
+
+  @Test
+  void anRddIsTracedToAScanThatGaveNoRows() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    sql("CREATE TEMPORARY VIEW absent AS SELECT * FROM t WHERE id = 3");
+    for (String query :
+        List.of(
+            "SELECT id, 1 + coalesce(kg, 0) AS kg FROM range(3, 4) LEFT JOIN absent USING (id)",
+            "SELECT id, 1L AS kg FROM range(3, 4) ANTI JOIN absent USING (id)",
+            "SELECT /*+ REPARTITION(2) */ id, 1L FROM range(3, 4) ANTI JOIN absent USING (id)",
+            "SELECT DISTINCT * FROM absent UNION ALL SELECT id, 1 FROM range(3, 4)")) {
+      Dataset<Row> rows = spark.sql(query);
+      spark.createDataFrame(rows.javaRDD(), rows.schema()).createOrReplaceTempView("copy");
+      write(table::upsert, 3, 500);
+      refuses("INSERT OVERWRITE t TABLE copy -- " + query, "unpersist");
+      refuses("INSERT INTO t WITH (onDuplicateKey = 'replace') TABLE copy", "ConflictException");
+      assertThat(Fixtures.rows(table)).containsExactly("1 10", "3 500");
+      sql("DELETE FROM t WHERE id = 3");
+    }
+  }
 }
