@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import dev.ledgerline.InvalidInputException;
 import java.util.HashMap;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.analysis.AnalysisContext;
@@ -42,6 +43,7 @@ final class OwnOptions extends Rule<LogicalPlan> {
   private LogicalPlan visit(LogicalPlan node) {
     if (node instanceof InsertIntoStatement insert) {
       checkView(insert.table());
+      checkInsertInto(insert.table());
     } else if (node instanceof V2WriteCommand write) {
       checkView((LogicalPlan) write.table());
     }
@@ -51,20 +53,34 @@ final class OwnOptions extends Rule<LogicalPlan> {
 
   /** Spark drops the options that a temporary view is given. */
   private void checkView(LogicalPlan node) {
-    var analyzer = session.sessionState().analyzer();
     if (node instanceof UnresolvedRelation view
         && !view.clearWritePrivileges().options().isEmpty()
-        && analyzer
-            .getRelationResolution()
-            .lookupTempView(view.multipartIdentifier())
-            .isDefined()) {
-      var plain =
-          view.copy(
-              view.multipartIdentifier(), CaseInsensitiveStringMap.empty(), view.isStreaming());
-      if (analyzer.execute(plain).exists(OwnOptions::isOfLake)) {
-        Usage.VIEW.check(view.clearWritePrivileges().options());
-      }
+        && isViewOfLake(view)) {
+      Usage.VIEW.check(view.clearWritePrivileges().options());
     }
+  }
+
+  /**
+   * A frame's {@code insertInto} drops its options before any rule can see whether it had some.
+   * Unlike the target of a statement, its target comes from no line of SQL.
+   */
+  private void checkInsertInto(LogicalPlan target) {
+    if (target instanceof UnresolvedRelation view
+        && view.origin().line().isEmpty()
+        && isViewOfLake(view)) {
+      throw new InvalidInputException(
+          "insertInto drops any options of a write to the temporary view \"%s\": name its table"
+              .formatted(view.name()));
+    }
+  }
+
+  private boolean isViewOfLake(UnresolvedRelation view) {
+    var analyzer = session.sessionState().analyzer();
+    var name = view.multipartIdentifier();
+    return analyzer.getRelationResolution().lookupTempView(name).isDefined()
+        && analyzer
+            .execute(view.copy(name, CaseInsensitiveStringMap.empty(), view.isStreaming()))
+            .exists(OwnOptions::isOfLake);
   }
 
   private static boolean isOfLake(LogicalPlan node) {

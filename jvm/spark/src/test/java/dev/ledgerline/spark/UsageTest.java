@@ -123,4 +123,22 @@ class UsageTest extends WithSpark {
       sql("DROP TABLE t");
     }
   }
+
+  @Test
+  void aFrameIsNotInsertedIntoAViewWithoutItsOptions() throws Exception {
+    final Table table = table("t", Fixtures.KEYED, 1, 10, 2, 20);
+    spark.table("t").createOrReplaceTempView("v");
+    sql("USE spark_catalog.default");
+    for (var writer :
+        List.of(
+            overwrite(11, "partitionOverwriteMode", "dynamic"),
+            overwrite(11, "replaceWhere", "id = 1"),
+            overwrite(11, "writer", "w").option("sequence", 1).mode("append"))) {
+      assertThatThrownBy(() -> writer.insertInto("v")).hasStackTraceContaining("name its table");
+    }
+    sql("INSERT INTO v VALUES (3, 30)");
+    sql("INSERT INTO IDENTIFIER('v') VALUES (4, 40)");
+    spark.sql("SELECT 5L AS id, 50L AS kg").writeTo("v").append();
+    assertThat(Fixtures.rows(table)).containsExactly("1 10", "2 20", "3 30", "4 40", "5 50");
+  }
 }
