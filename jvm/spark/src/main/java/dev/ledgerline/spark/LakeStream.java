@@ -86,15 +86,13 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
     return version(read.isEmpty() ? initialOffset() : deserializeOffset(read.get().json()));
   }
 
-  /** The last version in this range that its limit allows one batch. */
-  long limited(long after, long through) {
+  /** The last version in this range that a limit allows one batch. */
+  long limited(long after, long through, ReadLimit limit) {
     if (through < after) {
       throw new InvalidInputException(
           "the checkpoint has read version %d of \"%s\", which has only %d: start with a new one"
               .formatted(after, table, through));
-    } else if (after != UNREAD
-        && after < through
-        && getDefaultReadLimit() instanceof ReadMaxBytes most) {
+    } else if (after != UNREAD && after < through && limit instanceof ReadMaxBytes most) {
       try (Changes changes = table.open().changes(after, through, false)) {
         return changes.limited(most.maxBytes());
       }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.WeakHashMap;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.connector.read.streaming.ReadLimit;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 
 /**
@@ -70,7 +71,9 @@ final class Triggers {
     Map<LakeStream, Long> latest = latest();
     for (LakeStream source : sources) {
       starts.put(source, source.start(read.get(source)));
-      ends.put(source, source.limited(starts.get(source), latest.get(source)));
+      // Spark lifts the limits of a run that has only one batch.
+      ReadLimit limit = run().uniqueSources().getOrElse(source, source::getDefaultReadLimit);
+      ends.put(source, source.limited(starts.get(source), latest.get(source), limit));
     }
     if (sources.size() == 1 || ends.equals(latest)) {
       return;

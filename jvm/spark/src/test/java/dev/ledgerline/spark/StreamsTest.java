@@ -236,4 +236,17 @@ class StreamsTest extends WithSpark {
             .option("onDuplicateKey", "refuse"));
     assertThat(Fixtures.rows(target)).containsExactly("1 10", "2 20", "3 30");
   }
+
+  @Test
+  @SuppressWarnings("deprecation") // Jobs still use Trigger.Once.
+  void aRunOfOneBatchReadsEverythingWhateverItsLimit() throws Exception {
+    Table source = table("a", TableOptions.DEFAULT, 1, 10);
+    write(source::append, 2, 20);
+    write(source::append, 3, 30);
+    table("c", TableOptions.DEFAULT, 4, 40);
+    DataStreamReader reader = spark.readStream().option("startingVersion", 1);
+    Dataset<Row> rows = reader.table("c").union(reader.option("maxBytesPerTrigger", 1).table("a"));
+    writer(rows, "live").trigger(Trigger.Once()).toTable("b").awaitTermination();
+    assertThat(sql("SELECT id FROM b")).containsExactly("1", "2", "3", "4");
+  }
 }
