@@ -27,7 +27,7 @@ import org.apache.spark.unsafe.types.UTF8String;
 
 /** Spark's predicates as the core's. One that might mean something else there is left to Spark. */
 final class Conditions {
-  private static final String UUID_TEXT = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
+  static final String UUID_TEXT = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
 
   private final TableView view;
 

@@ -10,10 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BloomFilterMightContain;
@@ -43,6 +45,7 @@ import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.StructType;
 import scala.Option;
 
 /**
@@ -232,13 +235,22 @@ final class Lookups {
                                         || part instanceof BloomFilterMightContain)));
   }
 
+  private static boolean isKey(InternalRow row, StructType types, List<KeyValues> possible) {
+    return IntStream.range(0, possible.size())
+        .allMatch(at -> possible.get(at).test(row.get(at, types.fields()[at].dataType())));
+  }
+
   private List<Staged> upload(Dataset<Row> keys) {
     Destination to = table.planned;
     var tasks = new RowWriter.Factory(table.address, to::stageLookups, keys.schema());
+    StructType types = keys.schema();
+    List<KeyValues> possible =
+        key.stream().map(table.loaded.schema()::findField).map(KeyValues::of).toList();
     List<Share> shares =
         keys.queryExecution()
             .toRdd()
             .toJavaRDD()
+            .filter(row -> isKey(row, types, possible))
             .mapPartitions(
                 rows -> {
                   try (RowWriter writer = tasks.createWriter(0, 0)) {

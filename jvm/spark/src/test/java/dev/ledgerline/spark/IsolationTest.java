@@ -8,6 +8,13 @@ import dev.ledgerline.Isolation;
 import dev.ledgerline.Table;
 import dev.ledgerline.TableOptions;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.Test;
 
 class IsolationTest extends WithSpark {
@@ -135,5 +142,39 @@ class IsolationTest extends WithSpark {
     refuses(upsert, "ConflictException");
     sql(upsert);
     assertThat(Fixtures.rows(table)).containsExactly("1 11");
+  }
+
+  @Test
+  void aValueThatCannotBeAKeyIsNotClaimed() {
+    record Case(FieldType type, String held, String absent, String other, String unfit) {}
+
+    var uuid = Map.of("ARROW:extension:name", "arrow.uuid");
+    String text = "'00000000-0000-0000-0000-00000000000%d'";
+    for (Case it :
+        List.of(
+            new Case(FieldType.notNullable(new ArrowType.Int(32, false)), "1", "2", "3", "-1"),
+            new Case(FieldType.notNullable(new ArrowType.Int(64, false)), "1", "18446744073709551615", "3", "18446744073709551616"),
+            new Case(FieldType.notNullable(new ArrowType.FixedSizeBinary(1)), "x'01'", "x'02'", "x'03'", "x'0102'"),
+            new Case(FieldType.notNullable(new ArrowType.Timestamp(TimeUnit.MILLISECOND, "UTC")), "timestamp_millis(1)", "timestamp_millis(-2)", "timestamp_millis(3)", "timestamp_micros(3001)"),
+            new Case(new FieldType(false, new ArrowType.FixedSizeBinary(16), null, uuid), text.formatted(1), text.formatted(2), text.formatted(3), "'n/a'"))) {
+      var columns = List.of(new Field("id", it.type, null), Fixtures.PAIRS.findField("kg"));
+      lake.createTable("t", new Schema(columns), Fixtures.KEYED);
+      String insert = "INSERT INTO t VALUES (%s, 1)";
+      sql(insert.formatted(it.held));
+      String merge =
+          "MERGE INTO t USING (VALUES (%s), (%s), (%s) AS v(id)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET kg = meanwhile(kg + 1)"
+              .formatted(it.held, it.absent, it.unfit);
+      meanwhile(() -> sqlElsewhere(insert.formatted(it.other)));
+      sql(merge);
+      meanwhile(() -> sqlElsewhere(insert.formatted(it.absent)));
+      refuses(merge, "the same key");
+      assertThat(sql("SELECT kg FROM t")).containsExactly("1", "1", "2");
+      lake.dropTable("t");
+    }
+  }
+
+  /** A task's thread cannot plan a statement. */
+  private void sqlElsewhere(String statement) {
+    CompletableFuture.runAsync(() -> sql(statement), it -> new Thread(it).start()).join();
   }
 }
