@@ -69,7 +69,15 @@ final class Lookups {
   private record Value(String column, Expression expression) {}
 
   /** Some rows, and the values that each gives. */
-  private record Side(LogicalPlan rows, List<Value> values) {}
+  private record Side(LogicalPlan rows, List<Value> values) {
+    boolean gives(String column) {
+      return values.stream().anyMatch(it -> it.column.equals(column));
+    }
+
+    Dataset<Row> frame() {
+      return org.apache.spark.sql.classic.Dataset.ofRows(SparkSession.active(), rows);
+    }
+  }
 
   /** Takes an optimized plan, in which subqueries have become joins. */
   Lookups(LakeTable table, LogicalPlan plan) {
@@ -190,12 +198,13 @@ final class Lookups {
     }
     var shares = new ArrayList<Staged>();
     for (Side side : all) {
-      double count = combinations(side.values);
-      if (count == 0 || count > MOST_COMBINATIONS) {
+      if (combinations(side.values) > MOST_COMBINATIONS) {
         return Optional.empty();
       }
       Dataset<Row> keys = keys(side);
-      if (!isRepeatable(keys.queryExecution().optimizedPlan())) {
+      if (!isRepeatable(keys.queryExecution().optimizedPlan())
+          || key.stream().anyMatch(it -> borrows(side, it))
+              && keys.limit(MOST_COMBINATIONS + 1).count() > MOST_COMBINATIONS) {
         return Optional.empty();
       }
       shares.addAll(upload(keys));
@@ -203,22 +212,44 @@ final class Lookups {
     return Optional.of(shares);
   }
 
+  /** Whether a join's side leaves this column to other joins. */
+  private boolean borrows(Side side, String column) {
+    return !side.values.isEmpty()
+        && !side.gives(column)
+        && sides.stream().anyMatch(it -> it.gives(column));
+  }
+
   private Dataset<Row> keys(Side side) {
-    Dataset<Row> rows =
-        org.apache.spark.sql.classic.Dataset.ofRows(SparkSession.active(), side.rows);
+    Dataset<Row> rows = side.frame();
     var named = new ArrayList<Column>();
     for (String column : key) {
-      DataType type = table.rowType.apply(column).dataType();
-      Column[] choices =
-          choices(column, side.values).stream()
-              .map(it -> ExpressionUtils.column(it).try_cast(type))
-              .toArray(Column[]::new);
       String alias = LakeTable.ROW_ID + "_key_" + named.size();
-      rows = rows.withColumn(alias, functions.explode(functions.array(choices)));
+      rows =
+          borrows(side, column)
+              ? rows.crossJoin(valuesOfAllSides(column).toDF(alias))
+              : rows.withColumn(alias, values(side, column));
       rows = rows.where(functions.col(alias).isNotNull());
       named.add(functions.col(alias).as(column));
     }
     return rows.select(named.toArray(Column[]::new));
+  }
+
+  private Column values(Side side, String column) {
+    DataType type = table.rowType.apply(column).dataType();
+    Column[] choices =
+        choices(column, side.values).stream()
+            .map(it -> ExpressionUtils.column(it).try_cast(type))
+            .toArray(Column[]::new);
+    return functions.explode(functions.array(choices));
+  }
+
+  private Dataset<Row> valuesOfAllSides(String column) {
+    return sides.stream()
+        .filter(it -> it.gives(column))
+        .map(it -> it.frame().select(values(it, column)))
+        .reduce(Dataset::union)
+        .orElseThrow()
+        .distinct();
   }
 
   /** Spark may have narrowed a side to the keys that the table had, which hides the others. */

@@ -177,4 +177,22 @@ class IsolationTest extends WithSpark {
   private void sqlElsewhere(String statement) {
     CompletableFuture.runAsync(() -> sql(statement), it -> new Thread(it).start()).join();
   }
+
+  @Test
+  void eachColumnOfAKeyMayComeFromItsOwnSubquery() {
+    for (String form :
+        List.of(
+            "DELETE FROM t WHERE id IN %s AND kg IN (SELECT id FROM range(1, 3))",
+            "DELETE FROM t WHERE (id = 0 OR id IN %s) AND (kg = 0 OR kg IN (SELECT id FROM range(1, 3)))")) {
+      sql("CREATE TABLE t (id BIGINT, kg BIGINT, PRIMARY KEY (id, kg))");
+      sql("INSERT INTO t VALUES (6, 1)");
+      Table table = lake.table("t");
+      meanwhile(() -> write(table::upsert, 7, 2));
+      refuses(form.formatted(SIX_AND_SEVEN), "ConflictException");
+      meanwhile(() -> write(table::upsert, 7, 3, 8, 1));
+      sql(form.formatted(SIX_AND_SEVEN));
+      assertThat(Fixtures.rows(table)).containsExactly("7 3", "8 1");
+      lake.dropTable("t");
+    }
+  }
 }
