@@ -99,12 +99,19 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
       return plan;
     }
 
-    /** Only the rewrite of a merge reads the very relation that it writes to. */
+    /**
+     * Only the rewrite of a merge joins the very relation that it writes to. A query of a view may
+     * have that relation too, but under an alias.
+     */
     private static boolean isMerge(AppendData append) {
       var target = ((LogicalPlan) append.table()).outputSet();
       return append
           .query()
-          .exists(it -> it instanceof Join join && target.subsetOf(join.right().outputSet()));
+          .exists(
+              it ->
+                  it instanceof Join join
+                      && join.right() instanceof DataSourceV2Relation read
+                      && target.subsetOf(read.outputSet()));
     }
 
     /** Unlike a null that the job selects, one that is filled in has its column's metadata. */

@@ -294,4 +294,17 @@ class InputsTest extends WithSpark {
       sql("DELETE FROM t WHERE id = 3");
     }
   }
+
+  @Test
+  void anInsertThatJoinsItsOwnViewIsNoMerge() {
+    final Table table = table("t", Fixtures.KEYED, 1, 10, 2, 20);
+    spark.table("t").createOrReplaceTempView("v");
+    sql("SET spark.ledgerline.onDuplicateKey = replace");
+    sql("INSERT INTO v SELECT s.id, kg + 1 FROM range(2) s JOIN v ON s.id = v.id");
+    sql("INSERT INTO v SELECT id, 21 FROM range(2, 3) s ANTI JOIN v ON s.id = v.id AND kg > 99");
+    refuses(
+        "MERGE INTO t USING v s ON t.id = s.id AND t.kg > 99 WHEN NOT MATCHED THEN INSERT *",
+        "duplicate key");
+    assertThat(Fixtures.rows(table)).containsExactly("1 11", "2 21");
+  }
 }
