@@ -139,6 +139,15 @@ final class Inputs {
     view.plannedBy(copied.destination(), shared).close();
   }
 
+  /** Its table, for upserts that must undo nothing since its oldest read. The token may be null. */
+  Table sinceRead(Token token) {
+    Optional<Long> read = oldest().map(TableView::version);
+    if (read.isPresent() && read.get() < table.loaded.version() && !isRepeat(token)) {
+      requireSameColumns(table.loaded);
+    }
+    return read.map(it -> table.open().since(it)).orElseGet(table::open);
+  }
+
   private boolean isRepeat(Token token) {
     return token != null
         && table.open().writerState(token.name()).sequence().orElse(-1) >= token.sequence();

@@ -175,11 +175,7 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     Destination to = table.planned;
     var tasks = tasks(lake -> to.stageChanges(lake, null)).without(inputs.insert().leftOut());
     // A stream may give a key again, and where its batches are cut must not matter.
-    return plain(
-        tasks,
-        () -> inputs.oldest().map(it -> table.open().since(it.version())).orElseGet(table::open),
-        token,
-        !isStream);
+    return plain(tasks, () -> inputs.sinceRead(token.get()), token, !isStream);
   }
 
   private RowWriter.Factory tasks(RowWriter.Staging staging) {

@@ -203,6 +203,7 @@ class InputsTest extends WithSpark {
     sql("ALTER TABLE t DROP COLUMN kg");
     sql("ALTER TABLE t ADD COLUMN kg BIGINT");
     refuses("INSERT OVERWRITE t TABLE copy", "the column \"kg\"");
+    refuses("INSERT INTO t WITH (onDuplicateKey = 'replace') TABLE copy", "the column \"kg\"");
     assertThat(Fixtures.rows(table)).containsExactly("1 null");
   }
 
