@@ -18,10 +18,8 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
-import org.apache.spark.sql.catalyst.expressions.BloomFilterMightContain;
 import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.CreateNamedStruct;
-import org.apache.spark.sql.catalyst.expressions.DynamicPruning;
 import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
@@ -202,7 +200,7 @@ final class Lookups {
         return Optional.empty();
       }
       Dataset<Row> keys = keys(side);
-      if (!isRepeatable(keys.queryExecution().optimizedPlan())
+      if (!Reruns.isRepeatable(keys.queryExecution().optimizedPlan())
           || key.stream().anyMatch(it -> borrows(side, it))
               && keys.limit(MOST_COMBINATIONS + 1).count() > MOST_COMBINATIONS) {
         return Optional.empty();
@@ -250,20 +248,6 @@ final class Lookups {
         .reduce(Dataset::union)
         .orElseThrow()
         .distinct();
-  }
-
-  /** Spark may have narrowed a side to the keys that the table had, which hides the others. */
-  private static boolean isRepeatable(LogicalPlan plan) {
-    return plan.deterministic()
-        && !plan.exists(
-            node ->
-                node.expressions()
-                    .exists(
-                        it ->
-                            it.exists(
-                                part ->
-                                    part instanceof DynamicPruning
-                                        || part instanceof BloomFilterMightContain)));
   }
 
   private static boolean isKey(InternalRow row, StructType types, List<KeyValues> possible) {

@@ -15,6 +15,13 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SQLContext;
+import org.apache.spark.sql.sources.BaseRelation;
+import org.apache.spark.sql.sources.TableScan;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.Test;
 
 class IsolationTest extends WithSpark {
@@ -193,6 +200,52 @@ class IsolationTest extends WithSpark {
       sql(form.formatted(SIX_AND_SEVEN));
       assertThat(Fixtures.rows(table)).containsExactly("7 3", "8 1");
       lake.dropTable("t");
+    }
+  }
+
+  @Test
+  void onlyASourceThatCannotChangeIsReadAgain() {
+    Table table = table("t", Fixtures.KEYED, 6, 60);
+    String merge =
+        "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET kg = meanwhile(t.kg + 1)";
+    Dataset<Row> foreign = spark.baseRelationToDataFrame(new Database());
+    foreign.createOrReplaceTempView("s");
+    meanwhile(() -> write(table::upsert, 9, 90));
+    refuses(merge, "ConflictException");
+    sql(merge);
+
+    table("u", Fixtures.KEYED, 6, 0);
+    Dataset<Row> own = spark.table("u");
+    own.write().parquet(folder.resolve("files").toString());
+    for (Dataset<Row> fixed :
+        List.of(
+            foreign.localCheckpoint(),
+            own.distinct().cache(),
+            spark.createDataFrame(own.javaRDD(), own.schema()),
+            spark.read().parquet(folder.resolve("files").toString()))) {
+      fixed.createOrReplaceTempView("s");
+      meanwhile(() -> write(table::upsert, 9, 90));
+      sql(merge);
+    }
+    spark.catalog().clearCache();
+    assertThat(Fixtures.rows(table)).containsExactly("6 65", "9 90");
+  }
+
+  /** A source that Spark plans as it does one of JDBC. */
+  private final class Database extends BaseRelation implements TableScan {
+    @Override
+    public SQLContext sqlContext() {
+      return spark.sqlContext();
+    }
+
+    @Override
+    public StructType schema() {
+      return spark.range(0).schema();
+    }
+
+    @Override
+    public RDD<Row> buildScan() {
+      return spark.range(6, 8).toDF().rdd();
     }
   }
 }
