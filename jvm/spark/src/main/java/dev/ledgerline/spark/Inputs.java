@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -114,10 +115,18 @@ final class Inputs {
             ? sources()
             : sources(new Source(read, range, Isolation.WRITE_SERIALIZABLE));
     var lookups = new Lookups(table, plan);
-    if (!goesByKey || table.isSerializable() || !lookups.nameKeys()) {
+    if (!goesByKey || !lookups.nameKeys()) {
       return table.commit(edits, view, shares, all);
     }
-    // Listing the keys takes another job, which is spared if no row that it scanned has changed.
+    Function<List<Staged>, Commit> claiming =
+        claims ->
+            table.commit(
+                edits, view, Stream.concat(shares.stream(), claims.stream()).toList(), all);
+    Optional<List<Staged>> few = lookups.stageFew();
+    if (few.isPresent()) {
+      return claiming.apply(few.get());
+    }
+    // Without its keys, it is saved only if no row that it scanned has changed.
     var scanned = new Source(read, range, Isolation.SERIALIZABLE);
     try {
       return table.commit(edits, view, shares, sources(scanned));
@@ -125,9 +134,7 @@ final class Inputs {
       if (changed instanceof FencedException) {
         throw changed;
       }
-      List<Staged> claims = lookups.stage().orElseThrow(() -> changed);
-      return table.commit(
-          edits, view, Stream.concat(shares.stream(), claims.stream()).toList(), all);
+      return claiming.apply(lookups.stage().orElseThrow(() -> changed));
     }
   }
 

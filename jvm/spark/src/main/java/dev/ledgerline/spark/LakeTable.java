@@ -5,7 +5,6 @@ import dev.ledgerline.Destination;
 import dev.ledgerline.EditPlan;
 import dev.ledgerline.EditPlan.Operation;
 import dev.ledgerline.InvalidInputException;
-import dev.ledgerline.Isolation;
 import dev.ledgerline.Source;
 import dev.ledgerline.Staged;
 import dev.ledgerline.TableOptions;
@@ -132,10 +131,6 @@ final class LakeTable
     var plan = new EditPlan(Operation.OVERWRITE, null, false, false, null);
     LakeWrite.settle(address, () -> commit(plan, open().latest(), List.of(), List.of()));
     return true;
-  }
-
-  boolean isSerializable() {
-    return settings.isolation() == Isolation.SERIALIZABLE;
   }
 
   void requirePresent() {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.spark.SparkThrowable;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -44,6 +45,7 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.util.LongAccumulator;
 import scala.Option;
 
 /**
@@ -53,6 +55,9 @@ import scala.Option;
  */
 final class Lookups {
   private static final int MOST_COMBINATIONS = 1 << 20;
+
+  /** The class of SQLSTATE for a value that an expression cannot take. */
+  private static final String DATA_EXCEPTION = "22";
 
   private final LakeTable table;
   private final List<String> key;
@@ -185,11 +190,29 @@ final class Lookups {
     return key.stream().mapToDouble(it -> choices(it, values).size()).reduce(1, (a, b) -> a * b);
   }
 
+  /** As {@link #stage()}, but also empty if there are too many for each statement to claim. */
+  Optional<List<Staged>> stageFew() {
+    try {
+      return stage(true);
+    } catch (RuntimeException error) {
+      // A join may never have worked out the value that fails here, such as a guarded cast.
+      if (error instanceof SparkThrowable it
+          && String.valueOf(it.getSqlState()).startsWith(DATA_EXCEPTION)) {
+        return Optional.empty();
+      }
+      throw error;
+    }
+  }
+
   /**
    * Runs the joins' other sides again, for shares that claim the keys. Empty if it cannot list
    * them.
    */
   Optional<List<Staged>> stage() {
+    return stage(false);
+  }
+
+  private Optional<List<Staged>> stage(boolean onlyFew) {
     var all = new ArrayList<>(sides);
     if (combinations(List.of()) > 0) {
       all.add(new Side(new OneRowRelation(), List.of()));
@@ -200,12 +223,16 @@ final class Lookups {
         return Optional.empty();
       }
       Dataset<Row> keys = keys(side);
-      if (!Reruns.isRepeatable(keys.queryExecution().optimizedPlan())
-          || key.stream().anyMatch(it -> borrows(side, it))
-              && keys.limit(MOST_COMBINATIONS + 1).count() > MOST_COMBINATIONS) {
+      if (!Reruns.isRepeatable(keys.queryExecution().optimizedPlan())) {
         return Optional.empty();
       }
-      shares.addAll(upload(keys));
+      boolean isBounded = onlyFew || key.stream().anyMatch(it -> borrows(side, it));
+      Dataset<Row> listed = isBounded ? keys.limit(MOST_COMBINATIONS + 1) : keys;
+      LongAccumulator count = keys.sparkSession().sparkContext().longAccumulator();
+      shares.addAll(upload(listed, count));
+      if (isBounded && count.sum() > MOST_COMBINATIONS) {
+        return Optional.empty();
+      }
     }
     return Optional.of(shares);
   }
@@ -255,7 +282,7 @@ final class Lookups {
         .allMatch(at -> possible.get(at).test(row.get(at, types.fields()[at].dataType())));
   }
 
-  private List<Staged> upload(Dataset<Row> keys) {
+  private List<Staged> upload(Dataset<Row> keys, LongAccumulator count) {
     Destination to = table.planned;
     var tasks = new RowWriter.Factory(table.address, to::stageLookups, keys.schema());
     StructType types = keys.schema();
@@ -265,7 +292,11 @@ final class Lookups {
         keys.queryExecution()
             .toRdd()
             .toJavaRDD()
-            .filter(row -> isKey(row, types, possible))
+            .filter(
+                row -> {
+                  count.add(1);
+                  return isKey(row, types, possible);
+                })
             .mapPartitions(
                 rows -> {
                   try (RowWriter writer = tasks.createWriter(0, 0)) {

@@ -38,12 +38,17 @@ final class Reruns {
   /** Spark may have narrowed a side to the keys that the table had, which hides the others. */
   private static boolean isNarrowed(LogicalPlan node) {
     return node.expressions()
-        .exists(all -> all.exists(it -> it instanceof DynamicPruning || it instanceof BloomFilterMightContain));
+        .exists(
+            all ->
+                all.exists(
+                    it -> it instanceof DynamicPruning || it instanceof BloomFilterMightContain));
   }
 
   private static boolean hasFixedSources(LogicalPlan plan) {
     return plan.subqueries().forall(Reruns::hasFixedSources)
-        && (plan.children().isEmpty() ? isFixed(plan) : plan.children().forall(Reruns::hasFixedSources));
+        && (plan.children().isEmpty()
+            ? isFixed(plan)
+            : plan.children().forall(Reruns::hasFixedSources));
   }
 
   private static boolean isFixed(LogicalPlan leaf) {

@@ -1,8 +1,10 @@
 package dev.ledgerline.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Alteration;
+import dev.ledgerline.ConflictException;
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Isolation;
 import dev.ledgerline.Table;
@@ -22,6 +24,7 @@ import org.apache.spark.sql.SQLContext;
 import org.apache.spark.sql.sources.BaseRelation;
 import org.apache.spark.sql.sources.TableScan;
 import org.apache.spark.sql.types.StructType;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 class IsolationTest extends WithSpark {
@@ -160,10 +163,30 @@ class IsolationTest extends WithSpark {
     for (Case it :
         List.of(
             new Case(FieldType.notNullable(new ArrowType.Int(32, false)), "1", "2", "3", "-1"),
-            new Case(FieldType.notNullable(new ArrowType.Int(64, false)), "1", "18446744073709551615", "3", "18446744073709551616"),
-            new Case(FieldType.notNullable(new ArrowType.FixedSizeBinary(1)), "x'01'", "x'02'", "x'03'", "x'0102'"),
-            new Case(FieldType.notNullable(new ArrowType.Timestamp(TimeUnit.MILLISECOND, "UTC")), "timestamp_millis(1)", "timestamp_millis(-2)", "timestamp_millis(3)", "timestamp_micros(3001)"),
-            new Case(new FieldType(false, new ArrowType.FixedSizeBinary(16), null, uuid), text.formatted(1), text.formatted(2), text.formatted(3), "'n/a'"))) {
+            new Case(
+                FieldType.notNullable(new ArrowType.Int(64, false)),
+                "1",
+                "18446744073709551615",
+                "3",
+                "18446744073709551616"),
+            new Case(
+                FieldType.notNullable(new ArrowType.FixedSizeBinary(1)),
+                "x'01'",
+                "x'02'",
+                "x'03'",
+                "x'0102'"),
+            new Case(
+                FieldType.notNullable(new ArrowType.Timestamp(TimeUnit.MILLISECOND, "UTC")),
+                "timestamp_millis(1)",
+                "timestamp_millis(-2)",
+                "timestamp_millis(3)",
+                "timestamp_micros(3001)"),
+            new Case(
+                new FieldType(false, new ArrowType.FixedSizeBinary(16), null, uuid),
+                text.formatted(1),
+                text.formatted(2),
+                text.formatted(3),
+                "'n/a'"))) {
       var columns = List.of(new Field("id", it.type, null), Fixtures.PAIRS.findField("kg"));
       lake.createTable("t", new Schema(columns), Fixtures.KEYED);
       String insert = "INSERT INTO t VALUES (%s, 1)";
@@ -247,5 +270,37 @@ class IsolationTest extends WithSpark {
     public RDD<Row> buildScan() {
       return spark.range(6, 8).toDF().rdd();
     }
+  }
+
+  @Test
+  void aStatementThatCommitsFirstClaimsTheKeysThatItLookedFor() {
+    refusesALateUpsertOfSeven("DELETE FROM t WHERE id IN (6, 7)");
+    refusesALateUpsertOfSeven("UPDATE t SET kg = 0 WHERE id IN (SELECT id FROM range(6, 8))");
+    refusesALateUpsertOfSeven(
+        "MERGE INTO t USING (SELECT * FROM range(6, 8)) s ON t.id = s.id WHEN MATCHED THEN DELETE");
+  }
+
+  @Test
+  @Disabled("A known issue: keys that are not listed are not claimed against later commits")
+  void aStatementThatCommitsFirstClaimsKeysThatItCannotList() {
+    refusesALateUpsertOfSeven(
+        "MERGE INTO t USING (SELECT id + floor(rand()) AS id FROM range(6, 8)) s ON t.id = s.id WHEN MATCHED THEN DELETE");
+  }
+
+  private void refusesALateUpsertOfSeven(String statement) {
+    Table late = table("t", Fixtures.KEYED, 6, 60).since(1);
+    sql(statement);
+    assertThatThrownBy(() -> write(late::upsert, 7, 70), statement)
+        .isInstanceOf(ConflictException.class);
+    write(late::upsert, 8, 80);
+    lake.dropTable("t");
+  }
+
+  @Test
+  void aKeyThatTheJoinNeverWorkedOutFailsNoStatement() {
+    Table table = table("t", Fixtures.KEYED, 6, 60);
+    sql(
+        "MERGE INTO t USING (VALUES ('all') AS v(id)) s ON s.id = 'all' OR t.id = cast(s.id AS BIGINT) WHEN MATCHED THEN DELETE");
+    assertThat(Fixtures.rows(table)).isEmpty();
   }
 }
