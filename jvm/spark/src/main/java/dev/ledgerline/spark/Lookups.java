@@ -28,8 +28,10 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.GetStructField;
 import org.apache.spark.sql.catalyst.expressions.In;
 import org.apache.spark.sql.catalyst.expressions.InSet;
+import org.apache.spark.sql.catalyst.expressions.KnownFloatingPointNormalized;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Or;
+import org.apache.spark.sql.catalyst.optimizer.NormalizeNaNAndZero;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -162,8 +164,10 @@ final class Lookups {
   private void equate(Expression own, Expression other, List<Value> values) {
     if (own instanceof Attribute column && columns.containsKey(column.exprId())) {
       values.add(new Value(columns.get(column.exprId()), other));
-    } else if (own instanceof Cast cast) {
-      equate(cast.child(), other, values);
+    } else if (own instanceof Cast
+        || own instanceof KnownFloatingPointNormalized
+        || own instanceof NormalizeNaNAndZero) {
+      equate(own.children().head(), other, values);
     } else if (own instanceof CreateNamedStruct tuple) {
       List<Expression> fields = asJava(tuple.valExprs());
       for (int at = 0; at < fields.size(); at++) {

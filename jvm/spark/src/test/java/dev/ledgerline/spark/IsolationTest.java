@@ -99,6 +99,7 @@ class IsolationTest extends WithSpark {
             "MERGE INTO t USING %s s ON t.id = s.id WHEN MATCHED THEN DELETE",
             "MERGE INTO t USING %s s ON cast(s.id AS DECIMAL(30)) <=> t.id WHEN MATCHED THEN DELETE",
             "MERGE INTO t USING %s s ON t.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED AND s.id > 7 THEN INSERT (id) VALUES (s.id)",
+            "MERGE INTO t USING %s s ON t.id = double(s.id) WHEN MATCHED THEN DELETE",
             "DELETE FROM t WHERE id IN %s",
             "DELETE FROM t WHERE id IN %s OR id = 3",
             "DELETE FROM t WHERE EXISTS (SELECT * FROM %s s WHERE s.id = t.id)",
