@@ -10,16 +10,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.spark.SparkThrowable;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
-import org.apache.spark.sql.catalyst.expressions.BloomFilterMightContain;
 import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.CreateNamedStruct;
-import org.apache.spark.sql.catalyst.expressions.DynamicPruning;
 import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
@@ -27,8 +28,10 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.GetStructField;
 import org.apache.spark.sql.catalyst.expressions.In;
 import org.apache.spark.sql.catalyst.expressions.InSet;
+import org.apache.spark.sql.catalyst.expressions.KnownFloatingPointNormalized;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Or;
+import org.apache.spark.sql.catalyst.optimizer.NormalizeNaNAndZero;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -43,6 +46,8 @@ import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.util.LongAccumulator;
 import scala.Option;
 
 /**
@@ -52,6 +57,9 @@ import scala.Option;
  */
 final class Lookups {
   private static final int MOST_COMBINATIONS = 1 << 20;
+
+  /** The class of SQLSTATE for a value that an expression cannot take. */
+  private static final String DATA_EXCEPTION = "22";
 
   private final LakeTable table;
   private final List<String> key;
@@ -66,7 +74,15 @@ final class Lookups {
   private record Value(String column, Expression expression) {}
 
   /** Some rows, and the values that each gives. */
-  private record Side(LogicalPlan rows, List<Value> values) {}
+  private record Side(LogicalPlan rows, List<Value> values) {
+    boolean gives(String column) {
+      return values.stream().anyMatch(it -> it.column.equals(column));
+    }
+
+    Dataset<Row> frame() {
+      return org.apache.spark.sql.classic.Dataset.ofRows(SparkSession.active(), rows);
+    }
+  }
 
   /** Takes an optimized plan, in which subqueries have become joins. */
   Lookups(LakeTable table, LogicalPlan plan) {
@@ -148,8 +164,10 @@ final class Lookups {
   private void equate(Expression own, Expression other, List<Value> values) {
     if (own instanceof Attribute column && columns.containsKey(column.exprId())) {
       values.add(new Value(columns.get(column.exprId()), other));
-    } else if (own instanceof Cast cast) {
-      equate(cast.child(), other, values);
+    } else if (own instanceof Cast
+        || own instanceof KnownFloatingPointNormalized
+        || own instanceof NormalizeNaNAndZero) {
+      equate(own.children().head(), other, values);
     } else if (own instanceof CreateNamedStruct tuple) {
       List<Expression> fields = asJava(tuple.valExprs());
       for (int at = 0; at < fields.size(); at++) {
@@ -176,69 +194,113 @@ final class Lookups {
     return key.stream().mapToDouble(it -> choices(it, values).size()).reduce(1, (a, b) -> a * b);
   }
 
+  /** As {@link #stage()}, but also empty if there are too many for each statement to claim. */
+  Optional<List<Staged>> stageFew() {
+    try {
+      return stage(true);
+    } catch (RuntimeException error) {
+      // A join may never have worked out the value that fails here, such as a guarded cast.
+      if (error instanceof SparkThrowable it
+          && String.valueOf(it.getSqlState()).startsWith(DATA_EXCEPTION)) {
+        return Optional.empty();
+      }
+      throw error;
+    }
+  }
+
   /**
    * Runs the joins' other sides again, for shares that claim the keys. Empty if it cannot list
    * them.
    */
   Optional<List<Staged>> stage() {
+    return stage(false);
+  }
+
+  private Optional<List<Staged>> stage(boolean onlyFew) {
     var all = new ArrayList<>(sides);
     if (combinations(List.of()) > 0) {
       all.add(new Side(new OneRowRelation(), List.of()));
     }
     var shares = new ArrayList<Staged>();
     for (Side side : all) {
-      double count = combinations(side.values);
-      if (count == 0 || count > MOST_COMBINATIONS) {
+      if (combinations(side.values) > MOST_COMBINATIONS) {
         return Optional.empty();
       }
       Dataset<Row> keys = keys(side);
-      if (!isRepeatable(keys.queryExecution().optimizedPlan())) {
+      if (!Reruns.isRepeatable(keys.queryExecution().optimizedPlan())) {
         return Optional.empty();
       }
-      shares.addAll(upload(keys));
+      boolean isBounded = onlyFew || key.stream().anyMatch(it -> borrows(side, it));
+      Dataset<Row> listed = isBounded ? keys.limit(MOST_COMBINATIONS + 1) : keys;
+      LongAccumulator count = keys.sparkSession().sparkContext().longAccumulator();
+      shares.addAll(upload(listed, count));
+      if (isBounded && count.sum() > MOST_COMBINATIONS) {
+        return Optional.empty();
+      }
     }
     return Optional.of(shares);
   }
 
+  /** Whether a join's side leaves this column to other joins. */
+  private boolean borrows(Side side, String column) {
+    return !side.values.isEmpty()
+        && !side.gives(column)
+        && sides.stream().anyMatch(it -> it.gives(column));
+  }
+
   private Dataset<Row> keys(Side side) {
-    Dataset<Row> rows =
-        org.apache.spark.sql.classic.Dataset.ofRows(SparkSession.active(), side.rows);
+    Dataset<Row> rows = side.frame();
     var named = new ArrayList<Column>();
     for (String column : key) {
-      DataType type = table.rowType.apply(column).dataType();
-      Column[] choices =
-          choices(column, side.values).stream()
-              .map(it -> ExpressionUtils.column(it).try_cast(type))
-              .toArray(Column[]::new);
       String alias = LakeTable.ROW_ID + "_key_" + named.size();
-      rows = rows.withColumn(alias, functions.explode(functions.array(choices)));
+      rows =
+          borrows(side, column)
+              ? rows.crossJoin(valuesOfAllSides(column).toDF(alias))
+              : rows.withColumn(alias, values(side, column));
       rows = rows.where(functions.col(alias).isNotNull());
       named.add(functions.col(alias).as(column));
     }
     return rows.select(named.toArray(Column[]::new));
   }
 
-  /** Spark may have narrowed a side to the keys that the table had, which hides the others. */
-  private static boolean isRepeatable(LogicalPlan plan) {
-    return plan.deterministic()
-        && !plan.exists(
-            node ->
-                node.expressions()
-                    .exists(
-                        it ->
-                            it.exists(
-                                part ->
-                                    part instanceof DynamicPruning
-                                        || part instanceof BloomFilterMightContain)));
+  private Column values(Side side, String column) {
+    DataType type = table.rowType.apply(column).dataType();
+    Column[] choices =
+        choices(column, side.values).stream()
+            .map(it -> ExpressionUtils.column(it).try_cast(type))
+            .toArray(Column[]::new);
+    return functions.explode(functions.array(choices));
   }
 
-  private List<Staged> upload(Dataset<Row> keys) {
+  private Dataset<Row> valuesOfAllSides(String column) {
+    return sides.stream()
+        .filter(it -> it.gives(column))
+        .map(it -> it.frame().select(values(it, column)))
+        .reduce(Dataset::union)
+        .orElseThrow()
+        .distinct();
+  }
+
+  private static boolean isKey(InternalRow row, StructType types, List<KeyValues> possible) {
+    return IntStream.range(0, possible.size())
+        .allMatch(at -> possible.get(at).test(row.get(at, types.fields()[at].dataType())));
+  }
+
+  private List<Staged> upload(Dataset<Row> keys, LongAccumulator count) {
     Destination to = table.planned;
     var tasks = new RowWriter.Factory(table.address, to::stageLookups, keys.schema());
+    StructType types = keys.schema();
+    List<KeyValues> possible =
+        key.stream().map(table.loaded.schema()::findField).map(KeyValues::of).toList();
     List<Share> shares =
         keys.queryExecution()
             .toRdd()
             .toJavaRDD()
+            .filter(
+                row -> {
+                  count.add(1);
+                  return isKey(row, types, possible);
+                })
             .mapPartitions(
                 rows -> {
                   try (RowWriter writer = tasks.createWriter(0, 0)) {

@@ -203,6 +203,7 @@ class InputsTest extends WithSpark {
     sql("ALTER TABLE t DROP COLUMN kg");
     sql("ALTER TABLE t ADD COLUMN kg BIGINT");
     refuses("INSERT OVERWRITE t TABLE copy", "the column \"kg\"");
+    refuses("INSERT INTO t WITH (onDuplicateKey = 'replace') TABLE copy", "the column \"kg\"");
     assertThat(Fixtures.rows(table)).containsExactly("1 null");
   }
 
@@ -273,5 +274,38 @@ class InputsTest extends WithSpark {
     writer.overwrite(lit(true));
     writer.replace();
     assertThat(Fixtures.rows(table)).containsExactly("1 11", "2 20");
+  }
+
+  @Test
+  void anRddIsTracedToAScanThatGaveNoRows() {
+    Table table = table("t", Fixtures.KEYED, 1, 10);
+    sql("CREATE TEMPORARY VIEW absent AS SELECT * FROM t WHERE id = 3");
+    for (String query :
+        List.of(
+            "SELECT id, 1 + coalesce(kg, 0) AS kg FROM range(3, 4) LEFT JOIN absent USING (id)",
+            "SELECT id, 1L AS kg FROM range(3, 4) ANTI JOIN absent USING (id)",
+            "SELECT /*+ REPARTITION(2) */ id, 1L FROM range(3, 4) ANTI JOIN absent USING (id)",
+            "SELECT DISTINCT * FROM absent UNION ALL SELECT id, 1 FROM range(3, 4)")) {
+      Dataset<Row> rows = spark.sql(query);
+      spark.createDataFrame(rows.javaRDD(), rows.schema()).createOrReplaceTempView("copy");
+      write(table::upsert, 3, 500);
+      refuses("INSERT OVERWRITE t TABLE copy -- " + query, "unpersist");
+      refuses("INSERT INTO t WITH (onDuplicateKey = 'replace') TABLE copy", "ConflictException");
+      assertThat(Fixtures.rows(table)).containsExactly("1 10", "3 500");
+      sql("DELETE FROM t WHERE id = 3");
+    }
+  }
+
+  @Test
+  void anInsertThatJoinsItsOwnViewIsNoMerge() {
+    final Table table = table("t", Fixtures.KEYED, 1, 10, 2, 20);
+    spark.table("t").createOrReplaceTempView("v");
+    sql("SET spark.ledgerline.onDuplicateKey = replace");
+    sql("INSERT INTO v SELECT s.id, kg + 1 FROM range(2) s JOIN v ON s.id = v.id");
+    sql("INSERT INTO v SELECT id, 21 FROM range(2, 3) s ANTI JOIN v ON s.id = v.id AND kg > 99");
+    refuses(
+        "MERGE INTO t USING v s ON t.id = s.id AND t.kg > 99 WHEN NOT MATCHED THEN INSERT *",
+        "duplicate key");
+    assertThat(Fixtures.rows(table)).containsExactly("1 11", "2 21");
   }
 }

@@ -1,13 +1,30 @@
 package dev.ledgerline.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Alteration;
+import dev.ledgerline.ConflictException;
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Isolation;
 import dev.ledgerline.Table;
 import dev.ledgerline.TableOptions;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SQLContext;
+import org.apache.spark.sql.sources.BaseRelation;
+import org.apache.spark.sql.sources.TableScan;
+import org.apache.spark.sql.types.StructType;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 class IsolationTest extends WithSpark {
@@ -82,6 +99,7 @@ class IsolationTest extends WithSpark {
             "MERGE INTO t USING %s s ON t.id = s.id WHEN MATCHED THEN DELETE",
             "MERGE INTO t USING %s s ON cast(s.id AS DECIMAL(30)) <=> t.id WHEN MATCHED THEN DELETE",
             "MERGE INTO t USING %s s ON t.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED AND s.id > 7 THEN INSERT (id) VALUES (s.id)",
+            "MERGE INTO t USING %s s ON t.id = double(s.id) WHEN MATCHED THEN DELETE",
             "DELETE FROM t WHERE id IN %s",
             "DELETE FROM t WHERE id IN %s OR id = 3",
             "DELETE FROM t WHERE EXISTS (SELECT * FROM %s s WHERE s.id = t.id)",
@@ -135,5 +153,155 @@ class IsolationTest extends WithSpark {
     refuses(upsert, "ConflictException");
     sql(upsert);
     assertThat(Fixtures.rows(table)).containsExactly("1 11");
+  }
+
+  @Test
+  void aValueThatCannotBeAKeyIsNotClaimed() {
+    record Case(FieldType type, String held, String absent, String other, String unfit) {}
+
+    var uuid = Map.of("ARROW:extension:name", "arrow.uuid");
+    String text = "'00000000-0000-0000-0000-00000000000%d'";
+    for (Case it :
+        List.of(
+            new Case(FieldType.notNullable(new ArrowType.Int(32, false)), "1", "2", "3", "-1"),
+            new Case(
+                FieldType.notNullable(new ArrowType.Int(64, false)),
+                "1",
+                "18446744073709551615",
+                "3",
+                "18446744073709551616"),
+            new Case(
+                FieldType.notNullable(new ArrowType.FixedSizeBinary(1)),
+                "x'01'",
+                "x'02'",
+                "x'03'",
+                "x'0102'"),
+            new Case(
+                FieldType.notNullable(new ArrowType.Timestamp(TimeUnit.MILLISECOND, "UTC")),
+                "timestamp_millis(1)",
+                "timestamp_millis(-2)",
+                "timestamp_millis(3)",
+                "timestamp_micros(3001)"),
+            new Case(
+                new FieldType(false, new ArrowType.FixedSizeBinary(16), null, uuid),
+                text.formatted(1),
+                text.formatted(2),
+                text.formatted(3),
+                "'n/a'"))) {
+      var columns = List.of(new Field("id", it.type, null), Fixtures.PAIRS.findField("kg"));
+      lake.createTable("t", new Schema(columns), Fixtures.KEYED);
+      String insert = "INSERT INTO t VALUES (%s, 1)";
+      sql(insert.formatted(it.held));
+      String merge =
+          "MERGE INTO t USING (VALUES (%s), (%s), (%s) AS v(id)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET kg = meanwhile(kg + 1)"
+              .formatted(it.held, it.absent, it.unfit);
+      meanwhile(() -> sqlElsewhere(insert.formatted(it.other)));
+      sql(merge);
+      meanwhile(() -> sqlElsewhere(insert.formatted(it.absent)));
+      refuses(merge, "the same key");
+      assertThat(sql("SELECT kg FROM t")).containsExactly("1", "1", "2");
+      lake.dropTable("t");
+    }
+  }
+
+  /** A task's thread cannot plan a statement. */
+  private void sqlElsewhere(String statement) {
+    CompletableFuture.runAsync(() -> sql(statement), it -> new Thread(it).start()).join();
+  }
+
+  @Test
+  void eachColumnOfAKeyMayComeFromItsOwnSubquery() {
+    for (String form :
+        List.of(
+            "DELETE FROM t WHERE id IN %s AND kg IN (SELECT id FROM range(1, 3))",
+            "DELETE FROM t WHERE (id = 0 OR id IN %s) AND (kg = 0 OR kg IN (SELECT id FROM range(1, 3)))")) {
+      sql("CREATE TABLE t (id BIGINT, kg BIGINT, PRIMARY KEY (id, kg))");
+      sql("INSERT INTO t VALUES (6, 1)");
+      Table table = lake.table("t");
+      meanwhile(() -> write(table::upsert, 7, 2));
+      refuses(form.formatted(SIX_AND_SEVEN), "ConflictException");
+      meanwhile(() -> write(table::upsert, 7, 3, 8, 1));
+      sql(form.formatted(SIX_AND_SEVEN));
+      assertThat(Fixtures.rows(table)).containsExactly("7 3", "8 1");
+      lake.dropTable("t");
+    }
+  }
+
+  @Test
+  void onlyASourceThatCannotChangeIsReadAgain() {
+    Table table = table("t", Fixtures.KEYED, 6, 60);
+    String merge =
+        "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET kg = meanwhile(t.kg + 1)";
+    Dataset<Row> foreign = spark.baseRelationToDataFrame(new Database());
+    foreign.createOrReplaceTempView("s");
+    meanwhile(() -> write(table::upsert, 9, 90));
+    refuses(merge, "ConflictException");
+    sql(merge);
+
+    table("u", Fixtures.KEYED, 6, 0);
+    Dataset<Row> own = spark.table("u");
+    own.write().parquet(folder.resolve("files").toString());
+    for (Dataset<Row> fixed :
+        List.of(
+            foreign.localCheckpoint(),
+            own.distinct().cache(),
+            spark.createDataFrame(own.javaRDD(), own.schema()),
+            spark.read().parquet(folder.resolve("files").toString()))) {
+      fixed.createOrReplaceTempView("s");
+      meanwhile(() -> write(table::upsert, 9, 90));
+      sql(merge);
+    }
+    spark.catalog().clearCache();
+    assertThat(Fixtures.rows(table)).containsExactly("6 65", "9 90");
+  }
+
+  /** A source that Spark plans as it does one of JDBC. */
+  private final class Database extends BaseRelation implements TableScan {
+    @Override
+    public SQLContext sqlContext() {
+      return spark.sqlContext();
+    }
+
+    @Override
+    public StructType schema() {
+      return spark.range(0).schema();
+    }
+
+    @Override
+    public RDD<Row> buildScan() {
+      return spark.range(6, 8).toDF().rdd();
+    }
+  }
+
+  @Test
+  void aStatementThatCommitsFirstClaimsTheKeysThatItLookedFor() {
+    refusesALateUpsertOfSeven("DELETE FROM t WHERE id IN (6, 7)");
+    refusesALateUpsertOfSeven("UPDATE t SET kg = 0 WHERE id IN (SELECT id FROM range(6, 8))");
+    refusesALateUpsertOfSeven(
+        "MERGE INTO t USING (SELECT * FROM range(6, 8)) s ON t.id = s.id WHEN MATCHED THEN DELETE");
+  }
+
+  @Test
+  @Disabled("A known issue: keys that are not listed are not claimed against later commits")
+  void aStatementThatCommitsFirstClaimsKeysThatItCannotList() {
+    refusesALateUpsertOfSeven(
+        "MERGE INTO t USING (SELECT id + floor(rand()) AS id FROM range(6, 8)) s ON t.id = s.id WHEN MATCHED THEN DELETE");
+  }
+
+  private void refusesALateUpsertOfSeven(String statement) {
+    Table late = table("t", Fixtures.KEYED, 6, 60).since(1);
+    sql(statement);
+    assertThatThrownBy(() -> write(late::upsert, 7, 70), statement)
+        .isInstanceOf(ConflictException.class);
+    write(late::upsert, 8, 80);
+    lake.dropTable("t");
+  }
+
+  @Test
+  void aKeyThatTheJoinNeverWorkedOutFailsNoStatement() {
+    Table table = table("t", Fixtures.KEYED, 6, 60);
+    sql(
+        "MERGE INTO t USING (VALUES ('all') AS v(id)) s ON s.id = 'all' OR t.id = cast(s.id AS BIGINT) WHEN MATCHED THEN DELETE");
+    assertThat(Fixtures.rows(table)).isEmpty();
   }
 }
