@@ -523,3 +523,23 @@ One that is marked open may be so only in part, and its file says which.
 - [A lake that was rolled back overwrote a backup of its backup](rolled-back-lake-overwrote-a-second-backup.md)
 - [An open handle took a stopped copy for a live table](stopped-copy-passed-for-a-live-table.md)
 - [A transaction yielded to half of another, if either had appended](yielded-to-half-a-transaction.md)
+- [Connect skipped a new topic's first records when the table had no offsets](connect-kept-a-position-in-a-new-topic.md)
+- [Connect missed some changed numbers, and refused some that were intact](connect-missed-changed-numbers.md)
+- [Connect stopped when another writer deleted a row and put it back](connect-stopped-at-a-row-that-came-back.md)
+- [Connect stopped while a name passed from one table to the next](connect-stopped-between-two-tables.md)
+- [Flink took skipped rows out of an aggregate](flink-aggregates-retracted-skipped-rows.md)
+- [Flink's check of decimals took the wrong casts](flink-decimal-check-took-wrong-casts.md)
+- [A drained `REPLACE TABLE` lost rows](flink-drained-replace-lost-rows.md)
+- [A Flink join kept rows that had stopped matching](flink-join-kept-unmatched-rows.md)
+- [A mini-batch hid a delete from Flink's sink](flink-mini-batch-hid-deletes.md)
+- [A resumed `REPLACE TABLE` lost rows](flink-resumed-replace-lost-rows.md)
+- [A statement that commits first left the keys that it looked for unclaimed](spark-first-commit-claimed-too-little.md)
+- [`insertInto` a temporary view dropped its options](spark-insert-into-a-view.md)
+- [An insert that joined its own view was taken for a merge](spark-insert-taken-for-a-merge.md)
+- [A merge on doubles claimed none of the keys that it looked for](spark-key-compared-with-a-double.md)
+- [A delete by two subqueries was refused by an unrelated key](spark-key-from-two-subqueries.md)
+- [`Trigger.Once` stopped after one limited batch](spark-once-stopped-early.md)
+- [A write from the RDD of an empty scan undid other writes](spark-rdd-of-an-empty-scan.md)
+- [A merge listed its keys from a source that had changed](spark-source-that-changed.md)
+- [An upsert from a checkpoint brought back a dropped column](spark-upsert-revived-a-column.md)
+- [An overtaken merge failed on a value that could not be a key](spark-value-that-is-no-key.md)
