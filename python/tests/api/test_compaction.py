@@ -109,7 +109,8 @@ def test_a_file_is_imported_by_name_before_any_listing_shows_it(cluster, count):
     path, data = f"{status['bucket']}/old/a.parquet", pa.table({"id": range(count)})
     pq.write_table(data, path, filesystem=store, compression="none")
     lake = ll.open(f"s3://{status['bucket']}/lake")
-    with pytest.raises(ll.NotFoundError):
+    # A name that is no file's may be that of a folder which the listing hides.
+    with pytest.raises(ll.InvalidInputError, match="lags"):
         ll.open(lake.uri, timeout=5).import_files("t", f"s3://{status['bucket']}/old/b.parquet")
     lake.import_files("t", f"s3://{path}")
     assert lake.table("t").scan().to_arrow().equals(data)
