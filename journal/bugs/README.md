@@ -543,3 +543,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A merge listed its keys from a source that had changed](spark-source-that-changed.md)
 - [An upsert from a checkpoint brought back a dropped column](spark-upsert-revived-a-column.md)
 - [An overtaken merge failed on a value that could not be a key](spark-value-that-is-no-key.md)
+- [A Flink job's copy once stayed short after failovers](flink-copy-fell-short.md)

@@ -21,6 +21,22 @@ Someone who wrote none of the code ran the black-box checks on an optimised buil
 On an earlier build, `check-openings` failed on seed 635615 with "lost a version that was read". The check fetched a history before its last scan, so a compaction could fall between the two.
 Their order was swapped. That cause is inferred, and was not reproduced.
 
+## After the fixes of lost data
+
+Each workload ran once at each commit, on 32 cores. Other work kept the machine busy, except during the second `storm`, so the waits say little. `tenfold` ran for 20 s.
+In each run a new process found every acknowledged commit, and no commit was refused.
+
+| Commit | `storm` | `corvid` | `tenfold` |
+|---|---|---|---|
+| `f177ab46`: commits; p99 of an append in ms | 18,018; 1,181 | 18,111; 366 | 60,040; 526 |
+| `3fbfc54b`: the same | 18,107; 213 | 18,133; 387 | 59,978; 3,204 |
+
+An independent black-box check, run by a model, passed with both of its loads at `da2ad2b2`, for 45 s each. A first run of one load failed because two frozen clients died of SIGHUP as the shell that had started them ended.
+At `f177ab46` that load failed twice: on a known false error, and on what seems to be its judge's own fault with a renamed column in a backup.
+
+At `da2ad2b2` three tests of Rust failed. `an_update_that_is_overtaken_takes_few_round_trips` took 2,223 ms against 2,100, and `a_store_with_too_little_room_slows_the_writers_and_does_not_stop_them` saved 394 commits on one seed against 400.
+Both pass unchanged since committers look for fewer segments at once, but both are near their limits, and that change also moved their random draws. `rot_is_never_served_and_is_repaired` timed out at a load of 240, perhaps because the scrubber rests twenty times as long as it works.
+
 ## Older builds
 
 [The guarantees](../../docs/guarantees.md) state today's promises, how they are checked, and what has not been shown.

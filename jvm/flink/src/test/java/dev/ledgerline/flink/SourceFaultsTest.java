@@ -136,9 +136,21 @@ class SourceFaultsTest extends WithCluster {
         });
   }
 
+  private void awaitEvents(JobID job) throws Exception {
+    try {
+      Fixtures.await("the events", () -> rows("events_copy").size() >= written / 2);
+    } catch (AssertionError late) {
+      var missing = new ArrayList<>(rows("events"));
+      missing.removeAll(rows("events_copy"));
+      JobStatus status = cluster.getJobStatus(job).get();
+      String state = status == JobStatus.FAILED ? failure(job) : status.toString();
+      throw new AssertionError(missing + " are missing, and the job is: " + state, late);
+    }
+  }
+
   private String finish(JobID job) throws Exception {
     awaitTrail(job, 0);
-    Fixtures.await("the events", () -> rows("events_copy").size() >= written / 2);
+    awaitEvents(job);
     final String savepoint = savepoint(job, true);
     assertThat(rows("trail")).containsExactlyInAnyOrderElementsOf(trail);
     assertThat(rows("events_copy")).isEqualTo(rows("events"));
