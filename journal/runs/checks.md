@@ -31,6 +31,13 @@ In each run a new process found every acknowledged commit, and no commit was ref
 | `f177ab46`: commits; p99 of an append in ms | 18,018; 1,181 | 18,111; 366 | 60,040; 526 |
 | `3fbfc54b`: the same | 18,107; 213 | 18,133; 387 | 59,978; 3,204 |
 
+To price the fixes, `storm` ran alternately at two commits on a quiet machine with 32 cores. Every run saved everything. Which fix lengthens the slowest appends was not measured.
+
+| Commit | p50 of an append in ms | p99 | Dollars for a million commits |
+|---|---|---|---|
+| `7a2b1bb6` | 52, 50, 51 | 152, 126, 142 | 3.10, 3.07, 3.09 |
+| `fb49bd78` | 51, 50, 51 | 222, 212, 219 | 3.45, 3.51, 3.41 |
+
 An independent black-box check, run by a model, passed with both of its loads at `da2ad2b2`, for 45 s each. A first run of one load failed because two frozen clients died of SIGHUP as the shell that had started them ended.
 At `f177ab46` that load failed twice: on a known false error, and on what seems to be its judge's own fault with a renamed column in a backup.
 
