@@ -81,6 +81,11 @@ impl Definition {
         !self.key.is_empty() && !self.turns_off("key-index")
     }
 
+    /// Whether a property is `true`, in any case.
+    pub fn turns_on(&self, property: &str) -> bool {
+        self.properties.get(property).is_some_and(|it| it.eq_ignore_ascii_case("true"))
+    }
+
     /// Whether a property is `false`, in any case.
     pub fn turns_off(&self, property: &str) -> bool {
         self.properties.get(property).is_some_and(|it| it.eq_ignore_ascii_case("false"))

@@ -7,6 +7,10 @@
 //!
 //! Only the log's own segments close a part, and an open one never leaves the queue. So the order of the
 //! commits does not depend on when a reader applies a verdict.
+//!
+//! A table must ask for this with the property `open-parts`. At 1,000 transactions a second it takes a
+//! third off the waits of appends. It is off by default because a crash can leave a committed part open,
+//! and a reader that may not write is then refused until a relay is back. See journal/open-parts.md.
 
 use std::time::Duration;
 
@@ -97,7 +101,7 @@ impl State {
         let Action::Change(change) = action else { return None };
         // Nothing that goes ahead of it is checked against what it saw.
         let may_follow_anything = write.basis.is_none() && (change.is_blind() || change.overrules);
-        let is_allowed = definition.has_feature(OPEN_PARTS) && !definition.turns_off(OPEN_PARTS);
+        let is_allowed = definition.has_feature(OPEN_PARTS) && definition.turns_on(OPEN_PARTS);
         if !is_allowed || !may_follow_anything || change.redefines() {
             return None;
         }

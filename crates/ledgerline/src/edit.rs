@@ -14,8 +14,8 @@ pub struct Edit {
     pub removed: RecordBatch,
     /// Whole rows to write.
     pub added: Option<RecordBatch>,
-    /// For each of those, the `_row_id` of the row whose place it takes, or null. Only a write that
-    /// stands [`Alone`] needs it.
+    /// For each of those, the `_row_id` of the row whose place it takes, or null. It keeps the rows
+    /// of a key in order, and a write that stands [`Alone`] is redone by it.
     pub replaced: Option<ArrayRef>,
     /// How many of them take the place of no row.
     pub inserted: u64,

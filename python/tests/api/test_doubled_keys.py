@@ -1,17 +1,55 @@
-"""Of a key that appends have put in two rows, the newer gives the values that an upsert keeps."""
+"""An update of a key's several rows leaves the same one the newest."""
 
+import random
+
+import ledgerline as ll
+import pyarrow as pa
 import pytest
-from conftest import SCHEMA, rows
+
+SCHEMA = pa.schema([(name, pa.int64()) for name in ("id", "depot", "age", "kg")])
 
 
-@pytest.mark.parametrize("partition_by", [[], ["depot"]])
-@pytest.mark.parametrize("appended", [[1], [1, 2]])
-@pytest.mark.parametrize("older, newer", [("oslo", "rome"), ("rome", "oslo")])
-def test_a_transaction_keeps_the_order_of_its_rows(lake, partition_by, appended, older, newer):
-    table = lake.create_table("t", SCHEMA, key=["id"], partition_by=partition_by)
+def in_a_transaction(lake, table):
     with lake.transaction() as job:
-        job.table("t").upsert(rows(1, 2, depot=older))
-        job.table("t").append(rows(*appended, depot=newer))
-        job.table("t").upsert(rows(2))
-    table.upsert({"id": [1], "kg": [5]})
-    assert table.scan(where="id = 1").to_arrow()["depot"].to_pylist() == [newer]
+        job.table("t").update({"kg": 2})
+
+
+UPDATES = {
+    "alone": lambda lake, table: table.update({"kg": 2}),
+    "transaction": in_a_transaction,
+    "moving": lambda lake, table: lake.sql("UPDATE t SET kg = 2, depot = (age * 7) % 5"),
+    "merge": lambda lake, table: lake.sql(
+        "MERGE INTO t USING (VALUES (0), (1), (2), (3), (4)) s(id) ON t.id = s.id "
+        "WHEN MATCHED THEN UPDATE SET kg = 2"
+    ),
+}
+
+
+@pytest.mark.parametrize("is_sorted", [False, True])
+@pytest.mark.parametrize("partition_by", [None, ["depot"]])
+@pytest.mark.parametrize("update", UPDATES)
+def test_an_update_keeps_the_order_of_a_keys_rows(lake, update, partition_by, is_sorted):
+    table = lake.create_table("t", SCHEMA, key=["id"], partition_by=partition_by)
+    chance, newest = random.Random(update), {}
+    for age in range(20):
+        row = {"id": chance.randrange(5), "depot": chance.randrange(3), "age": age, "kg": -age}
+        table.append([row])
+        newest[row["id"]] = age
+    if is_sorted:
+        table.compact(sort_by=["kg"])
+    UPDATES[update](lake, table)
+    found = table.scan().to_arrow().sort_by("age")
+    assert (found["age"].to_pylist(), set(found["kg"].to_pylist())) == (list(range(20)), {2})
+    table.upsert({"id": list(newest)})
+    assert {it["id"]: it["age"] for it in table.scan().to_arrow().to_pylist()} == newest
+    table.verify()
+
+
+def test_an_order_that_would_take_hundreds_of_files_is_refused(lake):
+    table = lake.create_table("t", SCHEMA, key=["id"])
+    table.append({"id": [1] * 300, "kg": range(300, 0, -1)})
+    table.update({"age": 1})
+    table.compact(sort_by=["kg"])
+    with pytest.raises(ll.InvalidInputError, match="upsert that key first"):
+        table.update({"age": 2})
+    assert table.scan(where="age = 1").count() == 300

@@ -133,3 +133,42 @@ def test_it_is_refused_if_an_append_keeps_it_from_coming_first_in_every_table(la
     with pytest.raises(ll.ConflictError):
         job.commit()
     assert unread.version() == rival.versions["unread"]
+
+
+UNCLAIMED = {
+    "overwrite": lambda table: table.overwrite(rows(2)),
+    "overwrite and update": lambda table: (table.overwrite(rows(2)), table.update({"kg": 3})),
+    "append beside since": lambda table: (table.delete(keys={"id": [1]}, since=1), table.append(rows(2))),
+}
+REMOVALS = {
+    "delete by key": lambda table: table.delete(keys={"id": [2]}),
+    "delete of the key": lambda table: table.delete("id = 2"),
+    "delete of a range": lambda table: table.delete("id > 1"),
+    "update": lambda table: table.update({"kg": 9}, "id > 1"),
+}
+
+
+def yield_beside(lake, tables, own, theirs):
+    a, b = (table.name for table in tables)
+    job = lake.transaction(on_conflict="yield")
+    job.table(a).update({"kg": 7})
+    own(job.table(b))
+    with lake.transaction() as rival:
+        rival.table(a).upsert(rows(1))
+        theirs(rival.table(b))
+    job.commit()
+    return depots(tables[1])
+
+
+@pytest.mark.parametrize("rival", REMOVALS)
+@pytest.mark.parametrize("write", UNCLAIMED)
+def test_new_rows_do_not_escape_a_transaction_that_was_yielded_to(lake, tables, write, rival):
+    before = depots(tables[1])
+    with pytest.raises(ll.ConflictError):
+        yield_beside(lake, tables, UNCLAIMED[write], REMOVALS[rival])
+    assert depots(tables[1]) == before
+
+
+def test_an_overwrite_is_saved_if_the_other_transaction_names_other_keys(lake, tables):
+    found = yield_beside(lake, tables, UNCLAIMED["overwrite"], lambda it: it.delete(keys={"id": [9]}))
+    assert [key for key, _ in found] == [2]

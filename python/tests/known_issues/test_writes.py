@@ -7,7 +7,7 @@ import ledgerline as ll
 import pytest
 from conftest import SCHEMA, rows
 
-from known_issues import known, values
+from known_issues import known
 
 
 @known("it is refused before its sequence is looked at", ll.ConflictError)
@@ -43,29 +43,3 @@ def test_an_append_to_a_purged_table_has_a_known_outcome(uri):
         with pytest.raises(ll.CommitUnknownError) as unknown:
             table.append(rows(2))
         assert operator.resolve(unknown.value.commit_id) is None
-
-
-@known("an update writes its rows in the order of their partitions", strict=False)
-def test_an_update_of_both_rows_of_a_key_keeps_their_order(lake):
-    for older, newer in ("oslo", "rome"), ("rome", "oslo"):
-        table = lake.create_table(older, SCHEMA, key=["id"], partition_by=["depot"])
-        for depot in older, newer:
-            table.append(rows(1, depot=depot))
-        table.update({"kg": 2})
-        table.upsert({"id": [1], "kg": [5]})
-        assert values(table, "depot") == [newer]
-
-
-@known("an overwrite is not held against the transaction that was yielded to")
-def test_an_overwrite_comes_before_a_transaction_that_was_yielded_to(lake):
-    for name in "ab":
-        lake.create_table(name, SCHEMA, key=["id"]).append(rows(1))
-    job = lake.transaction(on_conflict="yield")
-    job.table("a").update({"kg": 7})
-    job.table("b").overwrite(rows(2))
-    with lake.transaction() as rival:
-        rival.table("a").upsert(rows(1))
-        rival.table("b").delete(keys={"id": [2]})
-    with contextlib.suppress(ll.ConflictError):
-        job.commit()
-        assert values(lake.table("b"), "id") == []

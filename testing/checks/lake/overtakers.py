@@ -94,7 +94,8 @@ class Overtaker(Director):
             self._homes.add(path.partition("/log/")[0])
 
     def play(self) -> tuple[list[str], list[list[str]]] | None:
-        tables = dict(self.create(key=["id"]) for _ in range(3))
+        opens = {"open-parts": "true"}
+        tables = dict(self.create(key=["id"], properties=opens) for _ in range(3))
         self._burst, self._over = Burst(), threading.Event()
         self._tags, self._homes = itertools.count(100_000), set()
         self._kinds = KINDS + random.choice([[], ["bump"]])  # their locks slow a burst down

@@ -128,6 +128,7 @@ pub fn new_table(time: Time) -> Ledger {
 pub fn busy_table(time: Time) -> Ledger {
     let mut definition = Definition::default();
     definition.take_up_usual_features();
+    definition.properties.insert("open-parts".into(), "true".into());
     let (operation, definition) = (Operation::Create, Some(Arc::new(definition)));
     let create = Action::Change(Change { operation, definition, ..Change::default() }.into());
     let [first, second] = [101, 102].map(|client| Work::Append.request(id(client, 1, 0), None));

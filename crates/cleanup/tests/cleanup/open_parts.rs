@@ -18,7 +18,12 @@ const RETENTION: Duration = Duration::from_secs(60);
 
 /// Two tables, of which the first is busy and at version 2.
 async fn tables(process: &Process) -> [TableId; 2] {
+    tables_that(process, true).await
+}
+
+async fn tables_that(process: &Process, open_parts: bool) -> [TableId; 2] {
     let mut definition = Definition { retention: RETENTION, ..definition() };
+    definition.properties.extend(open_parts.then(|| ("open-parts".into(), "true".into())));
     definition.take_up_usual_features();
     let create = async |name| process.writer.create_table(name, definition.clone()).await.unwrap();
     let tables = [create("a").await.id.table, create("b").await.id.table];
@@ -30,8 +35,13 @@ async fn tables(process: &Process) -> [TableId; 2] {
 
 /// The same with a committed transaction, whose part in the first table nobody is left to close.
 async fn left_open(world: &World) -> [TableId; 2] {
+    after_a_crash(world, true).await
+}
+
+async fn after_a_crash(world: &World, open_parts: bool) -> [TableId; 2] {
     let process = world.process(Via::Direct);
-    let (tables, txn, mut tickets) = (tables(&process).await, process.writer.new_txn(), Vec::new());
+    let tables = tables_that(&process, open_parts).await;
+    let (txn, mut tickets) = (process.writer.new_txn(), Vec::new());
     let open = Some(Opening { until: process.logs.objects().now() + OPENING, room: 0 });
     for table in tables {
         let part = Some(Part { attempt: 0, since: 0, tables: tables.into(), open });
@@ -72,6 +82,15 @@ async fn an_append_does_not_wait_for_a_transactions_slowest_table() {
     let marks = both.await.unwrap();
     assert_eq!((marks[0].version, marks[1].version, marks[0].time), (4, 1, marks[1].time));
     assert_eq!(versions(&second).await.unwrap(), [4, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn by_default_a_reader_that_may_not_write_reads_what_a_dead_coordinator_committed() {
+    let world = World::new(Profile::None, 1);
+    after_a_crash(&world, false).await;
+    let reader = world.process(Via::Auto);
+    reader.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
+    assert_eq!(versions(&reader).await.unwrap(), [3, 1]);
 }
 
 #[tokio::test(start_paused = true)]

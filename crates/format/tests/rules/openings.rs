@@ -11,6 +11,10 @@ use crate::log::*;
 const UNTIL: Time = Time(NOW.0 + 200_000);
 
 fn table(appends: usize, properties: &[(&str, &str)]) -> Log {
+    table_with(appends, &[&[("open-parts", "true")], properties].concat())
+}
+
+fn table_with(appends: usize, properties: &[(&str, &str)]) -> Log {
     let properties = properties.iter().map(|(k, v)| ((*k).into(), (*v).into())).collect();
     let (mut log, mut new) = (Log::default(), Definition { properties, ..Definition::default() });
     new.take_up_usual_features();
@@ -42,6 +46,7 @@ fn alter(log: &Log) -> Change {
 
 #[test]
 fn only_a_part_that_saw_nothing_is_opened_and_only_in_a_busy_table_with_the_feature() {
+    assert!(!offer(&mut table_with(2, &[]), append(), UNTIL));
     assert!(!offer(&mut table(0, &[]), append(), UNTIL));
     assert!(!offer(&mut table(2, &[("compatible-with", "0.1")]), append(), UNTIL));
     assert!(!offer(&mut table(2, &[("open-parts", "false")]), append(), UNTIL));

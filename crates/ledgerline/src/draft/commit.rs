@@ -15,7 +15,7 @@ use super::Draft;
 use super::offsets::upgrade_again;
 use super::partial::{Refilling, Tries};
 use super::premise::check_only_read;
-use super::redo::{alone, yielding};
+use super::redo::{alone, upserts, yielding};
 use super::rows::MOST_BOUNDS;
 use super::since::commit_in_doubt;
 use crate::alter::is_out_of_date;
@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// Each holds a file in memory.
-const REWRITES_AT_ONCE: usize = 4;
+pub(super) const REWRITES_AT_ONCE: usize = 4;
 
 /// Commits a write that stands alone.
 pub async fn commit_one(draft: Draft) -> Result<Commit> {
@@ -60,13 +60,15 @@ pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, C
 }
 
 /// How the next try at a commit is made.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Way {
+#[derive(PartialEq)]
+pub(super) enum Way {
     Plain,
     /// Its writer looks at the keys of new rows.
     InDoubt,
     /// It copies old values while other writers wait.
     Locked,
+    /// After this refusal, it copies only the old values that have changed.
+    Redone(Error),
 }
 
 /// Commits drafts, of which the statements are not redone. At least one must have a write.
@@ -87,7 +89,7 @@ pub(super) fn commit_as_they_are(
         let mut way = Way::Plain;
         loop {
             let known = Vec::from_iter(drafts.iter().map(Draft::known_properties));
-            let result = match way {
+            let result = match &way {
                 Way::Plain => {
                     let edits =
                         drafts.iter().zip(&known).map(|(it, known)| it.edit_knowing(*known));
@@ -100,6 +102,12 @@ pub(super) fn commit_as_they_are(
                 }
                 Way::Locked => {
                     Box::pin(writer.commit_locked(&mut Refilling(&writer, &mut drafts))).await
+                }
+                Way::Redone(refusal) => {
+                    match Box::pin(upserts::commit(&writer, &drafts, refusal.clone())).await {
+                        Ok(commits) => return Ok(commits),
+                        Err(error) => Err(error),
+                    }
                 }
             };
             let error = match result {
@@ -121,8 +129,7 @@ pub(super) fn commit_as_they_are(
                     way = Way::InDoubt;
                 }
                 _ if Tries::can_answer(&drafts, &error) => {
-                    let locks = Box::pin(tries.answer(&writer, &mut drafts, &error)).await?;
-                    way = if locks { Way::Locked } else { Way::Plain };
+                    way = Box::pin(tries.answer(&writer, &mut drafts, &way, &error)).await?;
                 }
                 _ if yielding::may_answer(&drafts, &error) => {
                     return Box::pin(yielding::commit(drafts, error)).await;
@@ -289,7 +296,11 @@ impl Draft {
 }
 
 /// The files that hold what is left of one of a draft's own.
-async fn survivors(view: &TableView, live: &LiveFile, dead: &Arc<IdSet>) -> Result<Vec<DataFile>> {
+pub(super) async fn survivors(
+    view: &TableView,
+    live: &LiveFile,
+    dead: &Arc<IdSet>,
+) -> Result<Vec<DataFile>> {
     match dead.range_cardinality(live.row_range()) {
         0 => return Ok(vec![live.file.clone()]),
         count if count == live.file.rows => return Ok(Vec::new()),

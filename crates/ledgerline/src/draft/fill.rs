@@ -54,22 +54,32 @@ impl<'a> Filler<'a> {
     }
 
     /// The files to commit in place of these. They are the same if there is nothing to keep.
-    pub async fn fill(&self, files: &[DataFile]) -> Result<Vec<DataFile>> {
-        let lacks_required = self.omissions.lacks_required;
-        if self.columns.is_empty() && !lacks_required {
+    ///
+    /// With `only`, they have just the rows of those keys.
+    pub async fn fill(
+        &self,
+        files: &[DataFile],
+        only: Option<&Arc<Keys>>,
+    ) -> Result<Vec<DataFile>> {
+        let may_stay = !self.omissions.lacks_required && only.is_none();
+        if self.columns.is_empty() && may_stay {
             return Ok(files.to_vec());
         }
         let stager = Stager::new(self.view.table(), Some(self.view.shape().clone())).await?;
-        let (mut given, mut writer) = (self.read_given(files)?, stager.writer()?);
+        let (mut given, mut writer) = (self.read_given(files, only)?, stager.writer()?);
         for number in 0.. {
             let (chunk, is_last) = next_chunk(&mut given).await?;
             let rows = concat_batches(self.loose.schema(), &chunk).map_err(invalid)?;
             drop(chunk);
-            let old = self.old_rows(&rows).await?;
-            if number == 0 && is_last && !old.may_have_values && !lacks_required {
-                return Ok(files.to_vec());
+            if self.columns.is_empty() {
+                writer.write_shaped(&self.tightened(&rows)?).await?;
+            } else {
+                let old = self.old_rows(&rows).await?;
+                if number == 0 && is_last && !old.may_have_values && may_stay {
+                    return Ok(files.to_vec());
+                }
+                self.write(&rows, old, &mut writer).await?;
             }
-            self.write(&rows, old, &mut writer).await?;
             if is_last {
                 break;
             }
@@ -77,13 +87,14 @@ impl<'a> Filler<'a> {
         writer.finish().await
     }
 
-    fn read_given(&self, files: &[DataFile]) -> Result<Batches> {
+    fn read_given(&self, files: &[DataFile], only: Option<&Arc<Keys>>) -> Result<Batches> {
         let live = |(file, id): (&DataFile, _)| LiveFile { id, first_row: id, file: file.clone() };
         let files = Vec::from_iter(files.iter().zip(Overlay::FIRST_ID..).map(live));
         // A view that knows them for its own can tell cleanup's work from damage.
         let mut view = self.view.clone();
         view.overlay = Arc::new(Overlay { added: files.clone(), ..Overlay::default() });
         let reader = Reader::new(&self.loose, &self.loose.names(), None)?;
+        let reader = only.cloned().into_iter().fold(reader, Reader::with_keys);
         Ok(view.read(reader, Plan { files, ..Plan::default() }))
     }
 

@@ -12,13 +12,17 @@ use std::time::Duration;
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use ledgerline_commit::{Redo, Saved, Writer, explain};
+use ledgerline_data::Keys;
 use ledgerline_format::{DataFile, Field, LeftOut, Refusal};
 use ledgerline_log::View;
 use tokio::time::Instant;
 
 use super::Draft;
+use super::commit::Way;
 use super::fill::{Filler, holds_any};
 use super::keyed::KeyedWrite;
+use super::omissions::Omissions;
+use super::redo::upserts;
 use crate::{Definition, Error, Operation, Reason, Result, TableId, Target};
 
 /// A lock holds up every other writer, so it is taken only by a write that has lost this often.
@@ -82,7 +86,16 @@ impl Draft {
     }
 
     /// The same write, with the values that it leaves out of the rows that the draft has so far.
-    pub(super) async fn fill(&self, mut write: KeyedWrite) -> Result<KeyedWrite> {
+    pub(super) async fn fill(&self, write: KeyedWrite) -> Result<KeyedWrite> {
+        self.fill_some(write, None).await
+    }
+
+    /// With `only`, its files have just the rows of those keys.
+    async fn fill_some(
+        &self,
+        mut write: KeyedWrite,
+        only: Option<&Arc<Keys>>,
+    ) -> Result<KeyedWrite> {
         let ground = self.ground().await?;
         if self.is_outrun_by(&ground.definition) {
             return Err(self.redefined().await?);
@@ -92,16 +105,20 @@ impl Draft {
         for chunk in &mut write.chunks {
             self.check_fit(view.log_view(), &chunk.files, [chunk.revision])?;
             let filler = Filler::new(&view, &self.unread, &chunk.omissions);
-            chunk.files = filler.fill(&chunk.files).await?;
+            chunk.files = filler.fill(&chunk.files, only).await?;
         }
         Ok(write)
     }
 
+    /// The same on top of this version, with none of its writes made yet.
+    fn restarted(&self, version: View) -> Self {
+        let (overlay, unread, by_key, spent) = Default::default();
+        Self { start: Some(version), overlay, unread, by_key, spent, ..self.clone() }
+    }
+
     /// Makes its writes again, with the values that they leave out of the rows of this version.
     pub(super) async fn refill(&mut self, version: View) -> Result<()> {
-        let (start, overlay) = (Some(version), Arc::default());
-        let (unread, by_key, spent) = Default::default();
-        let mut draft = Self { start, overlay, unread, by_key, spent, ..self.clone() };
+        let mut draft = self.restarted(version);
         for write in self.given.clone() {
             match write {
                 Given::Append(files) => draft.record(Operation::Append, files),
@@ -110,6 +127,30 @@ impl Draft {
         }
         *self = draft;
         Ok(())
+    }
+
+    /// What [`Self::refill`] would make of it, if it had been given only the changes of some keys.
+    pub(super) async fn filled_for(&self, keys: &Arc<Keys>, version: View) -> Result<Self> {
+        let mut draft = self.restarted(version);
+        for write in self.given.clone() {
+            match write {
+                Given::Append(files) => {
+                    let (view, whole) = (draft.peek().await?, Omissions::default());
+                    let files = Filler::new(&view, &[], &whole).fill(&files, Some(keys)).await?;
+                    draft.record(Operation::Append, files);
+                }
+                Given::ByKey(mut write) => {
+                    for chunk in &mut write.chunks {
+                        let is_its = |key: &u128| chunk.keys.hashes().binary_search(key).is_ok();
+                        let hashes = keys.hashes().iter().copied().filter(is_its).collect();
+                        chunk.keys = Arc::new(Keys::new(hashes, chunk.keys.filter().clone()));
+                    }
+                    write.chunks.retain(|chunk| !chunk.keys.hashes().is_empty());
+                    draft.replace_unread(draft.fill_some(write, Some(keys)).await?).await?;
+                }
+            }
+        }
+        Ok(draft)
     }
 
     /// Makes its files ready to commit. It reads the table only if it is sure to have to.
@@ -190,11 +231,12 @@ pub(super) struct Tries {
     first: Instant,
     last: Instant,
     losses: u32,
+    was_redone: bool,
 }
 
 impl Tries {
     pub fn begin() -> Self {
-        Self { first: Instant::now(), last: Instant::now(), losses: 0 }
+        Self { first: Instant::now(), last: Instant::now(), losses: 0, was_redone: false }
     }
 
     /// Whether reading the latest values would answer this refusal.
@@ -202,14 +244,25 @@ impl Tries {
         drafts.iter().any(|it| it.has_unmet_condition(error) || it.has_stale_values(error))
     }
 
-    /// Reads them, or says that the next try must do so under the lock.
+    /// Reads them, unless the next try is to do so itself. Says how that is made.
     pub async fn answer(
         &mut self,
         by: &Writer,
         drafts: &mut [Draft],
+        last: &Way,
         error: &Error,
-    ) -> Result<bool> {
+    ) -> Result<Way> {
         if let Some(loser) = drafts.iter().find(|draft| draft.has_stale_values(error)) {
+            let is_slow = self.last.elapsed() >= LONGEST_LOCKED_TRY;
+            let is_over_rows =
+                matches!(error, Error::Conflict { reason, .. } if reason.is_over_rows());
+            // What has stopped passes, as a restore does, would stop them again from the same version.
+            let is_fresh = !matches!(last, Way::Redone(_));
+            let has_time = !self.was_redone || self.first.elapsed() < by.options().timeout;
+            if is_slow && is_over_rows && is_fresh && has_time && upserts::can_commit(drafts) {
+                self.was_redone = true;
+                return Ok(Way::Redone(error.clone()));
+            }
             let left = by.options().timeout.saturating_sub(self.first.elapsed());
             if left.is_zero() {
                 return Err(Error::Unavailable(format!(
@@ -219,9 +272,9 @@ impl Tries {
                 )));
             }
             self.losses += 1;
-            if self.losses >= LOSSES_BEFORE_A_LOCK && self.last.elapsed() < LONGEST_LOCKED_TRY {
+            if self.losses >= LOSSES_BEFORE_A_LOCK && !is_slow {
                 self.last = Instant::now();
-                return Ok(true);
+                return Ok(Way::Locked);
             }
             // A pause that grew would favour whoever has just won.
             by.objects().pause(left.min(self.last.elapsed() / 2)).await;
@@ -229,6 +282,6 @@ impl Tries {
         self.last = Instant::now();
         let due =
             drafts.iter_mut().filter(|it| it.has_unmet_condition(error) || it.may_fill_again());
-        try_join_all(Vec::from_iter(due.map(Draft::fill_from_latest))).await.map(|_| false)
+        try_join_all(Vec::from_iter(due.map(Draft::fill_from_latest))).await.map(|_| Way::Plain)
     }
 }

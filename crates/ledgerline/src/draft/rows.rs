@@ -1,6 +1,7 @@
 //! Writes that take rows away. They name rows by id, so they hold wherever compaction moves them.
 
 pub mod distributed;
+mod doubled;
 mod editor;
 mod unique;
 

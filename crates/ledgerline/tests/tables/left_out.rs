@@ -127,19 +127,25 @@ async fn a_column_that_is_added_and_filled_during_the_upload_keeps_its_value() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_upsert_that_is_too_slow_for_the_lock_is_unavailable_once_its_time_runs_out() {
-    let world = World::new(4);
-    let table = world.uploading_table("t", &[&[(1, 10)]]).await;
-    let slow = slow_by(&world, 5 * SECOND).await;
-    let stream = async {
-        for kg in 0..70 {
-            table.upsert(rows(&[(1, kg)])).await.unwrap();
-            sleep(SECOND).await;
+async fn an_upsert_is_unavailable_only_if_even_its_contested_rows_outlast_the_lock() {
+    for (upload, is_saved) in [(5 * SECOND, true), (7 * SECOND, false)] {
+        let world = World::new(4);
+        let table = world.uploading_table("t", &[&[(1, 10)]]).await;
+        let slow = slow_by(&world, upload).await;
+        let stream = async {
+            for kg in 0..70 {
+                table.upsert(rows(&[(1, kg)])).await.unwrap();
+                sleep(SECOND).await;
+            }
+        };
+        match futures::join!(slow.upsert(key()), stream).0 {
+            Ok(Commit { version, .. }) if is_saved => {
+                assert_eq!(row_at(&table, version).await, row_at(&table, version - 1).await);
+            }
+            lost => assert!(!is_saved && matches!(lost, Err(Error::Unavailable(_))), "{lost:?}"),
         }
-    };
-    let (lost, ()) = futures::join!(slow.upsert(key()), stream);
-    assert!(matches!(lost, Err(Error::Unavailable(_))), "{lost:?}");
-    assert_eq!(table.version().await, Ok(71));
+        assert_eq!(table.version().await, Ok(71 + u64::from(is_saved)));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -26,6 +26,7 @@ mod requests;
 mod resolvers;
 mod short_lived;
 mod since;
+mod slow_upserts;
 mod splits;
 mod staged;
 mod stale_writers;

@@ -1,12 +1,14 @@
 //! Learning the verdicts of parts that their table has not noted yet.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
     Answer, Commit, Error, GENERATION, Record, Result, Ruling, Trail, Undecided, Verdict, layout,
 };
+use tokio::time::Instant;
 
 use super::head::Probed;
 use super::{Floors, Head};
@@ -23,6 +25,28 @@ enum Wanted {
     All,
     /// A committer only asks again, or asks the lake's committer to abort the part.
     Any,
+}
+
+/// Ends a read that has to start again each time that the logs move on.
+struct Rounds {
+    patience: Duration,
+    first_ended: Option<Instant>,
+}
+
+impl Rounds {
+    fn of(logs: &Logs) -> Self {
+        Self { patience: logs.objects().policy().patience, first_ended: None }
+    }
+
+    /// Fails unless there is time for another round. The first does not count, as it may be only long.
+    fn again(&mut self) -> Result<()> {
+        if self.first_ended.get_or_insert_with(Instant::now).elapsed() <= self.patience {
+            return Ok(());
+        }
+        let why =
+            "the table's transactions are decided faster than this process can follow; try again";
+        Err(Error::Unavailable(why.to_owned()))
+    }
 }
 
 impl Logs {
@@ -47,14 +71,17 @@ impl Logs {
     pub(crate) fn with_latest_verdicts<'a>(
         &'a self,
         log: &'a Log,
-        head: Arc<Head>,
+        mut head: Arc<Head>,
     ) -> BoxFuture<'a, Result<Arc<Head>>> {
         Box::pin(async move {
-            let parts: Vec<_> = head.state.undecided().collect();
-            let (verdicts, later) = self.latest_verdicts(log, &parts, Wanted::All).await?;
-            match self.apply_verdicts(log, later.unwrap_or(head), &verdicts).await? {
-                (head, true) => Ok(head),
-                (head, false) => self.with_latest_verdicts(log, head).await,
+            let mut rounds = Rounds::of(self);
+            loop {
+                let parts: Vec<_> = head.state.undecided().collect();
+                let (verdicts, later) = self.latest_verdicts(log, &parts, Wanted::All).await?;
+                head = match self.apply_verdicts(log, later.unwrap_or(head), &verdicts).await? {
+                    (head, true) => return Ok(head),
+                    (head, false) => rounds.again().map(|()| head)?,
+                };
             }
         })
     }
@@ -100,12 +127,13 @@ impl Logs {
         mut head: Arc<Head>,
         lake: &Head,
     ) -> Result<Arc<Head>> {
+        let mut rounds = Rounds::of(self);
         loop {
             let parts: Vec<_> = head.state.undecided().collect();
             let (verdicts, later) = self.verdicts(log, &parts, lake).await?;
             head = match self.apply_verdicts(log, later.unwrap_or(head), &verdicts).await? {
                 (head, true) => return Ok(head),
-                (head, false) => head,
+                (head, false) => rounds.again().map(|()| head)?,
             };
         }
     }
@@ -146,7 +174,7 @@ impl Logs {
             }
             let lake = whole.as_deref().unwrap_or(lake);
             let (mut verdicts, mut lapsed, mut later) = (Vec::new(), Vec::new(), None);
-            let (mut asked, mut answered) = (parts.to_vec(), 0);
+            let (mut asked, mut answered, mut rounds) = (parts.to_vec(), 0, Rounds::of(self));
             while answered < asked.len() {
                 let lapsed_before = lapsed.len();
                 for &part in &asked[answered..] {
@@ -161,6 +189,7 @@ impl Logs {
                 }
                 answered = asked.len();
                 if lapsed.len() > lapsed_before {
+                    rounds.again()?;
                     // The caller's own head may have had verdicts applied that this one lacks.
                     let undecided = later.insert(log.refresh().await?).state.undecided();
                     asked.extend(Vec::from_iter(undecided.filter(|part| !asked.contains(part))));
@@ -210,7 +239,7 @@ impl Logs {
     /// Searches the only stretch of the lake log that could hold a forgotten verdict.
     async fn old_verdict(&self, part: Undecided, lake: &Head) -> Result<Option<Verdict>> {
         let log = self.lake();
-        let mut lake = lake.clone();
+        let (mut lake, mut rounds) = (lake.clone(), Rounds::of(self));
         loop {
             let result = search(&log, &lake, part).await;
             if !matches!(result, Err(Error::Expired(_) | Error::Corrupt { .. })) {
@@ -220,6 +249,7 @@ impl Logs {
             if later.floors.count == lake.floors.count {
                 return result;
             }
+            rounds.again()?;
             lake = Head::clone(&later);
         }
     }

@@ -118,6 +118,7 @@ impl Client {
         {
             new.take_up_usual_features();
         }
+        new.properties.extend(plan.opening.map(|_| ("open-parts".into(), "true".into())));
         new
     }
 }

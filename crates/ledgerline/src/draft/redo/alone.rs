@@ -213,7 +213,7 @@ fn rows_where(batch: &RecordBatch, wanted: impl Iterator<Item = bool>) -> Result
 }
 
 impl Revised {
-    fn stop(&self, version: Version, why: NotRedone) -> Error {
+    pub(super) fn stop(&self, version: Version, why: NotRedone) -> Error {
         Error::conflict(self.draft.table.name(), version, Reason::ReadChanged).not_redone(why)
     }
 

@@ -1,10 +1,11 @@
 //! Drafts that are brought up to date, where others are refused (R18).
 //!
-//! A [statement](alone) that stands alone is redone on the rows that have changed, and a transaction
-//! that [yields](yielding) drops its changes to them. Both take back parts of a draft, which this does.
+//! A [statement](alone) that stands alone is redone on the rows that have changed, as are slow [upserts].
+//! A transaction that [yields](yielding) drops its changes to them. All take back parts of a draft, which this does.
 
 pub mod alone;
 mod others;
+pub mod upserts;
 pub mod yielding;
 
 use std::sync::Arc;

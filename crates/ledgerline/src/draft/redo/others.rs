@@ -1,17 +1,17 @@
 //! The tables of a yielding transaction in which it takes nothing back by itself.
 //!
-//! A write to a table that it has not read has missed nothing. But a transaction that it has yielded
-//! to elsewhere must follow it here too, or the tables would be what neither order gives.
+//! A transaction that it has yielded to elsewhere must follow it here too, or the tables would be what
+//! neither order gives.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::{Change, Commit, Filter, IdSet, conflict};
+use ledgerline_format::{Change, Commit, DataFile, Filter, IdSet, conflict};
 
 use crate::draft::Draft;
 use crate::view::Overlay;
-use crate::{Error, Reason, Result, Target};
+use crate::{Error, Operation, Reason, Result, Target};
 
 /// A transaction to which a draft has yielded, as the table with this name has it.
 pub(super) struct Rival {
@@ -19,17 +19,22 @@ pub(super) struct Rival {
     pub commit: Commit,
 }
 
-/// An append claims no key, so no rule of conflicts tells whether a change touches its rows.
-fn may_touch_appended(change: &Change, other: &Change) -> bool {
-    (change.by_key.is_some() || change.needs_basis()) && other.add.iter().any(|file| !file.amends)
+/// An append or an overwrite claims no key of its new rows, so no rule of conflicts tells whether a
+/// change touches them. Nor does the log have a change's condition, which may have matched no row.
+fn may_touch_unclaimed(change: &Change, other: &Change) -> bool {
+    let may_touch = |file: &DataFile| match change.by_key {
+        Some(_) => Filter::within(&change.taken).may_match(&file.bounds),
+        None => change.needs_basis() || change.operation != Operation::Append,
+    };
+    other.add.iter().filter(|file| !file.amends || other.replaces.is_some()).any(may_touch)
 }
 
 impl Draft {
     /// Yields the keys that these have changed here. Fails if one did so in a way that nothing yields to.
     pub(super) async fn come_before(&mut self, rivals: &[Rival]) -> Result<()> {
         let (lake, id) = (self.table.lake.clone(), self.table.id);
-        let is_blind = !self.has_read() && self.since.is_none();
-        let rivals = rivals.iter().filter(|it| is_blind && it.commit.tables.contains(&id));
+        let rivals =
+            rivals.iter().filter(|it| self.has_written() && it.commit.tables.contains(&id));
         let mut rivals = BTreeMap::from_iter(rivals.map(|it| (it.commit.request, it)));
         let Some(first) = rivals.values().map(|it| it.commit.mark.time).min() else {
             return Ok(());
@@ -56,15 +61,17 @@ impl Draft {
     fn yield_to(&mut self, theirs: &Change) -> Result<bool> {
         let Some(own) = self.edit()?.change.map(Arc::unwrap_or_clone) else { return Ok(true) };
         let own = Change { copied: None, guard: None, ..own };
-        if may_touch_appended(&own, theirs) {
+        // One that has read takes rows away by id, and so none that came later.
+        if !self.has_read() && may_touch_unclaimed(&own, theirs) {
             return Ok(false);
         }
-        let by_key = theirs.by_key.as_ref().filter(|_| theirs.overrules);
+        let is_blind = !self.has_read() && self.since.is_none();
+        let by_key = theirs.by_key.as_ref().filter(|_| is_blind && theirs.overrules);
         if let Some(keys) = by_key.and_then(|it| it.keys.get()) {
             self.yielded.extend(keys.as_slice());
             return Ok(true);
         }
-        Ok(!may_touch_appended(theirs, &own)
+        Ok(!may_touch_unclaimed(theirs, &own)
             && conflict::check(Some(&own), None, theirs) == Ok(None))
     }
 

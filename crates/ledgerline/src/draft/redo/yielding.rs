@@ -76,8 +76,8 @@ impl Draft {
         Box::pin(view.keys_of_rows(rows, &Filter::ALL, note)).await
     }
 
-    /// Makes ready to take back any key. Its own rows are told by theirs.
-    async fn revised(mut self) -> Result<Revised> {
+    /// Each of its own rows, told by its key.
+    pub(super) async fn causes(&self) -> Result<Vec<Cause>> {
         let rows = self.overlay.next_row() - Overlay::FIRST_ID;
         let (mut own, mut causes) = (IdSet::new(), vec![Cause::Key(0); rows as usize]);
         own.insert_range(Overlay::FIRST_ID..Overlay::FIRST_ID + rows);
@@ -87,6 +87,12 @@ impl Draft {
             }
         };
         self.peek().await?.keys_of_rows(own, &Filter::ALL, note).await?;
+        Ok(causes)
+    }
+
+    /// Makes ready to take back any key.
+    pub(super) async fn revised(mut self) -> Result<Revised> {
+        let causes = self.causes().await?;
         let taken = self.trail.take().map(|trail| trail.taken).unwrap_or_default();
         let named = std::mem::take(&mut self.keys);
         Revised::begin(self, Trail { taken, named, causes: Some(causes) }).await

@@ -1,16 +1,21 @@
 //! Writing the rows that take the place of others.
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
+use ledgerline_data::memory::Allowance;
 use ledgerline_data::{RowOrder, Writer, batch_bounds, key_hashes, slices};
-use ledgerline_format::{Cause, DataFile, IdSet, RowId};
+use ledgerline_format::{Cause, DataFile, IdSet, KeySet, RowId};
 
 use super::Removals;
+use super::doubled::{Successor, keep_order};
 use super::unique::Rekeying;
 use crate::draft::Draft;
 use crate::{Edit, Operation, Plan, Result, TableView, invalid};
+
+/// An editor keeps one row in order for every so many bytes that its process may have.
+const MEMORY_PER_SUCCESSOR: u64 = 256;
 
 /// Takes in [`Edit`]s, and changes no draft.
 pub struct Editor {
@@ -18,8 +23,13 @@ pub struct Editor {
     writer: Writer,
     /// How many times a row has been named for removal.
     named: u64,
-    /// Present while it follows its rows, with how many it may follow.
-    order: Option<(RowOrder, u64)>,
+    /// Where the rows are put, for as long as it has their causes or `successors`.
+    order: RowOrder,
+    written: u64,
+    most_causes: u64,
+    /// Their places are those in which they came. None if the table has no key, or they are too many.
+    successors: Option<Vec<Successor>>,
+    most_successors: u64,
     edited: Edited,
 }
 
@@ -44,11 +54,16 @@ impl Editor {
         let removals = Removals::among(view, &Plan::default());
         let keys = counts_keys.then(|| Rekeying::new(view.shape())).transpose()?;
         let edited = Edited { removals, keys, files: Vec::new(), causes: None, inserted: 0 };
+        let mut writer = draft.stager().await?.writer()?;
         Ok(Self {
             operation,
-            writer: draft.stager().await?.writer()?,
+            order: writer.follow_order(),
+            writer,
             named: 0,
-            order: None,
+            written: 0,
+            most_causes: 0,
+            successors: (!view.definition().key.is_empty()).then(Vec::new),
+            most_successors: Allowance::now().limit() / MEMORY_PER_SUCCESSOR,
             edited,
         })
     }
@@ -56,8 +71,7 @@ impl Editor {
     /// Has it note why it writes each row, unless they are more than `most`.
     pub fn follow_rows(&mut self, most: u64) {
         self.edited.removals.most_keys = self.edited.removals.most_keys.max(most);
-        (self.order, self.edited.causes) =
-            (Some((self.writer.follow_order(), most)), Some(Vec::new()));
+        (self.most_causes, self.edited.causes) = (most, Some(Vec::new()));
     }
 
     /// Has it bound the rows that it takes away by their files too, which are this plan's.
@@ -96,28 +110,58 @@ impl Editor {
         for added in edit.added.iter().flat_map(slices) {
             let added = shape.conform(&added)?;
             self.edited.keys.iter_mut().try_for_each(|keys| keys.write(shape, &added))?;
-            self.note_causes(&edit, first, &added)?;
+            let ids = edit.replaced.as_ref().and_then(|ids| ids.as_primitive_opt::<Int64Type>());
+            let ids = ids.filter(|ids| ids.len() >= first + added.num_rows());
+            let replaced = ids.map(|ids| ids.slice(first, added.num_rows()));
+            self.note_causes(replaced.as_ref(), edit.inserted, &added)?;
+            self.note_successors(replaced.as_ref(), &added)?;
+            if self.edited.causes.is_none() && self.successors.is_none() {
+                self.writer.forget_order();
+                self.order = RowOrder::default();
+            }
+            self.written += added.num_rows() as u64;
             self.writer.write_shaped(&added).await?;
             first += added.num_rows();
         }
         Ok(())
     }
 
-    /// Notes those of the rows that an edit adds from the `first` on.
-    fn note_causes(&mut self, edit: &Edit, first: usize, added: &RecordBatch) -> Result<()> {
-        let (Some((_, most)), Some(causes)) = (&self.order, &mut self.edited.causes) else {
+    fn note_successors(
+        &mut self,
+        replaced: Option<&Int64Array>,
+        added: &RecordBatch,
+    ) -> Result<()> {
+        self.successors.take_if(|_| replaced.is_none() || self.written >= self.most_successors);
+        let Some((successors, replaced)) = self.successors.as_mut().zip(replaced) else {
             return Ok(());
         };
-        let replaced = edit.replaced.as_ref().and_then(|ids| ids.as_primitive_opt::<Int64Type>());
-        let replaced = replaced.filter(|ids| ids.len() >= first + added.num_rows());
-        let Some(replaced) = replaced.filter(|_| (causes.len() as u64) < *most) else {
-            self.writer.forget_order();
-            (self.order, self.edited.causes) = (None, None);
+        let keys = key_hashes(self.edited.removals.view.shape(), added)?;
+        for ((key, id), place) in keys.into_iter().zip(replaced).zip(self.written..) {
+            let claim = KeySet::claim(key);
+            successors.extend(id.map(|id| Successor {
+                claim,
+                replaces: id.cast_unsigned(),
+                place,
+            }));
+        }
+        Ok(())
+    }
+
+    /// Notes those of some rows, out of an edit that has so many `inserted`.
+    fn note_causes(
+        &mut self,
+        replaced: Option<&Int64Array>,
+        inserted: u64,
+        added: &RecordBatch,
+    ) -> Result<()> {
+        let Some(causes) = &mut self.edited.causes else { return Ok(()) };
+        let Some(replaced) = replaced.filter(|_| self.written < self.most_causes) else {
+            self.edited.causes = None;
             return Ok(());
         };
         let shape = self.edited.removals.view.shape();
-        let keys = if edit.inserted > 0 { key_hashes(shape, added)? } else { Vec::new() };
-        for (row, id) in replaced.slice(first, added.num_rows()).iter().enumerate() {
+        let keys = if inserted > 0 { key_hashes(shape, added)? } else { Vec::new() };
+        for (row, id) in replaced.iter().enumerate() {
             let insert = || keys.get(row).copied().map(Cause::Key);
             let cause = id.map(|id| Cause::Row(id.cast_unsigned())).or_else(insert);
             causes.push(cause.ok_or_else(|| invalid("an edit has not counted its inserts"))?);
@@ -127,8 +171,19 @@ impl Editor {
 
     pub async fn finish(self) -> Result<Edited> {
         let (files, mut edited) = (self.writer.finish().await?, self.edited);
-        let causes = self.order.zip(edited.causes.take());
-        let causes = causes.map(|((order, _), causes)| order.arrange(&files, causes));
+        if edited.causes.is_none() && self.successors.is_none() {
+            return Ok(Edited { files, ..edited });
+        }
+        // For each row of the files, how many came before it, and the reverse.
+        let came = self.order.arrange(&files, Vec::from_iter(0..self.written as usize));
+        let (mut places, mut successors) =
+            (vec![0; came.len()], self.successors.unwrap_or_default());
+        came.iter().zip(0..).for_each(|(row, place)| places[*row] = place);
+        successors.iter_mut().for_each(|it| it.place = places[it.place as usize]);
+        let (files, layers) =
+            Box::pin(keep_order(&edited.removals.view, files, successors)).await?;
+        let rows = || layers.iter().flatten().map(|place| came[place as usize]);
+        let causes = edited.causes.take().map(|causes| rows().map(|row| causes[row]).collect());
         Ok(Edited { files, causes, ..edited })
     }
 }

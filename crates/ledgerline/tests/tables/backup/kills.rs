@@ -224,7 +224,10 @@ fn a_backup_is_whole_whenever_its_copiers_are_killed() {
 async fn assert_no_round_tears(sites: &Sites, process: impl Fn(u64) -> Process, pause: Duration) {
     let tables = [process(0).create("a").await, process(1).create("b").await];
     for name in ["a", "b"] {
-        open(&sites.home).table(name).await.unwrap().upgrade().await.unwrap();
+        let table = open(&sites.home).table(name).await.unwrap();
+        table.upgrade().await.unwrap();
+        let opens = [("open-parts".to_owned(), Some("true".to_owned()))];
+        table.configure(None, None, None, opens.into()).await.unwrap();
     }
     let mut actors = JoinSet::new();
     for (which, tables) in (0..).zip([&tables[..1], &tables[1..], &tables, &tables, &tables]) {
