@@ -18,7 +18,7 @@ use crate::leaps::unless_leapt;
 use crate::listing::Folders;
 use crate::sweep::{Sweep, outrun};
 use crate::trim::Retained;
-use crate::{Options, Report, vacuum_table};
+use crate::{Failures, Options, Report, vacuum_table};
 
 /// The lake log holds no history that users read, so this only has to outlast a slow request.
 pub const RETENTION: Duration = Duration::from_secs(600);
@@ -35,21 +35,21 @@ pub async fn vacuum_lake(
 ) -> Result<Report> {
     let tables =
         Vec::from_iter(writer.logs().lake().refresh().await?.state.catalog.names.values().copied());
-    let (mut report, mut failure, mut done) = (Report::default(), None, 0);
+    let (mut report, mut failures, mut done) =
+        (Report::default(), Failures::new(TABLES_AT_ONCE), 0);
     let runs = Vec::from_iter(tables.iter().map(|table| vacuum_table(writer, *table, options)));
     let mut runs = stream::iter(runs).buffer_unordered(TABLES_AT_ONCE);
     while let Some(outcome) = runs.next().await {
         match outcome {
-            Ok(part) => report += part,
             // It was dropped and purged meanwhile.
             Err(Error::NotFound(_)) => {}
-            Err(error) => drop(failure.get_or_insert(error)),
+            outcome => report += failures.note(outcome)?.unwrap_or_default(),
         }
         done += 1;
         progress(done, tables.len() as u64);
     }
     let rest = vacuum_lake_log(writer, options).await;
-    failure.map_or(Ok(()), Err)?;
+    failures.end()?;
     report += rest?;
     Ok(report)
 }
@@ -83,11 +83,13 @@ fn vacuum_unnamed(writer: &Writer, options: Options) -> BoxFuture<'_, Result<Rep
             Err(error) => sweep.excuse(error, &head).await,
             trimmed => trimmed,
         };
+        let mut failures = Failures::new(1);
         for (table, since) in &catalog.dropped {
             let retention = catalog.retentions.get(table).copied();
             let purged = vacuum_dropped(writer, *table, *since, retention, options).await;
-            outcome = outcome.and(purged.map(|report| sweep.report += report));
+            sweep.report += failures.note(purged)?.unwrap_or_default();
         }
+        outcome = outcome.and(failures.end());
         if is_full {
             outcome = outcome.and(sweep.finish_strays(&head).await);
             outcome = outcome.and(sweep.forget_names(&head).await);

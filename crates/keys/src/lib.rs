@@ -25,12 +25,13 @@ mod root;
 mod sort;
 mod store;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{Error, FileName, LiveFile, Result, TableId};
+use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -43,6 +44,9 @@ pub use lookup::{Found, Reuse};
 pub use memory::RowMap;
 pub use part::Entry;
 pub use root::Live;
+
+/// A handle remembers so many tables' indexes, besides those that are in use.
+const MOST_OPEN: usize = 1024;
 
 /// Reads the keys of data files.
 pub trait KeySource: Sync {
@@ -106,7 +110,7 @@ pub struct Indexes {
     sizes: Sizes,
     disk: Arc<Disk>,
     capacity: Arc<Capacity>,
-    open: Arc<Mutex<BTreeMap<TableId, Arc<Index>>>>,
+    open: Arc<Mutex<LruCache<TableId, Arc<Index>>>>,
 }
 
 impl Indexes {
@@ -117,7 +121,7 @@ impl Indexes {
             sizes,
             disk: Arc::default(),
             capacity: Arc::default(),
-            open: Arc::default(),
+            open: Arc::new(Mutex::new(LruCache::unbounded())),
         }
     }
 
@@ -148,7 +152,14 @@ impl Indexes {
                 builder: Builder::new(capacity),
             })
         };
-        self.open.lock().entry(table).or_insert_with(new).clone()
+        let mut open = self.open.lock();
+        let index = open.get_or_insert(table, new).clone();
+        let oldest = open.iter().rev().take(open.len().saturating_sub(MOST_OPEN));
+        let unused = oldest.filter(|(_, it)| Arc::strong_count(it) == 1).map(|(table, _)| *table);
+        for table in Vec::from_iter(unused) {
+            open.pop(&table);
+        }
+        index
     }
 }
 

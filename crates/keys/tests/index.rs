@@ -321,3 +321,13 @@ async fn a_build_that_has_the_memory_writes_each_entry_once() {
     let once = table.next_row / u64::from(Sizes::TINY.part_entries);
     assert!(counts[0] > counts[1] && counts[1] > once && counts[2] == once, "{counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_handle_forgets_the_indexes_of_tables_that_it_no_longer_uses() {
+    let World { env, memory } = World::new(1);
+    let indexes = Indexes::new(Objects::new(memory, env, Policy::default()), Sizes::TINY);
+    let in_use = indexes.of(TABLE);
+    let met = Vec::from_iter((100..5000).map(|id| Arc::downgrade(&indexes.of(TableId(id)))));
+    assert_eq!(met.iter().filter(|index| index.strong_count() > 0).count(), 1024);
+    assert!(Arc::ptr_eq(&in_use, &indexes.of(TABLE)));
+}

@@ -15,6 +15,7 @@ use ledgerline_keys::Found;
 use ledgerline_manifest::attach_ids;
 use tokio::sync::OnceCell;
 
+use crate::maintain::by_writers::has_turn;
 use crate::maintain::chore::{Chore, Lease};
 use crate::{Error, Operation, Plan, Result, Table, TableView, Target, Version};
 
@@ -232,9 +233,8 @@ impl Table {
     }
 }
 
-/// Multiples of the golden ratio spread evenly, so this needs no count that writers share.
 fn is_turn(version: Version, keys: u64) -> bool {
-    version.wrapping_mul(0x9e37_79b9_7f4a_7c15) / (u64::MAX / LOOK_EVERY + 1) < backlog_weight(keys)
+    has_turn(version, backlog_weight(keys), LOOK_EVERY)
 }
 
 #[cfg(test)]

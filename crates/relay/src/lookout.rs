@@ -26,6 +26,14 @@ const MOST_WARMED: usize = 16;
 /// A relay that is about to join waits this long to hear from its peers, which may all be gone.
 const PEERS_WAITED_FOR: Duration = Duration::from_millis(300);
 
+/// Maintainers hear of a log each time that it has had so many requests, however slowly they came.
+const GROWTH: u32 = 32;
+/// They ask every few seconds, so it is named for this long.
+const NAMED_FOR: Duration = Duration::from_secs(6);
+const MOST_NAMED: usize = 1024;
+/// Once it is counting for so many logs, it halves the counts.
+const MOST_COUNTED: usize = 64 << 10;
+
 /// How many requests a relay has lately had for each log.
 #[derive(Debug)]
 pub(super) struct Traffic(Mutex<Counts>);
@@ -38,12 +46,23 @@ struct Counts {
     /// Of the span before.
     total: u32,
     busiest: Vec<LogId>,
+    /// Requests since each log last counted as grown.
+    growing: BTreeMap<LogId, u32>,
+    grown: BTreeMap<LogId, Instant>,
 }
 
 impl Traffic {
     pub fn new() -> Self {
-        let (by_log, busiest) = Default::default();
-        Self(Mutex::new(Counts { began: Instant::now(), calls: 0, by_log, total: 0, busiest }))
+        let (by_log, busiest, growing, grown) = Default::default();
+        Self(Mutex::new(Counts {
+            began: Instant::now(),
+            calls: 0,
+            by_log,
+            total: 0,
+            busiest,
+            growing,
+            grown,
+        }))
     }
 
     pub fn note(&self, log: LogId, request: &Request) {
@@ -65,6 +84,13 @@ impl Traffic {
     pub fn busiest(&self) -> Vec<LogId> {
         self.0.lock().current().busiest.clone()
     }
+
+    /// The same, and then the others that have just [grown](GROWTH).
+    pub fn busiest_and_grown(&self) -> Vec<LogId> {
+        let mut counts = self.0.lock();
+        let Counts { busiest, grown, .. } = &*counts.current();
+        busiest.iter().chain(grown.keys().filter(|log| !busiest.contains(log))).copied().collect()
+    }
 }
 
 impl Counts {
@@ -72,6 +98,7 @@ impl Counts {
         if self.began.elapsed() >= SPAN {
             let mut counts = Vec::from_iter(std::mem::take(&mut self.by_log));
             self.total = std::mem::take(&mut self.calls);
+            self.note_growth(&counts);
             counts.retain(|(_, count)| *count > 1);
             counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
             self.busiest = counts.into_iter().take(MOST_WARMED).map(|(log, _)| log).collect();
@@ -79,19 +106,39 @@ impl Counts {
         }
         self
     }
+
+    fn note_growth(&mut self, counts: &[(LogId, u32)]) {
+        self.grown.retain(|_, at| at.elapsed() < NAMED_FOR);
+        for &(log, count) in counts {
+            let total = self.growing.entry(log).or_default();
+            *total = total.saturating_add(count);
+            if *total >= GROWTH && self.grown.len() < MOST_NAMED {
+                self.growing.remove(&log);
+                self.grown.insert(log, Instant::now());
+            }
+        }
+        if self.growing.len() > MOST_COUNTED {
+            self.growing.values_mut().for_each(|count| *count /= 2);
+            self.growing.retain(|_, count| *count > 0);
+        }
+    }
 }
 
 impl Relays {
     pub(crate) async fn busiest(self: &Arc<Self>) -> Option<Vec<LogId>> {
         let roster = self.read_roster().await.ok()?;
-        let ask = |relay| timeout(SPAN, self.ask_for_logs(relay, &Call::Busiest));
+        let ask = |relay| timeout(SPAN, self.ask_for_all_logs(relay, &Call::Busiest));
         let answers = join_all(Vec::from_iter(roster.relays.iter().map(ask))).await;
         answers.into_iter().flatten().flatten().reduce(|all, more| [all, more].concat())
     }
 
     async fn ask_for_logs(self: &Arc<Self>, relay: &Member, call: &Call) -> Option<Vec<LogId>> {
+        Some(self.ask_for_all_logs(relay, call).await?.into_iter().take(MOST_WARMED).collect())
+    }
+
+    async fn ask_for_all_logs(self: &Arc<Self>, relay: &Member, call: &Call) -> Option<Vec<LogId>> {
         match self.call(relay, call, &Delivery::default()).await {
-            Some(Reply::Logs(logs)) => Some(logs.into_iter().take(MOST_WARMED).collect()),
+            Some(Reply::Logs(logs)) => Some(logs),
             _ => None,
         }
     }

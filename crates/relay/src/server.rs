@@ -186,7 +186,7 @@ impl Relay {
                 return Err(Error::Unavailable("the relay cannot reach the bucket".to_owned()));
             }
             Call::News(known) => Reply::News(self.news(&known).await),
-            Call::Busiest => Reply::Logs(self.traffic.busiest()),
+            Call::Busiest => Reply::Logs(self.traffic.busiest_and_grown()),
             Call::Joined => {
                 self.relays.reread_roster();
                 Reply::Logs(self.traffic.busiest())

@@ -1,6 +1,7 @@
 //! A bucket as the rest of the code uses it: patient, hedged, and with the store's clock.
 
 mod backups;
+mod bulk_deletes;
 mod claiming;
 mod failed_writes;
 mod planning;
@@ -19,7 +20,7 @@ use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Error, Result, Time};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, SemaphorePermit};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::backups::Backups;
 use self::planning::Lane;
@@ -36,8 +37,6 @@ use crate::{Bucket, Cause, Env, Failure, ListStep, Listed, Object, ReadLimiter};
 /// node whose clock is wrong, from a token that is being renewed, or from a throttled key service.
 const LASTING_REFUSAL: Duration = Duration::from_secs(2);
 const DISCARD_WITHIN: Duration = Duration::from_secs(1);
-/// S3 counts each deleted key as a write, and a new bucket takes 3,500 of those a second.
-const BETWEEN_DELETED_KEYS: Duration = Duration::from_millis(1);
 /// However patient a reader is, one that has had no turn for this long only adds to the crowd.
 const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 
@@ -94,7 +93,7 @@ pub struct Objects {
     has_failed: Arc<Notify>,
     budget: Arc<Budget>,
     thrifty_until: Arc<Mutex<Option<Instant>>>,
-    next_delete: Arc<Mutex<Option<Instant>>>,
+    delete_pace: Arc<Mutex<bulk_deletes::DeletePace>>,
     limiter: ReadLimiter,
     clock: Arc<Mutex<Option<Clock>>>,
     setting_clock: Arc<tokio::sync::Mutex<()>>,
@@ -122,7 +121,7 @@ impl Objects {
             has_failed: Arc::default(),
             budget: Budget::new(),
             thrifty_until: Arc::default(),
-            next_delete: Arc::default(),
+            delete_pace: Arc::default(),
             limiter: ReadLimiter::default(),
             clock: Arc::default(),
             setting_clock: Arc::default(),
@@ -304,20 +303,6 @@ impl Objects {
             self.race(&keys[0], plan, attempt).await?;
         }
         Ok(())
-    }
-
-    /// As [`Self::delete`], for bulk: all of this handle's together take 1,000 keys a second.
-    pub async fn delete_slowly(&self, keys: &[String]) -> Result<()> {
-        if self.bucket.is_remote() {
-            let turn = {
-                let (now, mut next) = (Instant::now(), self.next_delete.lock());
-                let turn = next.map_or(now, |next| next.max(now));
-                *next = Some(turn + BETWEEN_DELETED_KEYS * keys.len() as u32);
-                turn
-            };
-            sleep_until(turn).await;
-        }
-        self.delete(keys).await
     }
 
     /// Tries briefly to delete objects that do no harm if they stay. A writer may lack the right.

@@ -180,6 +180,9 @@ pub(super) async fn results(drafts: Vec<Draft>, saved: Saved) -> Vec<(Table, Com
             let keys = draft.unread.iter().map(|(keys, _)| keys.hashes().len() as u64).sum();
             Box::pin(draft.table.share_resolving(mark.version, keys)).await;
         }
+        if !saved.replayed {
+            draft.table.share_merging(mark.version, draft.overlay.added.len() as u64).await;
+        }
         (draft.table, commit)
     });
     join_all(Vec::from_iter(commits)).await

@@ -94,10 +94,11 @@ impl Lease {
 
     /// Renews it while some work lasts, and then gives it up.
     pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let throttle = self.asked.and_then(|(_, throttle, _)| throttle);
         let renew = async {
             loop {
                 sleep(RENEW_EVERY).await;
-                let _ = self.hold(None).await;
+                let _ = self.hold(throttle).await;
             }
         };
         let done = tokio::select! {

@@ -6,6 +6,7 @@ use ledgerline_data::memory::Allowance;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::caught;
 use super::chore::{Chore, Lease};
 use crate::compact::is_auto_compacted;
 use crate::index::Fleeting;
@@ -81,12 +82,12 @@ impl Indexer {
                 (Stream::ResolvedFromMemory, true) => UNFINISHED,
             };
             let view = view.clone();
-            self.build.spawn(async move {
+            self.build.spawn(caught(Box::pin(async move {
                 if !is_long {
                     return view.extend_index(left_out).await;
                 }
                 lease.during(Box::pin(view.index_keys())).await
-            });
+            })));
             if let Ok(Some(ended)) = timeout(LONGEST_WAIT, self.build.join_next()).await {
                 ended.unwrap_or(Ok(0))?;
             }
@@ -96,7 +97,7 @@ impl Indexer {
         }
         if self.merges.len() < MERGES_AT_ONCE {
             let left = if stream == Stream::ResolvedFromMemory { RUNS_LEFT } else { 0 };
-            self.merges.spawn(async move { view.merge_index(left).await });
+            self.merges.spawn(caught(Box::pin(async move { view.merge_index(left).await })));
         }
         Ok(!self.build.is_empty())
     }

@@ -4,8 +4,10 @@
 //! any number may run, and any may be killed.
 
 mod backpressure;
+pub(crate) mod by_writers;
 pub(crate) mod chore;
 mod file_backlog;
+mod gate;
 mod index;
 mod live_rows;
 mod reporting;
@@ -16,12 +18,14 @@ mod table;
 mod watch;
 
 use std::ops::AddAssign;
+use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{self, StreamExt};
-use ledgerline_cleanup::vacuum_lake_log;
+use ledgerline_cleanup::{Failures, vacuum_lake_log};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
@@ -74,6 +78,13 @@ impl AddAssign for MaintainReport {
         self.compaction += other.compaction;
         self.vacuum += other.vacuum;
     }
+}
+
+/// Makes a chore's panic a failure like any other, which is counted, reported and tried again.
+async fn caught<T>(chore: impl Future<Output = Result<T>>) -> Result<T> {
+    let panicked =
+        || Error::Unavailable("a chore panicked, which is a bug: see the log".to_owned());
+    AssertUnwindSafe(chore).catch_unwind().await.map_err(|_| panicked())?
 }
 
 /// Looks after a lake. Clones share one report.
@@ -148,16 +159,18 @@ impl Maintainer {
     /// A table that fails does not hold up the others. The first error comes back at the end.
     pub async fn once(&self, progress: impl Fn(u64, u64)) -> Result<MaintainReport> {
         let tables = self.0.lake.tables().await?;
-        let (total, mut done, mut outcome) = (tables.len() as u64, 0, Ok(()));
+        let (total, mut done, mut failures) =
+            (tables.len() as u64, 0, Failures::new(VISITS_AT_ONCE));
         self.0.places.report.lock().tables = total;
         let visit = async |table| self.visit(&mut TableState::new(table, true)).await;
         let mut visits = stream::iter(Vec::from_iter(tables.into_iter().map(visit)))
             .buffer_unordered(VISITS_AT_ONCE);
         while let Some(result) = visits.next().await {
-            (done, outcome) = (done + 1, outcome.and(result));
+            failures.note(result)?;
+            done += 1;
             progress(done, total);
         }
-        outcome.and(self.maintain_lake().await).map(|()| self.report())
+        failures.end().and(self.maintain_lake().await).map(|()| self.report())
     }
 
     /// Looks after every table, new ones too, until `stop` is done.
@@ -189,7 +202,7 @@ impl Maintainer {
     async fn visit(&self, state: &mut TableState) -> Result<()> {
         let mut done = MaintainReport::default();
         self.0.places.outcomes.lock().begin(state.table.id);
-        let result = match state.visit(&self.0.places, self.pace(), &mut done).await {
+        let result = match caught(state.visit(&self.0.places, self.pace(), &mut done)).await {
             // It was dropped, which makes it the lake's to clean.
             Err(Error::NotFound(_)) => Ok(()),
             result => result,

@@ -21,7 +21,7 @@ use super::index::{Indexer, Stream};
 use super::live_rows::LiveRows;
 use super::schedule::{PRESSED_PAUSE, SHORTEST_PAUSE};
 use super::table::Places;
-use super::{AFTER_FAILURE, AFTER_MANY_FAILURES};
+use super::{AFTER_FAILURE, AFTER_MANY_FAILURES, caught};
 use crate::{Error, Result, Table, TableView, Target, Version};
 
 /// Every reader has to fetch and sort a backlog, which for so many keys takes as long as all else.
@@ -122,7 +122,7 @@ impl Shared {
         let mut backoff = AFTER_FAILURE;
         loop {
             let (began, place) = (Instant::now(), places.resolves.acquire().await);
-            let outcome = Box::pin(rounds.next()).await;
+            let outcome = caught(Box::pin(rounds.next())).await;
             drop(place);
             places.outcomes.lock().resolved(&table, outcome.as_ref().err());
             match outcome {
@@ -185,7 +185,7 @@ impl Shared {
             if *self.backlog.lock() == Backlog::Taken || last.elapsed() < pause {
                 continue;
             }
-            if let Err(error) = Box::pin(self.index(&table)).await {
+            if let Err(error) = caught(Box::pin(self.index(&table))).await {
                 places.report.lock().failures += 1;
                 tracing::warn!(%error, table = table.name(), "new keys could not be indexed");
             }

@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use super::file_backlog::FileBacklog;
+use super::gate::Gate;
 use super::live_rows::Room;
 use super::reporting::Outcomes;
 use super::resolver::{Backlog, Resolver};
@@ -25,12 +26,15 @@ use crate::{
 
 /// Each may hold some hundreds of megabytes.
 const COMPACTIONS_AT_ONCE: usize = 8;
+/// With the compactions, they leave some of the visits to other chores.
+const VACUUMS_AT_ONCE: usize = 32;
 const RESOLVES_AT_ONCE: usize = 64;
 
 /// The places that the chores of all a maintainer's tables share, and the report that they add to.
 #[derive(Debug)]
 pub struct Places {
-    any: Semaphore,
+    compactions: Gate,
+    vacuums: Gate,
     /// For merges of small files, which must not wait for long rewrites.
     light: Semaphore,
     pub resolves: Semaphore,
@@ -42,11 +46,11 @@ pub struct Places {
 
 impl Places {
     pub fn new(limits: BacklogLimits) -> Self {
-        let [any, light] = [COMPACTIONS_AT_ONCE; 2].map(Semaphore::new);
         let (room, report, outcomes) = Default::default();
         Self {
-            any,
-            light,
+            compactions: Gate::new(COMPACTIONS_AT_ONCE),
+            vacuums: Gate::new(VACUUMS_AT_ONCE),
+            light: Semaphore::new(COMPACTIONS_AT_ONCE),
             resolves: Semaphore::new(RESOLVES_AT_ONCE),
             room,
             limits,
@@ -247,13 +251,15 @@ impl TableState {
                     first_vacuum,
                     owes_vacuum,
                 };
-                let tidied = Box::pin(tidying.run(&definition, &places.any, report)).await;
+                let tidied = Box::pin(tidying.run(&definition, places, report)).await;
                 let indexed = match (has_key, *is_thorough) {
                     (false, _) => Ok(false),
                     (true, false) => Box::pin(resolver.index(table)).await,
                     (true, true) => Box::pin(table.index_keys()).await.map(|_| false),
                 };
-                resolved.and(tidied).and_then(|last_commit| Ok((last_commit, indexed?)))
+                resolved
+                    .and(tidied)
+                    .and_then(|(last_commit, is_put_off)| Ok((last_commit, indexed? || is_put_off)))
             };
             let merging = async {
                 if !*is_thorough && is_auto_compacted(&definition) {
@@ -300,17 +306,22 @@ struct Tidying<'a> {
 }
 
 impl Tidying<'_> {
-    /// Gives the time of the last commit that it saw.
+    /// Gives the time of the last commit that it saw, and whether it has put a chore off for want of a place.
     async fn run(
         self,
         definition: &Definition,
-        compactions: &Semaphore,
+        places: &Places,
         report: &mut MaintainReport,
-    ) -> Result<Time> {
-        let (logs, mut compacted) = (self.table.lake.logs(), Ok(()));
+    ) -> Result<(Time, bool)> {
+        let (logs, mut compacted, mut is_put_off) = (self.table.lake.logs(), Ok(()), false);
         if is_auto_compacted(definition) {
-            let _place = compactions.acquire().await;
-            let done = self.compactor.run(|_, _| ()).await;
+            let done = match places.compactions.enter(self.is_thorough).await {
+                Some(_place) => self.compactor.run(|_, _| ()).await,
+                None => {
+                    is_put_off = true;
+                    merge_small_files(self.table, &places.light).await
+                }
+            };
             compacted = done.map(|done| report.compaction += done);
         }
         let latest = logs.log(self.table.id).recent(Duration::MAX).await?;
@@ -319,14 +330,22 @@ impl Tidying<'_> {
             || *self.owes_vacuum
             || objects.now_or_earlier() >= due.max(*self.rests_until).max(self.first_vacuum)
         {
+            let Some(_place) = places.vacuums.enter(self.is_thorough).await else {
+                return compacted.map(|()| (latest.state.table.mark.time, true));
+            };
             let vacuumed = self.table.vacuum(VacuumOptions::default()).await;
             *self.owes_vacuum = vacuumed.is_err();
             report.vacuum += vacuumed?;
             let now = objects.now_or_earlier();
             *self.rests_until = now + now.since(objects.now_to_expire_by()).min(REST_IN_DOUBT);
         }
-        compacted.map(|()| latest.state.table.mark.time)
+        compacted.map(|()| (latest.state.table.mark.time, is_put_off))
     }
+}
+
+async fn merge_small_files(table: &Table, places: &Semaphore) -> Result<CompactReport> {
+    let _place = places.acquire().await;
+    table.light_compactor().run(|_, _| ()).await
 }
 
 /// Readers must not open all the small files that a stream writes during a long visit.
@@ -339,8 +358,7 @@ async fn keep_merging(
     let (mut report, mut began) = (CompactReport::default(), Instant::now());
     while timeout_at(began + resolver.pause(), &mut done).await.is_err() {
         began = Instant::now();
-        let _place = places.acquire().await;
-        match table.light_compactor().run(|_, _| ()).await {
+        match merge_small_files(table, places).await {
             Ok(merged) => report += merged,
             Err(error) => tracing::warn!(%error, table = table.name(), "could not merge files"),
         }

@@ -8,13 +8,13 @@ use std::time::Duration;
 use ledgerline_format::LogId;
 use ledgerline_health::reports;
 use tokio::sync::{Notify, watch};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, sleep};
 
 use super::schedule::SHORTEST_PAUSE;
 use super::share::Share;
 use super::table::TableState;
-use super::{AFTER_FAILURE, AFTER_MANY_FAILURES, Maintainer, NEW_TABLES_EVERY};
+use super::{AFTER_FAILURE, AFTER_MANY_FAILURES, Maintainer, NEW_TABLES_EVERY, caught};
 use crate::{Result, Table};
 
 const LAKE_VACUUM_EVERY: Duration = Duration::from_secs(120);
@@ -106,7 +106,12 @@ impl Watch {
             watcher.task.abort();
             maintainer.0.places.outcomes.lock().forget(log);
         }
-        while self.tasks.try_join_next().is_some() {}
+        while let Some(ended) = self.tasks.try_join_next() {
+            if let Some(error) = ended.err().filter(JoinError::is_panic) {
+                maintainer.0.places.report.lock().failures += 1;
+                tracing::error!(%error, "the task of a log panicked, and is started again");
+            }
+        }
         Ok(())
     }
 
@@ -182,7 +187,7 @@ impl Maintainer {
 
     async fn watch_lake(self, mut rest: Rest) {
         loop {
-            let result = self.maintain_lake().await;
+            let result = caught(Box::pin(self.maintain_lake())).await;
             self.0.places.outcomes.lock().end(None, 0, result.as_ref().err());
             if let Err(error) = result {
                 self.0.places.report.lock().failures += 1;

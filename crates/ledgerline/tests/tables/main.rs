@@ -15,6 +15,7 @@ mod distributed;
 mod erasure;
 mod import;
 mod index;
+mod keeping_up;
 mod left_out;
 mod long_rows;
 mod maintain;

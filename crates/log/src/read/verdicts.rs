@@ -325,3 +325,19 @@ async fn young_verdicts(
     let (floors, _) = futures::try_join!(lake.floors(floors, Hedging::Copies(2)), checked)?;
     Ok((!floors.cover(first)).then_some(found))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn rounds_end_one_patience_after_the_first() {
+        let (mut rounds, mut ends) =
+            (Rounds { patience: GENERATION, first_ended: None }, Vec::new());
+        for takes in [GENERATION * 9, GENERATION / 2, GENERATION] {
+            tokio::time::sleep(takes).await;
+            ends.push(matches!(rounds.again(), Err(Error::Unavailable(_))));
+        }
+        assert_eq!(ends, [false, false, true]);
+    }
+}
