@@ -68,6 +68,8 @@ The p99 of appends stayed near 550. That is one run each, on different machines.
 - **A reader that may not write can be refused.** If every relay and writer of a table dies between a verdict and the closing, a paused committer's append may still land ahead of the part, so its version is not final.
   Any reader that may write closes the part, and so does any relay. To give the others the table without the transaction would break P4, and P5 once `resolve` has called it saved.
 
+The last of these costs made openings [a choice of each table](bugs/read-only-reader-after-a-crash.md), by `open-parts=true`. Writing the verdict once all parts are closed would end it too, but keeps the delay of transactions and loses most of the gain.
+
 ## The checks
 
 The model has five searches with open parts, and breaks a promise without each of four rules. The simulation has seeds of its own, which catch each of seven mutants. Neither found a fault.

@@ -50,6 +50,17 @@ A transaction keeps its writes as they were given and makes them all again, so e
 - A required column may be left out if every key has a value to keep. The first upload then has a looser schema, and is never committed.
 - `INSERT OR REPLACE` with a list of columns keeps the others, as DuckDB's does.
 
+## Slow upserts
+
+One whose tries outlast the lock [starved](bugs/slow-partial-upsert-starved.md). Only the last of these was built.
+
+| Option | Why not |
+|---|---|
+| A longer lock | Every other writer would wait for the whole upload |
+| Move the contested keys to a small file, and write the large one again | A stream that roams over its keys would still starve it |
+| A change by key that kills its own stale rows | No release has written that, so it would need a feature |
+| **Take the old rows away by id, and make passes as a merge does** | The log holds nothing new |
+
 ## What is left
 
 - A field never returns to the list, and one is not on it if 0.1.0 has written a checkpoint since the field was added. Upserts that leave out such a field read, though it may be empty.

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_data::evolve::all_fields;
-use ledgerline_data::{Folder, Predicate, Shape, WriteOptions, Writer, key_hashes, slices};
+use ledgerline_data::{
+    Folder, Predicate, RowOrder, Shape, WriteOptions, Writer, key_hashes, slices,
+};
 use ledgerline_format::codec;
 use ledgerline_format::{DataFile, KeySet, Location, Premise};
 use parking_lot::Mutex;
@@ -131,6 +133,8 @@ pub(crate) struct Stager {
     is_used: bool,
     /// What they have taken from it. Its clones add to the same one.
     pub premise: Arc<Mutex<Premise>>,
+    /// If present, it is told where its last writer puts each row.
+    pub order: Option<Arc<Mutex<RowOrder>>>,
 }
 
 impl Stager {
@@ -154,6 +158,7 @@ impl Stager {
             grown: None,
             is_used: false,
             premise: Arc::default(),
+            order: None,
         })
     }
 
@@ -303,7 +308,9 @@ impl Stager {
         if self.may_enclose && self.shape.definition().wants_enclosed_files() {
             options.enclosed_bytes = MOST_ENCLOSED_BYTES;
         }
-        Writer::new(self.folder.clone(), self.shape.clone(), options)
+        let mut writer = Writer::new(self.folder.clone(), self.shape.clone(), options)?;
+        self.order.iter().for_each(|order| *order.lock() = writer.follow_order());
+        Ok(writer)
     }
 }
 

@@ -14,8 +14,12 @@ fn plan(operation: Operation) -> EditPlan {
 
 /// Takes away the row of a key, and perhaps writes another in its place.
 async fn edit(view: &TableView, id: i64, new: Option<(i64, i64)>) -> RecordBatch {
+    edit_where(view, &format!("id = {id}"), new).await
+}
+
+async fn edit_where(view: &TableView, filter: &str, new: Option<(i64, i64)>) -> RecordBatch {
     let columns = Some(vec!["id".to_owned(), "_row_id".to_owned()]);
-    let found = view.scan(columns, only(&format!("id = {id}"))).unwrap().collect().await.unwrap();
+    let found = view.scan(columns, only(filter)).unwrap().collect().await.unwrap();
     let old = found.into_iter().find(|it| it.num_rows() > 0).unwrap();
     let old: ArrayRef = Arc::new(StructArray::from(old));
     let new = new.into_iter().flat_map(|pair| rows(&[pair]).columns().to_vec());
@@ -171,4 +175,29 @@ async fn a_new_table_gets_no_key_twice_from_one_worker() {
     let to = world.lake().reserve_table("t", &schema(), &options).await.unwrap();
     let shares = stage(&world, &to, &plan(Operation::Append), &[rows(&[(1, 1), (1, 2)])]).await;
     assert!(to.create(shares).await.unwrap_err().to_string().contains("duplicate key"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_that_update_a_keys_rows_leave_the_same_one_the_newest() {
+    use itertools::Itertools;
+    use ledgerline::arrow::compute::concat_batches;
+
+    for (order, each) in (0..3).permutations(3).cartesian_product(1..=3) {
+        let world = World::new(1);
+        let (key, partition_by) = (vec!["id".into()], vec!["kg".into()]);
+        let options = TableOptions { key, partition_by, ..TableOptions::default() };
+        let table = world.lake().create_table("t", &schema(), &options).await.unwrap();
+        for kg in [2, 0, 1] {
+            table.append(rows(&[(1, kg)])).await.unwrap();
+        }
+        let (view, mut edits) = (table.view(Target::Latest).await.unwrap(), Vec::new());
+        for kg in &order {
+            edits.push(edit_where(&view, &format!("kg = {kg}"), Some((1, kg + 10))).await);
+        }
+        let shares = edits.chunks(each).map(|it| concat_batches(&it[0].schema(), it).unwrap());
+        run(&world, &view, plan(Operation::Update), &shares.collect_vec()).await.unwrap();
+        assert_eq!(latest(&table).await, [(1, 10), (1, 11), (1, 12)]);
+        table.upsert(rows(&[(1, 0)]).project(&[0]).unwrap()).await.unwrap();
+        assert_eq!(latest(&table).await, [(1, 11)], "{order:?} by {each}");
+    }
 }

@@ -17,6 +17,7 @@ use ledgerline_format::{Bounds, DataFile, Filter, IdSet, KeyHashes, KeySet, RowI
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::doubled::{Successor, keep_order, locate};
 use super::unique::{gained, require_absent};
 use super::{MOST_BOUNDS, Removals};
 use crate::draft::{Draft, commit};
@@ -74,6 +75,8 @@ struct Tally {
     fresh: Vec<(Filter, Bounds)>,
     /// The claims of the keys that it has looked for.
     sought: Vec<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    successors: Vec<Successor>,
 }
 
 impl StagedEdits {
@@ -102,6 +105,8 @@ struct Counter {
     fresh: Option<KeyCollector>,
     fresh_rows: usize,
     later_fresh: Vec<Bounds>,
+    /// How many rows it has given to be written.
+    given: u64,
 }
 
 impl Counter {
@@ -109,6 +114,7 @@ impl Counter {
     fn sort_out(&mut self, shape: &Shape, mut batch: RecordBatch) -> Result<Option<RecordBatch>> {
         let Ok(at) = batch.schema_ref().index_of(ROW_ID_COLUMN) else {
             self.tally.inserted += batch.num_rows() as u64;
+            self.given += batch.num_rows() as u64;
             return Ok(Some(batch));
         };
         let old = old_rows(&batch.remove_column(at))?;
@@ -119,7 +125,20 @@ impl Counter {
             self.taken.extend(hashes.iter().filter(|_| batch.num_columns() > 0));
             self.tally.taken.extend(hashes.into_iter().zip(row_ids(&old)));
         }
-        Ok((batch.num_columns() > 0).then_some(batch))
+        if batch.num_columns() == 0 {
+            return Ok(None);
+        } else if !shape.definition().key.is_empty() {
+            let keys = key_hashes(shape, &shape.conform_key(&batch)?)?;
+            for ((key, replaces), place) in keys.into_iter().zip(row_ids(&old)).zip(self.given..) {
+                self.tally.successors.push(Successor {
+                    claim: KeySet::claim(key),
+                    replaces,
+                    place,
+                });
+            }
+        }
+        self.given += batch.num_rows() as u64;
+        Ok(Some(batch))
     }
 
     fn write(&mut self, shape: &Shape, rows: &RecordBatch) -> Result<()> {
@@ -206,7 +225,10 @@ impl Destination {
     /// its key's columns. Any columns beside that are the rows that take their place.
     pub fn stage_edits(&self, plan: EditPlan, rows: Rows) -> BoxFuture<'_, Result<StagedEdits>> {
         Box::pin(async move {
-            let stager = self.stager().await?;
+            let mut stager = self.stager().await?;
+            let rewrites = matches!(plan.operation, Operation::Update | Operation::Merge);
+            let order = (rewrites && !self.definition().key.is_empty()).then(Arc::default);
+            stager.order.clone_from(&order);
             let (shape, now) = (stager.shape.clone(), self.table().lake.logs().objects().now());
             let has_keys = plan.checks_keys && !shape.definition().key.is_empty();
             let fresh = has_keys.then(|| KeyCollector::new(&shape)).transpose()?;
@@ -223,7 +245,11 @@ impl Destination {
             let rows = Rows::stream(rows.batches.try_filter_map(sort_out));
             let by = Some(self.table().lake.handle());
             let added = Staged { by, ..stager.stage(rows, inspect).await? };
-            Ok(StagedEdits { added, tally: std::mem::take(&mut *counter.lock()).finish() })
+            let mut tally = std::mem::take(&mut *counter.lock()).finish();
+            if let Some(order) = order {
+                locate(&mut tally.successors, order.lock().clone(), &added.files);
+            }
+            Ok(StagedEdits { added, tally })
         })
     }
 
@@ -296,10 +322,14 @@ impl Destination {
     }
 
     async fn gather(&self, shares: Vec<StagedEdits>) -> Result<(Vec<DataFile>, Tally)> {
-        let (mut staged, mut all) = (Vec::new(), Tally::default());
+        let (mut staged, mut all, mut rows) = (Vec::new(), Tally::default(), 0_u64);
         for StagedEdits { added, tally } in shares {
+            let Tally { removed, named, inserted, taken, written, repeated, fresh, sought, .. } =
+                tally;
+            let moved = |it: Successor| Successor { place: rows.saturating_add(it.place), ..it };
+            all.successors.extend(tally.successors.into_iter().map(moved));
+            rows = added.files.iter().map(|file| file.rows).fold(rows, u64::saturating_add);
             staged.push(added);
-            let Tally { removed, named, inserted, taken, written, repeated, fresh, sought } = tally;
             all.removed |= removed;
             all.named = all.named.saturating_add(named);
             all.inserted = all.inserted.saturating_add(inserted);
@@ -435,6 +465,7 @@ impl Draft {
             let near = Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds));
             self.guard_written(Keys::new(gained.hashes().to_vec(), near), view.version());
         }
+        let (files, _) = Box::pin(keep_order(&view, files, tally.successors)).await?;
         self.record(operation, files);
         Ok(())
     }

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_data::RowOrder;
 use ledgerline_format::{DataFile, IdSet, RowId};
+use serde::{Deserialize, Serialize};
 
 use crate::draft::commit::{REWRITES_AT_ONCE, survivors};
 use crate::view::Overlay;
@@ -17,13 +19,27 @@ use crate::{LiveFile, Result, TableView, invalid};
 const MOST_LAYERS: usize = 256;
 
 /// A row that is written in place of another.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Successor {
     /// The claim of its key. Keys that share one are only kept in order needlessly.
     pub claim: u64,
     pub replaces: RowId,
     /// How many of the write's rows come before it.
     pub place: u64,
+}
+
+/// Moves successors from the places in which they came to those that they have in their writer's files.
+/// Gives, for each row of the files, how many came before it.
+pub(super) fn locate(
+    successors: &mut [Successor],
+    order: RowOrder,
+    files: &[DataFile],
+) -> Vec<usize> {
+    let rows = files.iter().map(|file| file.rows as usize).sum();
+    let (came, mut places) = (order.arrange(files, Vec::from_iter(0..rows)), vec![0; rows]);
+    came.iter().zip(0..).for_each(|(row, place)| places[*row] = place);
+    successors.iter_mut().for_each(|it| it.place = places[it.place as usize]);
+    came
 }
 
 /// The same rows, in files that have those of each key in the order of the rows that they replace.

@@ -9,7 +9,7 @@ use ledgerline_data::{RowOrder, Writer, batch_bounds, key_hashes, slices};
 use ledgerline_format::{Cause, DataFile, IdSet, KeySet, RowId};
 
 use super::Removals;
-use super::doubled::{Successor, keep_order};
+use super::doubled::{Successor, keep_order, locate};
 use super::unique::Rekeying;
 use crate::draft::Draft;
 use crate::{Edit, Operation, Plan, Result, TableView, invalid};
@@ -174,12 +174,8 @@ impl Editor {
         if edited.causes.is_none() && self.successors.is_none() {
             return Ok(Edited { files, ..edited });
         }
-        // For each row of the files, how many came before it, and the reverse.
-        let came = self.order.arrange(&files, Vec::from_iter(0..self.written as usize));
-        let (mut places, mut successors) =
-            (vec![0; came.len()], self.successors.unwrap_or_default());
-        came.iter().zip(0..).for_each(|(row, place)| places[*row] = place);
-        successors.iter_mut().for_each(|it| it.place = places[it.place as usize]);
+        let mut successors = self.successors.unwrap_or_default();
+        let came = locate(&mut successors, self.order, &files);
         let (files, layers) =
             Box::pin(keep_order(&edited.removals.view, files, successors)).await?;
         let rows = || layers.iter().flatten().map(|place| came[place as usize]);
