@@ -43,3 +43,14 @@ def test_an_append_to_a_purged_table_has_a_known_outcome(uri):
         with pytest.raises(ll.CommitUnknownError) as unknown:
             table.append(rows(2))
         assert operator.resolve(unknown.value.commit_id) is None
+
+
+@known("it follows one row for each 256 bytes of memory")
+def test_an_update_that_is_too_large_to_follow_keeps_a_keys_rows_in_order(folder):
+    table = ll.open(folder, memory_limit=64 << 20).create_table("t", SCHEMA, key=["id"])
+    table.append({"id": [1, 1], "depot": ["rome", "oslo"]})
+    table.compact(sort_by=["depot"])
+    table.append({"id": range(2, 500_000)})
+    table.update({"kg": 2})
+    table.upsert({"id": [1], "kg": [5]})
+    assert table.get({"id": [1]}).to_arrow()["depot"].to_pylist() == ["oslo"]
