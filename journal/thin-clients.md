@@ -43,8 +43,8 @@ A copy of a lake has every byte that the original had, so its readers find the o
 |---|---|
 | Compare addresses | One store can have several, and two stores the same |
 | Compare the roster's date too | A clone of a store's disks keeps it |
-| The relay writes an *echo* after the call, which the reader must find | Sound, but it is a put and a get on every process's first call |
-| **The echo, unless the addresses agree and the roster is under 30 s old** | Wrong only if a copy is put in service at the same address within 30 s, and reaches the original's relay |
+| **The relay writes an *echo* after the call, which the reader must find** | Sound, but it is a put and a get on every process's first call |
+| The echo, unless the addresses agree and the roster is under 30 s old | Chosen at first, and [given up](bugs/a-fresh-copy-passed-for-its-original.md). Wrong if a copy is put in service at the same address within 30 s, and reaches the original's relay |
 
 The roster's age is that of a nonce, which relays replace every 10 s. That nonce also shows that a caller can still read the lake. The relay's public key would have done so for as long as the relay ran.
 

@@ -172,8 +172,4 @@ impl Bucket for Metered {
     fn date(&self) -> Option<ledgerline::Time> {
         self.inner.date()
     }
-
-    fn location(&self) -> Option<String> {
-        self.inner.location()
-    }
 }

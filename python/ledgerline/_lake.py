@@ -219,12 +219,19 @@ class Lake:
         *,
         as_of: datetime | None = None,
         pin: str | None = None,
+        barrier: bool = False,
     ) -> Snapshot:
         """One consistent cut through the named tables or all, now, at a time, or as pinned.
 
         It holds no write without those before it. At a time, the names are those of that time.
+        With `barrier`, the order of other processes' writes does not rest on their clocks. If the
+        tables are changing, that takes the right to write, and holds up their writers once.
         """
         names = None if tables is None else _convert.names(tables)
+        if barrier:
+            if pin is not None or as_of is not None:
+                raise InvalidInputError("only the latest snapshot can have a barrier")
+            return Snapshot(self, self._handle.snapshot_at_barrier(names))
         if pin is None:
             return Snapshot(self, self._handle.snapshot(names, _convert.micros(as_of)))
         if as_of is not None:

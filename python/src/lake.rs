@@ -166,6 +166,14 @@ impl Lake {
         Ok(Snapshot(Local::new(snapshot)))
     }
 
+    fn snapshot_at_barrier(
+        &self,
+        py: Python<'_>,
+        names: Option<Vec<String>>,
+    ) -> PyResult<Snapshot> {
+        Ok(Snapshot(Local::new(run(py, self.lake.get()?.snapshot_at_barrier(names.as_deref()))?)))
+    }
+
     fn pinned(&self, py: Python<'_>, pin: &str, names: Option<Vec<String>>) -> PyResult<Snapshot> {
         Ok(Snapshot(Local::new(run(py, self.lake.get()?.pinned(pin, names.as_deref()))?)))
     }

@@ -54,11 +54,13 @@ impl Folder {
         Self::with_notes(root.into(), None)
     }
 
-    /// The same, but it refuses an old copy of a lake that this user has seen there on another volume.
-    pub(crate) fn remembered(root: PathBuf) -> Self {
+    /// The same, but it refuses an old copy of a lake that this user has seen there on another volume,
+    /// and a network file system.
+    pub(crate) fn remembered(root: PathBuf) -> ledgerline_format::Result<Self> {
+        mounts::refuse_network(&root)?;
         // Imported files are read from the root of all, and no lake lies there.
         let notes = root.parent().and_then(|_| Notes::of(&root));
-        Self::with_notes(root, notes)
+        Ok(Self::with_notes(root, notes))
     }
 
     fn with_notes(root: PathBuf, notes: Option<Notes>) -> Self {
@@ -130,7 +132,7 @@ impl Bucket for Folder {
     }
 
     fn uptime(&self) -> Option<Uptime> {
-        Uptime::of_this_machine()
+        Some(Uptime::of_this_machine())
     }
 }
 

@@ -26,13 +26,18 @@ pub struct Uptime {
 }
 
 impl Uptime {
-    /// None unless it runs Linux.
-    pub(crate) fn of_this_machine() -> Option<Self> {
+    /// Only Linux tells it. Elsewhere it stands still, so all the time that passes is in doubt.
+    pub(crate) fn of_this_machine() -> Self {
+        let (boot, elapsed) = Self::told().unwrap_or(("unknown".to_owned(), Duration::ZERO));
+        Self { boot, elapsed, is_clock_trusted: crate::is_switched_on("LEDGERLINE_TRUST_CLOCK") }
+    }
+
+    /// The name of this start and the time since, where the system tells them.
+    pub(crate) fn told() -> Option<(String, Duration)> {
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
         let seconds = std::fs::read_to_string("/proc/uptime").ok()?;
         let elapsed = Duration::try_from_secs_f64(seconds.split(' ').next()?.parse().ok()?).ok()?;
-        let is_clock_trusted = crate::is_switched_on("LEDGERLINE_TRUST_CLOCK");
-        Some(Self { boot: boot.trim().to_owned(), elapsed, is_clock_trusted })
+        Some((boot.trim().to_owned(), elapsed))
     }
 }
 

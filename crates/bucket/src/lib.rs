@@ -111,12 +111,6 @@ pub trait Bucket: Debug + Send + Sync + 'static {
         None
     }
 
-    /// Where it is: its address, with any endpoint. One bucket may have several, and two that are
-    /// far apart may have the same.
-    fn location(&self) -> Option<String> {
-        None
-    }
-
     /// Present if this machine's own clock dates the objects, which are then no second witness.
     fn uptime(&self) -> Option<Uptime> {
         None

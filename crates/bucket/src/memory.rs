@@ -17,24 +17,18 @@ const PAGE: usize = 1000;
 pub struct Memory {
     env: Env,
     dates_replies: bool,
-    location: Option<String>,
     objects: Mutex<BTreeMap<String, Object>>,
 }
 
 impl Memory {
     /// An empty bucket that dates its objects by `env`'s clock.
     pub fn new(env: Env) -> Self {
-        Self { env, dates_replies: false, location: None, objects: Mutex::default() }
+        Self { env, dates_replies: false, objects: Mutex::default() }
     }
 
     /// One that also dates its replies, as a store does over HTTP.
     pub fn dating_replies(env: Env) -> Self {
         Self { dates_replies: true, ..Self::new(env) }
-    }
-
-    /// The same, but it claims this location in place of one of its own.
-    pub fn located(self, location: Option<String>) -> Self {
-        Self { location, ..self }
     }
 }
 
@@ -93,9 +87,5 @@ impl Bucket for Memory {
 
     fn date(&self) -> Option<Time> {
         self.dates_replies.then(|| Time(self.env.now().0 / 1_000_000 * 1_000_000))
-    }
-
-    fn location(&self) -> Option<String> {
-        self.location.clone().or_else(|| Some(format!("memory://{self:p}")))
     }
 }

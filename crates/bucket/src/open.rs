@@ -24,7 +24,7 @@ pub fn open<K: AsRef<str>, V: AsRef<str>>(
         .collect();
     match Place::of(uri)? {
         Place::Memory => Ok(Arc::new(Memory::new(Env::system()))),
-        Place::Folder(root) => Ok(Arc::new(Folder::remembered(root))),
+        Place::Folder(root) => Ok(Arc::new(Folder::remembered(root)?)),
         _ if uri.contains('?') => Err(misplaced_credentials()),
         // Engines are given the address as a URL, and would go to what comes before it.
         _ if uri.contains('#') => Err(not_a_lake(uri, "other programs take a # for its end")),

@@ -34,9 +34,9 @@ pub async fn unless_leapt<F: Future<Output = Result<Report>>>(
     let minutes = lead.as_secs() / 60;
     Err(Error::InvalidInput(format!(
         "nothing was cleaned up: this machine's clock has leapt {} h {} min ahead, or the machine \
-         was off for that long, so history might expire early. If the date and time are right, \
-         vacuum with trust_clock=True or --trust-clock, or set LEDGERLINE_TRUST_CLOCK=1. If not, \
-         set the clock",
+         was off for that long, or it does not tell its uptime. So history might expire early. If \
+         the date and time are right, vacuum with trust_clock=True or --trust-clock, or set \
+         LEDGERLINE_TRUST_CLOCK=1. If not, set the clock",
         minutes / 60,
         minutes % 60,
     )))

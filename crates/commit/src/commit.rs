@@ -18,7 +18,7 @@ use crate::inspect::{Checks, take_over_premises};
 use crate::send::timed_out;
 use crate::{Delivery, Inspection, Writer};
 
-const MOST_TABLES: usize = 100;
+pub(crate) const MOST_TABLES: usize = 100;
 /// A table's other writers wait while a commit's list of files is stored, and this much takes 0.5 s.
 pub const MOST_LISTED_BYTES: usize = 40 << 20;
 /// A restore cannot be made in parts, so it may hold them up for longer.

@@ -19,6 +19,7 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod barrier;
 mod catch_up;
 mod checkpoint;
 mod commit;

@@ -24,12 +24,23 @@ impl Lake {
         names: Option<&[String]>,
         as_of: Option<Time>,
     ) -> Result<Snapshot> {
+        Ok(self.snapshot_of(self.writer().snapshot(names, as_of).await?))
+    }
+
+    /// The latest, in the true order of other processes' writes, whatever their clocks say.
+    ///
+    /// If its tables are changing, it needs the right to write, and holds up their writers once.
+    /// It goes by dates in a backup, and if over 100 of them keep changing.
+    pub async fn snapshot_at_barrier(&self, names: Option<&[String]>) -> Result<Snapshot> {
+        Ok(self.snapshot_of(self.writer().snapshot_at_barrier(names).await?))
+    }
+
+    fn snapshot_of(&self, views: BTreeMap<String, View>) -> Snapshot {
         let named = |(name, view): (String, View)| {
             let view = TableView::new(self.table_by_id(view.table, &name), view);
             (name, view)
         };
-        let tables = self.writer().snapshot(names, as_of).await?.into_iter().map(named).collect();
-        Ok(Snapshot { lake: self.clone(), tables })
+        Snapshot { lake: self.clone(), tables: views.into_iter().map(named).collect() }
     }
 
     /// A guess at the views of such a snapshot, if this handle has seen all the tables lie quiet.

@@ -141,8 +141,8 @@ async fn a_relay_that_nobody_can_reach_fails_its_health_check_and_strikes_nobody
     let sound = start().await;
     // It takes connections and answers nothing, as a wrong address may.
     let nowhere = Listen::loopback().bind(true).await.unwrap();
-    let own = Listen::loopback().bind(true).await.unwrap().url();
-    let listen = Listen { listen: own.replace("http://", ""), ..Listen::loopback() };
+    let (_reserved, listen) = running::reserve();
+    let own = format!("http://{}", listen.listen);
     let args = Args { listen, advertise: Some(nowhere.url()) };
     let _unreachable = start_with(sound.memory.clone(), args).await;
     let fails = async {

@@ -144,8 +144,9 @@ struct Tapped {
 
 async fn tapped() -> Tapped {
     let tap = Listen::loopback().bind(true).await.unwrap();
-    let behind = Listen::loopback().bind(true).await.unwrap().url();
-    let args = Args { listen: listen_at(&behind), advertise: Some(tap.url()) };
+    let (_reserved, listen) = running::reserve();
+    let behind = format!("http://{}", listen.listen);
+    let args = Args { listen, advertise: Some(tap.url()) };
     let relay = start_with(Arc::new(Memory::new(Env::system())), args).await;
     let (trick, heard) = (Arc::new(Mutex::new(Trick::Listen)), Arc::<Mutex<Vec<_>>>::default());
     let tapped =

@@ -14,9 +14,8 @@ use ledgerline_commit::Options;
 use ledgerline_format::Error;
 use ledgerline_relay::http::{Args, Http};
 use ledgerline_relay::{Network, Via};
-use ledgerline_serve::Listen;
 use parking_lot::Mutex;
-use running::{Running, objects, process, start, start_with, version, writer};
+use running::{Running, objects, process, reserve, start, start_with, version, writer};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -92,9 +91,10 @@ async fn pass_on(mut caller: TcpStream, behind: String, tap: Arc<Mutex<Tap>>) ->
 /// A relay that is reached only through a tap, which lets no post by. Also says where it really listens.
 async fn tapped() -> (Running, Arc<Mutex<Tap>>, String) {
     let (front, tap) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::default());
-    let behind = Listen::loopback().bind(true).await.unwrap().url().replace("http://", "");
+    let (_reserved, listen) = reserve();
+    let behind = listen.listen.clone();
     let advertise = Some(format!("http://{}", front.local_addr().unwrap()));
-    let args = Args { listen: Listen { listen: behind.clone(), ..Listen::loopback() }, advertise };
+    let args = Args { listen, advertise };
     let (target, shared) = (behind.clone(), Arc::clone(&tap));
     tokio::spawn(async move {
         loop {

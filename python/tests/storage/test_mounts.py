@@ -74,3 +74,39 @@ create("volume/a")
 sh("umount volume")
 assert ll.open("volume/a").table("t").scan().count() == 1
 """)
+
+
+@pytest.mark.parametrize("kind", ["nfs4", "cifs", "fuse.sshfs"])
+def test_a_network_file_system_is_refused_unless_one_machine_uses_it(run, kind):
+    run(f"""
+create("mount point/lake")
+lines = pathlib.Path("/proc/self/mountinfo").read_text().splitlines()
+lines[-1] = lines[-1].split(" - ")[0] + " - {kind} server:/export rw"
+sh("mount -t tmpfs none /proc && mkdir /proc/self && ln -s 'mount point' link")
+pathlib.Path("/proc/self/mountinfo").write_text("\\n".join(lines))
+for place in ["mount point/lake", "link/lake", "link/new"]:
+    with pytest.raises(ll.InvalidInputError, match="network file system"):
+        create(place)
+assert os.listdir("link") == ["lake"]
+create("local")
+os.environ["LEDGERLINE_ONE_MACHINE"] = "1"
+assert ll.open("mount point/lake").table("t").scan().count() == 1
+""")
+
+
+def test_a_machine_that_hides_its_uptime_expires_nothing_until_trusted(run):
+    run("""
+import time, pyarrow as pa
+sh("mount --bind /dev/null /proc/uptime")
+table = ll.open("lake", create=True).create_table("t", pa.schema({"id": "int64"}), retention=1)
+for id in range(2):
+    table.append({"id": [id]})
+time.sleep(9)
+table.append({"id": [2]})
+time.sleep(9)
+table.vacuum()
+assert table.scan(version=2).count() == 2
+table.vacuum(trust_clock=True)
+with pytest.raises(ll.ExpiredError):
+    table.scan(version=2).count()
+""")

@@ -195,9 +195,8 @@ pub struct Hazards {
     pub wrong_clock: Option<(WrongClock, i64)>,
     /// Whether the store rounds its times down to a second.
     pub rounds_times: bool,
-    /// Whether its replies bear dates, and whether all reach it at one address.
+    /// Whether its replies bear dates.
     pub dates_replies: bool,
-    pub has_one_address: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -262,7 +261,7 @@ impl Plan {
             }
             false => Self::draw(dice, seed),
         };
-        (plan.hazards.dates_replies, plan.hazards.has_one_address) = (seed & 1 > 0, seed & 2 > 0);
+        plan.hazards.dates_replies = seed & 1 > 0;
         plan
     }
 
@@ -584,7 +583,6 @@ impl Hazards {
             wrong_clock: None,
             rounds_times: dice.chance(0.5),
             dates_replies: false,
-            has_one_address: false,
         }
     }
 }

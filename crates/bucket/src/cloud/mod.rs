@@ -59,9 +59,8 @@ pub fn open(
     let trusts_minio = minio::take_trust(&mut options)?;
     let clients = clients::build(url, &mut options, &heard, &pool)?;
     let endpoints = Endpoints::new(clients, Env::system().random());
-    let location = settings::location(url, &root, &options)?;
     let order = Order::of(url, &options)?;
-    Ok(Arc::new(Cloud { location, root, endpoints, pool, heard, trusts_minio, order }))
+    Ok(Arc::new(Cloud { root, endpoints, pool, heard, trusts_minio, order }))
 }
 
 /// A provider's client.
@@ -110,7 +109,6 @@ impl Client {
 }
 
 struct Cloud {
-    location: String,
     /// Empty, or ends in a slash.
     root: String,
     endpoints: Endpoints<Client>,
@@ -138,10 +136,6 @@ impl Bucket for Cloud {
 
     fn date(&self) -> Option<Time> {
         self.heard.date()
-    }
-
-    fn location(&self) -> Option<String> {
-        Some(self.location.clone())
     }
 
     fn check_safe_to_write(&self) -> ledgerline_format::Result<()> {

@@ -95,22 +95,6 @@ pub fn settings<K: Key>(options: &[(String, String)]) -> Result<Vec<(K, String)>
     Ok(settings)
 }
 
-/// A lake's address, with the settings that say which store has that bucket.
-pub fn location(url: &url::Url, root: &str, options: &[(String, String)]) -> Result<String> {
-    fn store<K: Key>(options: &[(String, String)]) -> Result<Vec<String>> {
-        let words = ["endpoint", "account_name", "base_url", "emulator"];
-        let settings = settings::<K>(options)?.into_iter();
-        let settings = settings.filter(|(key, _)| words.iter().any(|it| key.as_ref().contains(it)));
-        Ok(settings.map(|(_, value)| value).collect())
-    }
-    let store = match url.scheme() {
-        "s3" | "s3a" => store::<S3>(options)?,
-        "gs" => store::<Google>(options)?,
-        _ => store::<Azure>(options)?,
-    };
-    Ok(format!("{url} {root} {}", store.join(" ")))
-}
-
 /// Whether this is Azure's emulator by its own setting, or by an endpoint that cannot be Azure's.
 pub fn may_be_azurite(options: &[(String, String)]) -> Result<bool> {
     let says_so = |(key, value): &(Azure, String)| match key {

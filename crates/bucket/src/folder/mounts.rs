@@ -1,16 +1,39 @@
-//! Tells which mount shows a folder, and when two show the same one.
+//! Tells which mount shows a folder, of what kind that is, and when two show the same one.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use ledgerline_format::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::is_switched_on;
+
+const ONE_MACHINE: &str = "LEDGERLINE_ONE_MACHINE";
+const NETWORKED: [&str; 15] = [
+    "afs",
+    "beegfs",
+    "blobfuse2",
+    "cifs",
+    "gcsfuse",
+    "glusterfs",
+    "goofys",
+    "juicefs",
+    "mountpoint-s3",
+    "nfs",
+    "nfs4",
+    "rclone",
+    "s3fs",
+    "smb3",
+    "sshfs",
+];
 
 /// A folder of a file system, shown at a point.
 struct Mount {
     device: String,
     folder: PathBuf,
     point: PathBuf,
+    kind: String,
 }
 
 /// None where the system does not tell.
@@ -19,7 +42,9 @@ fn mounts() -> Option<Vec<Mount>> {
     let mount = |line: &str| {
         let mut fields = line.split(' ').skip(2);
         let (device, folder, point) = (fields.next()?, fields.next()?, fields.next()?);
-        Some(Mount { device: device.to_owned(), folder: unescape(folder), point: unescape(point) })
+        let kind = fields.skip_while(|it| *it != "-").nth(1)?.to_owned();
+        let (folder, point) = (unescape(folder), unescape(point));
+        Some(Mount { device: device.to_owned(), folder, point, kind })
     };
     Some(String::from_utf8_lossy(&table).lines().filter_map(mount).collect())
 }
@@ -32,6 +57,22 @@ fn unescape(field: &str) -> PathBuf {
 fn holder<'a>(mounts: &'a [Mount], path: &Path) -> Option<&'a Mount> {
     let above = mounts.iter().filter(|mount| path.starts_with(&mount.point));
     above.max_by_key(|mount| mount.point.as_os_str().len())
+}
+
+/// Fails on a file system that may hide another machine's writes for a while, unless the user
+/// says that there is no other. `path` has no links in it.
+pub fn refuse_network(path: &Path) -> Result<()> {
+    let mounts = mounts().unwrap_or_default();
+    let kind = holder(&mounts, path).map_or("", |it| it.kind.trim_start_matches("fuse."));
+    // Imported files are read from the root of all, and no lake lies there.
+    if !NETWORKED.contains(&kind) || path.parent().is_none() || is_switched_on(ONE_MACHINE) {
+        return Ok(());
+    }
+    Err(Error::InvalidInput(format!(
+        "{} is on a network file system ({kind}), whose caches can hide other machines' commits. \
+         Use a bucket or a local disk, or set {ONE_MACHINE}=1 if no other machine uses this lake",
+        path.display()
+    )))
 }
 
 /// The mounted file system that has a folder.

@@ -49,6 +49,6 @@ impl Disk {
 /// The name of the note. In a copy of the lake it is another.
 pub(super) fn note_in(drafts: &Directory) -> io::Result<String> {
     static BOOT: LazyLock<String> =
-        LazyLock::new(|| Uptime::of_this_machine().map(|it| it.boot).unwrap_or_default());
+        LazyLock::new(|| Uptime::told().map(|(boot, _)| boot).unwrap_or_default());
     Ok(format!("failed-sync-{}-{}", *BOOT, drafts.metadata()?.ino()))
 }

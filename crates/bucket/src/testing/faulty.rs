@@ -325,10 +325,6 @@ impl Bucket for Faulty {
         self.inner.date()
     }
 
-    fn location(&self) -> Option<String> {
-        self.inner.location()
-    }
-
     fn uptime(&self) -> Option<crate::Uptime> {
         self.inner.uptime()
     }

@@ -26,7 +26,10 @@ pub struct Pin {
 impl Pin {
     pub async fn run(self, context: &Context) -> Result<()> {
         let tables = Some(self.tables.as_slice()).filter(|tables| !tables.is_empty());
-        let snapshot = context.lake()?.snapshot(tables, self.as_of).await?;
+        let snapshot = match self.as_of {
+            Some(_) => context.lake()?.snapshot(tables, self.as_of).await?,
+            None => context.lake()?.snapshot_at_barrier(tables).await?,
+        };
         let pin = snapshot.pin(&self.name, self.ttl).await?;
         context.print_saved(to_json(&pin), to_grid(&[pin]))
     }

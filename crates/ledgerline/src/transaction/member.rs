@@ -5,7 +5,10 @@
 //! writes are kept until the definition has been checked, and a large write checks it first.
 //!
 //! Nothing tells whether such a write came before a change that it missed or after it. So it is made
-//! again only if its names mean the same either way.
+//! again only if its names mean the same either way. It never goes by a definition that was out of
+//! date when its table was opened.
+
+use std::sync::atomic::Ordering;
 
 use arrow::array::RecordBatch;
 use arrow::error::ArrowError;
@@ -116,6 +119,7 @@ impl Member {
     /// Whether a write that is kept may go by a definition that has not been checked.
     pub fn may_keep(&self) -> bool {
         !self.is_checked
+            && !self.table.is_unchecked.load(Ordering::Acquire)
             && self.kept_bytes <= KEPT_BYTES
             && (self.has_kept() || self.draft.is_untouched())
     }
@@ -150,6 +154,7 @@ impl Member {
     /// Reads the definition, and makes the writes again if that answers a change of it.
     pub async fn check(&mut self) -> Result<bool> {
         let latest = self.table.lake.writer().latest_definition(self.table.id).await?;
+        self.table.is_unchecked.store(false, Ordering::Release);
         let is_stale = self.has_kept() && self.draft.needs_remaking_for(&latest);
         if is_stale {
             self.draft = Box::pin(self.redo(Shape::new(latest))).await?;

@@ -40,6 +40,15 @@ pub async fn assert_refused_once(stale: &Table) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_table_that_is_opened_again_has_no_conflict_with_earlier_changes() {
+    let (lake, _) = stale_tables(&World::new(1)).await;
+    let (a, transaction) = (lake.table("a").await.unwrap(), lake.transaction(Isolation::default()));
+    transaction.join(&a).unwrap().append(rows(&[(1, 10)])).await.unwrap();
+    transaction.commit().await.unwrap();
+    assert_eq!(latest(&a).await, [(1, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_transaction_that_went_by_old_columns_is_refused_and_the_next_is_saved() {
     for reads_them in [false, true] {
         let world = World::new(1);

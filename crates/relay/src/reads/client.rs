@@ -39,8 +39,6 @@ const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(250);
 const SEARCH_EVERY: Duration = Duration::from_secs(15);
 /// A relay that seems to serve another lake is not asked for this long.
 const SHUN: Duration = Duration::from_secs(60);
-/// With an older roster, a challenge may take an echo. To read the roster again is cheaper.
-const RECENT_ROSTER: Duration = Duration::from_secs(15);
 const BEHIND_PAUSE: Duration = Duration::from_secs(2);
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -153,12 +151,8 @@ impl Reader {
                 self.prepare_to_write(table, &relay);
             }
             let needs_proof = !is_proven && !query.is_guess();
-            if needs_proof && !is_roster_new {
-                let is_recent = |read: Instant| read.elapsed() < RECENT_ROSTER;
-                self.renew_nonces(is_recent, self.relays.renew_roster()).await?;
-            }
             let sent = Instant::now();
-            let challenge = needs_proof.then(|| Challenge::of(&self.objects));
+            let challenge = needs_proof.then_some(Challenge {});
             let watchword = query.subject().and_then(|log| self.watchwords.get(log));
             let call = Call::Read(Read {
                 query: query.clone(),
@@ -306,7 +300,7 @@ impl Reader {
                 Ok(found) => found.is_some(),
                 Err(_) => return false,
             },
-            None => true,
+            None => false,
         };
         self.note(
             relay,

@@ -21,7 +21,6 @@ mod verdicts;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_bucket::Objects;
 use ledgerline_format::{Checkpoint, Commit, Content, FileName, LogId, Mark, State, TableId};
 use ledgerline_log::{Description, Limit, Lookup, Report, Target};
 use serde::{Deserialize, Serialize};
@@ -75,20 +74,9 @@ enum Query {
 /// Asks a relay to show that it serves the caller's bucket.
 ///
 /// A copy of a lake has every byte that the original had, the roster too. So the relay writes an
-/// *echo*, an empty object that the caller must find. That is spared if both reach their bucket at
-/// the same address, and the caller's roster is so recent that no copy can have been put in service.
+/// *echo*, an empty object that the caller must find.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Challenge {
-    /// A hash of that address.
-    location: Option<u64>,
-}
-
-impl Challenge {
-    fn of(objects: &Objects) -> Self {
-        let hash = |location: String| xxhash_rust::xxh3::xxh3_64(location.as_bytes());
-        Self { location: objects.bucket().location().map(hash) }
-    }
-}
+struct Challenge {}
 
 /// The answer to a [`Read`].
 #[derive(Debug, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use super::forecast::Forecast;
 use super::looks::{Caller, Looks};
 use super::nonces::Nonces;
 use super::verdicts::Inquiries;
-use super::{Challenge, Findings, Found, LARGEST_RANGE, Nonce, Query, Read};
+use super::{Findings, Found, LARGEST_RANGE, Nonce, Query, Read};
 use crate::rights::Watchwords;
 use crate::sharing::{Sharing, Until};
 use crate::{Relays, Reply};
@@ -28,8 +28,6 @@ use crate::{Relays, Reply};
 /// More reads than this are refused at once. Those that writers wait for do not count.
 const READS_AT_ONCE: usize = 1024;
 const ABSENCE: Duration = Duration::from_secs(1);
-/// A roster with a nonce this young is not that of a copy in service.
-const RECENT: Duration = Duration::from_secs(30);
 const ECHOES_AT_ONCE: usize = 2;
 const ECHO_GAP: Duration = Duration::from_millis(50);
 /// A relay that is asked for names reads the lake log at least this often.
@@ -127,11 +125,11 @@ impl Reads {
 
     /// The encoded reply.
     pub async fn answer(self: &Arc<Self>, read: Read) -> Result<Bytes> {
-        let Some(age) = self.nonces.age(&read.nonces) else {
+        if self.nonces.age(&read.nonces).is_none() {
             let lapsed = || Reply::Failed("the roster's nonces have run out".to_owned());
             let reply = if self.nonces.have_lapsed() { lapsed() } else { Reply::Stranger };
             return Ok(codec::encode(&reply));
-        };
+        }
         if !read.has_watchwords {
             return Ok(codec::encode(&Reply::to_older_release()));
         }
@@ -147,16 +145,8 @@ impl Reads {
         {
             return Ok(codec::encode(&Reply::Unproven));
         }
-        let is_met = |challenge: Challenge| {
-            let is_mine = challenge == Challenge::of(self.logs.objects());
-            challenge.location.is_some() && is_mine && age < RECENT
-        };
         let echo = async {
-            if read.challenge.is_none_or(is_met) {
-                Ok(None)
-            } else {
-                Box::pin(self.echo()).await.map(Some)
-            }
+            if read.challenge.is_none() { Ok(None) } else { Box::pin(self.echo()).await.map(Some) }
         };
         let (found, echo) = caller.cause().scope(try_join(self.find(read.query), echo)).await?;
         found.with_echo(echo)

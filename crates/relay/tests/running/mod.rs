@@ -12,6 +12,7 @@ use ledgerline_format::TableId;
 use ledgerline_relay::http::{Args, Http, serve};
 use ledgerline_relay::{Member, Network, Via, roster};
 use ledgerline_serve::Listen;
+use tokio::net::TcpSocket;
 use tokio::sync::oneshot;
 
 use ledgerline_kit::Process;
@@ -34,6 +35,15 @@ pub async fn start() -> Running {
     start_with(Arc::new(Memory::new(Env::system())), args).await
 }
 
+/// An address for a relay to listen at. The system gives it to nobody else while the socket lasts.
+pub fn reserve() -> (TcpSocket, Listen) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let listen = socket.local_addr().unwrap().to_string();
+    (socket, Listen { listen, ..Listen::loopback() })
+}
+
 pub async fn start_with(memory: Arc<Memory>, args: Args) -> Running {
     let listed = async || roster(&objects(memory.clone())).await.unwrap();
     let before = listed().await;
@@ -45,6 +55,7 @@ pub async fn start_with(memory: Arc<Memory>, args: Args) -> Running {
         if let Some(member) = listed().await.into_iter().find(|it| !before.contains(it)) {
             return Running { memory, bucket, member, stop, stopped };
         }
+        assert!(!stopped.is_finished(), "the relay did not start: {:?}", stopped.await);
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
 }

@@ -1,6 +1,7 @@
 //! Scripted runs of the commit protocol, on a simulated clock.
 #![allow(clippy::unwrap_used, clippy::panic, reason = "these are tests")]
 
+mod barriers;
 mod clocks;
 mod commits;
 mod coordinators;

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::Client;
 use crate::check::Checker;
-use crate::plan::{millis, seconds};
+use crate::plan::millis;
 use crate::rows::EVERY_KEY;
 
 impl Client {
@@ -57,8 +57,7 @@ impl Client {
             let world = world.clone();
             Env::seeded(world.dice.bits(), move || world.now())
         };
-        let location = self.process.location().filter(|_| world.dice.chance(0.5));
-        let copy = Arc::new(Memory::new(env()).located(location.clone()));
+        let copy = Arc::new(Memory::new(env()));
         let keys = Vec::from_iter(world.store.past().lives.keys().cloned());
         for key in keys {
             if let Some(object) = world.store.get(&key, None).await? {
@@ -66,10 +65,6 @@ impl Client {
             }
         }
         self.commit(&[self.append(table).await?]).await?;
-        if location.is_some() {
-            // To put a copy in service at the original's address takes at least this long.
-            sleep(seconds(31)).await;
-        }
         let version = async |via| {
             let objects = Objects::new(copy.clone(), env(), Policy::default());
             let router = Router::new(objects.clone(), via, Some(self.process.clone()));

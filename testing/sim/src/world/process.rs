@@ -398,10 +398,6 @@ impl Bucket for Process {
     fn date(&self) -> Option<Time> {
         *self.date.lock()
     }
-
-    fn location(&self) -> Option<String> {
-        self.world.plan.hazards.has_one_address.then(|| "the store".to_owned())
-    }
 }
 
 /// A post goes to the next free slot of its lane, where a leader takes its requests a second time.

@@ -1,0 +1,7 @@
+# A test waited for ever for a relay that had not started
+
+**Found by** a run of CI, which hung in `an_overheard_session_commits_nothing_new`.
+
+**Cause.** This is inferred from reading: it is that test's one wait with no limit. The test closed a port and then had a relay listen there. If another test took the port in between, the relay failed, and the test went on waiting for it to join the roster.
+
+**Fix.** The relay's tests keep such a port bound until the relay has it, and fail if a relay does not start. No check changed.

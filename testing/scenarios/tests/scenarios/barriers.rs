@@ -1,0 +1,69 @@
+//! A snapshot at a barrier keeps an order that only the writers knew of.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_kit::{World, on_each_seed, simulate};
+use ledgerline_relay::Via;
+
+/// How many of 12 snapshots have a write to `z` without the one to `a` that was acknowledged before.
+async fn count_out_of_order(seed: u64, quiet_tables: usize, has_barrier: bool) -> usize {
+    let world = World::new(Profile::S3, seed);
+    let maker = world.process(Via::Direct);
+    let (a, z) = (maker.create("a").await, maker.create("z").await);
+    join_all((0..quiet_tables).map(async |it| maker.create(&format!("q{it}")).await)).await;
+    let mut count = 0;
+    for _ in 0..12 {
+        let fast = world.process_ahead(Via::Direct, Duration::from_millis(900));
+        let (slow, reader) = (world.process(Via::Direct), world.process(Via::Direct));
+        reader.bucket.script(move |verb, key| {
+            let is_late = verb == Verb::Get && key.contains(&z.to_string());
+            is_late.then_some(Fault::Stall(Duration::from_millis(100)))
+        });
+        let before = maker.logs.snapshot(None, None).await.unwrap();
+        let is_done = std::cell::Cell::new(false);
+        let write = async {
+            while !is_done.get() {
+                fast.append(&[a]).await.unwrap();
+                slow.append(&[z]).await.unwrap();
+            }
+        };
+        let read = async {
+            let views = match has_barrier {
+                true => reader.writer.snapshot_at_barrier(None).await,
+                false => reader.writer.snapshot(None, None).await,
+            };
+            is_done.set(true);
+            views.unwrap()
+        };
+        let ((), views) = tokio::join!(write, read);
+        let gained = |name: &str| views[name].mark.version - before[name].mark.version;
+        assert!(gained("z") > 0 && views.len() == quiet_tables + 2);
+        count += usize::from(!(gained("z")..=gained("z") + 1).contains(&gained("a")));
+    }
+    count
+}
+
+#[test]
+fn a_barrier_keeps_the_order_of_two_processes_whose_clocks_differ() {
+    for (seeds, quiet) in [(0..8, 0), (0..2, 101)] {
+        let counts = on_each_seed(seeds, |seed| {
+            [false, true].map(|has_barrier| simulate(count_out_of_order(seed, quiet, has_barrier)))
+        });
+        assert!(counts.iter().all(|(_, [dated, held])| *dated > 0 && *held == 0), "{counts:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tables_that_stand_still_need_no_barrier() {
+    let world = World::new(Profile::S3, 1);
+    let (writer, reader) = (world.process(Via::Direct), world.process(Via::Direct));
+    writer.append(&[writer.create("a").await, writer.create("z").await]).await.unwrap();
+    reader.bucket.script(|verb, key| {
+        assert_eq!(verb, Verb::Get, "{key}");
+        None
+    });
+    let views = reader.writer.snapshot_at_barrier(None).await.unwrap();
+    assert!(views.values().map(|view| view.mark.version).eq([1, 1]));
+}
