@@ -544,3 +544,8 @@ One that is marked open may be so only in part, and its file says which.
 - [An upsert from a checkpoint brought back a dropped column](spark-upsert-revived-a-column.md)
 - [An overtaken merge failed on a value that could not be a key](spark-value-that-is-no-key.md)
 - [A Flink job's copy once stayed short after failovers](flink-copy-fell-short.md)
+- [Off Linux, one fast clock expired a folder's history](a-folder-trusted-a-clock-with-no-witness.md)
+- [A fresh copy of a lake was given its original's tables](a-fresh-copy-passed-for-its-original.md)
+- [A transaction through a table that was just opened had a conflict with no race](a-newly-opened-table-had-old-columns.md)
+- [A test waited for ever for a relay that had not started](a-test-lost-its-relays-port.md)
+- [A lake on a network file system was not refused](network-file-systems.md)

@@ -7,6 +7,7 @@ use std::{fs, io};
 use ledgerline_format::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::address::resolve;
 use crate::is_switched_on;
 
 const ONE_MACHINE: &str = "LEDGERLINE_ONE_MACHINE";
@@ -60,10 +61,10 @@ fn holder<'a>(mounts: &'a [Mount], path: &Path) -> Option<&'a Mount> {
 }
 
 /// Fails on a file system that may hide another machine's writes for a while, unless the user
-/// says that there is no other. `path` has no links in it.
+/// says that there is no other.
 pub fn refuse_network(path: &Path) -> Result<()> {
     let mounts = mounts().unwrap_or_default();
-    let kind = holder(&mounts, path).map_or("", |it| it.kind.trim_start_matches("fuse."));
+    let kind = holder(&mounts, &resolve(path)).map_or("", |it| it.kind.trim_start_matches("fuse."));
     // Imported files are read from the root of all, and no lake lies there.
     if !NETWORKED.contains(&kind) || path.parent().is_none() || is_switched_on(ONE_MACHINE) {
         return Ok(());

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_kit::{World, on_each_seed, simulate};
 use ledgerline_relay::Via;
+use tokio::time::sleep;
 
 /// How many of 12 snapshots have a write to `z` without the one to `a` that was acknowledged before.
 async fn count_out_of_order(seed: u64, quiet_tables: usize, has_barrier: bool) -> usize {
@@ -30,6 +31,7 @@ async fn count_out_of_order(seed: u64, quiet_tables: usize, has_barrier: bool) -
             }
         };
         let read = async {
+            sleep(Duration::from_secs(1)).await;
             let views = match has_barrier {
                 true => reader.writer.snapshot_at_barrier(None).await,
                 false => reader.writer.snapshot(None, None).await,

@@ -165,14 +165,16 @@ fn a_relay_closes_a_quiet_tables_distant_past_for_a_reader_that_could() {
 }
 
 #[test]
-fn a_reader_whose_roster_is_old_reads_it_again_and_needs_no_echo() {
+fn a_reader_whose_roster_is_old_needs_one_echo() {
     meets_its_limit_on_every_seed(async |seed| {
-        let (world, table) = quiet_lake(seed, true).await;
+        let (world, table) = quiet_lake(seed, false).await;
         let reader = world.newcomer();
         assert_eq!(reader.logs.guess_table("t").await, Ok(Some(table)));
         sleep(Duration::from_secs(40)).await;
-        let echoes = world.count_keys(None, PASSES.to_owned());
-        assert_eq!((version(&reader).await, echoes.load(Relaxed)), (3, 0));
+        let echoes = world.count_keys(Some(Verb::Put), PASSES.to_owned());
+        for _ in 0..2 {
+            assert_eq!((version(&reader).await, echoes.load(Relaxed)), (3, 1));
+        }
         Ok(())
     });
 }

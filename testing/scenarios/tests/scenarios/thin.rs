@@ -1,5 +1,6 @@
 //! What a process beside a relay asks of the bucket, and what the relay asks for it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -60,7 +61,7 @@ pub async fn make_busy(world: &World, table: TableId) {
 }
 
 /// A new process that may only get, and a check that it has made four requests at most, apart from
-/// getting the watchwords of the lake and of one table.
+/// getting the watchwords of the lake and of one table, and the echoes of their relays.
 pub fn cold_reader(world: &World) -> (Process, impl Fn() -> Result<(), String> + use<>) {
     let (reader, (asked, keys)) = (world.newcomer(), std::sync::mpsc::channel());
     reader.bucket.script(move |verb, key| {
@@ -72,6 +73,9 @@ pub fn cold_reader(world: &World) -> (Process, impl Fn() -> Result<(), String> +
             keys.try_iter().partition(|key| key.ends_with("/watchword"));
         // A slow one is sent twice.
         at_most(3, words.len() as u64, "gets of watchwords")?;
+        let (echoes, others): (Vec<_>, Vec<_>) =
+            others.iter().partition(|it| it.starts_with(PASSES));
+        at_most(2, BTreeSet::from_iter(echoes).len() as u64, "echoes")?;
         at_most(4, others.len() as u64, "other requests")
     })
 }
@@ -251,7 +255,7 @@ fn with_no_relay_opening_a_table_and_reading_it_fetch_its_summary_once() {
 }
 
 #[test]
-fn unhedged_a_new_handles_append_to_a_quiet_table_is_two_dozen_requests_in_all() {
+fn unhedged_a_new_handles_append_to_a_quiet_table_is_25_requests_in_all() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, false).await;
         let relays = world.count_keys(None, table.to_string());
@@ -260,7 +264,8 @@ fn unhedged_a_new_handles_append_to_a_quiet_table_is_two_dozen_requests_in_all()
         me.append(&[table]).await.unwrap();
         sleep(Duration::from_secs(10)).await;
         // The watchword is got, put and got, and the relay looks at the log before it writes one.
-        at_most(16 + 3 + 5, relays.load(Relaxed) + requests(&me), "requests")
+        // The last is the get of the echo.
+        at_most(16 + 3 + 5 + 1, relays.load(Relaxed) + requests(&me), "requests")
     });
 }
 
