@@ -549,3 +549,5 @@ One that is marked open may be so only in part, and its file says which.
 - [A transaction through a table that was just opened had a conflict with no race](a-newly-opened-table-had-old-columns.md)
 - [A test waited for ever for a relay that had not started](a-test-lost-its-relays-port.md)
 - [A lake on a network file system was not refused](network-file-systems.md)
+- [A subscriber counted a restored column's values twice](a-subscriber-counted-a-restored-column-twice.md)
+- [`status` forgot a dead server, and called a replaced one dead](status-forgot-and-revived-deaths.md)

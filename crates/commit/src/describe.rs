@@ -3,6 +3,7 @@
 //! A relay may give both without this process reading any log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_format::{Definition, Error, Result, TableId};
 use ledgerline_log::{Lookup, check_name};
@@ -24,7 +25,10 @@ impl Writer {
             Err(error @ Error::Unavailable(_)) => Err(error),
             _ => {
                 let lookup = Lookup { is_for_writer: true, ..Lookup::of(name) };
-                Ok((self.logs().look_up(lookup).await?.state.catalog.table(name)?, false))
+                let table = self.logs().look_up(lookup).await?.state.catalog.table(name)?;
+                let log = self.logs().log(table);
+                log.is_definition_in_doubt.store(log.last_definition().is_some(), Relaxed);
+                Ok((table, false))
             }
         }
     }
@@ -46,6 +50,8 @@ impl Writer {
     /// A table's definition as it is now, for a process that is about to write to it.
     pub async fn latest_definition(&self, table: TableId) -> Result<Arc<Definition>> {
         self.route().expect(self, table.into());
-        Ok(self.logs().describe(table).await?.definition)
+        let definition = self.logs().describe(table).await?.definition;
+        self.logs().log(table).is_definition_in_doubt.store(false, Relaxed);
+        Ok(definition)
     }
 }

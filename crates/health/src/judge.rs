@@ -9,9 +9,8 @@ use serde::Serialize;
 use crate::report::SILENCE;
 use crate::{Cause, Failing, Heard, Load, Problem, Role, Upkeep, Work};
 
-/// How long a server that nothing has replaced counts as dead, if others do its work, and if none does.
+/// How long a server that nothing has replaced counts as dead, if others do its work.
 const MISSED_AMONG_OTHERS: Duration = Duration::from_mins(15);
-const MISSED_ALONE: Duration = Duration::from_hours(24);
 /// Servers that start within this span were meant to run side by side.
 const TOGETHER: Duration = Duration::from_secs(10);
 const STARVED: f64 = 0.5;
@@ -52,6 +51,18 @@ impl Heard {
         self.age.saturating_add(self.report.uptime)
     }
 
+    /// Whether it may be the reason that another does not count as dead, now or later.
+    pub(crate) fn excuses(&self, other: &Self) -> bool {
+        !other.report.is_stopped && (self.succeeds(other) || self.has_done_without(other))
+    }
+
+    /// Whether it was still at a silent one's work long after that fell silent.
+    fn has_done_without(&self, silent: &Self) -> bool {
+        let idle = if self.is_running() { Duration::ZERO } else { self.age };
+        self.report.work.role() == silent.report.work.role()
+            && silent.age.saturating_sub(idle) > MISSED_AMONG_OTHERS
+    }
+
     /// Whether it may have been started in place of one that is silent.
     fn succeeds(&self, silent: &Self) -> bool {
         let is_namesake = self.report.name == silent.report.name;
@@ -72,14 +83,13 @@ impl State {
         let mut spare = oldest_first.clone();
         let mut states = vec![Self::Running; heard.len()];
         for index in oldest_first.into_iter().filter(|index| !heard[*index].is_running()) {
-            let (it, role) = (&heard[index], heard[index].report.work.role());
-            let has_peer = heard.iter().any(|it| it.is_running() && it.report.work.role() == role);
+            let it = &heard[index];
             states[index] = if it.report.is_stopped {
                 Self::Stopped
             } else if let Some(next) = spare.iter().position(|other| heard[*other].succeeds(it)) {
                 spare.remove(next);
                 Self::Gone
-            } else if it.age > if has_peer { MISSED_AMONG_OTHERS } else { MISSED_ALONE } {
+            } else if heard.iter().any(|other| other.has_done_without(it)) {
                 Self::Gone
             } else {
                 Self::Dead

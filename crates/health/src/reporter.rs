@@ -95,7 +95,9 @@ impl Reporter {
         let is_free = |index: &usize| {
             matches!(states[*index], State::Stopped | State::Gone) && heard[*index].age > 2 * APART
         };
-        let free = Vec::from_iter((0..slots.len()).filter(is_free));
+        // A report may be all that shows another's server to have been replaced.
+        let proves_nothing = |index: &usize| !heard.iter().any(|it| heard[*index].excuses(it));
+        let free = Vec::from_iter((0..slots.len()).filter(is_free).filter(proves_nothing));
         let choice = self.objects.env().random().checked_rem(free.len() as u64)?;
         Some(slots[free[choice as usize]])
     }

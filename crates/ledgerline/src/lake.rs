@@ -356,9 +356,7 @@ impl Lake {
 
     /// The table that has this name now. The handle stays with it if it is renamed.
     pub async fn table(&self, name: &str) -> Result<Table> {
-        let (id, is_described) = self.writer().find_table(name).await?;
-        let is_unchecked = !is_described && self.logs().log(id).last_definition().is_some();
-        Ok(Table { is_unchecked: Arc::new(is_unchecked.into()), ..self.table_by_id(id, name) })
+        Ok(self.table_by_id(self.writer().table_id(name).await?, name))
     }
 
     /// A handle on a table whose id is known. Makes no request. `name` is used in errors.
@@ -371,7 +369,6 @@ impl Lake {
             token: None,
             since: None,
             retained: None,
-            is_unchecked: Arc::default(),
         }
     }
 

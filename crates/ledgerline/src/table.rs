@@ -1,7 +1,6 @@
 //! A table, always at its latest version.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
@@ -57,8 +56,6 @@ pub struct Table {
     pub(crate) since: Option<Version>,
     /// Present in the handle of a view that is read through the cache.
     pub(crate) retained: Option<Arc<Retained>>,
-    /// Whether the last definition that its lake has seen may be from before it was opened.
-    pub(crate) is_unchecked: Arc<AtomicBool>,
 }
 
 impl Table {

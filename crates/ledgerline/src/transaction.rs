@@ -148,8 +148,7 @@ impl Transaction {
         }
         let terms =
             Terms { token: table.token.clone(), since: table.since, note: table.lake.note() };
-        let is_unchecked = table.is_unchecked.clone();
-        let table = Table { is_unchecked, ..self.lake.table_by_id(table.id, table.name()) };
+        let table = self.lake.table_by_id(table.id, table.name());
         let draft = || {
             Draft::new(&table, Some(self.cut.clone()), self.isolation).on_conflict(self.on_conflict)
         };

@@ -1,6 +1,6 @@
 //! One log, and what this process knows of it.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -70,6 +70,8 @@ pub struct Log {
     pub(crate) hints: Hints,
     bases: Mutex<Bases>,
     told_definition: Mutex<Option<Arc<Definition>>>,
+    /// Whether the last definition may be from before the table was last opened.
+    pub is_definition_in_doubt: AtomicBool,
     pub(crate) last_floors: Mutex<Floors>,
     pub(crate) guard: Mutex<Known>,
     pub(crate) claims: Claims,
@@ -100,6 +102,7 @@ impl Log {
             hints: Hints::default(),
             bases: Mutex::default(),
             told_definition: Mutex::default(),
+            is_definition_in_doubt: AtomicBool::default(),
             last_floors: Mutex::default(),
             guard: Mutex::default(),
             claims: Claims::default(),

@@ -157,3 +157,16 @@ def test_tail_prints_changes_as_they_come_and_goes_on_by_name(table, folder):
         process.kill()
     assert json.loads(line)["id"] == 3
     assert run_json("--lake", folder, "unsubscribe", "shipments", "n") == {"unsubscribed": "n"}
+
+
+@pytest.mark.parametrize("is_polled_between", [False, True])
+def test_values_that_a_restore_brings_back_were_seen_to_go(table, is_polled_between):
+    table.append({"id": [1], "kg": [20]})
+    subscription = table.subscribe(1, old_rows=True)
+    table.drop_column("kg")
+    table.rename_column("depot", "place")
+    assert not is_polled_between or subscription.poll(1) is None
+    table.restore(1)
+    given = subscription.poll(60).to_arrow()
+    assert given == table.changes(1, 4).to_arrow()
+    assert given["kg"].to_pylist() == [20, None, None, 20]

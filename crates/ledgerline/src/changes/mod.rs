@@ -152,6 +152,20 @@ impl Changes {
         Ok(Some(Self { commits: Some(commits.into()), reverts, ..changes }))
     }
 
+    /// If these are a restore's, they gain those of the changes of columns that came since `after`,
+    /// each with the definition before it. Values that it brings back have then been seen to go.
+    pub(crate) fn following(mut self, alters: &[(Arc<Definition>, Commit)]) -> Self {
+        let Some(restore) = self.commits.clone().filter(|_| self.reverts) else { return self };
+        let mut held = self.shape.definition().clone();
+        for (before, _) in alters {
+            held = evolve::holding(&held, before).into();
+        }
+        self.shape = Shape::new(held);
+        self.schema = label::schema(&self.shape, self.old_rows);
+        let commits = alters.iter().map(|(_, commit)| commit).chain(restore.iter());
+        Self { commits: Some(commits.cloned().collect()), ..self }
+    }
+
     /// Without old rows, a change by key gives an `upsert` for each row that it writes, and for each
     /// that it only takes away a `delete` that is null but for the key. Upserts then read no older file.
     pub fn with_old_rows(self, old_rows: bool) -> Self {

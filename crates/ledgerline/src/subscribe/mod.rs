@@ -11,7 +11,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledgerline_data::Task;
-use ledgerline_format::{Commit, Mark};
+use ledgerline_data::evolve::all_fields;
+use ledgerline_format::{Commit, Definition, Mark};
 use ledgerline_log::{Follower, purged_under_follower};
 use tokio::sync::Mutex;
 
@@ -54,7 +55,9 @@ pub struct Subscription {
     given: Version,
     /// The last commit that it has dealt with, and the table's columns then.
     passed: (Mark, Shape),
-    /// The commits after that one, as far as they have been fetched.
+    /// The changes of columns that it has passed since `given`, from the first that dropped a field.
+    alters: Vec<(Arc<Definition>, Commit)>,
+    /// The commits after `passed`, as far as they have been fetched.
     waiting: VecDeque<Commit>,
     /// Where those end. None while `fetching` has it.
     follower: Option<Follower>,
@@ -82,6 +85,7 @@ impl Table {
             skipped: 0,
             given: start.version(),
             passed: (start.log_view().mark, start.shape().clone()),
+            alters: Vec::new(),
             waiting: VecDeque::new(),
             follower: None,
             fetching: None,
@@ -207,12 +211,19 @@ impl Subscription {
         let (Some(last), count) = (commits.last().cloned(), commits.len()) else { return Ok(None) };
         let quiet = commits.iter().take_while(|it| !may_change_rows(it)).count().min(count - 1);
         last.change.definition.iter().try_for_each(|next| next.check_readable())?;
-        let mut changes = Changes::of(&self.table, self.given, &self.passed.1, commits)?;
+        let changes = Changes::of(&self.table, self.given, &self.passed.1, commits)?;
+        let mut changes = changes.map(|it| it.following(&std::mem::take(&mut self.alters)));
+        let before = self.passed.1.definition();
         if let Some(changes) = &mut changes {
             let skipped = (self.given, self.passed.0.version + quiet as u64);
             changes.done =
                 self.named.clone().map(|named| Done { named, skipped, through: last.mark });
             self.given = last.mark.version;
+        } else if let Some(next) = &last.change.definition
+            && (!self.alters.is_empty()
+                || all_fields(&next.fields).len() < all_fields(&before.fields).len())
+        {
+            self.alters.push((before.clone(), last.clone()));
         }
         let redefined = last.change.definition.clone().map(Shape::new);
         self.waiting.drain(..count);

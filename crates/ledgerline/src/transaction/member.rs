@@ -8,7 +8,7 @@
 //! again only if its names mean the same either way. It never goes by a definition that was out of
 //! date when its table was opened.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
 use arrow::error::ArrowError;
@@ -119,7 +119,7 @@ impl Member {
     /// Whether a write that is kept may go by a definition that has not been checked.
     pub fn may_keep(&self) -> bool {
         !self.is_checked
-            && !self.table.is_unchecked.load(Ordering::Acquire)
+            && !self.table.lake.logs().log(self.table.id).is_definition_in_doubt.load(Relaxed)
             && self.kept_bytes <= KEPT_BYTES
             && (self.has_kept() || self.draft.is_untouched())
     }
@@ -154,7 +154,6 @@ impl Member {
     /// Reads the definition, and makes the writes again if that answers a change of it.
     pub async fn check(&mut self) -> Result<bool> {
         let latest = self.table.lake.writer().latest_definition(self.table.id).await?;
-        self.table.is_unchecked.store(false, Ordering::Release);
         let is_stale = self.has_kept() && self.draft.needs_remaking_for(&latest);
         if is_stale {
             self.draft = Box::pin(self.redo(Shape::new(latest))).await?;

@@ -11,6 +11,7 @@ mod carried;
 mod compaction;
 mod conflicts;
 mod crowds;
+mod deaths;
 mod distributed;
 mod erasure;
 mod import;

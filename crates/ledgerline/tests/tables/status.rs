@@ -77,6 +77,8 @@ fn a_dead_maintainer_shows_within_a_minute_until_it_is_replaced_or_no_longer_mis
         sleep(Duration::from_hours(23)).await;
         assert_eq!(causes(&world).await, [MaintainerDead]);
         sleep(Duration::from_hours(2)).await;
+        assert_eq!(causes(&world).await, [MaintainerDead]);
+        process(&world, "d").0.maintainer().run(sleep(15 * SECOND)).await.unwrap();
         assert_eq!(causes(&world).await, []);
     });
 }

@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::plain::{Plain, Row, Values, values};
 
 pub struct Replica {
-    batches: UnboundedReceiver<RecordBatch>,
+    batches: UnboundedReceiver<(u64, RecordBatch)>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -30,7 +30,7 @@ impl Replica {
                 assert_eq!(std::mem::replace(&mut through, changes.through()), changes.after());
                 let batches = changes.collect().await.unwrap();
                 assert_eq!(sorted(&batches), sorted(&by_splits(table.lake(), &changes).await));
-                batches.into_iter().for_each(|batch| sender.send(batch).unwrap());
+                batches.into_iter().for_each(|batch| sender.send((through, batch)).unwrap());
                 if table.version().await == Ok(through) {
                     sleep(pause).await;
                 }
@@ -43,7 +43,16 @@ impl Replica {
     pub fn check(mut self, versions: &[Plain]) {
         assert!(!self.task.is_finished(), "a subscriber failed");
         let batches = Vec::from_iter(std::iter::from_fn(|| self.batches.try_recv().ok()));
-        let (mut changes, mut rows) = (batches.iter().flat_map(listed).peekable(), Vec::new());
+        // A restore's batch also shows the drop of what it brings back, in the restore's columns.
+        let width = |version: u64| versions[version as usize].columns.len();
+        let changes = batches.iter().flat_map(|(through, batch)| {
+            listed(batch).into_iter().filter(move |(version, kind, _)| {
+                let is_drop = version < through && width(*version) < width(version - 1);
+                assert!(!is_drop || kind.starts_with("update_"));
+                !is_drop
+            })
+        });
+        let (mut changes, mut rows) = (changes.peekable(), Vec::new());
         for (version, plain) in versions.iter().enumerate() {
             while let Some((_, kind, shown)) = changes.next_if(|it| it.0 == version as u64) {
                 match kind.as_str() {
