@@ -28,6 +28,14 @@ pub fn encode_about(bulk: usize, value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+/// The same with the fields' names, so that a reader passes over those that it does not know.
+#[expect(clippy::expect_used, reason = "our records always serialise, and a Vec always grows")]
+pub fn encode_named(bulk: usize, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(bulk + 256);
+    rmp_serde::encode::write_named(&mut bytes, value).expect("a record failed to serialise");
+    bytes
+}
+
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     Ok(rmp_serde::from_slice(bytes)?)
 }

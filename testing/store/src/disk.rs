@@ -12,6 +12,7 @@ use lsm_tree::{Cache, DescriptorTable};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::error::is_disk_fault;
 use crate::keyspace::Keyspace;
 use crate::logs::Logs;
 use crate::map::{Map, ShardId};
@@ -161,7 +162,7 @@ fn head_of(fields: &[u8]) -> String {
     format!(r#"{{"checksum":"{:016x}","#, xxh3_64(fields))
 }
 
-/// A map that is missing or garbled is learned again from the other nodes.
+/// A map that is missing, garbled or unreadable is learned again from the other nodes.
 pub fn load_map(folder: &Path) -> Result<Option<Map>> {
     match fs::read(folder.join("map.json")) {
         Ok(bytes) => {
@@ -169,7 +170,7 @@ pub fn load_map(folder: &Path) -> Result<Option<Map>> {
             let is_whole = parts.is_some_and(|(head, fields)| head == head_of(fields).as_bytes());
             Ok(serde_json::from_slice(&bytes).ok().filter(|_| is_whole))
         }
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound || is_disk_fault(&error) => Ok(None),
         Err(error) => Err(error.into()),
     }
 }

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::process::ExitStatus;
 
+use rustix::io::Errno;
+
 /// A result with this crate's [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -94,7 +96,22 @@ pub enum Error {
     ThreadDied,
 }
 
+/// Whether a read failed for a fault of the disk or of its file system.
+pub(crate) fn is_disk_fault(error: &std::io::Error) -> bool {
+    use std::io::ErrorKind::{NotFound, PermissionDenied};
+    !is_shortage(error) && !matches!(error.kind(), NotFound | PermissionDenied)
+}
+
+fn is_shortage(error: &std::io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
 impl Error {
+    /// Whether the process lacked descriptors or memory, which says nothing about its files.
+    pub(crate) fn is_shortage(&self) -> bool {
+        matches!(self, Self::Io(error) | Self::Objects(lsm_tree::Error::Io(error)) if is_shortage(error))
+    }
+
     /// Whether stored bytes are wrong, as opposed to the disk refusing a call.
     pub(crate) fn is_corruption(&self) -> bool {
         let garbled = |error: &std::io::Error| {

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::map::NodeId;
 use crate::node::Node;
-use crate::peer::{Request, Response};
+use crate::peer::{Greeting, Request, Response};
 use crate::replica::pace;
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -46,7 +46,9 @@ pub async fn exchange(node: &Node, other: NodeId) -> Option<u64> {
     let call =
         async |request| timeout(PATIENCE, node.peers.call(other, request)).await.ok().flatten();
     let digest = node.map().digest();
-    let Response::Hello { room, sync_time, map } = call(Request::Hello { digest }).await? else {
+    let Response::Hello(Greeting { room, sync_time, map }) =
+        call(Request::Hello { digest }).await?
+    else {
         return None;
     };
     if let Some(theirs) = map {
@@ -55,7 +57,7 @@ pub async fn exchange(node: &Node, other: NodeId) -> Option<u64> {
         call(Request::Merge(merged)).await?;
     }
     node.has_gossiped.store(true, Relaxed);
-    Some(if pace::is_slow(sync_time, node.sync_time()) { 0 } else { room })
+    Some(if pace::is_slow(sync_time.unwrap_or_default(), node.sync_time()) { 0 } else { room })
 }
 
 fn others(node: &Node) -> Vec<NodeId> {

@@ -15,12 +15,12 @@ use crate::cloud::{Counters, Throttle};
 use crate::codec::encode_about;
 use crate::disk::Disk;
 use crate::map::{Map, Members, NodeId, ShardId};
-use crate::peer::{Dialer, Peers, Request, Response};
+use crate::peer::{Dialer, Greeting, Peers, Request, Response};
 use crate::repeats::{PutSummary, RecentPuts};
 use crate::replica::{self, Refusal, Replicas, Stance, copy::Arrivals, pace::Pace};
 use crate::router::Routes;
 use crate::s3::{Contests, Entrant};
-use crate::shard::{self, Answer, Command, Outcome, Proposal, Query, Ticket};
+use crate::shard::{self, Answer, Command, Novelty, Outcome, Proposal, Query, Ticket};
 use crate::{Error, Result};
 
 const PROPOSED_BYTES: u64 = 48 << 20;
@@ -132,7 +132,11 @@ impl Node {
             Request::Hello { digest } => {
                 let map = self.map();
                 let map = (map.digest() != digest).then(|| Box::new(map.clone()));
-                Response::Hello { room: self.room(), sync_time: self.sync_time(), map }
+                Response::Hello(Greeting {
+                    room: self.room(),
+                    sync_time: Some(self.sync_time()),
+                    map,
+                })
             }
             Request::Merge(map) => {
                 self.change_map(|own| own.merge(*map));
@@ -154,9 +158,10 @@ impl Node {
         let short =
             PutSummary::of(&command).and_then(|it| self.recent_puts.shorten_or_remember(it));
         for command in short.into_iter().chain([command]) {
-            let bulk = command.payload().unwrap_or(0);
+            let (bulk, novelty) = (command.payload().unwrap_or(0), command.novelty());
             let entry = encode_about(bulk, &Proposal { ticket, time: shard::now(), command });
-            match self.replicas.propose(shard, entry.into(), stores_bytes).await {
+            match self.replicas.propose(shard, entry.into(), stores_bytes, novelty).await {
+                Err(Refusal::TooNew) if novelty == Novelty::Optional => {}
                 Ok(Outcome::NeedsBody) => {}
                 Ok(outcome) => return Response::Written(outcome),
                 Err(refusal) => return self.refuse(shard, refusal),
@@ -168,8 +173,8 @@ impl Node {
     fn contend(&self, shard: ShardId, key: String, entrant: Entrant) -> Response {
         let look = Query::Object { key: key.clone(), span: None };
         let view = self.replicas.view(shard).filter(|view| !view.keyspace().is_busy());
-        let is_taken =
-            view.is_some_and(|view| matches!(view.answer(&look), Ok(Answer::Object(..))));
+        let found = view.and_then(|view| self.replicas.answer(shard, &view, &look));
+        let is_taken = matches!(found, Some(Answer::Object(..)));
         Response::IsFirst(!is_taken && self.contests.enter(key, entrant))
     }
 
@@ -178,7 +183,7 @@ impl Node {
     }
 
     async fn read_latest(
-        &self,
+        self: &Arc<Self>,
         shard: ShardId,
         query: Query,
         witnessed: bool,
@@ -190,25 +195,21 @@ impl Node {
             _ => (self.replicas.read_index(shard).await?, None),
         };
         let current = self.replicas.view_through(shard, index).await?;
-        let generation = current.generation;
-        let answer = match query {
-            // A point read is cheaper than the trip to another thread, unless it has to wait.
-            Query::Object { .. } if !current.keyspace().is_busy() => current.answer(&query),
-            _ => spawn_blocking(move || current.answer(&query))
-                .await
-                .unwrap_or(Err(Error::ThreadDied)),
-        };
-        Ok(answer.map(|answer| Response::Read(answer, claim)).unwrap_or_else(|error| {
-            if error.is_corruption() {
-                self.replicas.damaged(shard, generation, &error);
-            }
-            Response::Failed
-        }))
+        // A point read is cheaper than the trip to another thread, unless it has to wait.
+        let is_quick = matches!(query, Query::Object { .. }) && !current.keyspace().is_busy();
+        let node = self.clone();
+        let read = move || node.replicas.answer(shard, &current, &query);
+        let answer = if is_quick { read() } else { spawn_blocking(read).await.ok().flatten() };
+        Ok(answer.map_or(Response::Failed, |answer| Response::Read(answer, claim)))
     }
 
     fn refuse(&self, shard: ShardId, refusal: Refusal) -> Response {
         match refusal {
             Refusal::DiskFull => Response::DiskFull,
+            Refusal::TooNew => {
+                tracing::error!(shard, "the profile s3-harsh needs every node of 0.1.0 upgraded");
+                Response::Failed
+            }
             Refusal::NotLeader(leader) => {
                 Response::Redirect { leader, members: self.map().members(shard) }
             }

@@ -3,18 +3,19 @@
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::StreamExt;
+use bytes::{Bytes, BytesMut};
+use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use protobuf::Message as _;
 use raft::eraftpb::Message;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::{mpsc, oneshot};
-use tokio_util::codec::LengthDelimitedCodec;
+use tokio_util::codec::length_delimited::Builder;
 
-use super::{Dialer, Frame, Request, Response, Stream};
+use super::{Dialer, Frame, Lane, Request, Response, Stream};
 use crate::codec::decode_shared;
 use crate::map::NodeId;
 use crate::node::Node;
@@ -35,12 +36,14 @@ pub struct Link {
 struct Shared {
     backlog: AtomicUsize,
     next_call: AtomicU64,
+    is_first_release: AtomicBool,
     waiting: Mutex<HashMap<u64, oneshot::Sender<Response>>>,
 }
 
 impl Link {
-    pub fn open(
+    pub(super) fn open(
         node: NodeId,
+        lane: Lane,
         address: String,
         dialer: Arc<Dialer>,
         runtime: &tokio::runtime::Handle,
@@ -52,7 +55,13 @@ impl Link {
             while let Some(first) = queue.recv().await {
                 shared.backlog.fetch_sub(first.len(), Relaxed);
                 let ended = async {
-                    shared.converse(dialer.dial(node, &address).await?, first, &mut queue).await
+                    let mut stream = dialer.dial(node, &address).await?;
+                    if lane == Lane::Calls {
+                        shared
+                            .is_first_release
+                            .store(is_first_release(&mut stream).await?, Relaxed);
+                    }
+                    shared.converse(stream, first, &mut queue).await
                 };
                 match ended.await {
                     Err(error) if error.kind() == ErrorKind::PermissionDenied => {
@@ -80,7 +89,14 @@ impl Link {
         self.frames.send(frame).is_ok()
     }
 
+    pub fn is_first_release(&self) -> bool {
+        self.shared.is_first_release.load(Relaxed)
+    }
+
     pub fn call(&self, request: Request, reply: oneshot::Sender<Response>) {
+        if let Some(answer) = request.default_answer().filter(|_| self.is_first_release()) {
+            return drop(reply.send(answer));
+        }
         let id = self.shared.next_call.fetch_add(1, Relaxed);
         self.shared.waiting.lock().insert(id, reply);
         if !self.send(&Frame::Call(id, request)) {
@@ -114,6 +130,28 @@ impl Shared {
     }
 }
 
+/// Releases have no number on the wire, but their greetings differ.
+async fn is_first_release(stream: &mut impl Stream) -> io::Result<bool> {
+    let mut frames = framing().new_framed(stream);
+    frames.send(Bytes::from(Frame::Call(0, Request::Hello { digest: 0 }).encode())).await?;
+    match parse(frames.next().await.ok_or(ErrorKind::UnexpectedEof)??)? {
+        Frame::Reply(_, Response::Hello(greeting)) => Ok(greeting.sync_time.is_none()),
+        _ => Err(ErrorKind::InvalidData.into()),
+    }
+}
+
+fn framing() -> Builder {
+    *Builder::new().max_frame_length(LARGEST_FRAME_BYTES)
+}
+
+fn parse(frame: BytesMut) -> io::Result<Frame> {
+    decode_shared(&frame.freeze())
+        .inspect_err(
+            |error| tracing::warn!(%error, "a node speaks a protocol that this release does not"),
+        )
+        .map_err(io::Error::other)
+}
+
 /// The called end, once the caller has proved itself. Returns when the connection ends.
 pub async fn serve(node: Arc<Node>, stream: impl Stream) -> io::Result<()> {
     let (input, output) = tokio::io::split(stream);
@@ -142,10 +180,9 @@ pub async fn serve(node: Arc<Node>, stream: impl Stream) -> io::Result<()> {
 }
 
 async fn read_frames(input: impl AsyncRead + Unpin, mut take: impl FnMut(Frame)) -> io::Result<()> {
-    let mut frames =
-        LengthDelimitedCodec::builder().max_frame_length(LARGEST_FRAME_BYTES).new_read(input);
+    let mut frames = framing().new_read(input);
     while let Some(frame) = frames.next().await {
-        take(decode_shared(&frame?.freeze()).map_err(io::Error::other)?);
+        take(parse(frame?)?);
     }
     Ok(())
 }

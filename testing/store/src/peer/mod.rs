@@ -1,12 +1,14 @@
 //! How nodes talk to each other: framed messages on connections that start as HTTP upgrades, so
 //! that a node needs one port.
 
+mod greeting;
 mod handshake;
 mod link;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -15,11 +17,12 @@ use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
+pub use self::greeting::Greeting;
 pub use self::handshake::{Dialer, PATH, Stream};
 use self::link::Link;
 pub use self::link::serve;
 use crate::cloud::Demand;
-use crate::codec::encode_about;
+use crate::codec::{encode_about, encode_named};
 use crate::disk::Generation;
 use crate::map::{Map, Members, NodeId, ShardId};
 use crate::repeats::PutSummary;
@@ -102,13 +105,7 @@ pub enum Response {
     },
     DiskFull,
     Standing(Standing),
-    /// The map comes along if the digests differ.
-    Hello {
-        /// The bytes that its disk has beyond the reserve.
-        room: u64,
-        sync_time: Duration,
-        map: Option<Box<Map>>,
-    },
+    Hello(Greeting),
     Demand(Demand),
     Done,
     Failed,
@@ -129,7 +126,9 @@ enum Frame {
 impl Frame {
     fn encode(&self) -> Vec<u8> {
         let bulk = match self {
-            Self::Raft { message, .. } => message.len(),
+            // These two have fields that release 0.1.0 lacks.
+            Self::Raft { message, .. } => return encode_named(message.len(), self),
+            Self::Reply(_, Response::Hello(_)) => return encode_named(0, self),
             Self::Call(_, Request::Write { command, .. }) => command.payload().unwrap_or(0),
             Self::Reply(_, Response::Read(Answer::Object(_, bytes) | Answer::Piece(bytes), _)) => {
                 bytes.len()
@@ -150,6 +149,15 @@ enum Lane {
 }
 
 impl Request {
+    /// What stands in for the answer of release 0.1.0, if that would hang up on the request.
+    fn default_answer(&self) -> Option<Response> {
+        match self {
+            Self::Offer { .. } => Some(Response::Written(Outcome::NeedsBody)),
+            Self::Contend { .. } => Some(Response::IsFirst(true)),
+            _ => None,
+        }
+    }
+
     fn lane(&self) -> Lane {
         match self {
             Self::Write { command, .. } if command.payload() > Some(128 << 10) => Lane::Bulk,
@@ -191,12 +199,17 @@ impl Peers {
         async { response.await.ok() }
     }
 
+    /// Whether any node was of release 0.1.0 when it was last called.
+    pub fn has_first_release(&self) -> bool {
+        self.links.read().values().any(Link::is_first_release)
+    }
+
     fn link(&self, node: NodeId, lane: Lane) -> Option<Link> {
         if let Some(link) = self.links.read().get(&(node, lane)) {
             return Some(link.clone());
         }
         let address = self.map.borrow().addresses.get(&node)?.clone();
-        let open = || Link::open(node, address, self.dialer.clone(), &self.runtime);
+        let open = || Link::open(node, lane, address, self.dialer.clone(), &self.runtime);
         Some(self.links.write().entry((node, lane)).or_insert_with(open).clone())
     }
 }

@@ -163,20 +163,7 @@ impl Driver {
 
     fn take(&mut self, event: Event) -> Result<()> {
         match event {
-            Event::Shard(shard, input) => {
-                if let Input::Message(_, message) = &input {
-                    self.dismiss_if_stranded(shard)?;
-                    self.ensure(shard, Some(message.from))?;
-                }
-                match (self.members.get_mut(&shard), input) {
-                    (Some(member), input) => member.take(input, &mut self.outbox)?,
-                    (None, Input::Install { generation, .. }) => {
-                        self.outbox.applier.discard(shard, generation)
-                    }
-                    (None, _) => {}
-                }
-                self.touched.insert(shard);
-            }
+            Event::Shard(shard, input) => self.pass_on(shard, input)?,
             Event::Standing { shard, asker, reply } => {
                 drop(reply.send(self.standing(shard, asker)?))
             }
@@ -188,6 +175,33 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    fn pass_on(&mut self, shard: ShardId, input: Input) -> Result<()> {
+        let is_heeded = match &input {
+            Input::Message(_, message) => self.prepare_for(shard, message.from)?,
+            Input::Install { leader, .. } => self.prepare_for(shard, *leader)?,
+            _ => true,
+        };
+        match (self.members.get_mut(&shard).filter(|_| is_heeded), input) {
+            (Some(member), input) => member.take(input, &mut self.outbox)?,
+            (None, Input::Install { generation, .. }) => {
+                self.outbox.applier.discard(shard, generation)
+            }
+            (None, _) => {}
+        }
+        self.touched.insert(shard);
+        Ok(())
+    }
+
+    /// Leaves a replica that can take the sender's word, or returns false if none should.
+    fn prepare_for(&mut self, shard: ShardId, sender: NodeId) -> Result<bool> {
+        // In this order, as the news that makes the sender a voter may come at any moment.
+        if self.members.get(&shard).is_some_and(|member| !member.heeds(sender)) {
+            return Ok(false);
+        }
+        self.dismiss_if_stranded(shard)?;
+        self.ensure(shard, Some(sender)).map(|()| true)
     }
 
     fn standing(&mut self, shard: ShardId, asker: NodeId) -> Result<Standing> {

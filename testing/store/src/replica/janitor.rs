@@ -163,6 +163,8 @@ fn reclaim_space(node: &Arc<Node>) -> Result<()> {
 fn scrub(node: &Arc<Node>, every: Duration) -> Result<()> {
     // A merge that fails leaves its files until the next start, so it is not tried again.
     let mut damaged = HashSet::new();
+    // Time spent waiting for a busy machine counts as work, and must not make a pass outlast many periods.
+    let longest_pause = LONGEST_SCRUB_PAUSE.min(every / 100);
     loop {
         sleep(every.mul_f64(rand::random_range(0.5..1.0)));
         for (shard, current) in node.replicas.views() {
@@ -172,17 +174,21 @@ fn scrub(node: &Arc<Node>, every: Duration) -> Result<()> {
             drop(current);
             let mut pause = || {
                 // A twentieth of one core and of the disk, but a freeze is not made up for.
-                sleep(LONGEST_SCRUB_PAUSE.min(20 * started.elapsed()));
+                sleep(longest_pause.min(20 * started.elapsed()));
                 started = Instant::now();
             };
             // The files show what the disk did, and the chunks what happened on the way to it.
-            let files = if is_only_copy && !damaged.contains(&(shard, generation)) {
-                keyspace.mend_files(&mut pause, || Ok(disk::space(&node.disk.folder)?.0))
-            } else {
-                keyspace.check_files(&mut pause)
-            };
-            let checked = files.and_then(|()| pages.try_for_each(|page| page.map(|_| pause())));
-            if let Err(error) = checked {
+            let check = AssertUnwindSafe(|| {
+                if is_only_copy && !damaged.contains(&(shard, generation)) {
+                    keyspace.mend_files(&mut pause, || Ok(disk::space(&node.disk.folder)?.0))?;
+                } else {
+                    keyspace.check_files(&mut pause)?;
+                }
+                pages.try_for_each(|page| page.map(|_| pause()))
+            });
+            if let Err(error) = catch_unwind(check).map_err(|_| Error::Corrupt)?
+                && !error.is_shortage()
+            {
                 damaged.insert((shard, generation));
                 node.replicas.damaged(shard, generation, &error);
             }

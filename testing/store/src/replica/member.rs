@@ -20,7 +20,7 @@ use super::{Fitness, Follower, Input, Refusal, Reply, Report};
 use crate::disk::Generation;
 use crate::map::{NodeId, ShardId};
 use crate::node::Node;
-use crate::shard::{CHUNK_BYTES, Machine, Outcome};
+use crate::shard::{CHUNK_BYTES, Machine, Novelty, Outcome};
 use crate::{Result, sabotage};
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -152,10 +152,21 @@ impl Member {
         self.raft.store().members.index == 1 && self.last().has_past()
     }
 
-    /// Whether the shard left its founders with no word of it in this log. Then the log is either
+    /// Whether the shard's voters changed with no word of it in this log. Then the log is either
     /// a second store's, or ends before a change that was committed without it, and is not needed.
+    /// It says nothing how many founders are members now, as the shard may have come back to them.
     pub fn is_stranded(&self) -> Result<bool> {
-        Ok(self.has_only_known_founders() && self.is_among_leavers() && !self.standing()?.changing)
+        Ok(self.has_only_known_founders()
+            && self.node.map().members(self.shard).voters != self.raft.store().members.voters
+            && !self.standing()?.changing)
+    }
+
+    /// Whether to listen to a node. Any but a voter may be a second store's leader. A new voter
+    /// waits for gossip to tell of it, and so to tell whether this replica is stranded.
+    pub fn heeds(&self, sender: NodeId) -> bool {
+        self.leads()
+            || self.is_voter(sender)
+            || self.node.map().members(self.shard).voters.contains(&sender)
     }
 
     /// A tick that starts no election. Holding back the requests for votes would not do: a late
@@ -216,8 +227,8 @@ impl Member {
                     self.step(*message);
                 }
             }
-            Input::Propose { entry, stores_bytes, reply } => {
-                self.propose(entry, stores_bytes, reply)
+            Input::Propose { entry, stores_bytes, novelty, reply } => {
+                self.propose(entry, stores_bytes, novelty, reply)
             }
             Input::ReadIndex(reply) if self.leads() => self.reads.add(reply),
             Input::ReadIndex(reply) => drop(reply.send(Err(Refusal::NotLeader(self.leader())))),
@@ -268,13 +279,6 @@ impl Member {
 
     fn step(&mut self, mut message: Message) {
         let Some(floor) = self.floor else { return };
-        // Gossip must first tell how the shard came to a later node, and so whether we are stranded.
-        if self.has_only_known_founders()
-            && !self.raft.store().members.contains(message.from)
-            && !self.node.map().members(self.shard).contains(message.from)
-        {
-            return;
-        }
         match message.msg_type {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
                 if !self.may_vote()
@@ -310,7 +314,13 @@ impl Member {
         }
     }
 
-    fn propose(&mut self, entry: Bytes, stores_bytes: bool, reply: Reply<Outcome>) {
+    fn propose(
+        &mut self,
+        entry: Bytes,
+        stores_bytes: bool,
+        novelty: Novelty,
+        reply: Reply<Outcome>,
+    ) {
         let full = |(node, (at, fitness)): (&NodeId, &(Instant, Fitness))| {
             fitness.disk_full && self.is_voter(*node) && at.elapsed() < Duration::from_secs(1)
         };
@@ -318,6 +328,8 @@ impl Member {
             Refusal::NotLeader(self.leader())
         } else if stores_bytes && (self.node.is_disk_full() || self.heard.iter().any(full)) {
             Refusal::DiskFull
+        } else if !self.all_can_read(novelty) {
+            Refusal::TooNew
         } else if self.raft.propose(Vec::new(), entry.into()).is_err() {
             Refusal::NotLeader(self.raft.raft.lead_transferee.or(self.leader()))
         } else {
@@ -327,10 +339,24 @@ impl Member {
         reply.send(Err(refusal)).ok();
     }
 
+    fn all_can_read(&self, novelty: Novelty) -> bool {
+        let others = self.raft.store().members.all().filter(|node| *node != self.node.id);
+        let mut can_read = others.map(|node| Some(self.heard.get(&node)?.1.sync_time.is_some()));
+        match novelty {
+            Novelty::None => true,
+            Novelty::Optional => {
+                !self.raft.raft.has_pending_conf() && can_read.all(|it| it == Some(true))
+            }
+            // A replica that is down must not stop such writes.
+            Novelty::Essential => can_read.all(|it| it != Some(false)),
+        }
+    }
+
     fn steer(&mut self, members_index: u64, step: Step) {
         let settled =
             self.raft.store().members.index == members_index && !self.raft.raft.has_pending_conf();
-        if !self.leads() || !settled || self.is_among_leavers() {
+        let is_newest = self.node.map().members(self.shard) == self.raft.store().members;
+        if !self.leads() || !settled || !is_newest {
             return;
         }
         tracing::info!(shard = self.shard, ?step, "placing");
@@ -398,8 +424,9 @@ impl Member {
         let in_touch = self.heard.iter().filter(|(node, (at, _))| {
             self.is_voter(**node) && at.elapsed() < Duration::from_secs(1)
         });
-        let sync_times = in_touch.map(|(_, (_, fitness))| fitness.sync_time);
-        pace::is_slow(replica.sync_time, sync_times.fold(self.node.sync_time(), Duration::min))
+        let sync_times = in_touch.filter_map(|(_, (_, fitness))| fitness.sync_time);
+        let quickest = sync_times.fold(self.node.sync_time(), Duration::min);
+        replica.sync_time.is_some_and(|sync_time| pace::is_slow(sync_time, quickest))
     }
 
     fn slowest_follower(&self) -> u64 {
@@ -418,7 +445,11 @@ impl Member {
 
     pub fn fitness(&self) -> Fitness {
         let unfit = self.damaged || self.is_behind() || self.node.stopping.is_cancelled();
-        Fitness { disk_full: self.node.is_disk_full(), unfit, sync_time: self.node.sync_time() }
+        Fitness {
+            disk_full: self.node.is_disk_full(),
+            unfit,
+            sync_time: Some(self.node.sync_time()),
+        }
     }
 
     pub fn is_behind(&self) -> bool {

@@ -19,6 +19,7 @@ pub mod remains;
 mod stance;
 mod syncer;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -34,9 +35,10 @@ use self::member::Member;
 use self::placement::Step;
 pub use self::rejoin::Standing;
 pub use self::stance::{Claim, Stance};
+use crate::Error;
 use crate::disk::Generation;
 use crate::map::{Members, NodeId, ShardId};
-use crate::shard::{Machine, Outcome, View};
+use crate::shard::{Answer, Machine, Novelty, Outcome, Query, View};
 
 /// Travels with every Raft message.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -44,8 +46,9 @@ pub struct Fitness {
     pub disk_full: bool,
     /// Stopping, damaged or catching up: it should not be asked to lead.
     pub unfit: bool,
-    /// How long its disk takes to sync.
-    pub sync_time: Duration,
+    /// How long its disk takes to sync. Only release 0.1.0 does not say.
+    #[serde(default)]
+    pub sync_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +56,8 @@ pub enum Refusal {
     /// Carries the leader, if one is known.
     NotLeader(Option<NodeId>),
     DiskFull,
+    /// A replica's release might not read the entry.
+    TooNew,
 }
 
 type Reply<T> = oneshot::Sender<Result<T, Refusal>>;
@@ -97,6 +102,7 @@ enum Input {
     Propose {
         entry: Bytes,
         stores_bytes: bool,
+        novelty: Novelty,
         reply: Reply<Outcome>,
     },
     /// Asks for an index that covers every write acknowledged so far.
@@ -167,8 +173,9 @@ impl Replicas {
         shard: ShardId,
         entry: Bytes,
         stores_bytes: bool,
+        novelty: Novelty,
     ) -> Result<Outcome, Refusal> {
-        self.ask(shard, |reply| Input::Propose { entry, stores_bytes, reply }).await
+        self.ask(shard, |reply| Input::Propose { entry, stores_bytes, novelty, reply }).await
     }
 
     /// An index that covers every write acknowledged before this call. A majority confirms that we
@@ -216,8 +223,24 @@ impl Replicas {
         reports.await.ok()
     }
 
+    /// Reads a replica, and has it replaced if its files fail in any way.
+    pub fn answer(&self, shard: ShardId, current: &Current, query: &Query) -> Option<Answer> {
+        // The engine panics on some garbled files.
+        let answer = catch_unwind(AssertUnwindSafe(|| current.answer(query)));
+        let failed = |error: &Error| {
+            // Only a copy ends the state of damage, and a lone disk that failed once may work again.
+            let can_be_replaced = current.applied.members.voters.len() > 1;
+            if error.is_corruption() || can_be_replaced && !error.is_shortage() {
+                self.damaged(shard, current.generation, error);
+            } else {
+                tracing::error!(shard, %error, "a read failed");
+            }
+        };
+        answer.unwrap_or(Err(Error::Corrupt)).inspect_err(failed).ok()
+    }
+
     /// Has the replica replaced by a fresh copy from another.
-    pub fn damaged(&self, shard: ShardId, generation: Generation, error: &crate::Error) {
+    pub fn damaged(&self, shard: ShardId, generation: Generation, error: &Error) {
         tracing::error!(shard, %error, "the replica cannot be read");
         self.tell(shard, Input::Damaged(generation));
     }

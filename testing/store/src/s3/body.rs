@@ -14,7 +14,7 @@ use s3s::checksum::ChecksumHasher;
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, TrailingHeaders, s3_error};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::call::{Call, check, unknown, wait_until};
 use super::contest::Contender;
@@ -22,13 +22,14 @@ use super::offered::CHECKSUMS;
 use crate::map::ShardId;
 use crate::node::Node;
 use crate::server::BodyCopy;
-use crate::shard::{Answer, Blob, Body, CHUNK_BYTES, Chunk, Command, Id, Object, Query};
+use crate::shard::{Answer, Blob, Body, CHUNK_BYTES, Chunk, Command, Id, Object, Outcome, Query};
 
 const CHUNKS_IN_FLIGHT: usize = 4;
 /// Hashing more than this would hold up other requests.
 const HASHED_IN_PLACE_BYTES: u64 = 128 << 10;
 const LARGEST_BODY_BYTES: u64 = 5 << 30;
 const CLIENT_PATIENCE: Duration = Duration::from_secs(120);
+const DISCARD_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// The digests that a client sent with a body, before or after it.
 pub struct Digests {
@@ -138,7 +139,7 @@ fn promised(headers: &HeaderMap) -> Vec<String> {
     names.map(|name| String::from_utf8_lossy(name).trim().to_ascii_lowercase()).collect()
 }
 
-/// Chunks sent ahead of the end of their body. They are discarded unless it is whole.
+/// Chunks sent ahead of the end of their body. They are discarded unless it is published.
 struct Staging {
     node: Arc<Node>,
     shard: ShardId,
@@ -165,6 +166,10 @@ impl Staging {
         self.settle(0).await
     }
 
+    fn keep(&mut self) {
+        self.sent = 0;
+    }
+
     async fn settle(&mut self, leaving: usize) -> S3Result<()> {
         while self.writes.len() > leaving {
             self.writes
@@ -180,10 +185,18 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
-        if self.sent > 0 {
-            let (node, shard, blob) = (self.node.clone(), self.shard, self.blob);
-            tokio::spawn(async move { node.write(shard, Command::Discard { blob }).await });
+        if self.sent == 0 {
+            return;
         }
+        let (node, shard, blob) = (self.node.clone(), self.shard, self.blob);
+        let mut writes = std::mem::take(&mut self.writes);
+        tokio::spawn(async move {
+            // A chunk that is on its way would be overtaken, and stay.
+            while writes.join_next().await.is_some() {}
+            while node.write(shard, Command::Discard { blob }).await.is_err() {
+                sleep(DISCARD_AGAIN_AFTER).await;
+            }
+        });
     }
 }
 
@@ -219,10 +232,14 @@ pub async fn store(
         let etag = etag_of(etag, held.iter().chain([&last]).cloned().collect(), size);
         let (etag, ()) = futures::try_join!(etag, staging.push_all(held))?;
         wait_until(due).await;
-        staging.sent = 0; // From here the command keeps or drops them.
         let (blob, last) = (Blob { id: staging.blob, size }, Chunk::new(last));
         let command = publish(Body { blob, last, etag: etag.clone() });
-        Ok((staging.node.write(shard, command).await.map_err(unknown)?, etag))
+        // If this fails and yet lands, it either comes before the discard and keeps its chunks, or expires.
+        let outcome = staging.node.write(shard, command).await.map_err(unknown)?;
+        if outcome == Outcome::Done {
+            staging.keep();
+        }
+        Ok((outcome, etag))
     };
     call.perform(writing, conditional).await
 }

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 
 use super::Caller;
-use crate::cloud::{Cloud, CloudChange, Count, Counts};
+use crate::cloud::{Cloud, CloudChange, Count, Counts, Profile};
 use crate::node::Node;
 use crate::{gossip, peer, shard};
 
@@ -66,6 +66,13 @@ async fn change_cloud(
 ) -> Result<Json<Cloud>, (StatusCode, String)> {
     let has_tls = node.peers.dialer.tls.is_some();
     change.check(has_tls).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+    if change.profile == Some(Profile::S3Harsh) {
+        gossip::broadcast(&node).await;
+        if node.peers.has_first_release() {
+            let why = "the profile s3-harsh needs every node of 0.1.0 upgraded";
+            return Err((StatusCode::BAD_REQUEST, why.into()));
+        }
+    }
     node.change_map(|map| {
         map.cloud.change(&change);
         map.cloud_version = (shard::now().max(map.cloud_version.0 + 1), node.id);

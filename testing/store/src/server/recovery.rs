@@ -6,12 +6,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rustix::io::Errno;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::error::is_disk_fault;
 use crate::map::{Map, NodeId, ShardId};
-use crate::peer::{Dialer, Peers, Request, Response};
+use crate::peer::{Dialer, Greeting, Peers, Request, Response};
 use crate::replica::{Mark, remains};
 use crate::{Error, Result, disk};
 
@@ -45,14 +45,17 @@ pub async fn restart(folder: &Path, error: Error) -> Result<()> {
     Err(again.arg0(words.next().unwrap_or_default()).args(words).exec().into())
 }
 
-/// Whether the disk refuses to read some file. No restart would cure that.
+/// Whether the disk refuses to read some file or folder. No restart would cure that.
 fn has_bad_sector(path: &Path) -> bool {
-    let read = |mut file| std::io::copy(&mut file, &mut std::io::sink());
-    match std::fs::read_dir(path) {
-        Ok(entries) => entries.flatten().any(|entry| has_bad_sector(&entry.path())),
-        Err(_) => (std::fs::File::open(path).and_then(read))
-            .is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::IO)),
-    }
+    let search = || {
+        if !path.metadata()?.is_dir() {
+            return std::io::copy(&mut std::fs::File::open(path)?, &mut std::io::sink())
+                .map(|_| false);
+        }
+        std::fs::read_dir(path)?
+            .try_fold(false, |found, entry| Ok(found || has_bad_sector(&entry?.path())))
+    };
+    search().unwrap_or_else(|error| is_disk_fault(&error))
 }
 
 /// Gives up a damaged folder's data, but only while the other nodes can do without it. Otherwise
@@ -101,7 +104,7 @@ impl Inquiry {
         for hello in
             join_all(others.map(|node| self.call(node, Request::Hello { digest: 0 }))).await
         {
-            if let Some(Response::Hello { map: Some(theirs), .. }) = hello {
+            if let Some(Response::Hello(Greeting { map: Some(theirs), .. })) = hello {
                 self.map.send_modify(|map| map.merge(*theirs));
                 is_informed = true;
             }

@@ -115,7 +115,7 @@ pub enum Command {
         attributes: Attributes,
         body: Body,
         /// It may not replace an object that is younger than this.
-        #[serde(default)]
+        #[serde(default, skip_serializing_if = "is_zero")]
         spacing_ms: Millis,
     },
     Delete {
@@ -149,7 +149,7 @@ pub enum Command {
         if_absent: bool,
         parts: Vec<(u16, String)>,
         etag: String,
-        #[serde(default)]
+        #[serde(default, skip_serializing_if = "is_zero")]
         spacing_ms: Millis,
     },
     AbortUpload {
@@ -168,7 +168,31 @@ pub enum Command {
     },
 }
 
+/// Release 0.1.0 reads a command only if it ends before such a field.
+fn is_zero(millis: &Millis) -> bool {
+    *millis == 0
+}
+
+/// What a command uses that release 0.1.0 lacks. A replica of that release would take it for damage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Novelty {
+    None,
+    /// An older command has the same effect.
+    Optional,
+    Essential,
+}
+
 impl Command {
+    pub fn novelty(&self) -> Novelty {
+        match self {
+            Self::Repeat { .. } => Novelty::Optional,
+            Self::Put { spacing_ms: 1.., .. } | Self::CompleteUpload { spacing_ms: 1.., .. } => {
+                Novelty::Essential
+            }
+            _ => Novelty::None,
+        }
+    }
+
     /// The object bytes that the command carries, if it takes up room.
     pub fn payload(&self) -> Option<usize> {
         match self {

@@ -153,12 +153,47 @@ async fn a_folder_that_cannot_be_opened_is_copied_afresh() {
 async fn a_folder_with_a_bad_sector_is_copied_afresh() {
     is_copied_afresh_after(|folder| {
         let mut files = files_under(&folder.join("data/objects")).into_iter();
-        let file = files.find(|file| file.ends_with("current")).unwrap();
-        fs::remove_file(&file).unwrap();
-        // A read at its start fails as one of a bad sector does.
-        std::os::unix::fs::symlink("/proc/self/mem", file).unwrap();
+        make_unreadable(&files.find(|file| file.ends_with("current")).unwrap());
     })
     .await;
+}
+
+/// A read near the file's start then fails as one of a bad sector does.
+#[cfg(target_os = "linux")]
+fn make_unreadable(file: &Path) {
+    let link = file.with_extension("link");
+    std::os::unix::fs::symlink("/proc/self/mem", &link).unwrap();
+    fs::rename(link, file).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn bad_sectors_on_the_leader_leave_every_object_readable() {
+    let cluster = Cluster::up("--shards 1").await;
+    let objects = Objects(0..8, 200_000);
+    objects.write(&cluster.client(1)).await;
+    eventually("node 1 to lead and rest", async || {
+        let replica = &cluster.replicas(1).await[0];
+        replica["leader"] == 1 && replica["first_index"].as_u64() > replica["last_index"].as_u64()
+    })
+    .await;
+    value_files(&cluster.folder(1)).iter().for_each(|file| make_unreadable(file));
+    eventually("the repair", async || {
+        objects.verify(&cluster.client(2)).await;
+        cluster.log(1).contains("installed a copy")
+    })
+    .await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_map_on_a_bad_sector_is_learned_again() {
+    let cluster = Cluster::up("--shards 1").await;
+    create(&cluster.client(1), "key", "saved").await.unwrap();
+    cluster.kill(&[1]).await;
+    make_unreadable(&cluster.folder(1).join("map.json"));
+    cluster.run("up").await;
+    assert_eq!(get(&cluster.client(1), "key").await.unwrap().unwrap(), "saved");
 }
 
 fn garble_objects(folder: &Path) {

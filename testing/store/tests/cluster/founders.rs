@@ -189,8 +189,7 @@ async fn an_old_disk_and_two_empty_ones_that_know_of_no_later_node_serve_nothing
 
 /// Someone founds the store again by mistake.
 /// With two later nodes, a lost founder stays a voter, and the real leader writes to its replacement.
-#[tokio::test]
-async fn a_second_stores_log_does_not_pass_for_the_real_one() {
+async fn found_a_second_store() -> Cluster {
     let mut cluster = Cluster::up("--nodes 3 --shards 1 --dead-after 2s").await;
     create(&cluster.client(1), "key", "saved").await.unwrap();
     cluster.info = cluster.run("add --nodes 2").await;
@@ -216,11 +215,35 @@ async fn a_second_stores_log_does_not_pass_for_the_real_one() {
     let client = cluster.client(1);
     eventually("a second store", async || get(&client, "key").await.is_ok()).await;
     Objects(0..100, 1).write(&client).await;
+    cluster
+}
 
-    (4..=5).for_each(|node| cluster.signal(node, Signal::CONT));
+async fn assert_real_store_prevails(cluster: &Cluster) {
+    let client = cluster.client(1);
     eventually("the real store", async || matches!(get(&client, "key").await, Ok(Some(_)))).await;
     let is_real = |it: &Value| it["last_index"].as_u64() < Some(100);
     eventually("no other log", async || cluster.replicas(1).await.iter().all(is_real)).await;
+}
+
+#[tokio::test]
+async fn a_second_stores_log_does_not_pass_for_the_real_one() {
+    let cluster = found_a_second_store().await;
+    (4..=5).for_each(|node| cluster.signal(node, Signal::CONT));
+    assert_real_store_prevails(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_second_stores_log_does_not_pass_once_the_shard_is_back_on_another_founder() {
+    let cluster = found_a_second_store().await;
+    cluster.signal(1, Signal::STOP);
+    (4..=5).for_each(|node| cluster.signal(node, Signal::CONT));
+    let is_back = |it: &Value| {
+        let members = ["voters", "learners"].map(|role| it["members"][role].as_array().unwrap());
+        members.into_iter().flatten().any(|node| *node == 2 || *node == 3)
+    };
+    eventually("the way back", async || cluster.replicas(4).await.iter().any(is_back)).await;
+    cluster.signal(1, Signal::CONT);
+    assert_real_store_prevails(&cluster).await;
 }
 
 #[tokio::test]

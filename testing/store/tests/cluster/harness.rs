@@ -25,14 +25,21 @@ static CLUSTERS: Semaphore = Semaphore::const_new(5);
 pub struct Cluster {
     pub dir: tempfile::TempDir,
     pub info: Value,
+    /// What runs the `cluster` subcommands.
+    program: String,
     children: Vec<Child>,
     _turn: SemaphorePermit<'static>,
 }
 
 impl Cluster {
     pub async fn up(flags: &str) -> Self {
+        Self::up_with(BINARY, flags).await
+    }
+
+    pub async fn up_with(program: &str, flags: &str) -> Self {
         let (_turn, dir) = (CLUSTERS.acquire().await.unwrap(), tempfile::tempdir().unwrap());
-        let mut cluster = Self { dir, info: Value::Null, children: Vec::new(), _turn };
+        let mut cluster =
+            Self { dir, info: Value::Null, program: program.into(), children: Vec::new(), _turn };
         cluster.info = cluster.run(&format!("up {flags}")).await;
         cluster
     }
@@ -46,7 +53,7 @@ impl Cluster {
     }
 
     pub fn command(&self, words: &str) -> Command {
-        let mut command = Command::new(BINARY);
+        let mut command = Command::new(&self.program);
         command.args(["--json", "cluster"]).args(words.split_whitespace());
         command.arg("--dir").arg(self.dir.path());
         command
@@ -96,6 +103,12 @@ impl Cluster {
         response.json::<Value>().await.unwrap()["replicas"].as_array().unwrap().clone()
     }
 
+    pub async fn gauge(&self, node: usize, name: &str) -> u64 {
+        let metrics = reqwest::get(format!("{}/metrics", self.endpoint(node))).await.unwrap();
+        let (metrics, name) = (metrics.text().await.unwrap(), format!("store_{name} "));
+        metrics.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
+    }
+
     /// Whether one of these nodes leads a shard with just these voters.
     pub async fn has_voters(&self, voters: &[usize]) -> bool {
         for node in voters {
@@ -114,6 +127,12 @@ impl Cluster {
 
     /// Signs any request and sends it to node 1. `target` follows the bucket, with its query sorted.
     pub async fn ask(&self, method: &str, target: &str, headers: &[&str], body: &str) -> u16 {
+        let request = self.head(method, target, headers, body.len()) + body;
+        finish(self.connect(1).await, request.as_bytes()).await
+    }
+
+    /// The head of such a request, for a body of this length.
+    pub fn head(&self, method: &str, target: &str, headers: &[&str], length: usize) -> String {
         let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
         let now = now.replace(['-', ':'], "");
         let own_payload = headers.iter().find_map(|it| it.strip_prefix("x-amz-content-sha256: "));
@@ -137,14 +156,11 @@ impl Cluster {
             ),
         ];
         if !headers.contains(&NO_LENGTH) {
-            lines.push(format!("content-length: {}", body.len()));
+            lines.push(format!("content-length: {length}"));
         }
         lines.extend(own_payload.is_none().then(|| format!("x-amz-content-sha256: {payload}")));
         lines.extend(headers.iter().map(|header| header.to_string()));
-        let (mut stream, mut reply) = (self.connect(1).await, Vec::new());
-        stream.write_all((lines.join("\r\n") + "\r\n\r\n" + body).as_bytes()).await.unwrap();
-        stream.read_to_end(&mut reply).await.unwrap();
-        String::from_utf8_lossy(&reply[9..12]).parse().unwrap()
+        lines.join("\r\n") + "\r\n\r\n"
     }
 
     pub fn pid(&self, node: usize) -> i32 {
@@ -192,6 +208,14 @@ impl Drop for Cluster {
         self.command("down").output().ok();
         self.children.iter_mut().for_each(|child| drop(child.kill().and_then(|()| child.wait())));
     }
+}
+
+/// Sends the rest of a request, and returns the reply's status.
+pub async fn finish(mut stream: TcpStream, rest: &[u8]) -> u16 {
+    let mut reply = Vec::new();
+    stream.write_all(rest).await.unwrap();
+    stream.read_to_end(&mut reply).await.unwrap();
+    String::from_utf8_lossy(&reply[9..12]).parse().unwrap()
 }
 
 pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {

@@ -10,4 +10,6 @@ mod harness;
 mod late;
 mod protocol;
 mod refusals;
+mod staging;
 mod strangers;
+mod upgrades;
