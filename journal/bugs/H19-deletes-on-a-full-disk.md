@@ -1,6 +1,6 @@
 # Deletes freed nothing on a full disk
 
-**Open.** Only while another program has taken the room that puts leave for a merge of the shard's keys and objects of under 512 bytes. Nothing is lost. `values_that_lie_among_their_keys_are_freed_with_no_room_for_the_live_ones` is expected to fail.
+**Open.** Only while another program goes on taking whatever comes free, and so takes the room that [the ballast](../store-ballast.md) gives up for a merge. Nothing is lost. `values_that_lie_among_their_keys_are_freed_with_no_room_for_the_live_ones` is expected to fail.
 
 **Showed.** Two fifths of a full store were deleted, and puts got 507 for good. With only objects of 300 bytes it was worse: a routine merge filled the disk, and the node stayed down.
 
@@ -26,4 +26,4 @@ Also holding the room on the disk: a file as long as the largest merge and 3 MiB
 | stopped | in bulk | 3.8 MB: they took 17 MB in memory, and a flush waits for that much room |
 | went on taking what came free | one at a time | 3.9 MB: it took the room before the merge did |
 
-The engine cannot write into room that is held, so the file must go first, and no size of it closes the last case. It also cost a second copy's room on every node, so it was left out.
+The engine cannot write into room that is held, so the file must go first, and no size of it closes the last case. It also cost a second copy's room on every node, so it was left out. [A later design](../store-ballast.md) closes the first two cases without that cost.

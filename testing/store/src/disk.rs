@@ -12,6 +12,7 @@ use lsm_tree::{Cache, DescriptorTable};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::ballast::Ballast;
 use crate::error::is_disk_fault;
 use crate::keyspace::Keyspace;
 use crate::logs::Logs;
@@ -28,6 +29,7 @@ pub type Generation = u64;
 pub struct Disk {
     pub folder: PathBuf,
     pub log: Logs,
+    pub ballast: Ballast,
     /// Added to each sync of the log or of an entry's file, to play a slow disk.
     pub sync_delay: Duration,
     keyspaces: Mutex<HashMap<(ShardId, Generation), Arc<Keyspace>>>,
@@ -50,6 +52,7 @@ impl Disk {
         Ok(Self {
             folder: folder.to_owned(),
             log,
+            ballast: Ballast::new(folder),
             sync_delay: Duration::ZERO,
             keyspaces: Mutex::default(),
             cache: Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)),
@@ -109,8 +112,12 @@ impl Disk {
 
     /// The room that it takes to flush everything, and then to merge any one keyspace.
     pub fn spoken_for_bytes(&self) -> u64 {
+        2 * self.unflushed_bytes() + self.largest_merge_bytes()
+    }
+
+    pub fn largest_merge_bytes(&self) -> u64 {
         let merges = self.keyspaces().into_iter().map(|(_, keyspace)| keyspace.merge_bytes());
-        2 * self.unflushed_bytes() + merges.max().unwrap_or(0)
+        merges.max().unwrap_or(0)
     }
 
     pub fn save_map(&self, map: &Map) -> Result<()> {

@@ -180,7 +180,7 @@ impl Keyspace {
     /// Frees the value files in which at least this share is dead. `free` tells what the disk has
     /// left. Returns false if that was too little to finish.
     pub fn reclaim(&self, least_share: f64, free: impl Fn() -> Result<u64>) -> Result<bool> {
-        if free()? < self.unflushed_bytes() + SPARE_BYTES {
+        if !self.can_flush_into(free()?) {
             return Ok(false);
         }
         self.flush()?;
@@ -320,12 +320,40 @@ impl Keyspace {
         self.chores.load(SeqCst) > 0
     }
 
+    pub fn wants_compaction(&self) -> bool {
+        self.wants_compaction.load(SeqCst)
+    }
+
     pub fn is_flush_due(&self) -> bool {
         self.unflushed.try_lock().and_then(|it| it.due).is_some_and(|due| due <= Instant::now())
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
         self.unflushed_bytes.load(SeqCst)
+    }
+
+    /// Whether a flush fits in so many bytes. It leaves out the values that no snapshot can see,
+    /// which after many deletes are most of the memtable.
+    pub fn can_flush_into(&self, free: u64) -> bool {
+        let Some(room) = free.checked_sub(SPARE_BYTES) else { return false };
+        let (unflushed, oldest) = (self.unflushed_bytes(), self.oldest_needed());
+        let hidden = || {
+            let memtable = self.tree.active_memtable();
+            let (mut newer, mut bytes) = (None, 0);
+            for item in memtable.iter().filter(|item| item.key.seqno < oldest) {
+                if newer.as_ref() == Some(&item.key.user_key) {
+                    bytes += (item.key.user_key.len() + item.value.len()) as u64;
+                }
+                newer = Some(item.key.user_key);
+            }
+            bytes
+        };
+        unflushed <= room || unflushed <= room + hidden()
+    }
+
+    /// The room in which [`Self::reclaim`] is sure to get on.
+    pub fn reclaim_bytes(&self) -> u64 {
+        2 * (self.unflushed_bytes() + VALUE_FILE_BYTES) + self.merge_bytes()
     }
 
     /// The room that it takes to free anything.

@@ -11,6 +11,7 @@
 //! ```
 
 mod backlog;
+mod ballast;
 mod cloud;
 mod cluster;
 mod codec;

@@ -79,27 +79,32 @@ fn flush_memtables(node: &Arc<Node>) -> Result<()> {
         let mut due = node.disk.keyspaces();
         due.retain(|(_, keyspace)| unflushed > MEMTABLE_BYTES || keyspace.is_flush_due());
         match due.into_iter().max_by_key(|(_, keyspace)| keyspace.unflushed_bytes()) {
-            Some(((shard, _), keyspace)) if has_room_to_flush(node, &keyspace)? => {
-                match node.replicas.stance(shard) {
-                    // Only a leader is read.
-                    Some(Stance::Witness { .. }) => keyspace.flush_uncached()?,
-                    _ => keyspace.flush()?,
-                }
-            }
+            Some(((shard, _), keyspace)) if flush_if_it_fits(node, shard, &keyspace)? => {}
             _ => sleep(Duration::from_millis(if unflushed > 0 { 20 } else { 250 })),
         }
     }
 }
 
 /// A flush that fails stops the node, which could have gone on serving gets.
-fn has_room_to_flush(node: &Node, keyspace: &Keyspace) -> Result<bool> {
-    Ok(disk::space(&node.disk.folder)?.0 > keyspace.unflushed_bytes() + (1 << 20))
+fn flush_if_it_fits(node: &Node, shard: ShardId, keyspace: &Keyspace) -> Result<bool> {
+    let _room = node.disk.ballast.lend(keyspace.unflushed_bytes());
+    if !keyspace.can_flush_into(disk::space(&node.disk.folder)?.0) {
+        return Ok(false);
+    }
+    match node.replicas.stance(shard) {
+        // Only a leader is read.
+        Some(Stance::Witness { .. }) => keyspace.flush_uncached()?,
+        _ => keyspace.flush()?,
+    }
+    Ok(true)
 }
 
 fn compact_keyspaces(node: &Arc<Node>) -> Result<()> {
     loop {
         sleep(Duration::from_millis(if node.disk.unflushed_bytes() > 0 { 50 } else { 500 }));
         for (name, keyspace) in node.disk.keyspaces() {
+            let _room =
+                keyspace.wants_compaction().then(|| node.disk.ballast.lend(keyspace.merge_bytes()));
             // A merge that fills the disk stops the node, and would again at each start.
             if disk::space(&node.disk.folder)?.0 > keyspace.merge_bytes() {
                 tend(node, name, || keyspace.compact())?;
@@ -149,6 +154,7 @@ fn reclaim_space(node: &Arc<Node>) -> Result<()> {
             };
             let freed = freed.entry((name.1, is_full)).or_default();
             if progress - *freed >= worth {
+                let _room = node.disk.ballast.lend(keyspace.reclaim_bytes());
                 tend(node, name, || {
                     if keyspace.reclaim(least_share, || Ok(disk::space(&node.disk.folder)?.0))? {
                         *freed = progress;
@@ -163,8 +169,6 @@ fn reclaim_space(node: &Arc<Node>) -> Result<()> {
 fn scrub(node: &Arc<Node>, every: Duration) -> Result<()> {
     // A merge that fails leaves its files until the next start, so it is not tried again.
     let mut damaged = HashSet::new();
-    // Time spent waiting for a busy machine counts as work, and must not make a pass outlast many periods.
-    let longest_pause = LONGEST_SCRUB_PAUSE.min(every / 100);
     loop {
         sleep(every.mul_f64(rand::random_range(0.5..1.0)));
         for (shard, current) in node.replicas.views() {
@@ -174,7 +178,7 @@ fn scrub(node: &Arc<Node>, every: Duration) -> Result<()> {
             drop(current);
             let mut pause = || {
                 // A twentieth of one core and of the disk, but a freeze is not made up for.
-                sleep(longest_pause.min(20 * started.elapsed()));
+                sleep(LONGEST_SCRUB_PAUSE.min(20 * started.elapsed()));
                 started = Instant::now();
             };
             // The files show what the disk did, and the chunks what happened on the way to it.

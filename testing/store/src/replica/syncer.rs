@@ -83,6 +83,7 @@ impl Write {
     }
 
     fn store(&mut self, node: &Node, sync: bool) -> Result<()> {
+        let _room = node.is_disk_full().then(|| node.disk.ballast.lend(self.bytes() as u64));
         self.await_files()?;
         node.disk.log.write(&mut self.batch, sync)
     }

@@ -172,7 +172,10 @@ impl Serve {
             tokio::spawn(http::serve(listener, node.clone(), self.tuning.bucket.clone(), keys));
 
         tokio::select! {
-            Some(error) = failure.recv() => return Err(error),
+            Some(error) = failure.recv() => {
+                node.disk.ballast.freeze();
+                return Err(error);
+            }
             () = stop => {}
         }
         tracing::info!("draining");

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::ballast::Ballast;
 use crate::error::is_disk_fault;
 use crate::map::{Map, NodeId, ShardId};
 use crate::peer::{Dialer, Greeting, Peers, Request, Response};
@@ -26,7 +27,7 @@ pub async fn restart(folder: &Path, error: Error) -> Result<()> {
     let is_full = || Ok::<_, Error>(disk::space(folder)?.0 < ROOM_TO_START_BYTES);
     if is_full()? {
         tracing::error!(%error, "the disk is full; waiting for room");
-        super::space::drop_ballast(folder);
+        Ballast::new(folder).give_up();
         while is_full()? {
             sleep(Duration::from_millis(200)).await;
         }

@@ -79,8 +79,17 @@ async fn the_harsh_profile_has_tls_one_write_a_second_to_a_key_and_one_allowance
     let mut round = 0;
     eventually("a 503", async || {
         round += 1;
-        let keys = (0..8000).map(move |n| Ok(format!("{round}/{}/{n}", n / 1000).into()));
-        let results: Vec<_> = clients[0].delete_stream(stream::iter(keys).boxed()).collect().await;
+        let bursts = join_all(clients.iter().enumerate().map(|(node, client)| {
+            let keys =
+                (0..2500).map(move |n| Ok(format!("{round}/{node}/{}/{n}", n / 1000).into()));
+            client.delete_stream(stream::iter(keys).boxed()).count()
+        }));
+        // The limit bites a moment after a burst arrives, and may have passed by the time that it is done.
+        let probes = join_all((0..20).map(async |n| {
+            tokio::time::sleep(std::time::Duration::from_millis(100 * n)).await;
+            clients[0].delete(&format!("probes/{n}/key").into()).await
+        }));
+        let (_, results) = tokio::join!(bursts, probes);
         results.iter().any(|it| it.as_ref().is_err_and(|error| error.to_string().contains("503")))
     })
     .await;

@@ -105,6 +105,22 @@ fn flip_a_bit(file: &Path, share: f64) {
     file.write_all_at(&[byte[0] ^ 1], at).unwrap();
 }
 
+/// Flips a bit in the middle of the largest file, and in any other copy of those bytes: a put that
+/// was sent again to a new leader leaves a second file, and only one of the two is ever read.
+fn rot_an_object(files: &[PathBuf]) {
+    use std::os::unix::fs::FileExt;
+    let files = Vec::from_iter(files.iter().filter_map(|path| {
+        Some((fs::File::options().write(true).open(path).ok()?, fs::read(path).ok()?))
+    }));
+    let (_, largest) = files.iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    let middle = &largest[largest.len() / 2..][..128];
+    for (file, bytes) in &files {
+        if let Some(at) = bytes.windows(middle.len()).position(|window| window == middle) {
+            file.write_all_at(&[middle[0] ^ 1], at as u64).unwrap();
+        }
+    }
+}
+
 #[tokio::test]
 async fn rot_is_never_served_and_is_repaired() {
     rot(Objects(0..40, 500_000)).await;
@@ -122,8 +138,10 @@ async fn rot(objects: Objects) {
     // The leader first, so that a read finds it. Then a follower, where only the scrubber can.
     for node in [1, 3] {
         eventually("a flush", async || flushed(node)).await;
-        let files = value_files(&cluster.folder(node));
-        flip_a_bit(files.iter().max_by_key(|file| size(&[file.into()])).unwrap(), 0.5);
+        let total = (objects.0.len() * objects.1) as u64;
+        eventually("every object", async || cluster.gauge(node, "object_bytes").await == total)
+            .await;
+        rot_an_object(&value_files(&cluster.folder(node)));
         objects.verify(&cluster.client(2)).await;
         eventually("the repair", async || cluster.log(node).contains("installed a copy")).await;
     }
@@ -349,6 +367,50 @@ async fn a_replica_is_not_sent_to_a_disk_that_it_would_fill() {
     let has_tried = || cluster.log(4).contains("crossed the reserve");
     eventually("a verdict", async || has_tried() || has_declined(1) || has_declined(2)).await;
     assert!(!has_tried());
+}
+
+/// A lone node's disk is filled to its last byte by another program, and then objects are deleted.
+async fn delete_beside_a_filler(kept: Objects, doomed: Objects) {
+    let mut cluster = Cluster::up("--nodes 1 --shards 1").await;
+    let Some(on_the_small_disk) = small_disk(&cluster, 96) else { return };
+    let small = cluster.dir.path().join("small");
+    cluster.kill(&[1]).await;
+    let found = format!(r#""$0" store found --dir {} && exec "$0" "$@""#, small.display());
+    let edit = |words: &mut Vec<String>| {
+        words.splice(..0, ["sh".into(), "-c".into(), found]);
+        on_the_small_disk(words);
+    };
+    cluster.start(1, edit).await;
+    let pid = &cluster.status(1).await["pid"];
+    let (client, disk) =
+        (cluster.client(1), PathBuf::from(format!("/proc/{pid}/root{}", small.display())));
+    kept.write(&client).await;
+    doomed.write(&client).await;
+    eventually("a flush", async || {
+        let replica = &cluster.replicas(1).await[0];
+        replica["first_index"].as_u64() > replica["last_index"].as_u64()
+    })
+    .await;
+    let mut filler = fs::File::create(disk.join("filler")).unwrap();
+    std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
+    eventually("a full disk", async || cluster.gauge(1, "disk_full").await == 1).await;
+
+    let used = || size(&files_under(&disk.join("data/objects")));
+    let goal = used() - (doomed.0.len() * doomed.1) as u64 / 10 * 9;
+    doomed.delete(&client).await;
+    eventually("the space", async || used() < goal).await;
+    kept.verify(&client).await;
+    assert_eq!(cluster.log(1).matches("waiting for room").count(), 0);
+}
+
+#[tokio::test]
+async fn deletes_free_small_objects_on_a_disk_that_another_program_filled() {
+    delete_beside_a_filler(Objects(0..4000, 400), Objects(4000..7000, 400)).await;
+}
+
+#[tokio::test]
+async fn deletes_free_large_objects_on_a_disk_that_another_program_filled() {
+    delete_beside_a_filler(Objects(0..10, 500_000), Objects(10..30, 500_000)).await;
 }
 
 /// With no other copy to go by, a node must not pass off what is left of its log as the whole.

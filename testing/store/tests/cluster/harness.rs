@@ -98,9 +98,13 @@ impl Cluster {
     }
 
     pub async fn replicas(&self, node: usize) -> Vec<Value> {
+        self.status(node).await["replicas"].as_array().unwrap().clone()
+    }
+
+    pub async fn status(&self, node: usize) -> Value {
         let request = reqwest::Client::new().get(format!("{}/_admin/status", self.endpoint(node)));
         let response = request.bearer_auth(self.text("admin_key")).send().await.unwrap();
-        response.json::<Value>().await.unwrap()["replicas"].as_array().unwrap().clone()
+        response.json().await.unwrap()
     }
 
     pub async fn gauge(&self, node: usize, name: &str) -> u64 {
