@@ -105,6 +105,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [store-replication.md](store-replication.md): how the store keeps put-if-absent and 404 linearizable.
 - [cluster-up.md](cluster-up.md): what one command starts, and what it remembers.
 - [store-disks.md](store-disks.md): the store's two engines, corruption, and full disks.
+- [store-ballast.md](store-ballast.md): how deletes find room on a disk that another program has filled.
 - [store-speed.md](store-speed.md): a pause that was not in the store, reads with one witness, and shedding.
 - [store-write-once.md](store-write-once.md): the disk was the limit of `tenfold`, so large entries are written once.
 - [store-bytes.md](store-bytes.md): every byte that `tenfold` writes, and how half of them were spared.

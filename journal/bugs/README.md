@@ -551,3 +551,8 @@ One that is marked open may be so only in part, and its file says which.
 - [A lake on a network file system was not refused](network-file-systems.md)
 - [A subscriber counted a restored column's values twice](a-subscriber-counted-a-restored-column-twice.md)
 - [`status` forgot a dead server, and called a replaced one dead](status-forgot-and-revived-deaths.md)
+- [A second store's log passed for the real one once the shard was back on another founder](second-store-kept-a-founder.md)
+- [Bad sectors on one node made its keys unreadable through all nodes](store-bad-sectors.md)
+- [A refused put kept its space for a day](store-refused-put-kept-space.md)
+- [A new store node could not join nodes of 0.1.0](store-rolling-upgrade.md)
+- [Two tests of the store failed on a busy machine](store-tests-on-a-busy-machine.md)
