@@ -12,6 +12,8 @@ use lsm_tree::{Cache, DescriptorTable};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::ballast::Ballast;
+use crate::error::is_disk_fault;
 use crate::keyspace::Keyspace;
 use crate::logs::Logs;
 use crate::map::{Map, ShardId};
@@ -27,6 +29,7 @@ pub type Generation = u64;
 pub struct Disk {
     pub folder: PathBuf,
     pub log: Logs,
+    pub ballast: Ballast,
     /// Added to each sync of the log or of an entry's file, to play a slow disk.
     pub sync_delay: Duration,
     keyspaces: Mutex<HashMap<(ShardId, Generation), Arc<Keyspace>>>,
@@ -49,6 +52,7 @@ impl Disk {
         Ok(Self {
             folder: folder.to_owned(),
             log,
+            ballast: Ballast::new(folder),
             sync_delay: Duration::ZERO,
             keyspaces: Mutex::default(),
             cache: Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)),
@@ -108,8 +112,12 @@ impl Disk {
 
     /// The room that it takes to flush everything, and then to merge any one keyspace.
     pub fn spoken_for_bytes(&self) -> u64 {
+        2 * self.unflushed_bytes() + self.largest_merge_bytes()
+    }
+
+    pub fn largest_merge_bytes(&self) -> u64 {
         let merges = self.keyspaces().into_iter().map(|(_, keyspace)| keyspace.merge_bytes());
-        2 * self.unflushed_bytes() + merges.max().unwrap_or(0)
+        merges.max().unwrap_or(0)
     }
 
     pub fn save_map(&self, map: &Map) -> Result<()> {
@@ -161,7 +169,7 @@ fn head_of(fields: &[u8]) -> String {
     format!(r#"{{"checksum":"{:016x}","#, xxh3_64(fields))
 }
 
-/// A map that is missing or garbled is learned again from the other nodes.
+/// A map that is missing, garbled or unreadable is learned again from the other nodes.
 pub fn load_map(folder: &Path) -> Result<Option<Map>> {
     match fs::read(folder.join("map.json")) {
         Ok(bytes) => {
@@ -169,7 +177,7 @@ pub fn load_map(folder: &Path) -> Result<Option<Map>> {
             let is_whole = parts.is_some_and(|(head, fields)| head == head_of(fields).as_bytes());
             Ok(serde_json::from_slice(&bytes).ok().filter(|_| is_whole))
         }
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound || is_disk_fault(&error) => Ok(None),
         Err(error) => Err(error.into()),
     }
 }
