@@ -15,6 +15,7 @@ use ledgerline_format::{DataFile, KeySet, Location, Premise};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::draft::OrderedWriter;
 use crate::draft::omissions::{Missing, Omissions, loosened};
 use crate::draft::premise::rounded;
 use crate::draft::staged::StagedKeys;
@@ -121,7 +122,7 @@ impl Table {
 /// Uploads a user's rows.
 #[derive(Clone)]
 pub(crate) struct Stager {
-    table: Table,
+    pub table: Table,
     folder: Folder,
     pub shape: Shape,
     /// Whether the shape is only the last one seen, so that rows may fit a newer one.
@@ -215,7 +216,9 @@ impl Stager {
         Rows { mut batches, missing, .. }: Rows,
         mut inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
     ) -> Result<(Staged, Arc<Omissions>)> {
-        let (mut writer, mut files) = (self.writer()?, Vec::new());
+        // An upsert has each key once, and a caller that follows the order keeps it itself.
+        let may_repeat = missing == Missing::Null && self.order.is_none();
+        let (mut writer, mut files) = (OrderedWriter::new(&self, may_repeat)?, Vec::new());
         let (mut omissions, is_unchecked) = (Omissions::default(), self.may_be_stale);
         let mut keys = (!self.shape.definition().key.is_empty()).then(Vec::new);
         while let Some(batch) = batches.try_next().await? {
@@ -225,14 +228,20 @@ impl Stager {
                 let mut shaped = self.shape.conform(&slice);
                 if shaped.is_err() && self.may_be_stale {
                     self.refresh().await?;
-                    files = std::mem::replace(&mut writer, self.writer()?).finish().await?;
+                    files = std::mem::replace(&mut writer, OrderedWriter::new(&self, may_repeat)?)
+                        .finish()
+                        .await?;
                     shaped = self.shape.conform(&slice);
                 }
                 let lacked_required = omissions.lacks_required;
                 let kinds = keeps.then(|| omissions.classify(&self.shape, &slice, notes.as_ref()));
                 if omissions.lacks_required && !lacked_required {
                     (self.shape, self.may_be_stale) = (loosened(&self.shape), false);
-                    files.extend(std::mem::replace(&mut writer, self.writer()?).finish().await?);
+                    files.extend(
+                        std::mem::replace(&mut writer, OrderedWriter::new(&self, may_repeat)?)
+                            .finish()
+                            .await?,
+                    );
                     shaped = self.shape.conform(&slice);
                 }
                 let shaped = shaped?;

@@ -1,4 +1,4 @@
-"""An update of a key's several rows leaves the same one the newest."""
+"""A write of a key's several rows leaves the same one the newest."""
 
 import random
 
@@ -41,6 +41,26 @@ def test_an_update_keeps_the_order_of_a_keys_rows(lake, update, partition_by, is
     found = table.scan().to_arrow().sort_by("age")
     assert (found["age"].to_pylist(), set(found["kg"].to_pylist())) == (list(range(20)), {2})
     table.upsert({"id": list(newest)})
+    assert {it["id"]: it["age"] for it in table.scan().to_arrow().to_pylist()} == newest
+    table.verify()
+
+
+@pytest.mark.parametrize("count", [8, 3000])
+@pytest.mark.parametrize("write", ["append", "overwrite", "merge_schema"])
+def test_a_keys_last_row_in_one_write_is_its_newest(lake, write, count):
+    grows = write == "merge_schema"
+    schema = SCHEMA.remove(2) if grows else SCHEMA
+    table = lake.create_table("t", schema, key=["id"], partition_by=["depot"])
+    chance = random.Random(count)
+    ids, depots = ([chance.randrange(3) for _ in range(count)] for _ in range(2))
+    given = {"id": ids, "depot": depots, "age": range(count)}
+    if write == "overwrite":
+        table.overwrite(given)
+    else:
+        table.append(given, merge_schema=grows)
+    assert table.scan().to_arrow().sort_by("age")["depot"].to_pylist() == depots
+    table.upsert({"id": list(set(ids))})
+    newest = {key: age for age, key in enumerate(ids)}
     assert {it["id"]: it["age"] for it in table.scan().to_arrow().to_pylist()} == newest
     table.verify()
 

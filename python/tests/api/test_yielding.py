@@ -138,7 +138,10 @@ def test_it_is_refused_if_an_append_keeps_it_from_coming_first_in_every_table(la
 UNCLAIMED = {
     "overwrite": lambda table: table.overwrite(rows(2)),
     "overwrite and update": lambda table: (table.overwrite(rows(2)), table.update({"kg": 3})),
-    "append beside since": lambda table: (table.delete(keys={"id": [1]}, since=1), table.append(rows(2))),
+    "append beside since": lambda table: (
+        table.delete(keys={"id": [1]}, since=1),
+        table.append(rows(2)),
+    ),
 }
 REMOVALS = {
     "delete by key": lambda table: table.delete(keys={"id": [2]}),
@@ -169,6 +172,23 @@ def test_new_rows_do_not_escape_a_transaction_that_was_yielded_to(lake, tables, 
     assert depots(tables[1]) == before
 
 
+@pytest.mark.parametrize("key", [None, ["id"]])
+def test_nor_do_rows_that_are_appended_beside_an_insert(lake, table, key):
+    table.append(rows(1))
+    other = lake.create_table("other", SCHEMA, key=key)
+    job = lake.transaction(on_conflict="yield")
+    job.table(table).update({"kg": 7})
+    job.sql("INSERT INTO other (id) SELECT count(*) FROM other")
+    job.table(other).append(rows(2))
+    with lake.transaction() as rival:
+        rival.table(table).upsert(rows(1))
+        rival.table(other).delete("id = 2")
+    with pytest.raises(ll.ConflictError):
+        job.commit()
+
+
 def test_an_overwrite_is_saved_if_the_other_transaction_names_other_keys(lake, tables):
-    found = yield_beside(lake, tables, UNCLAIMED["overwrite"], lambda it: it.delete(keys={"id": [9]}))
+    found = yield_beside(
+        lake, tables, UNCLAIMED["overwrite"], lambda it: it.delete(keys={"id": [9]})
+    )
     assert [key for key, _ in found] == [2]

@@ -45,12 +45,10 @@ def test_an_append_to_a_purged_table_has_a_known_outcome(uri):
         assert operator.resolve(unknown.value.commit_id) is None
 
 
-@known("it follows one row for each 256 bytes of memory")
-def test_an_update_that_is_too_large_to_follow_keeps_a_keys_rows_in_order(folder):
-    table = ll.open(folder, memory_limit=64 << 20).create_table("t", SCHEMA, key=["id"])
-    table.append({"id": [1, 1], "depot": ["rome", "oslo"]})
-    table.compact(sort_by=["depot"])
-    table.append({"id": range(2, 500_000)})
-    table.update({"kg": 2})
+@known("an append follows only two million rows")
+def test_a_write_that_is_too_large_to_follow_keeps_a_keys_rows_in_order(lake):
+    table = lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
+    others = range(2, 2_300_000)
+    table.append({"id": [1, 1, *others], "depot": ["rome"] + ["oslo"] * (1 + len(others))})
     table.upsert({"id": [1], "kg": [5]})
     assert table.get({"id": [1]}).to_arrow()["depot"].to_pylist() == ["oslo"]

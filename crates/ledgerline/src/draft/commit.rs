@@ -6,7 +6,7 @@ use futures::future::{BoxFuture, join_all, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use ledgerline_commit::{Edit, Saved};
-use ledgerline_data::Reader;
+use ledgerline_data::{Batches, Reader};
 use ledgerline_format::{
     Attached, Basis, Bounds, ByKey, Change, DataFile, Filter, IdSet, KeySet, Location,
 };
@@ -299,11 +299,7 @@ impl Draft {
 }
 
 /// The files that hold what is left of one of a draft's own.
-pub(super) async fn survivors(
-    view: &TableView,
-    live: &LiveFile,
-    dead: &Arc<IdSet>,
-) -> Result<Vec<DataFile>> {
+async fn survivors(view: &TableView, live: &LiveFile, dead: &Arc<IdSet>) -> Result<Vec<DataFile>> {
     match dead.range_cardinality(live.row_range()) {
         0 => return Ok(vec![live.file.clone()]),
         count if count == live.file.rows => return Ok(Vec::new()),
@@ -311,14 +307,22 @@ pub(super) async fn survivors(
     }
     let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
     let plan = Plan { files: vec![live.clone()], dead: dead.clone(), superseded: None };
-    let mut batches = view.read(reader, plan);
     let stager = Stager::new(view.table(), Some(view.shape().clone())).await?;
+    write_again(stager, &live.file, view.read(reader, plan)).await
+}
+
+/// Stores some of a file's rows in the way that it was stored.
+pub(super) async fn write_again(
+    stager: Stager,
+    file: &DataFile,
+    mut batches: Batches,
+) -> Result<Vec<DataFile>> {
     let mut writer =
-        if live.file.enclosed().is_some() { stager } else { stager.uploading() }.writer()?;
+        if file.enclosed().is_some() { stager } else { stager.uploading() }.writer()?;
     while let Some(batch) = batches.try_next().await? {
         writer.write_shaped(&batch).await?;
     }
-    let amends = live.file.amends;
+    let amends = file.amends;
     Ok(writer.finish().await?.into_iter().map(|file| DataFile { amends, ..file }).collect())
 }
 

@@ -33,6 +33,7 @@ pub use keyed::Keyed;
 pub(crate) use keyed::KeyedWrite;
 use partial::{Given, Keeping};
 use redo::Trail;
+pub(crate) use rows::OrderedWriter;
 pub use rows::distributed::{EditPlan, StagedEdits};
 
 use crate::grown::Grown;

@@ -20,6 +20,7 @@ use ledgerline_data::{
 };
 use ledgerline_format::{Bounds, FileId, Filter, IdSet, KeySet, RowId};
 
+pub(crate) use self::doubled::OrderedWriter;
 use self::editor::Edited;
 pub use self::editor::Editor;
 pub use self::unique::duplicate_key;

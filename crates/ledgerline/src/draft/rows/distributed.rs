@@ -465,7 +465,10 @@ impl Draft {
             let near = Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds));
             self.guard_written(Keys::new(gained.hashes().to_vec(), near), view.version());
         }
-        let (files, _) = Box::pin(keep_order(&view, files, tally.successors)).await?;
+        let files = match tally.successors.is_empty() {
+            true => files,
+            false => Box::pin(keep_order(&self.stager().await?, files, tally.successors)).await?.0,
+        };
         self.record(operation, files);
         Ok(())
     }

@@ -1,22 +1,27 @@
-//! Keeping the rows of a key in order when an update writes several of them again.
+//! Keeping the rows of a key in order when one write has several of them.
 //!
-//! Appends can leave a key in several rows, of which the last is the newest. An update writes rows in
-//! the order in which it finds them, and partition by partition.
+//! Appends can leave a key in several rows, of which the last is the newest. But rows are written
+//! partition by partition, and an update takes them in the order in which it finds them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::RowOrder;
-use ledgerline_format::{DataFile, IdSet, RowId};
+use ledgerline_data::{Reader, RowOrder, Writer, key_hashes};
+use ledgerline_format::{DataFile, IdSet, KeySet, RowId};
 use serde::{Deserialize, Serialize};
 
-use crate::draft::commit::{REWRITES_AT_ONCE, survivors};
-use crate::view::Overlay;
-use crate::{LiveFile, Result, TableView, invalid};
+use crate::draft::commit::{REWRITES_AT_ONCE, write_again};
+use crate::stage::Stager;
+use crate::{LiveFile, Result, invalid};
 
-/// Each layer takes at least one file.
+/// Each layer takes at least one file. An update that needs more is refused.
 const MOST_LAYERS: usize = 256;
+/// An append is never refused, so it leaves a key's oldest rows in any order if it needs more.
+const MOST_APPENDED_LAYERS: usize = 16;
+/// An append takes bounded memory, so it follows no more rows than this.
+const MOST_APPENDED_ROWS: usize = 2 << 20;
 
 /// A row that is written in place of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,56 +47,107 @@ pub(super) fn locate(
     came
 }
 
+/// A [`Writer`] whose files can have the rows of each key in the order in which they came.
+pub(crate) struct OrderedWriter {
+    writer: Writer,
+    followed: Option<(Stager, RowOrder, Vec<Successor>)>,
+}
+
+impl OrderedWriter {
+    /// It does so only if keys `may_repeat`.
+    pub fn new(stager: &Stager, may_repeat: bool) -> Result<Self> {
+        let (mut writer, definition) = (stager.writer()?, stager.shape.definition());
+        let follows =
+            may_repeat && !definition.key.is_empty() && !definition.partition_by.is_empty();
+        let followed = follows.then(|| (stager.clone(), writer.follow_order(), Vec::new()));
+        Ok(Self { writer, followed })
+    }
+
+    pub async fn write_shaped(&mut self, rows: &RecordBatch) -> Result<()> {
+        if self.followed.take_if(|(.., all)| all.len() >= MOST_APPENDED_ROWS).is_some() {
+            self.writer.forget_order();
+        }
+        if let Some((stager, _, all)) = &mut self.followed {
+            let keys = key_hashes(&stager.shape, rows)?.into_iter().map(KeySet::claim);
+            let places = keys.zip(all.len() as u64..);
+            all.extend(places.map(|(claim, place)| Successor { claim, replaces: place, place }));
+        }
+        self.writer.write_shaped(rows).await
+    }
+
+    pub async fn finish(self) -> Result<Vec<DataFile>> {
+        let files = self.writer.finish().await?;
+        let Some((stager, order, mut all)) = self.followed.filter(|_| files.len() > 1) else {
+            return Ok(files);
+        };
+        locate(&mut all, order, &files);
+        let layers = layers(all, &files, MOST_APPENDED_LAYERS);
+        Box::pin(write_layers(&stager, files, &layers)).await
+    }
+}
+
 /// The same rows, in files that have those of each key in the order of the rows that they replace.
 /// Also gives the places that the rows had, in their new order.
 pub(super) async fn keep_order(
-    view: &TableView,
+    stager: &Stager,
     files: Vec<DataFile>,
     successors: Vec<Successor>,
 ) -> Result<(Vec<DataFile>, Vec<IdSet>)> {
-    let layers = layers(successors, files.iter().map(|file| file.rows).sum());
-    if layers.len() == 1 {
-        return Ok((files, layers));
-    } else if layers.len() > MOST_LAYERS {
-        return Err(invalid(format!(
-            "a key of {:?} is in hundreds of rows, whose order this write cannot keep: \
+    let layers = layers(successors, &files, MOST_LAYERS + 1);
+    if layers.len() > MOST_LAYERS {
+        return Err(invalid(
+            "a key is in hundreds of rows, whose order this write cannot keep: \
              upsert that key first, which leaves it one row",
-            view.table().name()
-        )));
+        ));
     }
-    let mut pieces = Vec::new();
-    for layer in &layers {
-        let mut first = 0;
-        for file in &files {
-            let (places, id) = (first..first + file.rows, Overlay::FIRST_ID + first);
-            first = places.end;
-            if layer.range_cardinality(places.clone()) == 0 {
-                continue;
-            }
-            pieces.push(async move {
-                let others = places.filter(|place| !layer.contains(*place));
-                let others = Arc::new(others.map(|place| Overlay::FIRST_ID + place).collect());
-                survivors(view, &LiveFile { id, first_row: id, file: file.clone() }, &others).await
-            });
-        }
-    }
-    let files = stream::iter(pieces).buffered(REWRITES_AT_ONCE).try_concat().await?;
-    Ok((files, layers))
+    Ok((write_layers(stager, files, &layers).await?, layers))
 }
 
-/// Parts the places of so many rows into as few sets as put each key's in order, one set after another.
-fn layers(mut successors: Vec<Successor>, rows: u64) -> Vec<IdSet> {
+async fn write_layers(
+    stager: &Stager,
+    files: Vec<DataFile>,
+    layers: &[IdSet],
+) -> Result<Vec<DataFile>> {
+    if layers.len() == 1 {
+        return Ok(files);
+    }
+    let mut pieces = Vec::new();
+    for layer in layers.iter().cloned().map(Arc::new) {
+        let mut first_row = 0;
+        for file in &files {
+            let live = LiveFile { id: first_row, first_row, file: file.clone() };
+            first_row += file.rows;
+            if layer.range_cardinality(live.row_range()) > 0 {
+                pieces.push(rows_of(stager, live, layer.clone()));
+            }
+        }
+    }
+    stream::iter(pieces).buffered(REWRITES_AT_ONCE).try_concat().await
+}
+
+/// Files with those of a file's rows that are `wanted`.
+async fn rows_of(stager: &Stager, live: LiveFile, wanted: Arc<IdSet>) -> Result<Vec<DataFile>> {
+    if wanted.range_cardinality(live.row_range()) == live.file.rows {
+        return Ok(vec![live.file]);
+    }
+    let reader = Reader::new(&stager.shape, &stager.shape.names(), None)?.only(wanted);
+    let rows = stager.table.read(reader, vec![live.clone()]).map_ok(|(_, batch)| batch);
+    write_again(stager.clone(), &live.file, rows.boxed()).await
+}
+
+/// Parts the places of these files' rows into as few sets as put each key's in order, one set after another.
+/// If a key needs more than the `most`, its oldest rows share the first.
+fn layers(mut successors: Vec<Successor>, files: &[DataFile], most: usize) -> Vec<IdSet> {
     successors.sort_unstable();
-    let (mut first, mut later, mut layer) = (IdSet::new(), BTreeMap::<usize, IdSet>::new(), 0);
-    first.insert_range(0..rows);
-    for [older, newer] in successors.array_windows() {
-        layer = match older.claim == newer.claim {
-            true => layer + usize::from(newer.place < older.place),
-            false => 0,
-        };
-        if layer > 0 {
-            first.remove(newer.place);
-            later.entry(layer).or_default().insert(newer.place);
+    let (mut first, mut later) = (IdSet::new(), BTreeMap::<usize, IdSet>::new());
+    first.insert_range(0..files.iter().map(|file| file.rows).sum());
+    for rows in successors.chunk_by(|a, b| a.claim == b.claim) {
+        let runs = || rows.chunk_by(|older, newer| older.place < newer.place);
+        for (layer, run) in runs().skip(1 + runs().count().saturating_sub(most)).enumerate() {
+            for row in run {
+                first.remove(row.place);
+                later.entry(layer).or_default().insert(row.place);
+            }
         }
     }
     [first].into_iter().chain(later.into_values()).collect()

@@ -12,6 +12,7 @@ use super::Removals;
 use super::doubled::{Successor, keep_order, locate};
 use super::unique::Rekeying;
 use crate::draft::Draft;
+use crate::stage::Stager;
 use crate::{Edit, Operation, Plan, Result, TableView, invalid};
 
 /// An editor keeps one row in order for every so many bytes that its process may have.
@@ -20,6 +21,7 @@ const MEMORY_PER_SUCCESSOR: u64 = 256;
 /// Takes in [`Edit`]s, and changes no draft.
 pub struct Editor {
     operation: Operation,
+    stager: Stager,
     writer: Writer,
     /// How many times a row has been named for removal.
     named: u64,
@@ -54,10 +56,12 @@ impl Editor {
         let removals = Removals::among(view, &Plan::default());
         let keys = counts_keys.then(|| Rekeying::new(view.shape())).transpose()?;
         let edited = Edited { removals, keys, files: Vec::new(), causes: None, inserted: 0 };
-        let mut writer = draft.stager().await?.writer()?;
+        let stager = draft.stager().await?;
+        let mut writer = stager.writer()?;
         Ok(Self {
             operation,
             order: writer.follow_order(),
+            stager,
             writer,
             named: 0,
             written: 0,
@@ -176,8 +180,7 @@ impl Editor {
         }
         let mut successors = self.successors.unwrap_or_default();
         let came = locate(&mut successors, self.order, &files);
-        let (files, layers) =
-            Box::pin(keep_order(&edited.removals.view, files, successors)).await?;
+        let (files, layers) = Box::pin(keep_order(&self.stager, files, successors)).await?;
         let rows = || layers.iter().flatten().map(|place| came[place as usize]);
         let causes = edited.causes.take().map(|causes| rows().map(|row| causes[row]).collect());
         Ok(Edited { files, causes, ..edited })
