@@ -7,7 +7,7 @@ import ledgerline as ll
 import pytest
 from conftest import SCHEMA, rows
 
-from known_issues import known
+from known_issues import known, values
 
 
 @known("it is refused before its sequence is looked at", ll.ConflictError)
@@ -52,3 +52,20 @@ def test_a_write_that_is_too_large_to_follow_keeps_a_keys_rows_in_order(lake):
     table.append({"id": [1, 1, *others], "depot": ["rome"] + ["oslo"] * (1 + len(others))})
     table.upsert({"id": [1], "kg": [5]})
     assert table.get({"id": [1]}).to_arrow()["depot"].to_pylist() == ["oslo"]
+
+
+@known("in tables that it has not read, it yields only to transactions that met it where it has")
+def test_a_yield_comes_before_what_followed_the_transaction_that_it_yields_to(lake):
+    for name in "abc":
+        lake.create_table(name, SCHEMA, key=["id"]).append(rows(1))
+    job = lake.transaction(on_conflict="yield")
+    job.table("a").update({"kg": 7})
+    for name in "bc":
+        job.table(name).upsert(rows(1, depot="job"))
+    for names in "ab", "bc":
+        with lake.transaction() as rival:
+            for name in names:
+                rival.table(name).upsert(rows(1, depot=names))
+    with contextlib.suppress(ll.ConflictError):
+        job.commit()
+    assert values(lake.table("b"), "depot") == values(lake.table("c"), "depot")
