@@ -556,3 +556,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A refused put kept its space for a day](store-refused-put-kept-space.md)
 - [A new store node could not join nodes of 0.1.0](store-rolling-upgrade.md)
 - [Two tests of the store failed on a busy machine](store-tests-on-a-busy-machine.md)
+- [A write was dated before the serializable transaction that had read its table](a-write-was-dated-before-its-reader.md)
+- [In a transaction, an old version could be of another table](an-old-version-was-of-another-table.md)
+- [`adopt` and `import` took sources whose parts disagreed](sources-that-disagreed-with-themselves.md)
+- [Three kinds of value changed on their way in or out](three-values-that-changed.md)

@@ -97,6 +97,8 @@ def _capsule(rows: Any) -> object:
             rows = _to_arrow(rows)
         if is_a(rows, "polars", "DataFrame"):
             _refuse_objects(rows.schema)
+        if is_a(rows, "duckdb", "DuckDBPyRelation"):
+            _refuse_lossy_types(rows)
         if _has_null_rows(rows):
             raise InvalidInputError("a whole row cannot be null: drop it, or make its fields null")
         return rows.__arrow_c_stream__()
@@ -111,6 +113,13 @@ def _refuse_objects(kinds: Mapping[str, Any]) -> None:
     for name, kind in kinds.items():
         if kind.is_object():
             raise InvalidInputError(f"the column {name!r} holds Python objects: give it a type")
+
+
+def _refuse_lossy_types(relation: Any) -> None:
+    """DuckDB gives Arrow the large values of one as negative, and the other without its zone."""
+    for name, kind in zip(relation.columns, relation.types, strict=True):
+        if lossy := re.search(r"\b(UHUGEINT|TIME WITH TIME ZONE)\b", str(kind)):
+            raise InvalidInputError(f"Arrow has no {lossy[0]}: cast the column {name!r} in DuckDB")
 
 
 def _has_null_rows(rows: Any) -> bool:

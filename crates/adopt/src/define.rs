@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use ledgerline::{Definition, Error, Result, TableOptions};
 use ledgerline_data::{arrow_type, evolve, widens};
 use ledgerline_format::adoption::{Adoption, StoredField};
@@ -17,6 +18,8 @@ use crate::inventory::{Format, Inventory, is_comparable, refuse};
 
 /// A source's id is not taken beyond this, so that the table never runs out of them.
 const HIGHEST_ID: ColumnId = 1 << 20;
+/// The property that has the [order](Inventory::order) of the last metadata file.
+const ORDER: &str = "adopted-metadata";
 const ANEW: &str = "drop the table, and adopt the source anew";
 
 /// From the inventory's ids to the table's.
@@ -43,12 +46,25 @@ pub fn definition(
         if !needed.all(|id| next.fields.iter().any(|field| field.id == *id)) {
             return Err(refuse(format!("the loss of a key's or a partition's column: {ANEW}")));
         }
+        inventory.order.map_or(Ok(()), |order| move_on_to(next, order))?;
         inventory.defaulted.retain_mut(|id| ids.get(id).map(|own| *id = *own).is_some());
         for entry in &mut inventory.files {
             entry.partitions.retain_mut(|((id, _), _)| ids.get(id).map(|own| *id = *own).is_some());
         }
         Ok(())
     })
+}
+
+/// Fails if the table has followed a later metadata file.
+fn move_on_to(next: &mut Definition, order: (i64, i64)) -> Result<()> {
+    let last = next.properties.insert(ORDER.to_owned(), format!("{} {}", order.0, order.1));
+    let last = last.and_then(|it| it.split(' ').filter_map(|it| it.parse().ok()).collect_tuple());
+    if last <= Some(order) {
+        return Ok(());
+    }
+    Err(Error::InvalidInput(format!(
+        "the table has followed a later metadata file than this: name the newest, or {ANEW}"
+    )))
 }
 
 /// Whether the next definition would say nothing new.

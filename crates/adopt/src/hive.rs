@@ -6,10 +6,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, StringArray};
 use arrow::datatypes::{DataType, Field as ArrowField, Fields};
 use itertools::Itertools;
-use ledgerline::{Definition, Error, Result, Shape, sources};
+use ledgerline::{Definition, Error, Result, sources};
 use ledgerline_data::adopted::{Outline, parse_value};
 use ledgerline_data::extension::json_as_text;
-use ledgerline_data::foreign::{are_alike, check_spellings};
+use ledgerline_data::foreign::{are_alike, merge_as_spelt};
 use ledgerline_data::{arrow_type, evolve, from_text, leaf_type, merge};
 use ledgerline_format::adoption::StoredField;
 use ledgerline_format::{Field, Location, Transform, Type, Value};
@@ -53,7 +53,7 @@ pub async fn read(
         (before.definition().cloned().unwrap_or_default(), Fields::empty());
     if let Some(first) = files.first() {
         stored = typed_fields(&store.outline(&first.uri, first.bytes).await?);
-        add_fields(&mut columns, &stored).map_err(|why| misfit(&first.uri, why))?;
+        merge_as_spelt(&mut columns, &stored).map_err(|why| misfit(&first.uri, why))?;
     }
     let had = before.files().filter_map(|file| match &file.location {
         Location::Imported(uri) if uri.starts_with(&folder.uri) => Some(levels(&folder.uri, uri)),
@@ -92,17 +92,12 @@ pub async fn check(uri: &str, outline: &Outline) -> Result<()> {
 pub fn grown(definition: &Definition, outline: &Outline) -> Result<Definition> {
     evolve::revise(definition, |next| {
         next.revision = definition.revision;
-        add_fields(next, &typed_fields(outline))?;
+        merge_as_spelt(next, &typed_fields(outline))?;
         next.added_at.retain(|(_, revision)| *revision > 0);
         let fields = by_name(&next.fields);
         next.adoption.iter_mut().for_each(|it| Arc::make_mut(it).fields.clone_from(&fields));
         Ok(())
     })
-}
-
-fn add_fields(columns: &mut Definition, file: &Fields) -> Result<()> {
-    check_spellings(Shape::new(Arc::new(columns.clone())).schema().fields(), file)?;
-    merge(columns, file)
 }
 
 /// A column of only nulls may have any type in other files.
@@ -157,6 +152,9 @@ fn add_partitions(
         }
         if given.is_none() && stored.find(&field.name).is_none() {
             check_guess(&field, &texts_of(had, name), &texts_of(&paths, name))?;
+        }
+        if given.is_none() && GUESSED.contains(&field.kind) {
+            check_apart(&field, &texts_of(&paths, name))?;
         }
         for (entry, text) in files.iter_mut().zip(texts()) {
             let value = text.map(|text| value_of(text, &field, &entry.uri)).transpose()?;
@@ -220,6 +218,17 @@ fn check_guess(field: &Field, had: &BTreeSet<&str>, texts: &BTreeSet<&str>) -> R
             "{text:?} as it is written into the partition {name:?}, which is {}: adopt the folder \
              under another name, or state that type in partition_types",
             arrow_type(kind)
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Fails if a partition's type would make one value of two folders' names.
+fn check_apart(Field { name, kind, .. }: &Field, texts: &BTreeSet<&str>) -> Result<()> {
+    let value = |text: &&&str| parse_value(text, kind).map(|it| format!("{it:?}"));
+    match texts.iter().filter(|text| value(text).is_some()).duplicates_by(value).next() {
+        Some(text) => Err(refuse(format!(
+            "{text:?} in two spellings in the partition {name:?}: state its type in partition_types"
         ))),
         None => Ok(()),
     }

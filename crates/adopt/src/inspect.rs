@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use ledgerline::{Definition, Result, Shape};
 use ledgerline_data::adopted::{Outline, Times, exactly};
+use ledgerline_data::defaults::Defaults;
 use ledgerline_data::{RangeIndex, Task};
 use ledgerline_format::adoption::{Adopted, Adoption};
 use ledgerline_format::{ColumnId, DataFile, Field, IdSet, Location, Transform};
@@ -59,8 +60,11 @@ pub async fn inspect(
         earlier: earlier.and_then(|it| it.adoption.clone()).unwrap_or_default(),
         defaulted: inventory.defaulted.as_slice().into(),
     };
-    let mut seen = HashSet::new();
+    let (mut seen, mut defaults) = (HashSet::new(), Defaults::default());
     let mut start = |(entry, outline): (Entry, Outline)| {
+        if format == Format::Hive && outline.rows() > 0 {
+            defaults.check(outline.schema()).map_err(|why| misfit(&entry.uri, why))?;
+        }
         if format == Format::Hive && seen.insert(outline.schema().fields().clone()) {
             let grown = hive::grown(inspector.shape.definition(), &outline);
             inspector.shape = Shape::new(Arc::new(grown.map_err(|why| misfit(&entry.uri, why))?));

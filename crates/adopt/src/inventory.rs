@@ -35,6 +35,8 @@ pub struct Inventory {
     /// Tells it from any other source.
     pub source: String,
     pub version: Option<i64>,
+    /// The sequence number and the time of an Iceberg metadata file, which a caller may name out of order.
+    pub order: Option<(i64, i64)>,
     /// An id above zero is the source's own, and its files may have it. Others are provisional.
     pub fields: Vec<Field>,
     /// The highest id that the source has ever given a field, if it says.

@@ -260,7 +260,7 @@ impl Writer {
             // Checking a large set of rows or keys for conflicts would hold up the committer. So the
             // writer checks against the commits so far, and leaves it only those that come meanwhile.
             let mut must_catch_up = edits.iter().any(Edit::has_large_sets);
-            let mut checks_premises = false;
+            let (mut checks_premises, mut was_behind) = (false, false);
             loop {
                 if must_catch_up {
                     try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
@@ -274,7 +274,12 @@ impl Writer {
                         self.move_label(naming.as_ref()).await;
                         return Ok(Saved { id, marks, replayed: false });
                     }
-                    Ending::Refused(_, Refusal::Behind) => must_catch_up = true,
+                    Ending::Refused(_, Refusal::Behind) => {
+                        // If catching up is no help, it must be a transaction to be dated in turn (R8).
+                        checks_premises |=
+                            edits.len() == 1 && (was_behind || edits[0].basis.is_none());
+                        (must_catch_up, was_behind) = (true, true);
+                    }
                     // So says a committer of an earlier release, which has dropped a premise.
                     Ending::Refused(_, Refusal::Malformed) if take_over_premises(&mut edits) => {
                         checks_premises = true

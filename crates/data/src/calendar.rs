@@ -20,7 +20,7 @@ use crate::int96::each_value;
 /// Spark puts this in every footer.
 pub const SPARK_VERSION: &str = "org.apache.spark.version";
 /// And this, also before it noted its version.
-const SPARK_SCHEMA: &str = "org.apache.spark.sql.parquet.row.metadata";
+pub const SPARK_SCHEMA: &str = "org.apache.spark.sql.parquet.row.metadata";
 /// 1582-10-15 and 1900-01-01T00:00Z, from which on all count alike.
 const FIRST_DAY: i64 = -141_427;
 const FIRST_SECOND: i64 = -2_208_988_800;

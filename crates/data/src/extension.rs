@@ -65,6 +65,8 @@ fn map_parts(kind: &DataType, change: &dyn Fn(Field) -> Field) -> DataType {
         DataType::Struct(members) => DataType::Struct(members.iter().map(part).collect()),
         DataType::List(item) => DataType::List(part(item)),
         DataType::LargeList(item) => DataType::LargeList(part(item)),
+        DataType::ListView(item) => DataType::ListView(part(item)),
+        DataType::LargeListView(item) => DataType::LargeListView(part(item)),
         DataType::FixedSizeList(item, length) => DataType::FixedSizeList(part(item), *length),
         DataType::Map(entries, is_sorted) => DataType::Map(part(entries), *is_sorted),
         _ => kind.clone(),

@@ -1,5 +1,7 @@
 //! The columns of files that other programs wrote.
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use arrow::error::ArrowError;
@@ -92,12 +94,21 @@ pub fn check_spellings(known: &Fields, file: &Fields) -> Result<(), Error> {
             check_parts(same.data_type(), field.data_type())?;
         } else if let Some(meant) = known.iter().find(is_meant) {
             return Err(invalid(format!(
-                "it spells {:?} as {name:?}: give that name one spelling in all the files",
+                "it spells {:?} as {name:?}: give that name one spelling everywhere",
                 meant.name()
             )));
         }
     }
     Ok(())
+}
+
+/// Gives a definition the fields of some rows, unless they [spell one otherwise](check_spellings).
+pub fn merge_as_spelt(
+    columns: &mut ledgerline_format::Definition,
+    rows: &Fields,
+) -> Result<(), Error> {
+    check_spellings(crate::Shape::new(Arc::new(columns.clone())).schema().fields(), rows)?;
+    crate::merge(columns, rows)
 }
 
 /// Whether `more` holds every value of `known`.

@@ -15,6 +15,7 @@ mod checksums;
 mod condition;
 pub mod conform;
 pub mod dates;
+pub mod defaults;
 mod define;
 mod encode;
 pub mod evolve;

@@ -16,6 +16,7 @@ use arrow::datatypes::{
     Float32Type, Float64Type, Int64Type, TimeUnit, UInt64Type,
 };
 use arrow::error::ArrowError;
+use arrow::row::{RowConverter, SortField};
 
 use crate::conform::cast;
 use crate::dates::from_any_format;
@@ -47,7 +48,21 @@ pub fn from_text(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         Ok(from_text(&make_array(part.clone()), field.data_type())?.into_data())
     });
     let parts = parts.collect::<Result<_>>()?;
-    data.into_builder().data_type(to.clone()).child_data(parts).build().map(make_array)
+    let array = make_array(data.into_builder().data_type(to.clone()).child_data(parts).build()?);
+    array.as_map_opt().map_or(Ok(()), check_keys).map(|()| array)
+}
+
+/// Two texts, such as `1` and `01`, may have become one key.
+fn check_keys(maps: &arrow::array::MapArray) -> Result<()> {
+    let converter = RowConverter::new(vec![SortField::new(maps.key_type().clone())])?;
+    let keys = converter.convert_columns(std::slice::from_ref(maps.keys()))?;
+    for ends in maps.offsets().windows(2) {
+        let mut seen = std::collections::HashSet::new();
+        if !(ends[0]..ends[1]).all(|at| seen.insert(keys.row(at as usize))) {
+            return Err(ArrowError::ParseError("a map has one key in two spellings".to_owned()));
+        }
+    }
+    Ok(())
 }
 
 fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {

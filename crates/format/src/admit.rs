@@ -20,6 +20,10 @@ pub const CLOCK_LEAD: Duration = Duration::from_secs(60);
 /// this. A write that needs more is refused: it would keep this table's history until that time came.
 pub const ORDER_LEAD: Duration = Duration::from_hours(1);
 
+/// Transactions that read a table may overlap for ever. A commit that has waited for them so long
+/// is refused, and comes again as a transaction.
+const WAIT_FOR_READERS: Duration = Duration::from_secs(1);
+
 /// What to do with a request.
 #[derive(Debug)]
 pub enum Admission {
@@ -118,7 +122,23 @@ fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
     if let Some(basis) = basis.filter(|_| !suspects.is_empty()) {
         check_commits(tail, change, basis)?;
     }
-    change.map_or(Ok(()), |change| check_left_out(state, change))
+    change.map_or(Ok(()), |change| check_left_out(state, change))?;
+    let is_dated_here = write.part.is_none() && change.is_some_and(|it| !it.operation.keeps_rows());
+    if is_dated_here { await_readers(state, write) } else { Ok(()) }
+}
+
+/// A transaction that only read this table leaves no date in it. So a commit that queued behind its
+/// part could be dated before it, though it changes what was read (R8).
+fn await_readers(state: &State, write: &Write) -> Result<(), Obstacle> {
+    let only_reads = |entry: &&Entry| {
+        matches!(entry.action, Action::Nothing)
+            && entry.part.as_ref().is_some_and(|part| part.tables.len() > 1)
+    };
+    let Some(part) = state.queue.iter().filter(only_reads).find_map(Entry::undecided) else {
+        return Ok(());
+    };
+    require(state.time < write.id.stamp + WAIT_FOR_READERS, Refusal::Behind)?;
+    Err(Obstacle::Blocked(Some(part)))
 }
 
 /// A change by key must not put nulls in place of values that it leaves out (R15).

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, Fields};
 use futures::{TryStreamExt, stream};
-use ledgerline_data::{Shape, Spool, evolve, merge, slices};
+use ledgerline_data::{Shape, Spool, evolve, foreign, slices};
 use ledgerline_format::Premise;
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,7 @@ impl Grown {
     pub fn with<'a>(&self, given: impl IntoIterator<Item = &'a Fields>) -> Result<Self> {
         let next = evolve::revise(&self.saved, |next| {
             *next = Definition { revision: next.revision, ..Definition::clone(&self.definition) };
-            given.into_iter().try_for_each(|fields| merge(next, fields))
+            given.into_iter().try_for_each(|fields| foreign::merge_as_spelt(next, fields))
         })?;
         Ok(match next.fields == self.definition.fields {
             true => self.clone(),

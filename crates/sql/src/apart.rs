@@ -117,7 +117,8 @@ impl Trial<'_> {
 
     async fn effect(&self, views: &[TableView]) -> Result<Effect> {
         let engine = self.engine.twin()?;
-        self.wanted.load_with(self.within.lake(), views, &engine).await?;
+        let scope = crate::tables::Scope::Transaction(self.within.clone());
+        self.wanted.load_with(self.within.lake(), &scope, views, &engine).await?;
         let target = |name| self.wanted.among(views, name).ok_or_else(|| invalid("no target"));
         let (plan, replaced) = match self.write {
             Kind::Insert(insert) => {

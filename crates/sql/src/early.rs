@@ -31,7 +31,7 @@ pub async fn answer(
 ) -> Result<Answer> {
     let plan = async |views: &[TableView]| {
         let engine = engine.twin()?;
-        wanted.load_with(lake, views, &engine).await?;
+        wanted.load_with(lake, &Scope::Latest, views, &engine).await?;
         engine.answer(engine.plan(query.clone()).await?)
     };
     let names = wanted.names();

@@ -264,7 +264,9 @@ async fn stage(
     let name = write.target().ok_or_else(not_ours)?.clone();
     let made = async {
         let sources = Box::pin(Sources::of(&write, wanted, within, engine)).await?;
-        wanted.load_with(within.lake(), &sources.views, engine).await?;
+        wanted
+            .load_with(within.lake(), &Scope::Transaction(within.clone()), &sources.views, engine)
+            .await?;
         let table = terms.target(within, &name).await?;
         match write {
             Kind::Insert(rows) => insert(rows, &sources, &table, engine).await,

@@ -125,7 +125,7 @@ impl Wanted {
 
     /// Gives them all to `engine`. Those of one time, or of none, are one snapshot.
     pub async fn load(&self, lake: &Lake, scope: &Scope, engine: &Engine) -> Result<()> {
-        self.load_with(lake, &scope.views(lake, &self.names()).await?, engine).await
+        self.load_with(lake, scope, &scope.views(lake, &self.names()).await?, engine).await
     }
 
     /// The same for a query. Says whether a transaction must be told what is read from them.
@@ -143,12 +143,18 @@ impl Wanted {
             }
             _ => scope.views(lake, &self.names()).await?,
         };
-        self.load_with(lake, &views, engine).await?;
+        self.load_with(lake, scope, &views, engine).await?;
         Ok(views.iter().any(TableView::notes_reads))
     }
 
     /// The same, given the views of [`Self::names`].
-    pub async fn load_with(&self, lake: &Lake, views: &[TableView], engine: &Engine) -> Result<()> {
+    pub async fn load_with(
+        &self,
+        lake: &Lake,
+        scope: &Scope,
+        views: &[TableView],
+        engine: &Engine,
+    ) -> Result<()> {
         for (name, view) in self.current.iter().zip(views) {
             engine.add(name, Provider(view.clone()))?;
         }
@@ -160,7 +166,11 @@ impl Wanted {
             engine.add(&subject.table_name(), rows)?;
         }
         for (name, version) in &self.versions {
-            let view = lake.table(name).await?.view(Target::Version(*version)).await?;
+            let table = match self.among(views, name) {
+                Some(view) => view.table().clone(),
+                None => scope.table(lake, name).await?,
+            };
+            let view = table.view(Target::Version(*version)).await?;
             engine.add(&at_version(name, *version), Provider(view))?;
         }
         for (time, names) in &self.times {
@@ -236,6 +246,17 @@ fn name_repeats(body: &mut SetExpr) {
 }
 
 impl Scope {
+    /// The table that a name stands for. This is no read of it.
+    async fn table(&self, lake: &Lake, name: &str) -> Result<ledgerline::Table> {
+        match self {
+            Self::Transaction(transaction) => Ok(transaction.table(name).await?.table().clone()),
+            Self::Snapshot(snapshot) if let Ok(view) = snapshot.table(name) => {
+                Ok(view.table().clone())
+            }
+            _ => lake.table(name).await,
+        }
+    }
+
     pub async fn views(&self, lake: &Lake, names: &[String]) -> Result<Vec<TableView>> {
         let snapshot = match self {
             _ if names.is_empty() => return Ok(Vec::new()),

@@ -47,6 +47,15 @@ def test_a_prefix_is_taken_only_if_the_listing_does_not_lag(upload, cluster, fol
     assert not [file for file in left if "listing" in file.path]
 
 
+def test_a_list_of_databricks_files_needs_a_listing_of_their_markers(upload):
+    file = f"{OLD}/part-00000-tid-1-a-c000.parquet"
+    pq.write_table(rows(7), file.removeprefix("s3://"), filesystem=upload(lag=600_000))
+    lake = ll.open("s3://corvid/lake")
+    with pytest.raises(ll.InvalidInputError, match="markers"):
+        lake.import_files("t", [file])
+    assert lake.import_files("t", [file], trust_listing=True).rows == 1
+
+
 def test_a_list_of_files_needs_no_listing(upload, tmp_path):
     upload(lag=600_000)
     lake = ll.open(uri := "s3://corvid/lake")

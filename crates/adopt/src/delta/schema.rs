@@ -53,8 +53,7 @@ impl Schema {
             self.names.push((field.id, physical.to_owned()));
             let rules = RULES.iter().filter(|rule| metadata.get(rule).is_some());
             self.rules.extend(rules.map(|rule| format!("{rule} of {name:?}")));
-            let default = metadata["EXISTS_DEFAULT"].as_str().map(str::to_ascii_uppercase);
-            if default.is_some_and(|it| it != "NULL" && !it.starts_with("CAST(NULL AS ")) {
+            if ledgerline_data::defaults::has_default(metadata) {
                 self.defaulted.push(field.id);
             }
             Ok(field)

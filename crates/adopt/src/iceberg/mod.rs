@@ -81,11 +81,14 @@ pub async fn read(store: Store<'_>, uri: &str) -> Result<Inventory> {
         let list = list.ok_or_else(|| refuse("a snapshot with no manifest list"))?;
         files = entries(store, &layout, normal(list)).await?;
     }
+    let order =
+        ["last-sequence-number", "last-updated-ms"].map(|it| metadata[it].as_i64().unwrap_or(0));
     Ok(Inventory {
         format: Format::Iceberg,
         source: metadata["table-uuid"].as_str().unwrap_or(&root).to_owned(),
         root,
         version: current,
+        order: Some(order.into()),
         last_id: schema::id(&metadata["last-column-id"]).unwrap_or(0),
         stored: schema::stored(&metadata, &fields).map_err(|error| malformed(uri, error))?,
         fields,

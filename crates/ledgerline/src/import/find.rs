@@ -50,7 +50,7 @@ pub async fn under(lake: &Lake, place: &str, trusts_listing: bool) -> Result<Fol
         // In a bucket, an empty object may stand for a folder.
         && (bytes > 0 || !place.contains("://"))
     {
-        return Folder::around(lake, vec![Found { uri: place, bytes }]).await;
+        return Folder::around(lake, vec![Found { uri: place, bytes }], trusts_listing).await;
     }
     let nothing = |hint| Error::NotFound(format!("there is no file to import at {place}{hint}"));
     if place.contains("://") && !trusts_listing {
@@ -74,7 +74,7 @@ pub async fn under(lake: &Lake, place: &str, trusts_listing: bool) -> Result<Fol
 }
 
 /// Each of `places` is a file. One that is named twice counts once.
-pub async fn named(lake: &Lake, places: &[String]) -> Result<Folder> {
+pub async fn named(lake: &Lake, places: &[String], trusts_listing: bool) -> Result<Folder> {
     let uris: Vec<_> = places.iter().map(|place| absolute(place)).try_collect()?;
     let looks = Vec::from_iter(uris.into_iter().unique().map(|uri| async move {
         match length(lake, &uri).await? {
@@ -84,7 +84,8 @@ pub async fn named(lake: &Lake, places: &[String]) -> Result<Folder> {
             ))),
         }
     }));
-    Folder::around(lake, stream::iter(looks).buffered(LOOKS_AT_ONCE).try_collect().await?).await
+    let files = stream::iter(looks).buffered(LOOKS_AT_ONCE).try_collect().await?;
+    Folder::around(lake, files, trusts_listing).await
 }
 
 fn refuse_reserved(files: &[Found]) -> Result<()> {
@@ -115,7 +116,7 @@ impl Folder {
     }
 
     /// The innermost folder that holds these files, as if it held no others.
-    async fn around(lake: &Lake, files: Vec<Found>) -> Result<Self> {
+    async fn around(lake: &Lake, files: Vec<Found>, trusts_listing: bool) -> Result<Self> {
         let first = &files.first().ok_or_else(|| invalid("the list of files is empty"))?.uri;
         let mut above = first.rmatch_indices('/').map(|(end, _)| &first[..=end]);
         let uri = above.find(|folder| files.iter().all(|it| it.uri.starts_with(folder)));
@@ -127,11 +128,28 @@ impl Folder {
         let of_jobs = files.iter().filter(|it| jobs::job_of(&it.uri).is_some());
         let parents =
             BTreeSet::from_iter(of_jobs.filter_map(|it| Some(it.uri.rsplit_once('/')?.0)));
+        let in_doubt = parents.iter().filter(|it| it.contains("://") && !trusts_listing);
+        for folder in
+            Vec::from_iter(in_doubt.unique_by(|it| it.split(':').next()).map(|it| Self::at(it)))
+        {
+            folder.require_markers_shown(lake).await?;
+        }
         let looks = Vec::from_iter(parents.into_iter().map(|it| Self::at(it).uris(lake)));
         let others = stream::iter(looks).buffered(LOOKS_AT_ONCE).try_concat().await?;
         let folder = Self { uri, files, left_out: Vec::new() };
         folder.refuse_what_may_not_count(lake, &others).await?;
         Ok(folder)
+    }
+
+    async fn require_markers_shown(&self, lake: &Lake) -> Result<()> {
+        match lag::test(lake, &self.uri, self.source(lake)?).await {
+            Ok(Listing::InDoubt(_)) | Err(Error::InvalidInput(_)) => Err(invalid(format!(
+                "the listing of {} may lag, and hide Databricks' markers of removed files: once you \
+                 have seen that it shows them all, pass --trust-listing or trust_listing=True",
+                self.uri
+            ))),
+            tested => tested.map(drop),
+        }
     }
 
     /// Those of all that a listing shows under it.

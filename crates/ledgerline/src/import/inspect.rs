@@ -1,6 +1,7 @@
 //! Reads the files to import, so that none is committed that the table would misread or fail on.
 
 use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_data::defaults::Defaults;
 use ledgerline_data::{Reader, Shape, Source, describe, file_schema, foreign, seal};
 use ledgerline_format::{DataFile, LiveFile, Location};
 use tokio::sync::Semaphore;
@@ -65,9 +66,14 @@ pub async fn inspect(
     let footers = Vec::from_iter(
         files.iter().map(|found| check_footer(lake, shape, folder, found, &sealing)),
     );
-    let mut described: Vec<_> =
-        stream::iter(footers).buffered(FOOTERS_AT_ONCE).try_collect().await?;
-    described.retain(|file| file.rows > 0);
+    let mut footers = stream::iter(footers).buffered(FOOTERS_AT_ONCE);
+    let (mut described, mut defaults) = (Vec::new(), Defaults::default());
+    while let Some((file, schema)) = footers.try_next().await? {
+        if file.rows > 0 {
+            defaults.check(&schema).map_err(invalid)?;
+            described.push(file);
+        }
+    }
 
     let (lake, total) = (lake.clone(), described.len() as u64);
     let sources = stream::iter(described.clone().into_iter().zip(1..)).map(move |(file, id)| {
@@ -87,7 +93,7 @@ async fn check_footer(
     folder: &Folder,
     found: &Found,
     sealing: &Semaphore,
-) -> Result<DataFile> {
+) -> Result<(DataFile, SchemaRef)> {
     let source = found.source(lake)?;
     // Sealed first, so that its footer and its rows are those of the file sealed.
     let seal = async {
@@ -109,7 +115,7 @@ async fn check_footer(
              the folder, or read it as a Hive-partitioned dataset and append its rows",
             found.uri
         ))),
-        None => Ok(file),
+        None => Ok((file, schema)),
     }
 }
 

@@ -18,7 +18,7 @@ const STARTED: &str = "_started_";
 const COMMITTED: &str = "_committed_";
 const MARKERS_AT_ONCE: usize = 64;
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct Committed {
     added: HashSet<String>,
     removed: Vec<String>,
@@ -63,7 +63,10 @@ async fn read<'a>(lake: &Lake, uri: &'a str) -> Result<(&'a str, Committed)> {
     let Source { objects, key } =
         lake.source(TableId(0), &Location::Imported(format!("{folder}/")))?;
     let marker = objects.get(&(key + name), None, Hedging::Normal).await?;
-    let job = marker.and_then(|it| serde_json::from_slice(&it.bytes).ok());
+    let job = marker.and_then(|it| match it.bytes.is_empty() {
+        true => Some(Committed::default()),
+        false => serde_json::from_slice(&it.bytes).ok(),
+    });
     let unread = || invalid(format!("Databricks' marker {uri} does not say which files count"));
     Ok((uri, job.ok_or_else(unread)?))
 }

@@ -92,7 +92,7 @@ impl Lake {
         progress: impl Fn(u64, u64) + Sync,
     ) -> Result<ImportReport> {
         files.iter().try_for_each(|file| self.outside().trust(file))?;
-        let folder = Box::pin(find::named(self, files)).await?;
+        let folder = Box::pin(find::named(self, files, options.trust_listing)).await?;
         self.import_found(name, folder, options, progress).await
     }
 

@@ -32,7 +32,9 @@ fn write_id(folder: &str) -> Option<&str> {
     let is_number = |it: &&str| it.trim_start_matches('v').parse::<u64>().is_ok();
     match &Vec::from_iter(folder.split('_'))[..] {
         ["base", id, rest @ ..] if rest.iter().all(|it| it.starts_with('v')) => Some((*id, rest)),
-        ["delta", id, rest @ ..] | ["delete", "delta", id, rest @ ..] if !rest.is_empty() => {
+        ["delta", id, rest @ ..] | ["delete", "delta", id, rest @ ..]
+            if rest.first().is_some_and(|last| id.parse::<u64>().ok() <= last.parse().ok()) =>
+        {
             Some((*id, rest))
         }
         _ => None,

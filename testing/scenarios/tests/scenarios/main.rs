@@ -18,6 +18,7 @@ mod order;
 mod outcomes;
 mod overload;
 mod past;
+mod read_parts;
 mod receipts;
 mod refusals;
 mod refused_posts;

@@ -1,0 +1,45 @@
+//! The values that Spark gives a column in the files that were written before it was added.
+
+use std::collections::BTreeSet;
+
+use arrow::datatypes::Schema;
+use serde_json::Value as Json;
+
+use crate::calendar::SPARK_SCHEMA;
+
+/// Whether the metadata of a field in a Spark schema gives such a value, other than null.
+pub fn has_default(metadata: &Json) -> bool {
+    let default = metadata["EXISTS_DEFAULT"].as_str().map(str::to_ascii_uppercase);
+    default.is_some_and(|it| it != "NULL" && !it.starts_with("CAST(NULL AS "))
+}
+
+/// What a folder's files have said so far. Names are in lower case.
+#[derive(Debug, Default)]
+pub struct Defaults {
+    defaulted: BTreeSet<String>,
+    in_every_file: Option<BTreeSet<String>>,
+}
+
+impl Defaults {
+    /// Takes in a file that has rows. Fails once any lacks a column that has a default in another.
+    pub fn check(&mut self, file: &Schema) -> Result<(), String> {
+        let names = BTreeSet::from_iter(file.fields().iter().map(|it| it.name().to_lowercase()));
+        let common = self.in_every_file.get_or_insert_with(|| names.clone());
+        common.retain(|name| names.contains(name));
+        let note = file.metadata().get(SPARK_SCHEMA).filter(|it| it.contains("EXISTS_DEFAULT"));
+        let note: Json = note.and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default();
+        let fields = note["fields"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .filter(|it| has_default(&it["metadata"]));
+        self.defaulted.extend(fields.filter_map(|it| Some(it["name"].as_str()?.to_lowercase())));
+        match self.defaulted.difference(common).next() {
+            Some(name) => Err(format!(
+                "some of the files lack {name:?}, whose default for older rows would become null: \
+                 have Spark write the table again"
+            )),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# A write was dated before the serializable transaction that had read its table
+
+**Found by** an independent test of a record of requests under load, run by a model.
+
+**Showed.** A snapshot at the write's time lacked the transaction, which no serial order gives.
+
+**Cause.** The write queued behind the transaction's part and kept its own date. A part with no change does not move its table's time.
+
+**Fix.** The committer holds such a write until the verdict. After a second it refuses it, and the writer sends it as a transaction, which the lake log dates in turn. To have replay move the time would have changed the times of stored commits. The order still rests on the two committers' clocks, as between any two processes.
+
+**Test.** `testing/scenarios/tests/scenarios/read_parts.rs`.
+
+**Cost.** Beside serializable readers that always overlap, each such write takes a second and a transaction longer, and a writer of an earlier release may time out.

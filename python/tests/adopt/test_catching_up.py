@@ -1,0 +1,67 @@
+"""Sources whose files, folders or metadata disagree with each other."""
+
+import json
+
+import ledgerline as ll
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import ids
+
+from adopt import iceberg_table, put
+
+
+@pytest.fixture
+def source(tmp_path):
+    return tmp_path / "source"
+
+
+def test_an_older_iceberg_metadata_file_does_not_take_a_table_backwards(lake, source):
+    theirs = iceberg_table(source, pa.schema({"id": pa.int64()}))
+    older = theirs.metadata_location
+    theirs.append(pa.table({"id": [1]}))
+    lake.adopt("t", theirs.metadata_location)
+    with pytest.raises(ll.InvalidInputError, match="later metadata"):
+        lake.adopt("t", older)
+    theirs.append(pa.table({"id": [2]}))
+    lake.adopt("t", theirs.metadata_location)
+    assert ids(lake.table("t").scan()) == [1, 2]
+
+
+def test_the_default_that_spark_gave_a_parquet_table_does_not_become_null(lake, source):
+    field = {"name": "state", "type": "string", "metadata": {"EXISTS_DEFAULT": "'open'"}}
+    spark = json.dumps({"type": "struct", "fields": [field]})
+    put(source / "a.parquet", {"id": [1]})
+    newer = pa.table({"id": [2], "state": ["shut"]})
+    notes = {"org.apache.spark.sql.parquet.row.metadata": spark}
+    pq.write_table(newer.replace_schema_metadata(notes), source / "b.parquet")
+    for take in lake.adopt, lake.import_files:
+        with pytest.raises(ll.LedgerlineError, match="default for older rows"):
+            take("t", source)
+    (source / "a.parquet").unlink()
+    assert lake.adopt("t", source).rows == 1
+
+
+def test_catching_up_keeps_the_zeros_of_a_partition_that_a_file_stored(lake, source):
+    put(source / "bay=7/a.parquet", {"id": [1]})
+    lake.adopt("t", source)
+    put(source / "bay=007/a.parquet", {"id": [2]})
+    put(source / "bay=0/a.parquet", {"id": [3], "bay": [0]})
+    with pytest.raises(ll.LedgerlineError, match="two spellings"):
+        lake.adopt("t", source)
+
+
+@pytest.mark.parametrize(
+    "file, marker", [("a", "_committed_1"), ("delta_2027_01_05/a", "_SUCCESS")]
+)
+def test_an_ordinary_folder_is_imported(lake, source, file, marker):
+    put(source / f"{file}.parquet", {"id": [1]})
+    (source / marker).touch()
+    lake.import_files("t", source)
+    assert ids(lake.table("t").scan()) == [1]
+
+
+def test_merge_schema_makes_no_second_spelling_of_a_column(table):
+    with pytest.raises(ll.InvalidInputError, match="spells"):
+        table.append({"id": [1], "KG": [2]}, merge_schema=True)
+    assert table.version() == 0

@@ -1,0 +1,42 @@
+"""A value that cannot be carried exactly is refused."""
+
+import subprocess
+from datetime import datetime
+
+import duckdb
+import ledgerline as ll
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import command
+
+
+def run(folder, *arguments):
+    line = [command(), "--lake", folder, *arguments]
+    return subprocess.run(line, capture_output=True, text=True, timeout=120)
+
+
+@pytest.mark.parametrize(
+    "value", [f"{2**128 - 1}::UHUGEINT", "'12:00:00+05'::TIMETZ", "[{'a': '12:00:00+05'::TIMETZ}]"]
+)
+def test_what_duckdb_would_change_on_its_way_to_arrow_is_refused(lake, table, value):
+    relation = duckdb.connect().sql(f"SELECT 1 AS id, {value} AS v")
+    with pytest.raises(ll.InvalidInputError, match="cast the column 'v'"):
+        table.append(relation, merge_schema=True)
+    with pytest.raises(ll.InvalidInputError, match="cast the column 'v'"):
+        lake.sql("SELECT v FROM r", tables={"r": relation})
+
+
+def test_two_spellings_of_a_maps_key_are_refused(lake, folder, tmp_path):
+    table = lake.create_table("t", pa.schema({"m": pa.map_(pa.int64(), pa.int64())}))
+    (file := tmp_path / "a.jsonl").write_text('{"m": {"1": 1, "01": 2}}')
+    assert "two spellings" in run(folder, "append", "t", file).stderr
+    file.write_text('{"m": {"1": 1}}\n{"m": {"1": 2, "2": 3}}')
+    assert run(folder, "append", "t", file).returncode == 0
+    assert table.scan().to_arrow()["m"].to_pylist() == [[(1, 1)], [(1, 2), (2, 3)]]
+
+
+def test_seconds_in_a_list_view_are_exported_as_times(lake, table, folder, tmp_path):
+    query = "SELECT arrow_cast([TIMESTAMP '2027-01-01'], 'ListView(Timestamp(s))') AS t"
+    assert run(folder, "sql", query, "--output", tmp_path / "a.parquet").returncode == 0
+    assert pq.read_table(tmp_path / "a.parquet")["t"].to_pylist() == [[datetime(2027, 1, 1)]]
