@@ -560,3 +560,4 @@ One that is marked open may be so only in part, and its file says which.
 - [In a transaction, an old version could be of another table](an-old-version-was-of-another-table.md)
 - [`adopt` and `import` took sources whose parts disagreed](sources-that-disagreed-with-themselves.md)
 - [Three kinds of value changed on their way in or out](three-values-that-changed.md)
+- [SQL and the command rounded for a column that had been widened](callers-rounded-before-the-core-saw.md)

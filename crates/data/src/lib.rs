@@ -32,6 +32,7 @@ pub mod late_times;
 mod local;
 pub mod memory;
 mod merge;
+pub mod narrowed;
 mod nesting;
 mod odd_floats;
 mod order;

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_data::evolve::all_fields;
-use ledgerline_data::{Folder, Predicate, Shape, WriteOptions, Writer, key_hashes, slices};
+use ledgerline_data::{
+    Folder, Predicate, Shape, WriteOptions, Writer, key_hashes, narrowed, slices,
+};
 use ledgerline_format::codec;
 use ledgerline_format::{DataFile, KeySet, Location, Premise};
 use parking_lot::Mutex;
@@ -231,6 +233,14 @@ impl Stager {
                     shaped = self.shape.conform(&slice);
                 }
                 let shaped = shaped?;
+                if was_rounded_in_vain(&slice, &shaped) {
+                    let version = Box::pin(self.table.version()).await?;
+                    return Err(crate::Error::conflict(
+                        self.table.name(),
+                        version,
+                        crate::Reason::Definition,
+                    ));
+                }
                 self.note_use(&slice, &shaped);
                 omissions.remember(&self.shape, &shaped, kinds.unwrap_or_default())?;
                 inspect(&self.shape, &shaped)?;
@@ -314,4 +324,12 @@ pub(crate) fn require_within(range: Option<&Predicate>, rows: &RecordBatch) -> R
         }
         _ => Ok(()),
     }
+}
+
+/// Whether their writer has cast some rows for a column that has since been widened.
+fn was_rounded_in_vain(given: &RecordBatch, shaped: &RecordBatch) -> bool {
+    given.schema_ref().fields().iter().filter(|it| narrowed::is_marked(it)).any(|column| {
+        let now = shaped.column_by_name(column.name());
+        now.is_some_and(|now| narrowed::is_widened(column.data_type(), now.data_type()))
+    })
 }

@@ -182,7 +182,7 @@ impl Session {
                 let rows = stage(write, &wanted, terms, transaction, None, &engine).await?;
                 Answer::report([("rows", numbers([rows]))])
             }
-            (Kind::Insert(insert), Scope::Latest) if insert.how == InsertOp::Append => {
+            (Kind::Insert(insert), Scope::Latest) if insert.how != InsertOp::Overwrite => {
                 insert_alone(insert, &wanted, terms, lake, engine).await
             }
             (Kind::Change(change), Scope::Latest) => {
@@ -205,6 +205,10 @@ async fn insert_alone(
     lake: &Lake,
     mut engine: Engine,
 ) -> Result<Answer> {
+    let may_pass = |reason| match reason {
+        Reason::SameKey | Reason::Replaced => insert.how == InsertOp::Append,
+        _ => reason == Reason::Definition,
+    };
     for _ in 1..INSERT_TRIES {
         match Box::pin(write_alone(
             Kind::Insert(insert.clone()),
@@ -216,7 +220,7 @@ async fn insert_alone(
         ))
         .await
         {
-            Err(Error::Conflict { reason: Reason::SameKey | Reason::Replaced, .. }) => {
+            Err(Error::Conflict { reason, .. }) if may_pass(reason) => {
                 engine = Engine::new(lake.memory_limit())?
             }
             result => return result,
@@ -303,9 +307,10 @@ async fn insert(
     let (how, plan) = (insert.how, insert.plan(&schema, engine).await?);
     let count = Arc::new(AtomicU64::new(0));
     let (counter, batches) = (count.clone(), sources.check(engine.answer(plan)?.stream()));
-    let rows: Batches = Box::pin(batches.inspect_ok(move |batch| {
-        counter.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
-    }));
+    let rows: Batches =
+        Box::pin(batches.map_ok(ledgerline_data::narrowed::mark).inspect_ok(move |batch| {
+            counter.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
+        }));
     match how {
         InsertOp::Append if looks_up_keys => primary_key::insert(table, rows).await?,
         InsertOp::Append => table.append(rows).await?,

@@ -40,3 +40,35 @@ def test_seconds_in_a_list_view_are_exported_as_times(lake, table, folder, tmp_p
     query = "SELECT arrow_cast([TIMESTAMP '2027-01-01'], 'ListView(Timestamp(s))') AS t"
     assert run(folder, "sql", query, "--output", tmp_path / "a.parquet").returncode == 0
     assert pq.read_table(tmp_path / "a.parquet")["t"].to_pylist() == [[datetime(2027, 1, 1)]]
+
+
+WIDEN = "ALTER TABLE t ALTER COLUMN f TYPE DOUBLE"
+
+
+@pytest.mark.parametrize("key, verb", [("", "INSERT"), ("PRIMARY KEY", "INSERT OR REPLACE")])
+def test_an_insert_that_was_planned_before_a_widening_is_refused(lake, folder, key, verb):
+    lake.sql(f"CREATE TABLE t (id INT {key}, f FLOAT)")
+    with pytest.raises(ll.ConflictError), lake.transaction() as job:
+        job.table("t")
+        assert run(folder, "sql", WIDEN).returncode == 0
+        job.sql(f"{verb} INTO t VALUES (1, 19.99)")
+
+
+@pytest.mark.parametrize("how", ["INSERT", "INSERT OR REPLACE", "append", "upsert"])
+def test_a_write_that_a_widening_overtakes_is_not_rounded(uri, proxy, tmp_path, how):
+    lake, due = ll.open(uri, via="direct"), [WIDEN]
+    lake.sql("CREATE TABLE t (id INT PRIMARY KEY, f FLOAT)")
+
+    def overtake(method, path, forward):
+        if method == "PUT" and "/log/" in path and due:
+            lake.sql(due.pop())
+        return forward()
+
+    through = ["--no-hedge", "--storage-option", f"endpoint={proxy(overtake)['endpoint']}"]
+    (file := tmp_path / "a.csv").write_text("id,f\n1,19.99\n")
+    if how.isupper():
+        assert run(uri, *through, "sql", f"{how} INTO t VALUES (1, 19.99)").returncode == 0
+    else:
+        assert "definition changed" in run(uri, *through, how, "t", file).stderr
+        assert run(uri, *through, how, "t", file).returncode == 0
+    assert lake.table("t").scan().to_arrow()["f"].to_pylist() == [19.99]

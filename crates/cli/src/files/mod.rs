@@ -104,9 +104,12 @@ impl Input {
 
     async fn batches(mut self, table: SchemaRef) -> Result<Batches> {
         let (source, dialect) = (&mut self.source, &self.dialect);
+        let marked = |rows: Batches| rows.map_ok(ledgerline_data::narrowed::mark).boxed();
         match self.kind {
-            Kind::Csv(separator) => csv::rows(source, separator, dialect, &table).await,
-            Kind::Json => json::rows(source, dialect, &table, self.notes_omissions).await,
+            Kind::Csv(separator) => csv::rows(source, separator, dialect, &table).await.map(marked),
+            Kind::Json => {
+                json::rows(source, dialect, &table, self.notes_omissions).await.map(marked)
+            }
             _ => Ok(stream::iter(self.typed(&table).await?).map_err(self.source.blame()).boxed()),
         }
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 use ledgerline_commit::Edit;
-use ledgerline_data::Shape;
 use ledgerline_data::evolve::{all_fields, children_mut};
+use ledgerline_data::{Shape, narrowed};
 use ledgerline_format::{ColumnId, Field, Premise, Type};
 
 use super::Draft;
@@ -88,6 +88,9 @@ pub(crate) fn rounded(shape: &Shape, given: &RecordBatch, shaped: &RecordBatch) 
     let mut ids = Vec::new();
     for column in shape.definition().fields.iter().filter(|it| has_narrow_floats(it)) {
         let name = &column.name;
+        if given.schema_ref().field_with_name(name).is_ok_and(narrowed::is_marked) {
+            ids.extend(narrow_floats(std::slice::from_ref(column)));
+        }
         let arrays = given.column_by_name(name).zip(shaped.column_by_name(name));
         let Some((given, shaped)) = arrays.filter(|(a, b)| a.data_type() != b.data_type()) else {
             continue;
