@@ -67,6 +67,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [upkeep.md](upkeep.md): why resolves took nine seconds, what scans pay beside a stream, and where a maintainer still fell behind.
 - [resolving-from-memory.md](resolving-from-memory.md): why a heavy stream is resolved without the key index, and who slows the writers when upkeep is behind.
 - [keeping-up.md](keeping-up.md): what upkeep writes for each byte of changes, and why it fell behind at 3,000 a second.
+- [upkeep-that-ends.md](upkeep-that-ends.md): what a short retention costs upkeep, and when streams of upserts collapse.
 - [sharing-tables.md](sharing-tables.md): how maintainers divide a large lake, and find its busy tables.
 - [named-keys.md](named-keys.md): a delete that missed an upsert of its key, and which stale files a reused name refuses.
 - [compaction.md](compaction.md): forty compactors share a table with no coordinator.

@@ -561,3 +561,15 @@ One that is marked open may be so only in part, and its file says which.
 - [`adopt` and `import` took sources whose parts disagreed](sources-that-disagreed-with-themselves.md)
 - [Three kinds of value changed on their way in or out](three-values-that-changed.md)
 - [SQL and the command rounded for a column that had been widened](callers-rounded-before-the-core-saw.md)
+- [Garbage could outgrow cleanup's fixed pace](garbage-outgrew-cleanup.md)
+- [Eight long rewrites stopped all of a maintainer's upkeep](long-rewrites-held-every-visit.md)
+- [A maintainer hid the panics of its chores](maintainer-hid-panics.md)
+- [A maintainer's memory grew with every table that it met](maintainer-kept-every-table.md)
+- [With no maintainer, a stream made its table unreadable](no-maintainer-no-bound.md)
+- [An overwrite's rows escaped a transaction that had been yielded to](overwrite-escaped-a-yield.md)
+- [A read-only reader could not read the latest version after a crash](read-only-reader-after-a-crash.md)
+- [A slow partial upsert never got past a stream of one of its keys](slow-partial-upsert-starved.md)
+- [An update swapped which of a key's rows was the newest](update-swapped-a-keys-rows.md)
+- [A vacuum of a large lake took hours to fail](vacuum-outlasted-an-outage.md)
+- [A reader's search for verdicts had no deadline](verdicts-had-no-deadline.md)
+- [A table that woke in a large lake waited 42 minutes for its maintainer](waking-table-waited.md)
