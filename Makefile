@@ -9,6 +9,10 @@ WORKLOAD ?= storm
 MAVEN := mvn --batch-mode --file jvm/pom.xml
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
+# Trino needs Java 25. If the machine has none, it comes from conda-forge.
+JAVA25_HOME ?= $(firstword $(wildcard /usr/lib/jvm/*-25-*) $(CURDIR)/.tools/java25/lib/jvm)
+MORE_ENGINES := $(foreach name,trino connect kit,.tools/jars/$(name)/ready)
+
 SHELL := bash
 export TIMEFORMAT = $@ took %0R s, and %0U s of processor time
 CORES := $(shell nproc)
@@ -103,7 +107,7 @@ bench/peers/.venv/ready: bench/peers/requirements.txt
 ## Runs one stage for each four cores, and prints the output of each when it ends.
 test:
 	$(MAKE) --jobs $$((($(CORES) + 3) / 4)) --output-sync --keep-going --no-print-directory \
-		test-python test-checks test-jvm lint test-rust
+		test-python test-checks test-jvm test-engines lint test-rust
 
 # Clippy has a folder of its own, so that it does not wait for the build.
 lint: .tools/ready small-core
@@ -138,10 +142,10 @@ test-buckets: develop packages
 
 # No test may ask for the role of the machine that runs it.
 suite-%: export AWS_EC2_METADATA_DISABLED := true
-test-units test-docs test-buckets test-checks test-jvm: export AWS_EC2_METADATA_DISABLED := true
+test-units test-docs test-buckets test-checks test-jvm test-engines: export AWS_EC2_METADATA_DISABLED := true
 
 # NumPy would start a spinning thread for each core, in each of hundreds of processes.
-test-python test-checks: export OPENBLAS_NUM_THREADS := 1
+test-python test-checks test-engines: export OPENBLAS_NUM_THREADS := 1
 
 test-python: develop engines packages
 	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native
@@ -149,15 +153,17 @@ test-python: develop engines packages
 
 ## Lints the Java, and tests it against the debug library, and then each packaged jar alone.
 ## Two runs of Maven must not download at once.
-test-jvm: compile | engines
+test-jvm: compile | engines $(MORE_ENGINES)
 	time $(MAVEN) -Dnative=$(TARGET)/debug --threads 2 --fail-at-end spotless:check checkstyle:check test
 	time $(MAVEN) -Dnative=$(TARGET)/debug --threads 3 --fail-at-end -Pdist -Ddist=$(TARGET)/jars \
 		-Dtest=none -Dsurefire.failIfNoSpecifiedTests=false verify
 
-## Trino and Iceberg's compatibility kit. Trino needs Java 25.
-test-engines: export JAVA25_HOME ?= $(firstword $(wildcard /usr/lib/jvm/*-25-*))
-test-engines: develop .tools/jars/trino/ready .tools/jars/connect/ready .tools/jars/kit/ready
-	.tools/bin/pytest -m engines
+## Trino, Iceberg's sink for Kafka Connect, and its compatibility kit.
+test-engines: develop $(MORE_ENGINES) $(JAVA25_HOME)/bin/java
+	time JAVA25_HOME=$(JAVA25_HOME) .tools/bin/pytest -m engines --numprocesses $$((($(CORES) + 7) / 8)) --dist worksteal python/tests/engines
+
+$(CURDIR)/.tools/java25/lib/jvm/bin/java: | .tools/ready
+	micromamba create --quiet --yes --prefix $(CURDIR)/.tools/java25 --override-channels --channel conda-forge openjdk=25
 
 ## Chromium for the console, Ceph for the bucket contract, libfaketime for wrong clocks, and promtool for the alerts.
 ## Without one of them its tests fail in CI, and are skipped elsewhere.
@@ -172,6 +178,9 @@ engines: .tools/ready .tools/jars/spark/ready .tools/jars/delta/ready
 
 # Two runs of Maven must not download at once.
 .tools/jars/delta/ready: | .tools/jars/spark/ready
+.tools/jars/trino/ready: | .tools/jars/delta/ready
+.tools/jars/connect/ready: | .tools/jars/trino/ready
+.tools/jars/kit/ready: | .tools/jars/connect/ready
 
 .tools/jars/%/ready: python/tests/engines/jvm/pom.xml | .tools/ready
 	rm -rf $(@D)

@@ -27,12 +27,12 @@ impl Tokens {
         self.read.authenticates()
     }
 
-    pub fn admit(&self, request: &Request) -> Result<()> {
+    pub fn admit(&self, request: &Request, writes: bool) -> Result<()> {
         if self.write.is_some_and(|write| write.check(request).is_ok()) {
             return Ok(());
         }
         match self.read.check(request) {
-            Ok(()) if request.method().is_safe() => Ok(()),
+            Ok(()) if !writes => Ok(()),
             Ok(()) => Err(Failure::ReadOnly),
             Err(_) if self.are_required() => Err(Failure::NoToken),
             Err(_) => Err(Failure::NotLocal),

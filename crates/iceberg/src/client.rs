@@ -1,17 +1,24 @@
 //! What a request tells of the engine that sent it. No I/O.
 
+use axum::extract::Request;
 use axum::http::{HeaderMap, HeaderValue, header};
 use ledgerline::{Time, Version};
 use ledgerline_serve::bearer;
 
-use crate::settings::caches_nothing;
+use crate::settings::{caches_nothing, runs_trinos_java};
 
 const CLIENT_HEADER: &str = "x-ledgerline-client";
 const CONNECTED_HEADER: &str = "x-ledgerline-connected";
+const REPORTS_HEADER: &str = "x-ledgerline-reports";
+/// DuckDB sends no header that a catalog asks for. So its paths have this, its id and its time.
+const PREFIX: &str = "client-";
 /// In the token of a handle, this comes between its client's token and its name.
 const HANDLE: &str = ";ledgerline-handle=";
 /// Where that name is put once it has been taken off the token.
 const HANDLE_HEADER: &str = "x-ledgerline-handle";
+/// The same two for the token of a query.
+const QUERY: &str = ";ledgerline-query=";
+const QUERY_HEADER: &str = "x-ledgerline-query";
 
 /// Each of these is shown a little more than a table's plain metadata.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +53,11 @@ pub struct Client {
     pub connected: Time,
     /// Whether it says that each of its statements opens its tables afresh.
     pub caches_nothing: bool,
+    /// Whether it reports its scans. False if it connected to an earlier release.
+    pub reports: bool,
+    pub is_trino: bool,
+    /// The query that sent this request, if its token says.
+    pub query: Option<u64>,
     /// The one that sent this request, if its token says.
     pub handle: Option<Handle>,
 }
@@ -60,20 +72,55 @@ pub struct Handle {
 impl Client {
     /// None but for Iceberg's Java library. Only that moves a snapshot before it is first refused.
     pub fn of(headers: &HeaderMap) -> Option<Self> {
-        let id = text(headers, CLIENT_HEADER).filter(|_| Library::of(headers) == Library::Java)?;
+        Self::of_any(headers).filter(|_| Library::of(headers) == Library::Java)
+    }
+
+    pub fn of_any(headers: &HeaderMap) -> Option<Self> {
+        let id = text(headers, CLIENT_HEADER)?;
         let connected = text(headers, CONNECTED_HEADER).and_then(|time| time.parse().ok());
         Some(Self {
             id: id.parse().ok()?,
             connected: Time(connected.unwrap_or(0)),
             caches_nothing: caches_nothing(headers),
+            reports: headers.contains_key(REPORTS_HEADER),
+            is_trino: runs_trinos_java(headers) && !caches_nothing(headers),
+            query: text(headers, QUERY_HEADER).and_then(|id| id.parse().ok()),
             handle: Handle::of(headers),
         })
     }
 
     /// The settings that have a new client send its id, and the time of that, with each request.
-    pub fn overrides(id: u64, now: Time) -> [(String, String); 2] {
-        [(CLIENT_HEADER, id.to_string()), (CONNECTED_HEADER, now.0.to_string())]
-            .map(|(name, value)| (format!("header.{name}"), value))
+    pub fn overrides(headers: &HeaderMap, id: u64, now: Time) -> Vec<(String, String)> {
+        if Library::of(headers) == Library::DuckDb {
+            return vec![("prefix".to_owned(), format!("{PREFIX}{id}-{}", now.0))];
+        }
+        let mut sent = vec![(CLIENT_HEADER, id.to_string()), (CONNECTED_HEADER, now.0.to_string())];
+        sent.extend(
+            (Library::of(headers) == Library::Java).then(|| (REPORTS_HEADER, true.to_string())),
+        );
+        sent.into_iter().map(|(name, value)| (format!("header.{name}"), value)).collect()
+    }
+
+    pub fn token_of_query(headers: &HeaderMap, query: u64) -> Option<String> {
+        Some(format!("{}{QUERY}{query}", bearer(headers)?))
+    }
+
+    /// Moves the names of a handle and a query from a request's token to its headers.
+    pub fn split_token(headers: &mut HeaderMap) {
+        split_off(headers, HANDLE, HANDLE_HEADER);
+        split_off(headers, QUERY, QUERY_HEADER);
+    }
+
+    /// Moves DuckDB's id and time from a request's path to its headers.
+    pub fn split_path(request: &mut Request) -> Option<()> {
+        let path = request.uri().path_and_query()?.as_str().strip_prefix("/v1/")?;
+        let (name, rest) = path.strip_prefix(PREFIX)?.split_once('/')?;
+        let (id, connected) = name.split_once('-')?;
+        let (id, connected) = (id.parse().ok()?, connected.parse().ok()?);
+        *request.uri_mut() = format!("/v1/{rest}").parse().ok()?;
+        request.headers_mut().insert(CLIENT_HEADER, id);
+        request.headers_mut().insert(CONNECTED_HEADER, connected);
+        Some(())
     }
 }
 
@@ -88,17 +135,18 @@ impl Handle {
     /// A client's threads share its id and its connections. A table's token is the only part of a
     /// load's answer that outlasts the load which Spark makes to commit, and that it then sends back.
     pub fn token(self, headers: &HeaderMap) -> Option<String> {
-        Some(format!("{}{HANDLE}{}-{}", bearer(headers)?, self.id, self.opened))
+        let query =
+            text(headers, QUERY_HEADER).map(|id| format!("{QUERY}{id}")).unwrap_or_default();
+        Some(format!("{}{query}{HANDLE}{}-{}", bearer(headers)?, self.id, self.opened))
     }
+}
 
-    /// Takes such a token apart again.
-    pub fn split_token(headers: &mut HeaderMap) -> Option<()> {
-        let (token, name) = text(headers, header::AUTHORIZATION.as_str())?.split_once(HANDLE)?;
-        let (token, name) = (HeaderValue::from_str(token).ok()?, name.parse().ok()?);
-        headers.insert(header::AUTHORIZATION, token);
-        headers.insert(HANDLE_HEADER, name);
-        Some(())
-    }
+fn split_off(headers: &mut HeaderMap, mark: &str, to: &'static str) -> Option<()> {
+    let (token, name) = text(headers, header::AUTHORIZATION.as_str())?.split_once(mark)?;
+    let (token, name) = (HeaderValue::from_str(token).ok()?, name.parse().ok()?);
+    headers.insert(header::AUTHORIZATION, token);
+    headers.insert(to, name);
+    Some(())
 }
 
 pub fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {

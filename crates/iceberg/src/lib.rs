@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! routes ─ mirror/   a version of a table as Iceberg's metadata, cached in the bucket
+//!        ├ whole/    a query's tables with all of a transaction or none
 //!        └ write/    an engine's commit as one of ours
 //! ```
 //!
@@ -12,6 +13,7 @@
 
 mod access;
 mod client;
+mod edits;
 mod failure;
 mod loads;
 mod mirror;
@@ -24,11 +26,15 @@ mod order;
 mod properties;
 mod routes;
 mod schema;
+mod session;
 mod settings;
+mod show;
+mod whole;
 mod write;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use ledgerline::{Lake, Result, TableId};
 use ledgerline_serve::{DefaultToken, Listen};
@@ -67,6 +73,10 @@ struct Catalog {
     lake: Lake,
     mirrors: Mirrors,
     noting: Mutex<LruCache<(u64, TableId), Turn>>,
+    sessions: Mutex<LruCache<u64, Arc<session::Remembered>>>,
+    /// The last day on which this server deleted old notes of sessions.
+    swept_on: AtomicU64,
+    inspections: Mutex<LruCache<TableId, Arc<tokio::sync::Semaphore>>>,
     layouts: Mutex<LruCache<(u64, TableId), order::Layouts>>,
     searched: Mutex<LruCache<TableId, null_lists::Searched>>,
 }
@@ -77,6 +87,9 @@ impl Catalog {
             lake,
             mirrors: Mirrors::new(),
             noting: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),
+            sessions: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),
+            swept_on: AtomicU64::new(0),
+            inspections: Mutex::new(LruCache::new(mirror::TABLES_REMEMBERED)),
             layouts: Mutex::new(LruCache::new(CLIENTS_AT_ONCE)),
             searched: Mutex::new(LruCache::new(mirror::TABLES_REMEMBERED)),
         }

@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 
 use futures::future::OptionFuture;
 use ledgerline::{Result, TableId, Time, Version};
-use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_format::codec;
 use ledgerline_format::layout::{self, Load};
 use serde::{Deserialize, Serialize};
@@ -17,6 +16,7 @@ use serde_json::Value;
 
 use crate::Catalog;
 use crate::client::Client;
+use crate::edits::{self, Note};
 use crate::order::Revised;
 use crate::properties::DATA_PATH;
 
@@ -49,6 +49,12 @@ enum Shown {
 }
 
 codec::kinds!(b'e' => Loads);
+
+impl Note for Loads {
+    fn edits(&mut self) -> &mut u64 {
+        &mut self.edits
+    }
+}
 
 impl Loads {
     pub fn has(&self, version: Version) -> bool {
@@ -141,52 +147,16 @@ impl Catalog {
         Ok(Notes { of_client: of_client?, of_handle: of_handle.transpose()? })
     }
 
-    /// Each edit is put under its number, if absent, so that none is lost to another server's or
-    /// to a put that lands late. The client's own key only says where to start looking.
     async fn edit_loads(
         &self,
         id: u64,
         table: TableId,
         edit: impl Fn(&mut Loads),
     ) -> Result<Loads> {
-        let turn = self.noting.lock().get_or_insert((id, table), Default::default).clone();
-        let mut remembered = turn.lock().await;
         let objects = self.lake.logs().objects();
-        let day = layout::cache_day(objects.now());
-        let key = |day, name: &str| format!("{}{name}", layout::cache(table, day));
-        let read = async |name: &str| {
-            let keys = [day, day.saturating_sub(1)].map(|day| key(day, name));
-            let read = |key| objects.read_advice::<Loads>(key, Hedging::Normal);
-            futures::try_join!(read(&keys[0]), read(&keys[1]))
-        };
-        let start = format!("clients/{id:016x}");
-        let (today, yesterday) = read(&start).await?;
-        let mut known = today.clone().or(yesterday).unwrap_or_else(|| remembered.clone());
-        let loads = loop {
-            let edits = known.edits + 1;
-            let next = format!("loads/{id:016x}-{edits}");
-            if let (Some(later), _) | (_, Some(later)) = read(&next).await? {
-                known = Loads { edits, ..later };
-                continue;
-            }
-            let mut loads = known.clone();
-            edit(&mut loads);
-            if loads == known {
-                break loads;
-            }
-            loads.edits = edits;
-            match objects.claim(&key(day, &next), codec::encode(&loads), Hedging::Idle).await? {
-                Claim::Won => break loads,
-                // A damaged one is passed over.
-                Claim::Lost(other) => {
-                    known = Loads { edits, ..codec::decode(&other).unwrap_or(known) };
-                }
-            }
-        };
-        if today.as_ref() != Some(&loads) {
-            objects.put(&key(day, &start), codec::encode(&loads), Hedging::Idle).await?;
-        }
-        remembered.clone_from(&loads);
-        Ok(loads)
+        let turn = self.noting.lock().get_or_insert((id, table), Default::default).clone();
+        let mut remembered = objects.in_time(async { Ok(turn.lock().await) }).await?;
+        edits::edit(objects, |day| layout::cache(table, day), id, &mut *remembered, edit).await?;
+        Ok(remembered.clone())
     }
 }

@@ -3,16 +3,25 @@
 //! No form of file or of metadata prevents that. So it is refused a table that has one, and a job
 //! that writes an empty one has to say that it means to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::DataType;
 use futures::TryStreamExt;
-use ledgerline::{Definition, Plan, Result, TableView};
+use ledgerline::{Definition, Error, LiveFile, Plan, Result, TableView, Target, Time};
 use ledgerline_data::{Batches, Reader};
-use ledgerline_format::{Field, Filter, IdSet, Type};
+use ledgerline_format::{Commit, Field, Filter, IdSet, Type};
+use serde_json::Value;
 
 use crate::Catalog;
+use crate::mirror::Served;
+use crate::mirror::history::{Operation, Snapshot, SnapshotId};
+use crate::mirror::metadata::withhold_lists;
+use crate::schema::Kind;
+
+/// A load looks through this many of the snapshots that are new to its server, newest first.
+const MOST_SEARCHES: usize = 256;
+const MAY_HAVE_NULL_LISTS: &str = "/this-snapshot-may-have-null-lists-that-pyiceberg-would-read-as-empty-so-name-a-version-after-an-at-sign";
 
 /// The paths of the lists and maps of structs that are null in some row, and of those that are empty.
 #[derive(Default)]
@@ -21,42 +30,123 @@ struct Found {
     empties: BTreeSet<String>,
 }
 
-/// The files of a table that this server has looked through, dead rows and all.
-#[derive(Clone, Default)]
+/// What this server has looked through of a table.
+#[derive(Default)]
 pub struct Searched {
-    columns: Vec<Field>,
-    files: IdSet,
+    /// By the columns that were read.
+    files: Vec<(Vec<Field>, Files)>,
+    /// Whether each snapshot, by its id and time, has a null one.
+    snapshots: BTreeMap<(SnapshotId, Time), bool>,
+}
+
+/// Dead rows count too.
+#[derive(Clone, Default)]
+struct Files {
+    read: IdSet,
     with_nulls: IdSet,
 }
 
 impl Catalog {
     /// The path of one that is null in a live row. A file that has none is read only once.
     pub async fn find_null_list(&self, view: &TableView) -> Result<Option<String>> {
-        let (table, names) = (view.table().id(), columns_at_risk(view.definition()));
+        let names = columns_at_risk(view.definition());
         if names.is_empty() {
             return Ok(None);
         }
+        let files = self.with_nulls(view, view.files(&Filter::ALL).await?).await?;
+        if files.is_empty() {
+            return Ok(None);
+        }
+        let reader = Reader::new(view.shape(), &names, None)?;
+        first(view.read(reader, view.plan_for(files).await?), |found| found.nulls).await
+    }
+
+    /// Makes unreadable each snapshot in a load's history that is not known to be free of them.
+    pub async fn withhold_older_null_lists(
+        &self,
+        served: &Served,
+        metadata: &mut Value,
+    ) -> Result<()> {
+        let (table, history) = (served.view().table(), served.history());
+        let revisions = BTreeSet::from_iter(history.iter().map(|snapshot| snapshot.revision));
+        let mut schemas = revisions.into_iter().filter_map(|revision| served.schema(revision).ok());
+        if !schemas.any(|schema| schema.fields.iter().any(|it| nests_a_struct(&it.kind))) {
+            return Ok(());
+        }
+        let known = self.searched.lock().get(&table.id()).map(|it| it.snapshots.clone());
+        let (known, mut searches) = (known.unwrap_or_default(), 0..MOST_SEARCHES);
+        let (mut verdicts, mut withheld) = (BTreeMap::new(), BTreeSet::new());
+        for snapshot in history.iter().rev().filter(|it| it.list_key.is_some()) {
+            let mut has_nulls = known.get(&(snapshot.id, snapshot.time)).copied();
+            if has_nulls.is_none() && searches.next().is_some() {
+                has_nulls = Some(match self.has_null_list(served, snapshot).await {
+                    Err(Error::Expired(_)) => true,
+                    found => found?,
+                });
+            }
+            verdicts.extend(has_nulls.map(|it| ((snapshot.id, snapshot.time), it)));
+            withheld.extend(has_nulls.unwrap_or(true).then_some(snapshot.id));
+        }
+        self.searched.lock().get_or_insert_mut(table.id(), Searched::default).snapshots = verdicts;
+        withhold_lists(metadata, |id| withheld.contains(&id).then_some(MAY_HAVE_NULL_LISTS));
+        Ok(())
+    }
+
+    async fn has_null_list(&self, served: &Served, snapshot: &Snapshot) -> Result<bool> {
+        if !snapshot.has_appends() {
+            let view = served.view().table().view(Target::Version(snapshot.version)).await?;
+            return Ok(self.find_null_list(&view).await?.is_some());
+        }
+        // An incremental read gives rows that have died, and goes by the present columns.
+        let versions = served.history().iter().map(|it| it.version);
+        let after = versions.filter(|version| *version < snapshot.version).max().unwrap_or(0);
+        let commits = served.view().log_view().commits_in(after + 1..=snapshot.version).await?;
+        let commits: Vec<Commit> = commits.try_concat().await?;
+        let appends = commits.iter().filter(|it| Operation::of(&it.change) == Operation::Append);
+        let files = appends.flat_map(|commit| commit.added()).collect();
+        Ok(!self.with_nulls(served.view(), files).await?.is_empty())
+    }
+
+    /// Those of some files that have one in any row, dead or live.
+    async fn with_nulls(
+        &self,
+        view: &TableView,
+        mut files: Vec<LiveFile>,
+    ) -> Result<Vec<LiveFile>> {
+        let (table, names) = (view.table().id(), columns_at_risk(view.definition()));
+        if names.is_empty() {
+            return Ok(Vec::new());
+        }
         let mut columns = view.definition().fields.clone();
         columns.retain(is_at_risk);
-        let known = self.searched.lock().get(&table).filter(|it| it.columns == columns).cloned();
-        let mut known = known.unwrap_or(Searched { columns, ..Searched::default() });
-        let (mut files, reader) =
-            (view.files(&Filter::ALL).await?, || Reader::new(view.shape(), &names, None));
-        let new = files.iter().filter(|live| !known.files.contains(live.id)).cloned().collect();
-        let mut batches = view.read_by_file(reader()?, Plan { files: new, ..Plan::default() });
+        let find = |it: &Searched| Some(it.files.iter().find(|it| it.0 == columns)?.1.clone());
+        let mut known = self.searched.lock().get(&table).and_then(find).unwrap_or_default();
+        let new = files.iter().filter(|live| !known.read.contains(live.id)).cloned().collect();
+        let reader = Reader::new(view.shape(), &names, None)?;
+        let mut batches = view.read_by_file(reader, Plan { files: new, ..Plan::default() });
         while let Some((file, batch)) = batches.try_next().await? {
             if !Found::of(&batch).nulls.is_empty() {
                 known.with_nulls.insert(file);
             }
         }
-        known.files = files.iter().map(|live| live.id).collect();
-        known.with_nulls &= &known.files;
+        known.read.extend(files.iter().map(|live| live.id));
         files.retain(|live| known.with_nulls.contains(live.id));
-        self.searched.lock().put(table, known);
-        if files.is_empty() {
-            return Ok(None);
+        let mut searched = self.searched.lock();
+        let all = &mut searched.get_or_insert_mut(table, Searched::default).files;
+        all.retain(|it| it.0 != columns);
+        all.push((columns, known));
+        Ok(files)
+    }
+}
+
+/// True of every column that is at risk.
+fn nests_a_struct(kind: &Kind) -> bool {
+    match kind {
+        Kind::List { element: item, .. } | Kind::Map { value: item, .. } => {
+            matches!(**item, Kind::Struct { .. }) || nests_a_struct(item)
         }
-        first(view.read(reader()?, view.plan_for(files).await?), |found| found.nulls).await
+        Kind::Struct { fields } => fields.iter().any(|member| nests_a_struct(&member.kind)),
+        Kind::Primitive(_) => false,
     }
 }
 

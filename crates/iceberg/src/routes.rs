@@ -11,7 +11,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use ledgerline::{Error, TableView, Target, Version};
+use ledgerline::{Error, Version};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -19,15 +19,14 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::access::Tokens;
-use crate::client::{Client, Handle, Library};
+use crate::client::{Client, Library};
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::loads::Occasion;
-use crate::mirror::metadata::{any_location, backdate, withhold_null_lists};
-use crate::mirror::{Served, twins};
-use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
+use crate::mirror::metadata::any_location;
+use crate::names::{NOW, Namespace, SEPARATOR, TableName};
 use crate::old_spark::steer;
 use crate::properties::Properties;
-use crate::schema::check_for_duckdb;
+use crate::session::Event;
 use crate::write::protocol::{CommitTable, CreateTable, Identifier};
 use crate::{Catalog, settings};
 
@@ -51,6 +50,13 @@ const ENDPOINTS: [&str; 14] = [
     "POST /v1/{prefix}/transactions/commit",
 ];
 
+const REPORT_ENDPOINT: &str = "POST /v1/{prefix}/namespaces/{namespace}/tables/{table}/metrics";
+const REPORT_ROUTE: &str = "/v1/namespaces/{namespace}/tables/{table}/metrics";
+const TOKEN_ROUTE: &str = "/v1/oauth/tokens";
+const USERS_TOKEN: &str = "subject_token_type=urn%3Aietf%3Aparams%3Aoauth%3Atoken-type%3Ajwt";
+/// A reader posts to these.
+const READS: [&str; 2] = [REPORT_ROUTE, TOKEN_ROUTE];
+
 type Shared = State<Arc<Catalog>>;
 type TablePath = Path<(String, String)>;
 type Body<T> = Result<Json<T>, JsonRejection>;
@@ -63,21 +69,28 @@ pub fn router(catalog: Catalog, tokens: Tokens) -> Router {
     registry.register("request_seconds", "How long requests took", timings.clone());
     let table = get(load_table).head(table_exists).post(commit_table).delete(drop_table);
     let namespace = get(load_namespace).head(namespace_exists).delete(drop_namespace);
-    Router::new()
+    let routes = Router::new()
         .route("/v1/config", get(config))
         .route("/v1/namespaces", get(list_namespaces).post(create_namespace))
         .route("/v1/namespaces/{namespace}", namespace)
         .route("/v1/namespaces/{namespace}/properties", post(set_namespace))
         .route("/v1/namespaces/{namespace}/tables", get(list_tables).post(create_table))
         .route("/v1/namespaces/{namespace}/tables/{table}", table)
+        .route(REPORT_ROUTE, post(report))
         .route("/v1/tables/rename", post(rename_table))
         .route("/v1/transactions/commit", post(commit_tables))
+        .route(TOKEN_ROUTE, post(name_query))
         .fallback(async || unsupported("this catalog has no such endpoint"))
         .layer(middleware::from_fn_with_state((tokens, timings), admit))
         .layer(DefaultBodyLimit::max(LONGEST_BODY_BYTES))
         .route("/metrics", ledgerline_serve::metrics(registry))
         .route("/health", get(health))
-        .with_state(Arc::new(catalog))
+        .with_state(Arc::new(catalog));
+    let split_path = async |mut request: Request| {
+        Client::split_path(&mut request);
+        request
+    };
+    Router::new().fallback_service(routes).layer(middleware::map_request(split_path))
 }
 
 async fn admit(
@@ -85,11 +98,12 @@ async fn admit(
     mut request: Request,
     next: Next,
 ) -> Response {
-    Handle::split_token(request.headers_mut());
-    let (started, writes) = (Instant::now(), !request.method().is_safe());
+    Client::split_token(request.headers_mut());
     let route =
         request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
-    let admitted = match tokens.admit(&request) {
+    let (started, writes) =
+        (Instant::now(), !request.method().is_safe() && !READS.contains(&&*route));
+    let admitted = match tokens.admit(&request, writes) {
         Ok(()) if writes => settings::check_writing(request.headers()),
         admitted => admitted.map_err(|failure| settings::advise(failure, request.headers())),
     };
@@ -114,8 +128,10 @@ fn read<T>(body: Body<T>) -> Result<T> {
 async fn config(State(catalog): Shared, headers: HeaderMap) -> Result<Json<Value>> {
     let (mut overrides, objects) =
         (settings::check_connecting(&headers)?, catalog.lake.logs().objects());
-    overrides.extend(Client::overrides(objects.env().random(), objects.now()));
-    Ok(Json(json!({"defaults": {}, "overrides": overrides, "endpoints": ENDPOINTS})))
+    overrides.extend(Client::overrides(&headers, objects.env().random(), objects.now()));
+    let reports = (Library::of(&headers) == Library::Java).then_some(REPORT_ENDPOINT);
+    let endpoints = Vec::from_iter(ENDPOINTS.into_iter().chain(reports));
+    Ok(Json(json!({"defaults": {}, "overrides": overrides, "endpoints": endpoints})))
 }
 
 #[derive(Deserialize)]
@@ -211,84 +227,52 @@ async fn load_table(
     Query(options): Query<LoadOptions>,
     headers: HeaderMap,
 ) -> Result<Json<Value>> {
-    let (TableName { name, when }, lake) = (TableName::parse(&path.0, &path.1)?, &catalog.lake);
-    let asked = lake.logs().objects().now();
-    let view = match &when {
-        When::At(target) => {
-            let view = lake.writer().view_named(&name, *target).await;
-            let view = view.map_err(|error| Failure::from(error).about(&name))?;
-            TableView::new(lake.table_by_id(view.table, &name), view)
-        }
-        When::Pinned(pin) => {
-            lake.pinned(pin, Some(std::slice::from_ref(&name))).await?.table(&name)?.clone()
-        }
-    };
-    let (library, client) = (Library::of(&headers), Client::of(&headers));
-    let is_duckdb = library == Library::DuckDb;
-    if is_duckdb {
-        check_names_for_duckdb(&catalog, &view, &name, &when).await?;
-    }
-    let mut closed = None;
-    let served = match when {
-        When::At(Target::Latest) if is_duckdb => {
-            let (view, time) = twins::decided(view, asked).await?;
-            closed = Some(time);
-            catalog.mirrors.latest(&view).await?
-        }
-        When::At(Target::Latest) => catalog.mirrors.latest(&view).await?,
-        _ => catalog.mirrors.fixed(view).await?,
-    };
-    catalog.mirrors.check_imports(&served).await?;
-    if library == Library::PyIceberg
-        && let Some(path) = catalog.find_null_list(served.view()).await?
-    {
-        return Err(unsupported(format!(
-            "PyIceberg would read the nulls in {path:?} as empty: use Ledgerline's own Python \
-             package for this table, or DuckDB, Spark or Trino"
-        )));
-    }
-    let mut response = match when {
-        When::At(Target::Latest) => served.response_to_follow(library).await?,
-        _ => served.response(library),
-    };
-    steer(&mut response, &headers, served.view().definition());
-    let (opens, is_latest) =
-        (options.snapshots.is_some(), matches!(when, When::At(Target::Latest)));
-    catalog.note_load(client, &response, Occasion { opens, is_latest }).await?;
-    if opens {
-        open_handle(&catalog, &headers, &mut response, served.version());
-    }
-    if is_duckdb {
-        let twins = match when {
-            When::At(Target::Latest) => catalog.mirrors.twins(&served, asked).await?,
-            _ => vec![served.only_twin()],
+    let name = TableName::parse(&path.0, &path.1)?;
+    Ok(Json(catalog.load(name, options.snapshots.is_some(), &headers).await?))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Report {
+    report_type: String,
+}
+
+/// Iceberg's Java library reports each scan that it has planned, and each commit. It does not wait.
+async fn report(
+    State(catalog): Shared,
+    Path(path): TablePath,
+    headers: HeaderMap,
+    body: Body<Report>,
+) -> Result<StatusCode> {
+    let TableName { name, when } = TableName::parse(&path.0, &path.1)?;
+    if let Some(client) = Client::of(&headers).filter(|it| it.reports && when == NOW) {
+        let event = Event::Reported {
+            table: catalog.lake.table(&name).await?.id(),
+            // Spark opens a table through several handles, and scans through one.
+            handle: client.handle.filter(|_| client.is_trino).map(|it| it.id),
+            version: client.handle.map_or(Version::MAX, |it| it.opened),
+            is_scan: !body.is_ok_and(|report| report.report_type == "commit-report"),
         };
-        backdate(&mut response["metadata"], lake, &twins, closed);
+        catalog.record(client.query.unwrap_or(client.id), event).await?;
     }
-    Ok(Json(response))
+    Ok(StatusCode::NO_CONTENT)
 }
 
-async fn check_names_for_duckdb(
-    catalog: &Catalog,
-    view: &TableView,
-    name: &str,
-    when: &When,
-) -> Result<()> {
-    check_for_duckdb(&view.definition().fields)?;
-    let listing = match catalog.listing(when).await {
-        // A table that has always had its name can be found at a time whose others are forgotten.
-        Err(Failure::Lake(Error::Expired(_))) => catalog.listing(&NOW).await,
-        listing => listing,
-    };
-    listing?.check_for_duckdb(name, when)
-}
-
-/// Gives a Java client the token for all its later requests through this table.
-fn open_handle(catalog: &Catalog, headers: &HeaderMap, answer: &mut Value, opened: Version) {
-    let handle = |_| Handle { id: catalog.lake.logs().objects().env().random(), opened };
-    if let Some(token) = Client::of(headers).map(handle).and_then(|it| it.token(headers)) {
-        answer["config"] = json!({ "token": token });
-    }
+/// With `session=USER`, Trino exchanges its token at the start of each query. It gets the same one
+/// back, with a name for the query.
+async fn name_query(
+    State(catalog): Shared,
+    headers: HeaderMap,
+    form: String,
+) -> Result<Json<Value>> {
+    let token = Client::token_of_query(&headers, catalog.lake.logs().objects().env().random());
+    // Any other client would keep its token, and so be shown nothing new.
+    let is_of_a_user = form.split('&').any(|field| field == USERS_TOKEN);
+    let token = token.filter(|_| is_of_a_user && settings::runs_trinos_java(&headers));
+    let token = token
+        .ok_or_else(|| unsupported("give the catalog's token as a token, and no credential"))?;
+    let kind = "urn:ietf:params:oauth:token-type:access_token";
+    Ok(Json(json!({"access_token": token, "token_type": "bearer", "issued_token_type": kind})))
 }
 
 async fn table_exists(State(catalog): Shared, Path(path): TablePath) -> Result<StatusCode> {
@@ -315,7 +299,7 @@ async fn create_table(
     }
     let answer = catalog.create(&name, request, library).await;
     let mut answer = answer.map_err(|failure| failure.about(&name))?;
-    open_handle(&catalog, &headers, &mut answer, 0);
+    catalog.open_handle(&headers, &mut answer, 0);
     after_write(&catalog, &headers, answer).await
 }
 
@@ -328,19 +312,10 @@ async fn commit_table(
     let name = TableName::parse(&path.0, &path.1)?.writable()?;
     let (request, library) = (read(body)?, Library::of(&headers));
     let served = catalog.commit_table(&name, request, (library, Client::of(&headers))).await?;
-    let answer = answer_to_commit(&catalog, &served, library).await;
+    let answer = catalog.with_history(&served, &headers).await;
     let mut answer = answer.map_err(|error| Failure::Unknown(error.to_string()))?;
     steer(&mut answer, &headers, served.view().definition());
     after_write(&catalog, &headers, answer).await
-}
-
-async fn answer_to_commit(catalog: &Catalog, served: &Served, library: Library) -> Result<Value> {
-    let mut answer = served.response_to_follow(library).await?;
-    // A saved commit cannot be refused, as a load of this version would be.
-    if library == Library::PyIceberg && catalog.find_null_list(served.view()).await?.is_some() {
-        withhold_null_lists(&mut answer["metadata"]);
-    }
-    Ok(answer)
 }
 
 /// The answer to a write is a load too.

@@ -54,7 +54,7 @@ pub fn check_connecting(headers: &HeaderMap) -> Result<Properties> {
     if Library::of(headers) != Library::Java || bearer(headers).is_some() && caches_nothing(headers)
     {
         Ok(Properties::new())
-    } else if java_release(headers) >= Some(TRINOS_JAVA) {
+    } else if runs_trinos_java(headers) {
         Ok([("io-impl".to_owned(), ADVICE.to_owned())].into())
     } else {
         Err(refusal())
@@ -67,6 +67,10 @@ pub fn check_writing(headers: &HeaderMap) -> Result<()> {
         true => Err(refusal()),
         false => Ok(()),
     }
+}
+
+pub fn runs_trinos_java(headers: &HeaderMap) -> bool {
+    java_release(headers) >= Some(TRINOS_JAVA)
 }
 
 /// As in `Apache-HttpClient/5.6 (Java/25.0.3)`.

@@ -37,7 +37,13 @@ class Catalog:
         run = [command(), "--json", "--lake", self.uri, "iceberg", *flags]
         self.process = subprocess.Popen(run, stderr=subprocess.PIPE, text=True)
         events = map(json.loads, self.process.stderr)
-        self.url = next(event["url"] for event in events if "url" in event)
+        for event in events:
+            if "url" in event:
+                break
+            print(event)
+        else:
+            raise RuntimeError(f"the catalog ended with {self.process.wait()}")
+        self.url = event["url"]
         threading.Thread(target=lambda: [print(event) for event in events], daemon=True).start()
 
     def restart(self, *flags):
@@ -165,6 +171,11 @@ class Engine:
         os.killpg(self.process.pid, signal.SIGKILL)
         os.close(self.requests)
         self.process.wait()
+
+
+def is_load_or_commit(path):
+    """Reports of scans are sent in the background, and so in no set order."""
+    return "/tables/" in path and not path.endswith("/metrics")
 
 
 def by_id(rows):

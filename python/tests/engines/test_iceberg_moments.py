@@ -162,6 +162,50 @@ def test_duckdb_sees_all_or_none_though_its_clock_is_ahead_of_the_catalog_s(cata
             assert found(db, "b") == first == before
 
 
+@pytest.mark.parametrize("lag", [1000, 60_000])
+def test_a_new_duckdb_whose_clock_is_behind_sees_every_transaction(catalog, lag):
+    for name in "ab":
+        catalog.lake.create_table(name, SCHEMA).append(rows(0))
+    both(catalog.lake, 1)
+    with dated_early(catalog, -lag) as catalog.url:
+        assert found(catalog.duckdb(), "a") == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("lag", "idle"),
+    [
+        (600_000, 0),
+        (5000, 6),
+        pytest.param(3000, 4, marks=pytest.mark.xfail(reason="it may have begun that long ago")),
+    ],
+)
+def test_a_duckdb_whose_clock_is_behind_does_not_miss_a_later_one(catalog, lag, idle):
+    for name in "ab":
+        catalog.lake.create_table(name, SCHEMA).append(rows(0))
+    with dated_early(catalog, -lag) as catalog.url:
+        db = catalog.duckdb()
+        time.sleep(idle)
+        assert found(db, "a") == [0]
+        both(catalog.lake, 1)
+        try:
+            assert found(db, "a") == [0, 1]
+        except duckdb.Error as error:
+            assert "clock-is-behind" in str(error)
+
+
+def test_a_long_duckdb_transaction_is_not_taken_for_a_slow_clock(catalog):
+    for name in "ab":
+        catalog.lake.create_table(name, SCHEMA).append(rows(0))
+    db = catalog.duckdb(TOKEN)
+    begin(db)
+    assert found(db, "a") == [0]
+    both(catalog.lake, 1)
+    time.sleep(5)
+    assert found(db, "b") == found(db, "b") == [0]
+    db.execute("INSERT INTO lake.default.b VALUES (7, 'oslo', 1); COMMIT")
+    assert found(db, "b") == [0, 1, 7]
+
+
 def test_duckdb_is_told_not_to_stage_a_table_before_anything_is_saved(catalog):
     table, db = catalog.lake.create_table("a", SCHEMA), catalog.duckdb(TOKEN)
     for columns in "(id long)", "AS SELECT 1 AS id":

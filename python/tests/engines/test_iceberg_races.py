@@ -260,7 +260,6 @@ def test_a_delete_that_matched_nothing_makes_no_version(catalog):
     assert [id for file in files for id in file["id"].to_pylist()] == [1]
 
 
-@pytest.mark.xfail(reason="PyIceberg sends each as a plain append", strict=True)
 def test_two_upserts_of_one_new_row_conflict_though_the_table_has_no_key(catalog):
     native = catalog.lake.create_table("t", SCHEMA)
     native.append(rows(1))
@@ -268,6 +267,52 @@ def test_two_upserts_of_one_new_row_conflict_though_the_table_has_no_key(catalog
     send(catalog, first)
     send(catalog, second)
     assert ids(native.scan()) == [1, 7]
+
+
+@pytest.mark.parametrize("first", [[7], [1, 7]])
+@pytest.mark.parametrize("second", [[7], [6, 7, 8], [2, 7]])
+def test_an_upsert_without_a_key_is_refused_however_it_retries(catalog, first, second):
+    native = catalog.lake.create_table("t", SCHEMA)
+    for id in 1, 2:
+        native.append(rows(id))
+    stale = catalog.load("t")
+    catalog.load("t").upsert(rows(*first, depot="bern"), ["id"])
+    with pytest.raises((CommitFailedException, ValidationException)):
+        stale.upsert(rows(*second, depot="riga"), ["id"])
+    stale.refresh().upsert(rows(*second, depot="riga"), ["id"])
+    assert ids(native.scan()) == sorted({1, 2, *second})
+
+
+def test_of_upserts_through_two_catalogs_at_one_moment_one_is_saved(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    changes = [prepare(catalog, "t", lambda t: t.upsert(rows(7), ["id"])) for _ in range(6)]
+    with Catalog(catalog.uri) as other, ThreadPoolExecutor(6) as pool:
+        statuses = sorted(pool.map(send, [catalog, other] * 3, changes))
+    assert (statuses, ids(native.scan())) == ([204, *[409] * 5], [1, 7])
+
+
+def test_racing_appends_without_a_key_pass_if_they_can_be_no_upserts_of_one_row(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    old_id, told_apart, beside_native, same = (catalog.load("t") for _ in range(4))
+    catalog.load("t").append(rows(1, 2, depot="bern"))
+    old_id.append(rows(1, depot="riga"))
+    told_apart.append(pa.concat_tables([rows(2, depot="riga"), rows(2, depot="rome")]))
+    native.append(rows(3))
+    beside_native.append(rows(3))
+    native.configure(properties={"ledgerline.blind-appends": "true"})
+    same.append(rows(2, depot="bern"))
+    assert ids(native.scan()) == [1, 1, 1, 2, 2, 2, 2, 3, 3]
+
+
+@pytest.mark.xfail(reason="nothing tells which columns it went by", strict=True)
+def test_two_upserts_by_a_later_column_conflict_though_the_table_has_no_key(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    late = prepare(catalog, "t", lambda t: t.upsert(rows(7, depot="bern"), ["depot"]))
+    catalog.load("t").upsert(rows(8, depot="bern"), ["depot"])
+    assert send(catalog, late) == 409
 
 
 @pytest.mark.parametrize("key", [[], ["id"]])

@@ -10,7 +10,7 @@ from conftest import SCHEMA, ids, rows
 from pyiceberg.types import StringType
 
 from engines import TOKEN
-from engines.test_iceberg_write import prepare
+from engines.test_iceberg_write import prepare, send
 
 
 def contents(catalog):
@@ -95,6 +95,15 @@ def test_every_kind_of_request_twice(catalog):
 
     offered = requests.get(f"{catalog.url}/v1/config", headers={"Authorization": f"Bearer {TOKEN}"})
     assert {endpoint(request) for request, _ in repeater.sent} == set(offered.json()["endpoints"])
+
+
+def test_a_commit_that_was_refused_for_a_drop_is_not_saved_after_an_undrop(catalog):
+    catalog.lake.create_table("t", SCHEMA).append(rows(1))
+    change = prepare(catalog, "t", lambda transaction: transaction.append(rows(2)))
+    catalog.lake.drop_table("t")
+    assert send(catalog, change) == 404
+    catalog.lake.undrop_table("t")
+    assert (send(catalog, change), ids(catalog.lake.table("t").scan())) == (409, [1])
 
 
 def endpoint(request):

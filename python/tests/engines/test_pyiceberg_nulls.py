@@ -1,5 +1,7 @@
 """PyIceberg mistakes nulls in its filters and in lists of structs. It is right, or refused."""
 
+import contextlib
+
 import pyarrow as pa
 import pytest
 from conftest import ids
@@ -90,6 +92,14 @@ def test_a_scan_by_pyiceberg_gives_no_null_that_its_filter_leaves_out(catalog, w
     assert ids(catalog.load("t").scan(row_filter=where)) == ids(table.scan(where=where))
 
 
+@pytest.mark.xfail(reason="an upsert sends the same", raises=AssertionError, strict=True)
+def test_an_overwrite_that_keeps_every_key_leaves_no_row_that_it_should_take(catalog):
+    table = filled(catalog, NUMBERS, key=["id"])
+    with contextlib.suppress(BadRequestError):
+        catalog.load("t").overwrite(NUMBERS.slice(0, 1).cast(table.schema), "v = 1 or id = 2")
+        assert ids(table.scan()) == [1, 3]
+
+
 def test_an_upsert_by_key_needs_no_filter_beside_a_null(catalog):
     table = filled(catalog, NUMBERS, key=["id"])
     catalog.load("t").upsert(pa.table({"id": [1, 4], "v": [7, None]}, table.schema), ["id"])
@@ -113,6 +123,37 @@ def test_a_table_is_refused_just_while_it_has_a_null_list_of_structs(catalog, va
     with pytest.raises(RESTError, match="would read the nulls"):
         catalog.load("t")
     assert by_id(catalog.duckdb().sql("FROM lake.default.t").to_arrow_table()) == by_id(rows)
+
+
+@LISTS
+@pytest.mark.parametrize("end", ["delete", "compact", "drop"])
+def test_an_older_snapshot_with_a_null_list_of_structs_cannot_be_read(catalog, values, end):
+    rows = pa.table({"id": [1, 2, 3], "v": values})
+    table = filled(catalog, rows.slice(0, 2))
+    catalog.load("t")
+    table.append(rows.slice(2))
+    catalog.duckdb().sql("SELECT id FROM lake.default.t").fetchall()
+    table.drop_column("v") if end == "drop" else table.delete("id = 3")
+    if end == "compact":
+        table.compact(effort="full")
+    engine = catalog.load("t")
+    assert by_id(engine.scan().to_arrow()) == by_id(table.scan().to_arrow())
+    assert by_id(engine.scan(snapshot_id=1).to_arrow()) == by_id(rows)[:2]
+    with pytest.raises(FileNotFoundError, match="null-lists"):
+        engine.scan(snapshot_id=2).to_arrow()
+
+
+@LISTS
+def test_nor_can_an_append_of_one_that_was_deleted_since(catalog, values):
+    rows = pa.table({"id": [1, 2, 3], "v": values})
+    table = filled(catalog, rows.slice(0, 1))
+    catalog.load("t")
+    table.append(rows.slice(1, 1))
+    assert ids(catalog.load("t").incremental_append_scan(from_snapshot_id_exclusive=1)) == [2]
+    table.append(rows.slice(2))
+    table.delete("id = 3")
+    with pytest.raises(FileNotFoundError, match="null-lists"):
+        catalog.load("t").incremental_append_scan(from_snapshot_id_exclusive=1).to_arrow()
 
 
 @LISTS

@@ -13,7 +13,7 @@ import pytest
 from conftest import SCHEMA, ids, rows
 from gateway import gateway
 
-from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, racing
+from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, is_load_or_commit, racing
 
 
 def start_spark(catalog, folder):
@@ -146,7 +146,7 @@ def check_rivals(spark, catalog):
     methods, turn, rival = [], 0, None
 
     def meddle(method, path, forward):
-        if "/tables/" in path and "POST" not in methods:
+        if is_load_or_commit(path) and "POST" not in methods:
             methods.append(method)
             if len(methods) == turn:
                 rival()

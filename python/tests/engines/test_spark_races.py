@@ -10,7 +10,7 @@ import pytest
 from conftest import SCHEMA, ids, rows
 from gateway import gateway
 
-from engines import TOKEN, EngineError, racing
+from engines import TOKEN, EngineError, is_load_or_commit, racing
 from engines.test_iceberg_clients import names_the_settings
 from engines.test_spark import start_spark
 
@@ -40,7 +40,7 @@ def check_rivals(spark, catalog):
     methods, turn, rival, numbers = [], 0, None, itertools.count()
 
     def meddle(method, path, forward):
-        if "/tables/" in path and "POST" not in methods:
+        if is_load_or_commit(path) and "POST" not in methods:
             methods.append(method)
             if len(methods) == turn:
                 rival()
@@ -145,7 +145,7 @@ def check_order(spark, catalog):
     methods, turn = [], 0
 
     def meddle(method, path, forward):
-        if "/tables/" in path:
+        if is_load_or_commit(path):
             methods.append(method)
             if len(methods) == turn:
                 catalog.load(table.name).update_schema().move_first("b").commit()

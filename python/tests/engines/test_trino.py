@@ -8,17 +8,21 @@ import pytest
 from conftest import SCHEMA, ids, rows
 from gateway import gateway
 
-from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, racing
+from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, is_load_or_commit, racing, whole
 
 pytestmark = [pytest.mark.engines, pytest.mark.timeout(900)]
 
 
-def start_trino(catalog, folder):
+ONE_TOKEN = {"iceberg.rest-catalog.oauth2.token": TOKEN}
+NAMED_QUERIES = ONE_TOKEN | {"iceberg.rest-catalog.session": "USER"}
+
+
+def start_trino(catalog, folder, identity=NAMED_QUERIES):
     properties = {
         "iceberg.catalog.type": "rest",
         "iceberg.rest-catalog.uri": catalog.url,
         "iceberg.rest-catalog.security": "OAUTH2",
-        "iceberg.rest-catalog.oauth2.token": TOKEN,
+        **identity,
         "iceberg.rest-catalog.view-endpoints-enabled": "false",
         "fs.s3.enabled": "true",
         "s3.endpoint": catalog.endpoint,
@@ -34,7 +38,8 @@ def values(scan):
     return [list(row.values()) for row in by_id(scan.to_arrow())]
 
 
-def test_trino(catalog, tmp_path):
+@pytest.mark.parametrize("identity", [NAMED_QUERIES, ONE_TOKEN], ids=["named", "unnamed"])
+def test_trino(catalog, tmp_path, identity):
     table = catalog.lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
     table.append(rows(*range(10)))
     table.upsert(rows(3, 20))
@@ -42,7 +47,7 @@ def test_trino(catalog, tmp_path):
     table.append(rows(30, 31, depot="bern"))
     table.delete("id in (5, 20, 30)")
     table.rename_column("kg", "weight")
-    with start_trino(catalog, tmp_path) as trino:
+    with start_trino(catalog, tmp_path, identity) as trino:
         assert trino.sql("SELECT * FROM t ORDER BY id") == values(table.scan())
         assert trino.sql("SELECT id FROM t WHERE weight > 85 ORDER BY id") == [[9], [31]]
         assert trino.sql('SELECT * FROM "default@v1".t ORDER BY id') == values(
@@ -66,6 +71,19 @@ def test_trino(catalog, tmp_path):
             assert trino.sql("SELECT count(*) FROM scans")[0][0] > acknowledged
         assert ids(scans.scan()) == [-1, *done]
         assert trino.sql("SELECT * FROM scans ORDER BY id") == values(scans.scan())
+
+
+def test_a_query_sees_all_of_a_transaction_or_none(catalog, tmp_path):
+    with whole.meddled(catalog) as meddler, start_trino(catalog, tmp_path) as trino:
+        whole.check_each_moment(trino, catalog.lake, meddler)
+        whole.check_queries_in_turn(trino, catalog.lake)
+        whole.check_beside_a_stream(trino, catalog.lake)
+
+
+def test_a_query_with_no_name_is_refused_half_a_transaction(catalog, tmp_path):
+    with whole.meddled(catalog) as meddler, start_trino(catalog, tmp_path, ONE_TOKEN) as trino:
+        whole.check_each_moment(trino, catalog.lake, meddler, may_refuse=True)
+        whole.check_queries_in_turn(trino, catalog.lake)
 
 
 def test_trino_creates_tables(catalog, tmp_path):
@@ -97,7 +115,7 @@ def test_an_insert_of_a_key_that_it_found_free_does_not_double_it(catalog, tmp_p
     requests, turn = [], 0
 
     def meddle(method, path, forward):
-        if "/tables/" in path:
+        if is_load_or_commit(path):
             requests.append(method)
             if len(requests) == turn:
                 table.upsert(rows(3))
@@ -119,7 +137,7 @@ def test_an_insert_beside_a_change_of_columns_puts_no_value_in_another(catalog, 
     requests, turn = [], 0
 
     def meddle(method, path, forward):
-        if "/tables/" in path:
+        if is_load_or_commit(path):
             requests.append(method)
             if len(requests) == turn:
                 table.drop_column("a")

@@ -1,5 +1,8 @@
 //! Iceberg's table metadata, and where a table's things lie. No I/O.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
 use ledgerline::{Definition, Lake, TableId, Time, Version};
 use ledgerline_format::layout;
 use serde_json::{Value, json};
@@ -14,12 +17,14 @@ const UNKNOWN_APPENDS: &str = "/these-appends-are-unknown-so-start-from-a-later-
 const LOST_PLACE: &str = "/this-place-is-forgotten-so-start-a-new-stream";
 const CLOCK_AHEAD: &str =
     "/duckdb-s-clock-is-ahead-of-the-lake-s-so-set-it-or-name-a-version-after-an-at-sign";
-const NULL_LISTS: &str = "/this-table-now-has-null-lists-that-pyiceberg-would-read-as-empty";
+const CLOCK_BEHIND: &str = "/duckdb-s-clock-is-behind-or-it-began-long-ago-so-set-it-begin-again-or-put-the-time-in-the-name";
+pub const NULL_LISTS: &str = "/this-table-now-has-null-lists-that-pyiceberg-would-read-as-empty";
 const SIGNPOST: i64 = i64::MAX;
 /// The id of a twin of version 0.
 const FIRST_TWIN: u64 = SIGNPOST.cast_unsigned() - 1;
 /// Between the ids of versions and those of twins, and no other snapshot's.
 const LATE_SIGNPOST: u64 = (1 << 62) - 1;
+const EARLY_SIGNPOST: u64 = LATE_SIGNPOST - 1;
 const YEAR_9999_MS: i64 = 253_370_764_800_000;
 const UUID_PREFIX: &str = "4c44474c-0000-8000-8000-";
 
@@ -116,10 +121,44 @@ fn add_twins(metadata: &mut Value, lake: &Lake, twins: &[Twin]) -> Option<()> {
     Some(())
 }
 
-/// Makes every snapshot unreadable, by a list whose name says that PyIceberg would misread it.
-pub fn withhold_null_lists(metadata: &mut Value) {
+/// Before the time of the newest twin, logs a snapshot that cannot be read for all but these moments.
+pub fn withhold_old_twins(
+    metadata: &mut Value,
+    twins: &[Twin],
+    moments: &[RangeInclusive<Time>],
+) -> Option<()> {
+    let [newest, _, ..] = twins else { return None };
+    let moments =
+        Vec::from_iter(moments.iter().map(|it| it.start().0 / 1000..it.end().0 / 1000 + 1));
+    let log = metadata["snapshot-log"].as_array_mut()?;
+    let entry = |it: &Value| it["timestamp-ms"].as_i64().zip(it["snapshot-id"].as_u64());
+    let old = Vec::from_iter(log.iter().filter_map(entry));
+    let ends = moments.iter().flat_map(|it| [it.start, it.end]);
+    let until = newest.since.0 / 1000;
+    let times = BTreeSet::from_iter(old.iter().map(|it| it.0).chain(ends.filter(|it| *it < until)));
+    log.clear();
+    for time in times {
+        let (_, id) = *old.iter().rfind(|it| it.0 <= time)?;
+        let stays = id == SIGNPOST.cast_unsigned()
+            || time >= until
+            || moments.iter().any(|it| it.contains(&time));
+        log.push(
+            json!({"snapshot-id": if stays { id } else { EARLY_SIGNPOST }, "timestamp-ms": time}),
+        );
+    }
+    let snapshots = metadata["snapshots"].as_array_mut()?;
+    let mut early = snapshots.first()?.clone();
+    (early["snapshot-id"], early["manifest-list"]) = (EARLY_SIGNPOST.into(), CLOCK_BEHIND.into());
+    snapshots.insert(0, early);
+    Some(())
+}
+
+/// Makes some snapshots unreadable, by the name of a list that says why.
+pub fn withhold_lists(metadata: &mut Value, name: impl Fn(SnapshotId) -> Option<&'static str>) {
     for snapshot in metadata["snapshots"].as_array_mut().into_iter().flatten() {
-        snapshot["manifest-list"] = NULL_LISTS.into();
+        if let Some(name) = snapshot["snapshot-id"].as_u64().and_then(&name) {
+            snapshot["manifest-list"] = name.into();
+        }
     }
 }
 

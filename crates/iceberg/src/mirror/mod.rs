@@ -14,6 +14,7 @@ mod encode;
 pub mod history;
 mod imports;
 pub mod metadata;
+mod origin;
 mod places;
 mod rows;
 #[cfg(test)]
@@ -165,6 +166,10 @@ impl Served {
         self.mirror.version
     }
 
+    pub fn history(&self) -> &[Snapshot] {
+        &self.mirror.history
+    }
+
     /// One of the schemas that a load shows. An engine that loads again sends a forgotten one whole.
     pub fn schema(&self, revision: u32) -> Result<Schema> {
         let found = self.mirror.schemas.iter().find(|schema| schema.schema_id == revision);
@@ -179,6 +184,11 @@ pub fn metadata_of(view: &TableView, day: u64) -> Metadata<'_> {
     Metadata { lake, table, definition, version: view.version(), time: view.timestamp(), day }
 }
 
+/// A list of manifests that stops a scan, by one that is missing and whose name gives advice.
+pub fn unreadable_list(advice: &str) -> Vec<u8> {
+    encode::manifest_list("", (0, 0), &[&Manifest::missing(advice.to_owned())])
+}
+
 type Slot = Arc<tokio::sync::Mutex<Option<Served>>>;
 
 /// The mirrors of a lake's tables.
@@ -186,6 +196,8 @@ pub struct Mirrors {
     latest: Mutex<LruCache<TableId, Slot>>,
     transactions: Mutex<LruCache<TableId, Transactions>>,
     checked: Mutex<LruCache<TableId, Arc<Mutex<Checked>>>>,
+    /// The day for which this server has stored each table's [origin].
+    origins: Mutex<LruCache<TableId, u64>>,
     stored_ids: Arc<StoredIds>,
 }
 
@@ -195,6 +207,7 @@ impl Mirrors {
             latest: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
             transactions: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
             checked: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
+            origins: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
             stored_ids: StoredIds::new().into(),
         }
     }
@@ -209,6 +222,8 @@ impl Mirrors {
         };
         let day = layout::cache_day(objects.now());
         let suffices = |s: &Served| s.mirror.version >= needed.version() && s.mirror.day >= day;
+        // A repair gives the numbers of versions again, with later times.
+        slot.take_if(|s| s.version() >= needed.version() && s.mirror.time < needed.timestamp());
         if let Some(served) = slot.clone().filter(suffices) {
             return Ok(served);
         }
@@ -241,6 +256,16 @@ impl Mirrors {
         }
     }
 
+    /// A version shortly before one that is served, with no history.
+    pub async fn earlier(&self, later: &Served, view: TableView) -> Result<Served> {
+        if later.view.definition().revision != view.definition().revision {
+            return self.fixed(view).await;
+        }
+        let (beside, day) = (Lineage::Beside(later), later.mirror.day);
+        let mirror = build::mirror(beside, &view, day, &self.stored_ids).await?;
+        Ok(Served { mirror: mirror.into(), view })
+    }
+
     /// How many data files engines are shown at a version.
     pub async fn files_shown(&self, view: &TableView) -> Result<u64> {
         let slot = self.latest.lock().get(&view.table().id()).cloned().unwrap_or_default();
@@ -248,10 +273,12 @@ impl Mirrors {
             let mut history = served.iter().flat_map(|served| &served.mirror.history);
             Some(history.find(|snapshot| snapshot.id == view.version())?.totals?.data_files)
         };
-        if let Some(files) = find(&*slot.lock().await).or((view.version() == 0).then_some(0)) {
+        let objects = view.table().lake().logs().objects();
+        let known = objects.in_time(async { Ok(find(&*slot.lock().await)) }).await?;
+        if let Some(files) = known.or((view.version() == 0).then_some(0)) {
             return Ok(files);
         }
-        let day = layout::cache_day(view.table().lake().logs().objects().now());
+        let day = layout::cache_day(objects.now());
         match find(&newer(view.table(), None, day).await?) {
             Some(files) => Ok(files),
             None => Ok(find(&Some(self.fixed(view.clone()).await?)).unwrap_or_default()),

@@ -7,19 +7,26 @@
 //!
 //! A load answers for no time after its own, as a transaction may yet be dated then. So a DuckDB whose
 //! clock is further ahead than the load has waited finds another signpost.
+//!
+//! A clock that is behind looks like a transaction that began long ago. So every twin has the
+//! transactions from before DuckDB connected, and one that lacks any other is only for the moments
+//! at which a transaction of this client's can have begun.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use ledgerline::{Error, TableView, Target, Time, Version};
+use itertools::Itertools;
+use ledgerline::{Error, TableId, TableView, Target, Time, Version};
 use ledgerline_format::{Action, Commit, Mark};
 
 use super::build::{self, Lineage};
 use super::metadata::Twin;
 use super::{Mirrors, Served};
 use crate::failure::{Failure, Result};
+use crate::session::Session;
 
 const LONGEST_TRANSACTION: Duration = Duration::from_hours(1);
 /// A load looks no further back than this for transactions.
@@ -41,6 +48,8 @@ pub struct Transactions {
     through: Version,
     /// Oldest first.
     marks: Vec<Mark>,
+    /// The last few with each table, oldest first.
+    tables: BTreeMap<TableId, VecDeque<Mark>>,
     /// The keys of the lists of manifests of the versions just before them, and the day of each.
     lists: BTreeMap<Version, (u64, String)>,
 }
@@ -56,14 +65,20 @@ pub async fn decided(view: TableView, asked: Time) -> Result<(TableView, Time)> 
     tokio::time::sleep(LEAD_ALLOWED.saturating_sub(spent)).await;
     let closed = Time((asked + LEAD_ALLOWED).0 / 1000 * 1000 + 999);
     lake.writer().close_table(table.id(), closed).await?;
+    Ok((without_queue(view).await?, closed))
+}
+
+/// The latest version, once no commit that has a place in the log is waiting behind a transaction.
+pub async fn without_queue(view: TableView) -> Result<TableView> {
+    let (table, lake) = (view.table(), view.table().lake());
     let head = lake.logs().settled(&lake.logs().log(table.id())).await?;
     if !head.state.queue.is_empty() && !lake.writer().is_at_backup().await? {
         // A record is answered once all that is ahead of it has a verdict (R6).
         let _ = lake.writer().record(table.id().into(), Action::Nothing).await?;
     } else if head.state.table.mark.version == view.version() {
-        return Ok((view, closed));
+        return Ok(view);
     }
-    Ok((table.view(Target::Latest).await?, closed))
+    Ok(table.view(Target::Latest).await?)
 }
 
 impl Served {
@@ -76,7 +91,14 @@ impl Served {
 
 impl Mirrors {
     /// The twins of the latest version, newest first, for a request that came at `asked`.
-    pub async fn twins(&self, served: &Served, asked: Time) -> Result<Vec<Twin>> {
+    /// It also gives the moments for which any but the first may be shown.
+    pub async fn twins(
+        &self,
+        served: &Served,
+        asked: Time,
+        connected: Time,
+        earlier: &Session,
+    ) -> Result<(Vec<Twin>, Vec<RangeInclusive<Time>>)> {
         let (view, day) = (&served.view, served.mirror.day);
         let known = self.transactions.lock().get(&view.table().id()).cloned();
         let mut known = known.unwrap_or_default().through(view).await?;
@@ -85,7 +107,8 @@ impl Mirrors {
         let earliest = twins[0].since.max(known.since);
 
         let marks = known.marks.iter().rev().filter(|mark| mark.version <= view.version());
-        let marks = Vec::from_iter(marks.take_while(|mark| mark.time > earliest).copied());
+        let marks =
+            Vec::from_iter(marks.take_while(|mark| mark.time > earliest.max(connected)).copied());
         if let Some(newest) = marks.first() {
             check_is_past(view, newest.time)?;
         }
@@ -111,8 +134,31 @@ impl Mirrors {
                 list_key,
             });
         }
+        // A transaction loads each table once, so it began after the last load of this one.
+        let since = earlier.openings.iter().rev().take_while(|it| it.table != view.table().id());
+        let others =
+            since.filter(|it| known.tables.contains_key(&it.table)).unique_by(|it| it.table);
+        let loads = others.map(|it| it.asked).chain([asked]);
+        let moments =
+            loads.map(|load| (load - SKEW).max(connected - LEAD_ALLOWED)..=load + LEAD_ALLOWED);
+        let moments = moments.collect();
         self.transactions.lock().put(view.table().id(), known);
-        Ok(twins)
+        Ok((twins, moments))
+    }
+
+    /// The time of a table's last transaction with each other table, if that is among its recent ones.
+    pub async fn last_shared(&self, view: &TableView) -> Result<BTreeMap<TableId, Time>> {
+        let known = self.transactions.lock().get(&view.table().id()).cloned();
+        let known = known.unwrap_or_default().through(view).await?;
+        self.transactions.lock().put(view.table().id(), known.clone());
+        let last = |marks: &VecDeque<Mark>| {
+            let last = marks.iter().rfind(|mark| mark.version <= view.version());
+            last.map(|mark| mark.time).or((marks.len() == MOST_TWINS).then_some(view.timestamp()))
+        };
+        let times = BTreeMap::from_iter(
+            known.tables.iter().filter_map(|(table, marks)| Some((*table, last(marks)?))),
+        );
+        Ok(times)
     }
 
     /// Lists the version before one. None if that has expired, or has another definition.
@@ -162,10 +208,19 @@ impl Transactions {
                 break;
             };
             oldest = commits.first().map_or(oldest, |commit| commit.mark.time);
-            found.extend(commits.iter().rev().filter(|it| it.tables.len() > 1).map(|it| it.mark));
+            found.extend(commits.into_iter().rev().filter(|it| it.tables.len() > 1));
             (unread, step) = (after, (step * 16).min(MOST_COMMITS / 4));
         }
-        self.marks.extend(found.into_iter().rev());
+        for commit in found.iter().rev() {
+            for table in commit.tables.iter() {
+                let marks = self.tables.entry(*table).or_default();
+                marks.push_back(commit.mark);
+                if marks.len() > MOST_TWINS {
+                    marks.pop_front();
+                }
+            }
+        }
+        self.marks.extend(found.iter().rev().map(|it| it.mark));
         let excess = self.marks.len().saturating_sub(MOST_TWINS);
         self.since = self.marks.drain(..excess).next_back().map_or(self.since, |mark| mark.time);
         let first = self.marks.first().map_or(Version::MAX, |mark| mark.version);

@@ -14,7 +14,7 @@ use super::wish::Wish;
 use crate::failure::Result;
 
 /// Spark counts these for a MERGE, and for nothing else.
-const MERGE_INSERTS: &str = "spark.merge-into.num-target-rows-inserted";
+pub const MERGE_INSERTS: &str = "spark.merge-into.num-target-rows-inserted";
 
 pub enum Intent {
     /// Depends on nothing but its keys, since an upsert that matched no row looks just like it.

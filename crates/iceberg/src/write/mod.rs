@@ -6,6 +6,7 @@ mod empty_lists;
 mod files;
 mod insert;
 mod intent;
+mod keyless;
 mod nulls;
 mod plan;
 pub mod protocol;
@@ -30,7 +31,8 @@ use serde_json::{Value, json};
 use self::adopt::{Adopted, Upload};
 use self::files::Folder;
 use self::insert::Insert;
-use self::intent::Intent;
+use self::intent::{Intent, MERGE_INSERTS};
+use self::keyless::{Doubt, Evidence};
 use self::nulls::Deletion;
 use self::protocol::{CommitTable, CreateTable, Requirement};
 use self::repeat::Identity;
@@ -56,12 +58,18 @@ struct Prepared {
     /// The engine's files, which the edit has copies of.
     uploads: Vec<Upload>,
     insert: Option<Insert>,
+    doubt: Option<Doubt>,
 }
 
 impl Prepared {
     fn new(table: &Table, change: Change, basis: Option<Basis>, uploads: Vec<Upload>) -> Self {
         let (name, change) = (table.name().to_owned(), Some(Arc::new(change)));
-        Self { edit: Edit { table: table.id(), name, change, basis }, uploads, insert: None }
+        Self {
+            edit: Edit { table: table.id(), name, change, basis },
+            uploads,
+            insert: None,
+            doubt: None,
+        }
     }
 
     /// It depends on `basis` only if it has keys, or may have read rows.
@@ -254,17 +262,22 @@ impl Catalog {
         }
         let change = Change { definition, ..self.append_of(wish, &uploads, files)? };
         let insert = Insert::of(now, &change, claims.clone());
+        // Its query may have found by either version that its keys were free.
+        let version = planned.map_or(seen.basis, |planned| planned.min(seen.basis));
+        let evidence = match Doubt::arises_in(now) && change.token.is_none() {
+            true => self.evidence(wish, &intent, &uploads, client).await?,
+            false => None,
+        };
+        let doubt = evidence.map(|evidence| Doubt::of(now, version, evidence));
         let change = match intent {
             Intent::Append => {
                 // With no snapshot there was no bait, so this may be an overwrite. Its retry tells.
                 let may_overwrite =
                     library == Library::PyIceberg && wish.parent(folder.table)? == 0;
-                // Its query may have found by either version that its keys were free.
-                let version = planned.map_or(seen.basis, |planned| planned.min(seen.basis));
                 let basis = Basis { version, read: may_overwrite.then_some(Filter::ALL) };
                 return Prepared::append(now.table(), change, basis, insert, uploads)
                     .await
-                    .map(Some);
+                    .map(|append| Some(Prepared { doubt, ..append }));
             }
             Intent::Edit if edit.matched_nothing() && uploads.is_empty() => {
                 return Ok(alter(now.table(), change.definition));
@@ -289,7 +302,32 @@ impl Catalog {
         let loads = OptionFuture::from(loads).await.transpose()?;
         let seen = seen.knowing(client.zip(loads), wish, &edit);
         let (change, basis) = rewrite::rewrite((now, &parent), seen, &edit, claims, change).await?;
-        Ok(Some(Prepared::new(now.table(), change, Some(basis), uploads)))
+        Ok(Some(Prepared { doubt, ..Prepared::new(now.table(), change, Some(basis), uploads) }))
+    }
+
+    /// None if the write inserts no row for want of having found it.
+    async fn evidence(
+        &self,
+        wish: &Wish,
+        intent: &Intent,
+        uploads: &[Upload],
+        client: Option<Client>,
+    ) -> Result<Option<Evidence>> {
+        if wish.summaries(MERGE_INSERTS).any(|rows| rows != "0") {
+            return Ok(Some(Evidence::Scanned));
+        }
+        let new =
+            Vec::from_iter(uploads.iter().filter(|it| it.is_appended).map(|it| it.file.clone()));
+        if new.is_empty() {
+            return Ok(None);
+        }
+        if let Some(Client { id, query, reports: true, handle: Some(handle), .. }) = client
+            && matches!(intent, Intent::Append)
+            && self.session(query.unwrap_or(id)).await?.may_have_scanned(handle.id)
+        {
+            return Ok(Some(Evidence::Scanned));
+        }
+        Ok(Some(Evidence::Rows(new)))
     }
 
     /// An append of `copies`, with all by which the log will know a repeat.
@@ -306,9 +344,13 @@ impl Catalog {
     async fn finish(&self, mut prepared: Vec<Prepared>) -> Result<()> {
         let mut rebases = 0..MOST_REBASES;
         loop {
-            let failure = match self.save(prepared.iter().map(|it| it.edit.clone()).collect()).await
-            {
+            let doubts = Vec::from_iter(prepared.iter().filter_map(|it| it.doubt.as_ref()));
+            let edits = prepared.iter().map(|it| it.edit.clone()).collect();
+            let failure = match self.save(edits, &doubts).await {
                 Ok(()) => break,
+                Err(failure) if failure.is_refusal() => {
+                    doubts.iter().find_map(|doubt| doubt.refusal()).unwrap_or(failure)
+                }
                 Err(failure) => failure,
             };
             let is_doubtful = matches!(

@@ -73,7 +73,7 @@ impl Catalog {
             Fate::Forgotten
         } else if state.table.barred.contains(key) {
             Fate::Barred
-        } else if state.position == 0 || state.table.dropped {
+        } else if state.position == 0 || state.is_dropped_for_good() {
             Fate::NoTable
         } else {
             Fate::Open

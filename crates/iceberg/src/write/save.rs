@@ -2,22 +2,28 @@
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use ledgerline::{Error, Operation, Reason, Target, Token, Version};
-use ledgerline_commit::Edit;
+use ledgerline_commit::{Edit, Saved};
 use ledgerline_format::{Attached, Basis, Change, Filter, KeySet, RowId};
+use tokio::sync::Semaphore;
 
+use super::keyless::Doubt;
 use crate::Catalog;
 use crate::failure::{Failure, Result, invalid};
+
+/// A table's other writers wait behind each commit that holds its place.
+const INSPECTIONS_AT_ONCE: usize = 2;
 
 impl Catalog {
     /// A batch that was saved, and then undone by a restore, is saved again. The log would not take
     /// it from the same writer, so it goes by a name that also says which restore it follows.
-    pub(super) async fn save(&self, mut edits: Vec<Edit>) -> Result<()> {
+    pub(super) async fn save(&self, mut edits: Vec<Edit>, doubts: &[&Doubt]) -> Result<()> {
         let first_attempt = edits.clone();
         let mut is_undone = false;
         while !edits.is_empty() {
-            let saved = match self.lake.writer().commit(edits.clone()).await {
+            let saved = match self.commit(edits.clone(), doubts).await {
                 // That writer has passed this batch for good, so every repeat comes this way too.
                 Err(Error::Conflict { reason: Reason::Sequence, .. }) if is_undone => {
                     edits[0].change = edits[0].change.as_deref().map(|it| again(it, "+"));
@@ -45,6 +51,23 @@ impl Catalog {
             }
         }
         Ok(())
+    }
+
+    async fn commit(&self, edits: Vec<Edit>, doubts: &[&Doubt]) -> ledgerline::Result<Saved> {
+        if doubts.is_empty() {
+            return self.lake.writer().commit(edits).await;
+        }
+        let look = || try_join_all(doubts.iter().map(|doubt| doubt.look())).map_ok(drop).boxed();
+        // The first look may be long, so it is made while the commit holds nobody up. If it finds a
+        // rival, that may be a copy of this commit, which only the log can tell.
+        match look().await {
+            Ok(()) | Err(Error::Conflict { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        let new = || Arc::new(Semaphore::new(INSPECTIONS_AT_ONCE));
+        let turns = self.inspections.lock().get_or_insert(edits[0].table, new).clone();
+        let _turn = self.lake.logs().objects().in_time(async { Ok(turns.acquire().await) }).await?;
+        self.lake.writer().commit_if(edits, &look).await
     }
 
     /// The restore that has left a commit out of the table, if one has, and the version that shows so.

@@ -1,6 +1,7 @@
 import static io.trino.testing.TestingSession.testSessionBuilder;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Throwables;
 import io.trino.plugin.iceberg.IcebergPlugin;
 import io.trino.testing.MaterializedRow;
 import io.trino.testing.StandaloneQueryRunner;
@@ -29,7 +30,7 @@ public class Trino {
                 var rows = trino.execute(json.readValue(line, String[].class)[1]).getMaterializedRows();
                 reply = Map.of("result", rows.stream().map(MaterializedRow::getFields).toList());
             } catch (RuntimeException error) {
-                reply = Map.of("error", error + ": " + error.getCause());
+                reply = Map.of("error", Throwables.getCausalChain(error).toString());
             }
             out.println("reply " + json.writeValueAsString(reply));
         }

@@ -9,7 +9,7 @@ from pyspark.sql.functions import expr
 
 spark = SparkSession.builder.getOrCreate()
 spark.sparkContext.setLogLevel("ERROR")
-begun = []
+begun, kept = [], []
 
 
 def sql(text):
@@ -23,6 +23,15 @@ def begin(text):
 
 def finish():
     return begun.pop().result()
+
+
+def keep(text):
+    """Makes a frame, to be run later, perhaps more than once."""
+    kept.append(spark.sql(text))
+
+
+def run_kept():
+    return kept[-1].select("*").collect()
 
 
 def in_new_session(text):

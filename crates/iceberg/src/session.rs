@@ -1,0 +1,206 @@
+//! The tables that a client has lately opened by their plain names, in order.
+//!
+//! Few requests name their query, so this is what ties a query's tables together. A query that is
+//! named has a session of its own. The notes belong to no table, so the catalog deletes old ones itself.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline::{Result, TableId, TableView, Time, Version};
+use ledgerline_bucket::Objects;
+use ledgerline_format::{LogId, codec, layout};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::Catalog;
+use crate::edits::{self, Note};
+
+const OPENINGS_NOTED: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Session {
+    /// Oldest first.
+    pub openings: VecDeque<Opening>,
+    /// The number of the last opening.
+    count: u64,
+    edits: u64,
+}
+
+/// A load by which a client opened a table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opening {
+    pub number: u64,
+    pub handle: u64,
+    pub table: TableId,
+    pub version: Version,
+    /// That version's.
+    pub time: Time,
+    pub asked: Time,
+    /// The day of the cache that holds the client's list of manifests.
+    pub day: u64,
+    /// False once a report shows that its query has opened all its tables.
+    pub is_pending: bool,
+    /// Whether it may be the first of the two loads that Spark makes for a query.
+    pub may_be_first: bool,
+    pub is_revoked: bool,
+    /// The session's count when a scan of that version was last reported.
+    pub scanned_after: Option<u64>,
+}
+
+codec::kinds!(b'v' => Session);
+
+impl Note for Session {
+    fn edits(&mut self) -> &mut u64 {
+        &mut self.edits
+    }
+}
+
+impl Opening {
+    pub fn of(view: &TableView, handle: u64, asked: Time) -> Self {
+        Self {
+            number: 0,
+            handle,
+            table: view.table().id(),
+            version: view.version(),
+            time: view.timestamp(),
+            asked,
+            day: layout::cache_day(asked),
+            is_pending: true,
+            may_be_first: true,
+            is_revoked: false,
+            scanned_after: None,
+        }
+    }
+}
+
+/// It does no harm to apply one twice.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Event {
+    Opened(Opening),
+    /// A scan or a commit was made through a handle, or through any that had a version or an older.
+    Reported {
+        table: TableId,
+        handle: Option<u64>,
+        version: Version,
+        is_scan: bool,
+    },
+    Revoked(u64),
+}
+
+/// What a server has of a session.
+#[derive(Default)]
+pub struct Remembered {
+    /// Held during an edit.
+    note: tokio::sync::Mutex<Session>,
+    /// All of a cluster's queries may share a session, so those who wait for an edit share the next.
+    waiting: Mutex<Vec<Event>>,
+}
+
+impl Session {
+    fn apply(&mut self, event: Event) {
+        match event {
+            Event::Opened(new) if self.of_handle(new.handle).is_some() => {}
+            Event::Opened(new) => {
+                let same = self
+                    .openings
+                    .iter()
+                    .filter(|it| (it.table, it.version) == (new.table, new.version));
+                let scanned_after = same.filter_map(|it| it.scanned_after).max();
+                self.count += 1;
+                self.openings.push_back(Opening { number: self.count, scanned_after, ..new });
+                if self.openings.len() > OPENINGS_NOTED {
+                    self.openings.pop_front();
+                }
+            }
+            Event::Reported { table, handle, version, is_scan } => {
+                let is_meant = |it: &&mut Opening| {
+                    it.table == table
+                        && it.version <= version
+                        && handle.is_none_or(|id| id == it.handle)
+                };
+                for it in self.openings.iter_mut().filter(is_meant) {
+                    (it.is_pending, it.may_be_first) = (false, false);
+                    it.scanned_after = it.scanned_after.max(is_scan.then_some(self.count));
+                }
+            }
+            Event::Revoked(handle) => {
+                let Some(revoked) = self.of_handle(handle).copied() else { return };
+                let is_its_first = |it: &Opening| {
+                    it.table == revoked.table && it.number < revoked.number && it.may_be_first
+                };
+                // To lose its second load ends a query, and the next one starts afresh.
+                let has_ended = self.openings.iter().any(is_its_first);
+                for it in &mut self.openings {
+                    it.is_revoked |= it.handle == handle;
+                    it.may_be_first &= !has_ended;
+                }
+            }
+        }
+    }
+
+    fn of_handle(&self, handle: u64) -> Option<&Opening> {
+        self.openings.iter().find(|it| it.handle == handle)
+    }
+
+    /// Whether the statement that writes through a handle may have scanned the same table.
+    pub fn may_have_scanned(&self, handle: u64) -> bool {
+        self.of_handle(handle).is_none_or(|write| {
+            let mut same = self.openings.iter().filter(|it| it.table == write.table);
+            same.any(|it| it.scanned_after >= Some(write.number))
+        })
+    }
+}
+
+impl Catalog {
+    pub async fn session(&self, client: u64) -> Result<Session> {
+        let (objects, remembered) = (self.lake.logs().objects(), self.remembered(client));
+        let mut note = objects.in_time(async { Ok(remembered.note.lock().await.clone()) }).await?;
+        edits::edit(objects, folder, client, &mut note, |_| ()).await?;
+        Ok(note)
+    }
+
+    /// Gives the session once it has an event.
+    pub async fn record(&self, client: u64, event: Event) -> Result<Session> {
+        let (objects, remembered) = (self.lake.logs().objects(), self.remembered(client));
+        remembered.waiting.lock().push(event);
+        let mut note = objects.in_time(async { Ok(remembered.note.lock().await) }).await?;
+        let events = remembered.waiting.lock().clone();
+        if events.contains(&event) {
+            let apply = |session: &mut Session| events.iter().for_each(|it| session.apply(*it));
+            edits::edit(objects, folder, client, &mut *note, apply).await?;
+            remembered.waiting.lock().drain(..events.len());
+        }
+        let day = layout::cache_day(objects.now());
+        if self.swept_on.fetch_max(day, Relaxed) < day {
+            // A failure only leaves litter until tomorrow.
+            tokio::spawn(delete_before(objects.clone(), day.saturating_sub(1)));
+        }
+        Ok(note.clone())
+    }
+
+    fn remembered(&self, client: u64) -> Arc<Remembered> {
+        self.sessions.lock().get_or_insert(client, Arc::default).clone()
+    }
+}
+
+fn root() -> String {
+    format!("{}/{}", layout::home(LogId::Lake), layout::CACHE)
+}
+
+fn folder(day: u64) -> String {
+    format!("{}{day:06}/", root())
+}
+
+async fn delete_before(objects: Objects, day: u64) -> Result<()> {
+    let (kept, mut after) = (folder(day), None);
+    loop {
+        let page = objects.list(&root(), after.as_deref()).await?;
+        let mut old = Vec::from_iter(page.into_iter().map(|it| it.key).filter(|key| *key < kept));
+        if old.is_empty() {
+            return Ok(());
+        }
+        objects.delete(&old).await?;
+        after = old.pop();
+    }
+}

@@ -1,0 +1,123 @@
+//! Stopping a query that has opened one table before a transaction, and another after it.
+//!
+//! Spark is given its own copy of a version's list of manifests, which it reads only once all its
+//! tables are open. To revoke the version, the catalog puts there a list that cannot be read. A
+//! query that has ended, or that opens the table again, never notices.
+//!
+//! That would not stop a handle which has read the list before, and it would stop Trino's inserts.
+//! For those the later load is refused, if the earlier has had no scan reported.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use ledgerline::{Error, TableView};
+use ledgerline_bucket::Hedging;
+use ledgerline_format::layout;
+use serde_json::Value;
+
+use crate::Catalog;
+use crate::client::Client;
+use crate::failure::{Result, invalid};
+use crate::mirror::unreadable_list;
+use crate::session::{Event, Opening, Session};
+
+const REVOKED: &str = "/this-query-might-see-a-transaction-in-one-table-and-not-in-another-so-run-it-\
+                       again-or-put-a-time-or-a-pin-after-an-at-sign-in-the-namespace";
+/// Trino gives up on a query that it has been planning for this long.
+const LONGEST_PLANNING: Duration = Duration::from_mins(10);
+/// A load waits until an opening is this old, in case another query is about to scan it.
+const USUAL_PLANNING: Duration = Duration::from_secs(2);
+/// It waits longer before it is refused.
+const MOST_WAITS: usize = 40;
+const WAIT: Duration = Duration::from_millis(125);
+
+impl Catalog {
+    /// Has the current snapshot in a load's answer name the client's own list.
+    pub async fn lend_list(
+        &self,
+        client: Client,
+        opening: Opening,
+        metadata: &mut Value,
+    ) -> Result<()> {
+        let (lake, current) = (&self.lake, metadata["current-snapshot-id"].clone());
+        let mut snapshots = metadata["snapshots"].as_array_mut().into_iter().flatten();
+        let Some(snapshot) = snapshots.find(|it| it["snapshot-id"] == current) else {
+            return Ok(());
+        };
+        let (objects, key) = (lake.logs().objects(), list_key(client, &opening));
+        let shared =
+            snapshot["manifest-list"].as_str().and_then(|uri| uri.strip_prefix(lake.uri()));
+        let list = objects.get(shared.unwrap_or_default(), None, Hedging::Normal).await?;
+        let list = list.ok_or_else(|| {
+            Error::Unavailable("the catalog's cache was emptied: restart it".into())
+        })?;
+        // It is put only if absent, so that a put which lands late brings back nothing that was revoked.
+        objects.claim(&key, list.bytes, Hedging::Normal).await?;
+        snapshot["manifest-list"] = format!("{}{key}", lake.uri()).into();
+        Ok(())
+    }
+
+    /// Notes an opening, and sees that no query reads it beside one that lacks a transaction of its.
+    pub async fn open_unnamed(&self, client: Client, own: Opening, view: &TableView) -> Result<()> {
+        let mut session = self.record(client.id, Event::Opened(own)).await?;
+        if session.openings.iter().all(|it| it.table == own.table) {
+            return Ok(());
+        }
+        let shared = self.mirrors.last_shared(view).await?;
+        let stale = |session: &Session| {
+            let earlier = session.openings.iter().take_while(|it| it.handle != own.handle);
+            let others = earlier.filter(|it| it.table != own.table && !it.is_revoked);
+            Vec::from_iter(others.filter(|it| shared.get(&it.table) > Some(&it.time)).copied())
+        };
+        let objects = self.lake.logs().objects();
+        for _ in 0..MOST_WAITS {
+            let is_awaited = |it: &Opening| {
+                let is_last =
+                    session.openings.iter().rfind(|last| last.table == it.table) == Some(it);
+                let is_young = it.asked > objects.now() - USUAL_PLANNING;
+                it.is_pending && (is_last && is_young || cannot_revoke(client, it))
+            };
+            if !stale(&session).iter().any(is_awaited) {
+                break;
+            }
+            tokio::time::sleep(WAIT).await;
+            session = self.session(client.id).await?;
+        }
+        let stale = stale(&session);
+        if !client.is_trino {
+            let keys = Vec::from_iter(stale.iter().map(|it| list_key(client, it)).unique());
+            let list = unreadable_list(REVOKED);
+            try_join_all(Vec::from_iter(
+                keys.iter().map(|key| objects.put(key, list.clone().into(), Hedging::Normal)),
+            ))
+            .await?;
+        }
+        let is_torn = stale.iter().any(|it| {
+            it.is_pending && cannot_revoke(client, it) && it.asked > own.asked - LONGEST_PLANNING
+        });
+        // A refused query is taken to be the one that had them, or it could never be run again.
+        let ended = stale.iter().chain(is_torn.then_some(&own));
+        try_join_all(Vec::from_iter(
+            ended.map(|it| self.record(client.id, Event::Revoked(it.handle))),
+        ))
+        .await?;
+        match is_torn {
+            false => Ok(()),
+            true => Err(invalid(format!(
+                "this query might see a transaction in {:?} and not in another table. Run it again. \
+                 Trino is spared this by iceberg.rest-catalog.session=USER",
+                view.table().name()
+            ))),
+        }
+    }
+}
+
+/// If a table is as it was, Spark goes on with the handle that a frame had, and so with its list.
+fn cannot_revoke(client: Client, opening: &Opening) -> bool {
+    client.is_trino || opening.scanned_after.is_some()
+}
+
+fn list_key(client: Client, Opening { table, version, time, day, .. }: &Opening) -> String {
+    format!("{}lists/{:016x}-{version}-{:x}.avro", layout::cache(*table, *day), client.id, time.0)
+}

@@ -1,0 +1,173 @@
+//! An engine's new rows in a table with no key, which may be those of an upsert that found none.
+//!
+//! No key tells the log that two of those are of one row. So the catalog looks at what each has
+//! missed. A native append or a stream's batch read nothing, and may as well have come after it.
+
+use std::collections::HashSet;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use arrow::row::{RowConverter, SortField};
+use futures::TryStreamExt;
+use ledgerline::{
+    Error, LiveFile, Operation, Plan, Reason, Result, Table, TableView, Target, Version,
+};
+use ledgerline_data::Reader;
+use ledgerline_format::{Bounds, Change, DataFile, Filter};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::rewrite::MOST_BOUNDS;
+use crate::failure::Failure;
+
+/// A table sets this to `true` if no engine upserts into it.
+pub const BLIND_APPENDS: &str = "ledgerline.blind-appends";
+
+/// What is known of a write.
+pub enum Evidence {
+    /// Its statement scanned the table, so any new row may be one that it looked for.
+    Scanned,
+    /// Only its new rows. Their key is taken to be as many of the first columns as tell them apart,
+    /// from each other and from the rows that it saw.
+    Rows(Vec<DataFile>),
+}
+
+pub struct Doubt {
+    table: Table,
+    seen: Version,
+    evidence: Evidence,
+    /// The commits up to this version have been found harmless.
+    looked: AtomicU64,
+    has_failed: AtomicBool,
+}
+
+impl Doubt {
+    pub fn of(now: &TableView, seen: Version, evidence: Evidence) -> Self {
+        Self {
+            table: now.table().clone(),
+            seen,
+            evidence,
+            looked: seen.into(),
+            has_failed: false.into(),
+        }
+    }
+
+    pub fn arises_in(now: &TableView) -> bool {
+        let is_blind = now.definition().properties.get(BLIND_APPENDS);
+        now.definition().key.is_empty()
+            && !is_blind.is_some_and(|it| it.eq_ignore_ascii_case("true"))
+    }
+
+    /// Fails if a commit since the last look may have brought one of its rows.
+    pub async fn look(&self) -> Result<()> {
+        let view = self.table.view(Target::Latest).await?;
+        let rivals = match rivals(&view, self.looked.load(Relaxed)).await {
+            Err(Error::Expired(_)) => None,
+            rivals => rivals?,
+        };
+        let may_double = match &self.evidence {
+            _ if self.has_failed.load(Relaxed) => true,
+            Evidence::Scanned => rivals.is_none_or(|files| !files.is_empty()),
+            Evidence::Rows(own) => self.shares_a_key(&view, own, rivals).await?,
+        };
+        if may_double {
+            self.has_failed.store(true, Relaxed);
+            return Err(Error::conflict(self.table.name(), view.version(), Reason::ReadChanged));
+        }
+        self.looked.store(view.version(), Relaxed);
+        Ok(())
+    }
+
+    /// What the engine is told, if a look has failed.
+    pub fn refusal(&self) -> Option<Failure> {
+        self.has_failed.load(Relaxed).then(|| Failure::Outdated(format!(
+                "since this job loaded {:?}, another write has added rows that may be the same as its \
+                 own, and the table has no key to tell. Load the table again, and redo the write. If \
+                 engines only append to it, set its property {BLIND_APPENDS} to true",
+                self.table.name()
+        )))
+    }
+
+    async fn shares_a_key(
+        &self,
+        view: &TableView,
+        own: &[DataFile],
+        rivals: Option<Vec<LiveFile>>,
+    ) -> Result<bool> {
+        let (names, first) = (view.shape().names(), view.definition().fields.first());
+        let of_first = |file: &DataFile| {
+            Bounds(first.and_then(|it| file.bounds.get(it.id)).cloned().into_iter().collect())
+        };
+        let bounds = Vec::from_iter(own.iter().map(of_first));
+        let within = Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds));
+        let mut theirs = match rivals {
+            Some(files) => Plan { files, ..Plan::default() },
+            None => view.plan(&within).await?,
+        };
+        theirs.files.retain(|live| within.may_match(&live.file.bounds));
+        if theirs.files.is_empty() {
+            return Ok(false);
+        }
+        let own = own.iter().map(|file| LiveFile { id: 0, first_row: 0, file: file.clone() });
+        let own = Plan { files: own.collect(), ..Plan::default() };
+        for width in 1..=names.len() {
+            let key = &names[..width];
+            let (mut keys, mut shared, mut is_unique) = (HashSet::new(), HashSet::new(), true);
+            each_hash(view, key, own.clone(), |hash| is_unique &= keys.insert(hash)).await?;
+            each_hash(view, key, theirs.clone(), |hash| shared.extend(keys.take(&hash))).await?;
+            if shared.is_empty() {
+                break;
+            }
+            if is_unique {
+                let old = match self.table.view(Target::Version(self.seen)).await {
+                    Err(Error::Expired(_)) => return Ok(true),
+                    seen => seen?.plan(&within).await?,
+                };
+                each_hash(view, key, old, |hash| _ = shared.remove(&hash)).await?;
+                if !shared.is_empty() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// The files that were added after a version by writes which may have read. None after a restore,
+/// when any row may be new.
+async fn rivals(view: &TableView, after: Version) -> Result<Option<Vec<LiveFile>>> {
+    let mut files = Vec::new();
+    let mut batches = pin!(view.log_view().commits_after(after).await?);
+    while let Some(commits) = batches.try_next().await? {
+        for commit in commits {
+            match commit.change.operation {
+                Operation::Restore(_) => return Ok(None),
+                Operation::Compact | Operation::Resolve | Operation::Import => {}
+                Operation::Append if !may_be_an_upsert(&commit.change) => {}
+                _ => files.extend(commit.added()),
+            }
+        }
+    }
+    Ok(Some(files))
+}
+
+/// Whether an append is an engine's, and no batch of a stream.
+fn may_be_an_upsert(append: &Change) -> bool {
+    append.token.is_none() && append.idempotency_key.is_some() && !append.spent.is_empty()
+}
+
+async fn each_hash(
+    view: &TableView,
+    columns: &[String],
+    plan: Plan,
+    mut take: impl FnMut(u64),
+) -> Result<()> {
+    let mut batches = view.read(Reader::new(view.shape(), columns, None)?, plan);
+    while let Some(batch) = batches.try_next().await? {
+        let fields = batch.columns().iter().map(|it| SortField::new(it.data_type().clone()));
+        let rows = RowConverter::new(fields.collect())
+            .and_then(|converter| converter.convert_columns(batch.columns()))
+            .map_err(|error| Error::Unsupported(error.to_string()))?;
+        rows.iter().for_each(|row| take(xxh3_64(row.data())));
+    }
+    Ok(())
+}

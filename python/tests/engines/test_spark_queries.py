@@ -1,0 +1,109 @@
+"""Spark sees no half of a transaction, and its merges double no row."""
+
+import re
+
+import pytest
+from conftest import SCHEMA, ids, rows
+
+from engines import EngineError, racing, whole
+from engines.test_spark import start_spark
+
+pytestmark = pytest.mark.timeout(900)
+
+
+@pytest.fixture
+def meddler(catalog):
+    with whole.meddled(catalog) as meddler:
+        yield meddler
+
+
+@pytest.fixture
+def spark(catalog, meddler, tmp_path, monkeypatch):
+    monkeypatch.setenv("MASTER", "local[2]")
+    with start_spark(catalog, tmp_path) as spark:
+        yield spark
+
+
+def test_a_query_sees_all_of_a_transaction_or_none(spark, catalog, meddler):
+    lake = catalog.lake
+    whole.check_each_moment(spark, lake, meddler)
+    whole.check_queries_in_turn(spark, lake)
+    whole.check_beside_a_stream(spark, lake)
+
+    orphans = lake.create_table("orphans", SCHEMA)
+    for statement in [
+        "INSERT INTO lake.default.orphans SELECT id, '', 0 FROM {0} a FULL JOIN {1} b USING (id) "
+        "WHERE a.kg IS NULL OR b.kg IS NULL",
+        "MERGE INTO {0} a USING {1} b ON a.id = b.id WHEN NOT MATCHED THEN INSERT *",
+        "MERGE INTO {0} a USING {1} b ON a.id = b.id WHEN MATCHED THEN UPDATE SET kg = 0 "
+        "WHEN NOT MATCHED THEN INSERT * WHEN NOT MATCHED BY SOURCE THEN DELETE",
+    ]:
+        for arm in meddler.turns():
+            pair = whole.Pair(lake)
+            arm(pair.add)
+            try:
+                spark.sql(statement.format(*(f"lake.default.{name}" for name in pair.names)))
+            except EngineError as error:
+                assert re.search(f"{whole.REFUSAL}|may have read", str(error))
+            assert [ids(it.scan()) for it in pair.tables] == [list(range(pair.count))] * 2
+    assert ids(orphans.scan()) == []
+
+    # A frame keeps its handle, and what that has read, for as long as its table does not change.
+    for arm in meddler.turns():
+        pair = whole.Pair(lake)
+        spark.call("keep", whole.query(pair.names))
+        spark.call("run_kept")
+        arm(pair.add)
+        try:
+            [(a, b)] = spark.call("run_kept")
+        except EngineError as error:
+            assert re.search(whole.REFUSAL, str(error))
+            [(a, b)] = spark.call("run_kept")
+        assert a == b
+
+    # A table that was opened and never read is in nobody's way.
+    pair = whole.Pair(lake)
+    for name in *pair.names, pair.names[0]:
+        spark.sql(f"DESCRIBE lake.default.{name}")
+    pair.add()
+    assert whole.counts(spark, pair.names[1:]) == [2]
+
+
+def test_threads_that_share_a_session_see_no_half_of_a_transaction(spark, catalog):
+    pair = whole.Pair(catalog.lake)
+    with racing(pair.add):
+        for _ in range(5):
+            acknowledged = pair.count
+            for names in pair.names, pair.names[::-1], pair.names:
+                spark.call("begin", whole.query(names))
+            for _ in range(3):
+                try:
+                    [(a, b)] = map(dict.values, spark.call("finish"))
+                    assert a == b >= acknowledged
+                except EngineError as error:
+                    assert re.search(whole.REFUSAL, str(error))
+
+
+def test_a_merge_doubles_no_row_of_a_table_without_a_key(spark, catalog, meddler):
+    """It goes by a column that is not the first."""
+    merge = """MERGE INTO lake.default.{} t USING (SELECT -7L id, 'bern' depot, 1D kg) s
+               ON t.depot = s.depot {} WHEN NOT MATCHED THEN INSERT *"""
+    for before, matched in ([], ""), ([1], ""), ([1], "WHEN MATCHED THEN UPDATE SET kg = 2"):
+        for arm in meddler.turns():
+            table = catalog.lake.create_table(f"t{next(whole.NUMBERS)}", SCHEMA)
+            for id in before:
+                table.append(rows(id))
+            arm(lambda t=table: catalog.load(t.name).upsert(rows(8, depot="bern"), ["depot"]))
+            try:
+                spark.sql(merge.format(table.name, matched))
+            except EngineError as error:
+                assert "CommitFailed" in str(error)
+                spark.sql(merge.format(table.name, matched))
+            assert table.scan(where="depot = 'bern'").count() == 1
+
+    table = catalog.lake.create_table("busy", SCHEMA)
+    with racing(lambda n: table.append(rows(n))):
+        spark.sql(merge.format("busy", ""))
+    with racing(lambda n: catalog.load("busy").append(rows(-1))):
+        spark.sql("INSERT INTO lake.default.busy VALUES (-2, 'bern', 1)")
+    assert ids(table.scan(where="depot = 'bern'")) == [-7, -2]
