@@ -544,3 +544,15 @@ One that is marked open may be so only in part, and its file says which.
 - [An upsert from a checkpoint brought back a dropped column](spark-upsert-revived-a-column.md)
 - [An overtaken merge failed on a value that could not be a key](spark-value-that-is-no-key.md)
 - [A Flink job's copy once stayed short after failovers](flink-copy-fell-short.md)
+- [Off Linux, one fast clock expired a folder's history](a-folder-trusted-a-clock-with-no-witness.md)
+- [A fresh copy of a lake was given its original's tables](a-fresh-copy-passed-for-its-original.md)
+- [A transaction through a table that was just opened had a conflict with no race](a-newly-opened-table-had-old-columns.md)
+- [A test waited for ever for a relay that had not started](a-test-lost-its-relays-port.md)
+- [A lake on a network file system was not refused](network-file-systems.md)
+- [A subscriber counted a restored column's values twice](a-subscriber-counted-a-restored-column-twice.md)
+- [`status` forgot a dead server, and called a replaced one dead](status-forgot-and-revived-deaths.md)
+- [A second store's log passed for the real one once the shard was back on another founder](second-store-kept-a-founder.md)
+- [Bad sectors on one node made its keys unreadable through all nodes](store-bad-sectors.md)
+- [A refused put kept its space for a day](store-refused-put-kept-space.md)
+- [A new store node could not join nodes of 0.1.0](store-rolling-upgrade.md)
+- [Two tests of the store failed on a busy machine](store-tests-on-a-busy-machine.md)
