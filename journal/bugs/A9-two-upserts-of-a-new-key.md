@@ -1,7 +1,6 @@
 # Two engines' upserts of one new key were both saved
 
-**Cannot be fixed here.** On a table with no key, two upserts by PyIceberg, or two of Spark's merges that only insert, are both saved if neither found a row. They arrive as plain appends.
-`test_two_upserts_of_one_new_row_conflict_though_the_table_has_no_key` is expected to fail.
+Tables with no key have [a file of their own](upserts-without-a-key-doubled-a-row.md).
 
 **Showed.** The key was then in two rows.
 
@@ -30,8 +29,6 @@ We tried to let such an overwrite pass racing changes of other rows at once. Onl
 
 A new table has no snapshot to hold the bait. So what PyIceberg sends as a first append conflicts with any racing write. Its own retry then finds the bait, and an append passes, as does an overwrite whose range is still empty (`test_overwrites_of_a_new_table_conflict_only_within_a_range`).
 That costs such an append a second attempt. Tables with a key, or with a limit on retries, were at first spared that, and so saved both overwrites. Now a raced first append fails where no retry is allowed (`test_overwrites_of_a_new_table_conflict_though_it_allows_no_retry`).
-
-**No fix is possible** for the upserts and merges. They scan, and then call the very code of an append, so nothing that is served can make their request differ from that of a job which reads and then appends, and which must pass. PyIceberg's own SQLite catalog saves both too. A key is how a table asks for more.
 
 **Tried.** For a new table, a proxy showed version 0 as a snapshot with the bait. A job that noted its id then failed at its next incremental read, as that snapshot was in no later history. With the snapshot kept there, a scan of it gave the newest rows, since PyIceberg takes the id 0 for none.
 Any other id would not be the version, which the documents promise.

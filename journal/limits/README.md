@@ -7,8 +7,8 @@ At `9bf93ca` the documents took back a part of a promise in sixteen places. Each
 | W1 | [A very slow reader is told that even the latest version has expired, and a snapshot can give up](W1-slow-readers-and-busy-snapshots.md) | No fix is possible |
 | W2 | [If the whole store's clock is some minutes wrong, commits are misdated](W2-a-store-whose-clock-is-wrong.md) | Expiry is fixed. For dates no fix is possible |
 | W3 | [Some writes that race are both saved](W3-what-counts-as-a-conflict.md) | The chosen isolation level |
-| W4 | [An engine's upsert, overwrite or merge that found no row was taken for an append](W4-engines-writes-that-found-no-row.md) | Fixed on a table with a key. Without one no fix is possible, and it stays a known issue |
-| W5 | [An engine's query on plain names may see a transaction in one table and not in another](W5-engines-and-several-tables.md) | Fixed for DuckDB, unless its clock is ahead. For the others no fix is possible |
+| W4 | [An engine's upsert, overwrite or merge that found no row was taken for an append](W4-engines-writes-that-found-no-row.md) | Fixed on a table with a key, and in part without one |
+| W5 | [An engine's query on plain names may see a transaction in one table and not in another](W5-engines-and-several-tables.md) | Fixed for DuckDB, Spark and Trino, but for narrow cases |
 | W6 | [A transaction's reads are not one snapshot](W6-a-transactions-reads.md) | [Fixed](../bugs/transaction-read-two-moments.md) |
 | W7 | [An engine's cache, a network file system or a lagging listing can hide what is new](W7-caches-and-listings.md) | The caches are their owners' settings, though a remedy for NFS is untried. For listings no fix is possible |
 | W8 | [An engine's file that a slow node dated had less grace](W8-engines-files-and-slow-clocks.md) | Fixed |

@@ -86,6 +86,8 @@ pub enum Event {
         is_scan: bool,
     },
     Revoked(u64),
+    /// The load that was to open a handle has failed, and its query with it.
+    Refused(u64),
 }
 
 /// What a server has of a session.
@@ -123,6 +125,10 @@ impl Session {
                     (it.is_pending, it.may_be_first) = (false, false);
                     it.scanned_after = it.scanned_after.max(is_scan.then_some(self.count));
                 }
+            }
+            Event::Refused(handle) => {
+                self.openings.retain(|it| it.handle != handle);
+                self.openings.iter_mut().for_each(|it| it.may_be_first = false);
             }
             Event::Revoked(handle) => {
                 let Some(revoked) = self.of_handle(handle).copied() else { return };

@@ -54,7 +54,7 @@ class Meddler:
         return forward()
 
     def turns(self):
-        """Each turn gives a function that arms a rival: for the first request, the second, and so on."""
+        """Gives functions that arm a rival: for the first request, the second, and so on."""
         for turn in itertools.count(1):
 
             def arm(rival, turn=turn):
@@ -98,7 +98,7 @@ def check_queries_in_turn(engine, lake):
 
 
 def check_beside_a_stream(engine, lake):
-    """Spark may be refused if it finds a table just as its last query did, and the other changed."""
+    """Spark may be refused if one table is as its last query found it, and the other is not."""
     pair = Pair(lake)
     with racing(pair.add):
         for _ in range(5):

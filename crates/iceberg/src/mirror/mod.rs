@@ -35,6 +35,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use self::build::Lineage;
 use self::chunks::Chunk;
@@ -60,6 +61,9 @@ enum Dead {
     All,
     Some(DeleteFile),
 }
+
+/// After waiting this long for a load, a rewrite asks the bucket instead.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 /// Java cannot commit to a table whose last update is logged a minute ahead of its own clock.
 const MOST_LOGGED_AHEAD: Duration = Duration::from_secs(30);
@@ -222,8 +226,6 @@ impl Mirrors {
         };
         let day = layout::cache_day(objects.now());
         let suffices = |s: &Served| s.mirror.version >= needed.version() && s.mirror.day >= day;
-        // A repair gives the numbers of versions again, with later times.
-        slot.take_if(|s| s.version() >= needed.version() && s.mirror.time < needed.timestamp());
         if let Some(served) = slot.clone().filter(suffices) {
             return Ok(served);
         }
@@ -274,7 +276,7 @@ impl Mirrors {
             Some(history.find(|snapshot| snapshot.id == view.version())?.totals?.data_files)
         };
         let objects = view.table().lake().logs().objects();
-        let known = objects.in_time(async { Ok(find(&*slot.lock().await)) }).await?;
+        let known = timeout(LONGEST_WAIT, slot.lock()).await.ok().and_then(|slot| find(&slot));
         if let Some(files) = known.or((view.version() == 0).then_some(0)) {
             return Ok(files);
         }

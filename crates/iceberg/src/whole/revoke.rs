@@ -97,11 +97,9 @@ impl Catalog {
             it.is_pending && cannot_revoke(client, it) && it.asked > own.asked - LONGEST_PLANNING
         });
         // A refused query is taken to be the one that had them, or it could never be run again.
-        let ended = stale.iter().chain(is_torn.then_some(&own));
-        try_join_all(Vec::from_iter(
-            ended.map(|it| self.record(client.id, Event::Revoked(it.handle))),
-        ))
-        .await?;
+        let events = stale.iter().map(|it| Event::Revoked(it.handle));
+        let events = events.chain(is_torn.then_some(Event::Refused(own.handle)));
+        try_join_all(Vec::from_iter(events.map(|event| self.record(client.id, event)))).await?;
         match is_torn {
             false => Ok(()),
             true => Err(invalid(format!(
