@@ -85,6 +85,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [jvm.md](jvm.md): one native method for every class loader, one transaction for a Flink checkpoint, and offsets that need no coordinator.
 - [spark.md](spark.md): one snapshot for a query, statements that workers stage, and a sink that knows an old checkpoint.
 - [sql.md](sql.md): one way to change rows from SQL, numbers that are safe to store, and where TPC-H's time went.
+- [whole-transactions-for-engines.md](whole-transactions-for-engines.md): how Spark and Trino see whole transactions through the catalog, and why it does not plan their scans.
 - [sql-inputs.md](sql-inputs.md): frames that can be read twice, parameters that are never SQL, and one commit for each sequence.
 - [merged-schemas.md](merged-schemas.md): adding columns in a write's own commit, when racing writers choose the same ids.
 - [authors.md](authors.md): who made a commit and with what statement, without its values, and what that costs.

@@ -573,3 +573,9 @@ One that is marked open may be so only in part, and its file says which.
 - [A vacuum of a large lake took hours to fail](vacuum-outlasted-an-outage.md)
 - [A reader's search for verdicts had no deadline](verdicts-had-no-deadline.md)
 - [A table that woke in a large lake waited 42 minutes for its maintainer](waking-table-waited.md)
+- [An engine's rewrite could wait without end for another request's lock](catalog-waited-for-a-lock-without-end.md)
+- [A query of Spark or Trino saw half of a transaction](engines-saw-half-a-transaction.md)
+- [PyIceberg read a null list of structs as empty in an older snapshot](pyiceberg-null-lists-in-older-snapshots.md)
+- [An engine's commit that was refused for a drop could land after an undrop](refused-commit-landed-after-an-undrop.md)
+- [A DuckDB whose clock was behind missed transactions](slow-duckdb-missed-transactions.md)
+- [Two engines' upserts of one new row were both saved in a table with no key](upserts-without-a-key-doubled-a-row.md)
