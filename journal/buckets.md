@@ -102,7 +102,7 @@ That store answered all of its 200. One that refuses a share by its recent load,
 - **The pause.** A handle with one request at a time has no concurrency to give up, so its pause carries over to its next request. At first busy handles had that too, and the last of the 3,200 gets ended 4 s late.
 - **Keys that always get 503** at first held up a handle's other requests for 7 s, as their retries kept their priority. Now a request gives way once it has been throttled twice.
 - **A 429 on a put** may be about its key alone, or about its own twin. It counts against the handle only if it had no twin, and more than four keys have had one lately.
-- **Not solved.** A new handle still sends up to 1,024 requests before it has heard anything. Cleanup's 1,000 keys a second are fixed, so a lake that makes garbage faster needs several maintainers.
+- **Not solved.** Cleanup's 1,000 keys a second are fixed, so a lake that makes garbage faster needs several maintainers.
 
 ## Stalls
 

@@ -6,7 +6,7 @@
 
 **Cause.** Any answer from the bucket counted as being in touch, and a writer waits for a relay that answers pings.
 
-**Fix.** After a failed write the relay makes trial puts. If six in a row fail while gets succeed, it answers pings and `/health` as unwell until one does not. A store's request to slow down is no failure. Puts that hang are not noticed.
+**Fix.** After a failed write the relay makes trial puts. If six in a row fail while gets succeed, it answers pings and `/health` as unwell until one does not. A store's request to slow down is no failure. Puts that hang were [mended later](relay-whose-puts-hung.md).
 
 **Test.** `test_commits_go_past_a_relay_whose_puts_fail`.
 

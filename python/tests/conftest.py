@@ -197,5 +197,6 @@ def relay(uri, proxy):
             stack.enter_context(server)
             stack.callback(server.process.kill)
             server.wait_until_healthy()
+            return server
 
         yield start

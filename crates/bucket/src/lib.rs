@@ -42,7 +42,7 @@ pub use latency::Latency;
 pub use leaps::Uptime;
 pub use limiter::{CacheShare, ReadLimiter};
 pub use memory::Memory;
-pub use objects::{Claim, Hedging, Objects, Policy};
+pub use objects::{Claim, Doubts, Hedging, Objects, Policy, Puts};
 pub use open::{is_switched_on, open, refuse_credentials};
 pub use pace::Pace;
 

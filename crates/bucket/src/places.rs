@@ -15,6 +15,9 @@ use tokio::time::{Instant, sleep};
 
 /// More wait their turn, so that a process with too much to do still has sockets, and time to answer pings.
 const MOST: f64 = 1024.0;
+/// A new handle has so many, and gains so many with each answer, since the store may be full already.
+const FIRST: f64 = 64.0;
+const OPENED_BY_AN_ANSWER: f64 = 2.0;
 /// So many more are kept from requests of low priority.
 const RESERVE: f64 = 8.0;
 /// One place in so many goes to each lower priority in turn, so that none starves.
@@ -58,6 +61,8 @@ pub struct Places(Mutex<State>);
 #[derive(Debug)]
 struct State {
     limit: f64,
+    /// The places that answers have opened so far.
+    opened: f64,
     in_use: u32,
     waiting: [VecDeque<oneshot::Sender<()>>; PRIORITIES.len()],
     grants: usize,
@@ -98,6 +103,7 @@ impl Places {
     pub fn new() -> Arc<Self> {
         Arc::new(Self(Mutex::new(State {
             limit: MOST,
+            opened: FIRST,
             in_use: 0,
             waiting: Default::default(),
             grants: 0,
@@ -158,6 +164,8 @@ impl Places {
             None => state.pause * 4 / 5,
         };
         state.pause = pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        state.opened += OPENED_BY_AN_ANSWER;
+        state.grant();
     }
 
     pub fn note_throttled(self: &Arc<Self>) {
@@ -223,7 +231,7 @@ impl State {
     fn has_room(&self, priority: Priority) -> bool {
         let reserve =
             if matches!(priority, Priority::High | Priority::Normal) { RESERVE } else { 0.0 };
-        f64::from(self.in_use + 1) <= self.limit + reserve
+        f64::from(self.in_use + 1) <= self.limit.min(self.opened) + reserve
     }
 
     fn grant(&mut self) {

@@ -172,6 +172,19 @@ async fn a_crowd_of_reads_is_not_sent_again_and_again_to_a_store_that_takes_few(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_handle_sends_few_requests_before_it_hears_of_throttling() {
+    for seed in SEEDS {
+        let world = World::new(seed, Profile::S3);
+        let objects = world.handle();
+        world.rule(|now, _, _| (now < 1.0).then_some(Fault::Throttled));
+        let gets = (0..2000).map(|n| tokio::spawn(get(&objects, n.to_string(), Hedging::Normal)));
+        assert!(try_join_all(gets).await.unwrap().into_iter().all(|is_ok| is_ok), "{seed}");
+        let (came, _) = world.came_and_passed(0..1);
+        assert!(came < 150, "{seed}: {came} came");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_outage_brings_few_retries_and_its_backlog_soon_goes() {
     for (seed, fault) in SEEDS.zip([Fault::Error, Fault::Throttled].into_iter().cycle()) {
         let world = World::new(seed, Profile::S3);

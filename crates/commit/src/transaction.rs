@@ -6,6 +6,7 @@
 
 mod openings;
 mod turns;
+mod window;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use ledgerline_format::{
     Answer, Ending, Error, LONGEST_OPENING, LogId, Naming, Opening, Part, Position, Proposal,
     Request, Result, Ticket, Time, Transaction, TxnId, Undecided, Verdict, Write,
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 pub(crate) use self::openings::{CloseByRecord, Openings};
 pub(crate) use self::turns::Turns;
@@ -27,8 +28,10 @@ use crate::{Delivery, Writer, write_time};
 const FRESH_ENOUGH: Duration = Duration::from_secs(5);
 /// A transaction whose writer has gone is worked on for this long.
 pub const COORDINATION_TIMEOUT: Duration = Duration::from_secs(60);
-/// A transaction that takes longer gives up its turn, so that one stuck table cannot stop them all.
+/// A slow transaction that takes longer gives up its turn, so that one stuck table cannot stop them all.
 const TURN: Duration = Duration::from_secs(3);
+/// A transaction that waits only for the store takes no longer than so many puts.
+const MOST_WRITES: u32 = 10;
 /// A proposal that waits this long is behind a transaction whose coordinator is gone.
 const PATIENCE: Duration = Duration::from_millis(900);
 
@@ -50,17 +53,24 @@ impl Writer {
         &self,
         txn: Transaction,
     ) -> impl Future<Output = Result<Ending>> + use<> {
-        let (writer, turn) = (self.clone(), self.0.turns.take().await);
+        let (writer, turn) = (self.clone(), self.0.turns.window.take().await);
         async move {
             let (began, mut work) = (Instant::now(), pin!(writer.coordinate(&txn)));
-            let ending = timeout(TURN, &mut work).await;
-            writer.0.turns.end(turn, began.elapsed());
+            let window = &writer.0.turns.window;
+            let ending = timeout(TURN.max(window.slow() * 5 / 4), &mut work).await;
+            let put = writer.objects().congestion().unwrap_or(write_time(writer.objects()));
+            window.end(turn, began.elapsed(), put * MOST_WRITES);
             if let Ok(ending) = ending {
                 return ending;
             }
             let too_long = |_| Error::Unavailable("the transaction took too long".to_owned());
-            timeout(COORDINATION_TIMEOUT - TURN, work).await.map_err(too_long)?
+            timeout_at(began + COORDINATION_TIMEOUT, work).await.map_err(too_long)?
         }
+    }
+
+    /// How long the transactions of others are waiting for their turns, if that is seconds.
+    pub fn backlog_of_transactions(&self) -> Duration {
+        self.0.turns.window.backlog()
     }
 
     /// Takes one of this process's own transactions to its end.
@@ -144,7 +154,7 @@ impl Writer {
     async fn attempt(&self, mut job: Job<'_, '_>, attempt: u32) -> Result<(Vec<Answer>, bool)> {
         let id = TxnId { request: job.txn.id, attempt };
         // It may well cross others again, and whole lists show all the cycles at once.
-        job.is_brief &= attempt == 0 || !self.0.turns.are_few();
+        job.is_brief &= attempt == 0 || !self.0.turns.window.are_few();
         let tables: Arc<[_]> = job.txn.writes.iter().map(|(table, ..)| *table).collect();
         let (since, open) = (self.since(id).await?, job.may_open.then(|| self.opening()).flatten());
         let part = Part { attempt, since, tables: tables.clone(), open };

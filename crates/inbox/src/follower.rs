@@ -4,7 +4,7 @@
 //! A follower reads no segment and keeps no state of the table, so it costs the same however busy
 //! the table is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,16 @@ use crate::ring::{Aim, Look, Sighting};
 const LONG_SILENCE: u32 = 5;
 /// Half of the time for which the quickest leader shows an answer.
 const POLL_WITHIN: Duration = Duration::from_millis(300);
+
+/// A post or a read of the board that takes longer shows a store that is
+/// full. The leader's requests wait behind those of all its followers, so those then pause for so many
+/// times the excess. Their requests gather meanwhile, and share the next post.
+const SLOW_POST: Duration = Duration::from_millis(400);
+const POST_BACKOFF: u32 = 3;
+const QUICK_READ: Duration = Duration::from_millis(120);
+const SLOW_READ: Duration = Duration::from_millis(250);
+const READ_BACKOFF: u32 = 10;
+const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 
 /// What a follower should do now.
 pub(crate) enum Errand {
@@ -50,11 +60,15 @@ pub(crate) struct Follower {
     /// For how many writes it lets a leader be silent. Random, so that one of many steps in.
     tolerance: f64,
     read_took: Duration,
+    /// Whether neither of its last two reads was quick. An outage holds up only one.
+    is_store_full: bool,
     is_reading: bool,
     /// Whether a post has found no free slot since it last read the board.
     is_outdated: bool,
     next_read: Instant,
     next_post: Instant,
+    /// When each post that is under way began.
+    posting: VecDeque<Instant>,
 }
 
 struct Pending {
@@ -88,10 +102,12 @@ impl Follower {
             woke: objects.now(),
             tolerance: f64::from(LONG_SILENCE) + objects.env().jitter(spread).as_secs_f64(),
             read_took: Duration::ZERO,
+            is_store_full: false,
             is_reading: false,
             is_outdated: false,
             next_read: now,
             next_post: now,
+            posting: VecDeque::new(),
             objects,
         }
     }
@@ -212,8 +228,9 @@ impl Follower {
             return None;
         }
         let (now, mut requests) = (Instant::now(), self.requests.values());
-        let must_post =
-            posts && now >= self.next_post && requests.clone().any(|it| self.needs_post(it));
+        let is_held_up = self.posting.iter().any(|began| now - *began > SLOW_POST);
+        let may_post = posts && now >= self.next_post && !is_held_up;
+        let must_post = may_post && requests.clone().any(|it| self.needs_post(it));
         if must_post && self.is_fresh() {
             return Some(Errand::Post);
         }
@@ -252,6 +269,7 @@ impl Follower {
             self.next_read = now + POLL_WITHIN.min(write_time * 3);
         }
         self.next_post = now + write_time / 2;
+        self.posting.push_back(now);
         self.mark(&numbers, Some((now, None)));
         (numbers, letter)
     }
@@ -261,6 +279,17 @@ impl Follower {
         self.mark(numbers, slot.map(|(lane, _)| (Instant::now(), Some(lane))));
         self.lanes.advance(slot.map(|(lane, slot)| (lane, slot + 1)));
         self.is_outdated = slot.is_none();
+        let took = self.posting.pop_front().map_or(Duration::ZERO, |began| began.elapsed());
+        if self.is_store_full && took > SLOW_POST {
+            self.next_post = self.back_off((took - SLOW_POST) * POST_BACKOFF);
+        }
+    }
+
+    /// The end of a pause of about this length, which is no neglect by the leader.
+    fn back_off(&mut self, pause: Duration) -> Instant {
+        let end = Instant::now() + self.objects.env().jitter(pause.min(LONGEST_BACKOFF));
+        self.held_up = self.held_up.max(end);
+        end
     }
 
     fn mark(&mut self, numbers: &[u64], posted: Option<(Instant, Option<Lane>)>) {
@@ -279,16 +308,21 @@ impl Follower {
     /// A read of the board that began then has ended. Gives out the answers on it, and returns them.
     pub fn was_read(&mut self, began: Instant, sighting: Sighting) -> Vec<Answer> {
         let (now, write_time) = (Instant::now(), write_time(&self.objects));
-        self.read_took = now - began;
+        let before = std::mem::replace(&mut self.read_took, now - began);
+        self.is_store_full = before > QUICK_READ && self.read_took > QUICK_READ;
         // Whatever held up this read held up the leader too.
         if self.read_took > (write_time * 6).max(self.objects.usual_read() * 4) {
-            (self.expecting, self.held_up) = (now, now);
+            (self.expecting, self.held_up) = (now, self.held_up.max(now));
         }
         let waited = self.requests.values().next().map_or(Duration::ZERO, |it| now - it.arrived);
         let time = self.objects.now();
         let pause = self.aim.until_next(time - self.read_took, time);
         let slack = (waited / 16).min(write_time * 4).saturating_sub(write_time / 2);
         self.next_read = now + POLL_WITHIN.min(pause + slack);
+        if self.is_store_full && self.read_took > SLOW_READ {
+            let end = self.back_off((self.read_took - SLOW_READ) * READ_BACKOFF);
+            self.next_read = self.next_read.max(end);
+        }
         self.aim.learn(&sighting);
         (self.is_reading, self.is_outdated, self.checked) = (false, false, Some(now));
 

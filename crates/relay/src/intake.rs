@@ -84,6 +84,7 @@ mod tests {
             request,
             forwarded: false,
             has_permits: true,
+            may_leave: false,
         })
     }
 

@@ -17,7 +17,9 @@ use super::contact::Contact;
 use super::fallback::Fallback;
 use super::news::Informants;
 use super::reads::Nonce;
+use super::rights::{Control, Lapses};
 use super::roster::Roster;
+use super::trials::Trials;
 use super::{Call, Member, Network, News};
 
 /// How often a process that is committing reads the roster. Relays pass on what is not theirs, so
@@ -41,6 +43,9 @@ pub(crate) struct Relays {
     /// random order, and a seed would not replay.
     pub(super) changed: Notify,
     pub(super) informants: Mutex<Informants>,
+    pub(super) trials: Trials,
+    /// Of the puts of its permits.
+    lapses: Lapses,
     /// Held while reading the roster.
     reading: tokio::sync::Mutex<()>,
 }
@@ -70,6 +75,8 @@ impl Known {
 impl Relays {
     pub fn new(objects: Objects, network: Arc<dyn Network>, me: Option<Member>) -> Arc<Self> {
         Arc::new(Self {
+            trials: Trials::new(objects.clone()),
+            lapses: Lapses::new(objects.clone(), Control::Put),
             objects,
             network,
             me,
@@ -98,6 +105,12 @@ impl Relays {
 
     pub(super) fn nonces(&self) -> Vec<Nonce> {
         self.known.lock().roster.nonces.clone()
+    }
+
+    /// As [`Network::permit`], for a caller who can do without a relay. False if it had better.
+    pub(super) async fn try_to_permit(&self, logs: &[LogId], refused: Option<Instant>) -> bool {
+        let permitted = self.lapses.bound(logs, self.network.permit(logs, refused)).await;
+        permitted.is_some_and(|result| result.inspect_err(|_| self.lapses.note(logs)).is_ok())
     }
 
     /// Has the log's relay open it, while the caller is still uploading.

@@ -11,6 +11,7 @@ mod admission;
 mod beacon;
 mod calls;
 mod closer;
+mod congestion;
 mod contact;
 mod copies;
 mod fallback;
@@ -32,6 +33,7 @@ mod roster;
 mod route;
 mod server;
 mod sharing;
+mod trials;
 mod warm;
 
 use std::fmt::Debug;
@@ -51,6 +53,7 @@ pub use self::room::{Place, Room};
 pub use self::roster::{Member, roster};
 pub use self::route::{Router, Via};
 pub use self::server::Relay;
+pub use self::trials::Stall;
 
 /// A relay whose calls wait longer than this for it is overloaded.
 const LONG_QUEUE: Duration = Duration::from_millis(250);
@@ -104,6 +107,9 @@ pub struct Health {
     pub queue: Duration,
     /// How long to wait before pinging it again.
     pub interval: Duration,
+    /// Present if it is unwell because these puts have stalled. It names no table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stall: Option<Stall>,
 }
 
 /// Why a call got no reply.
@@ -138,6 +144,8 @@ enum Call {
     Read(Read),
     /// The bucket refuses a maintainer's writes. Such a one can have no pass.
     MaintainerRefused,
+    /// Your answer to my ping is late. It needs no pass.
+    Late,
     /// Which verdicts have these parts got? Relays ask so, for their readers.
     Inquire(Inquiry),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
@@ -148,6 +156,9 @@ enum Call {
         /// Whether its sender writes permits, and so knows [`Reply::Unproven`].
         #[serde(default)]
         has_permits: bool,
+        /// Whether its sender would sooner get [`Reply::Stalled`] than wait.
+        #[serde(default)]
+        may_leave: bool,
     },
 }
 
@@ -188,11 +199,18 @@ enum Reply {
         key: String,
         problem: String,
     },
+    /// The relay's puts to one of the call's tables have stalled. The call may yet have its effect.
+    Stalled(Stall),
     /// Try elsewhere.
     Failed(String),
 }
 
 impl Reply {
+    /// Sends a caller to the bucket, if its proof of a right cannot be checked.
+    fn unchecked() -> Self {
+        Self::Failed("the bucket fails the relay's requests for this log's permits/".into())
+    }
+
     /// Sends a caller that cannot prove its rights to the bucket, which knows them.
     fn to_older_release() -> Self {
         Self::Failed("this relay needs proof of the right to each table; upgrade to use it".into())

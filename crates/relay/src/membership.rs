@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::admission::THRIFT;
 use super::pacer::Pacer;
 use super::roster::Roster;
-use super::{Health, LONG_QUEUE, Member, News, Relay};
+use super::{Health, LONG_QUEUE, Member, News, Relay, Stall};
 
 const HEARTBEAT: Duration = Duration::from_millis(300);
 /// A peer that has answered no ping for this long is struck from the roster.
@@ -38,8 +38,6 @@ pub(super) struct Membership {
     is_listed: AtomicBool,
     /// Whether any call or ping has arrived.
     was_reached: AtomicBool,
-    /// Whether all its puts fail, though its gets do not.
-    pub cannot_write: AtomicBool,
     /// Tells that it has just put itself on the roster.
     pub has_joined: Notify,
     /// Tells that it needs a [beacon](crate::beacon).
@@ -58,17 +56,8 @@ struct Record {
 
 impl Membership {
     pub fn new() -> Self {
-        let (is_listed, was_reached, cannot_write, has_joined, is_behind, record) =
-            Default::default();
-        Self {
-            is_listed,
-            was_reached,
-            cannot_write,
-            has_joined,
-            is_behind,
-            record,
-            pacer: Pacer::new(),
-        }
+        let (is_listed, was_reached, has_joined, is_behind, record) = Default::default();
+        Self { is_listed, was_reached, has_joined, is_behind, record, pacer: Pacer::new() }
     }
 
     pub fn note_reached(&self) {
@@ -107,7 +96,7 @@ impl Relay {
     }
 
     pub(crate) fn may_serve(&self) -> bool {
-        self.is_listed() && !self.membership.cannot_write.load(Relaxed)
+        self.is_listed() && self.stalls.general().is_none()
     }
 
     pub(crate) fn is_listed(&self) -> bool {
@@ -117,10 +106,15 @@ impl Relay {
     /// Its answer to a ping, given how long calls are waiting to be served.
     pub async fn health(&self, queue: Duration) -> Health {
         let health = self.good_health(queue);
-        Health { is_up: self.is_healthy().await, ..health }
+        Health { is_up: self.is_healthy().await, stall: self.stall(), ..health }
     }
 
-    /// The same, if it is known to be up.
+    /// The stall that its callers may outwait, unless it is leaving.
+    pub(crate) fn stall(&self) -> Option<Stall> {
+        self.stalls.general().filter(|_| self.is_listed())
+    }
+
+    /// Its answer to a ping, if it is known to be up.
     pub(crate) fn good_health(&self, queue: Duration) -> Health {
         self.membership.note_reached();
         if queue > LONG_QUEUE {
@@ -131,6 +125,7 @@ impl Relay {
             rate: self.traffic.rate(),
             queue,
             interval: self.membership.pacer.book(),
+            stall: None,
         }
     }
 
@@ -167,6 +162,7 @@ impl Relay {
             never = self.watch_peers() => match never {},
             never = self.keep_beacon() => match never {},
             never = self.watch_own_writes() => match never {},
+            never = self.watch_link() => match never {},
             never = self.greet_peers() => match never {},
             never = self.warm_up() => match never {},
             never = self.check_address() => match never {},
@@ -205,9 +201,15 @@ impl Relay {
     async fn heartbeat(&self) -> Result<()> {
         let objects = self.writer().objects();
         objects.prepare_to_write().await?;
+        let began = Instant::now();
         let mut listed = self.relays.read_roster().await?;
+        self.note_get(began.elapsed());
         self.check_alone_at_address(&listed).await?;
         if !self.membership.record.lock().note(listed.relays.contains(&self.me)) {
+            return Ok(());
+        }
+        // Its peers can write, or they would not have struck it.
+        if !listed.relays.contains(&self.me) && self.stall().is_some() {
             return Ok(());
         }
         if !listed.relays.contains(&self.me) && self.prepare_to_join().await {

@@ -82,7 +82,7 @@ impl Relays {
         };
         tokio::select! {
             biased;
-            health = self.network.health(relay) => {
+            health = self.timed_ping(relay) => {
                 health.inspect(|health| self.contact(relay).note_ping(*health));
             }
             Some(never) = listen => match never {},

@@ -1,38 +1,168 @@
 //! How a relay finds out that it can read the bucket and not write to it.
+//!
+//! It cannot know whether others fare better. So it only says what has stalled, and goes on serving.
+//! Its callers [try such a put themselves](crate::trials) before they leave.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use futures::stream::{FuturesUnordered, StreamExt};
+use ledgerline_bucket::Puts;
+use ledgerline_format::LogId;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::{Instant, sleep};
 
-use crate::Relay;
+use crate::{Relay, Stall};
 
-const BETWEEN_TRIALS: Duration = Duration::from_millis(250);
-const PATIENCE: Duration = Duration::from_secs(2);
-/// Each is on another shard of the store.
-const FAILED_TRIALS: u64 = 6;
+/// A round has so many trials, each on another shard of the store. So many must fail, and none pass.
+const TRIALS: u32 = 6;
+const FAILED_TRIALS: u32 = 4;
+const BETWEEN_TRIALS: Duration = Duration::from_millis(150);
+/// The time between the trials of puts that have stalled, and between rounds that find nothing.
+const REST: Duration = Duration::from_secs(1);
+/// Once trials pass again, the puts that were overdue have this long to end.
+const LAST_CHANCE: Duration = Duration::from_secs(6);
+const TABLES_TRIED_AT_ONCE: usize = 4;
+const LAKE: Puts = Puts::Segments(LogId::Lake);
+
+#[derive(Debug)]
+pub(crate) struct Stalls {
+    stalled: Mutex<BTreeMap<Puts, Stall>>,
+    has_changed: Notify,
+    turns: Semaphore,
+}
+
+impl Stalls {
+    pub fn new() -> Self {
+        let (stalled, has_changed) = Default::default();
+        Self { stalled, has_changed, turns: Semaphore::new(TABLES_TRIED_AT_ONCE) }
+    }
+
+    fn set(&self, puts: Puts, stall: Option<Stall>) {
+        match stall {
+            Some(stall) => self.stalled.lock().insert(puts, stall),
+            None => self.stalled.lock().remove(&puts),
+        };
+        self.has_changed.notify_waiters();
+    }
+
+    /// A stall that is not one table's alone, and so makes the whole relay unwell.
+    pub fn general(&self) -> Option<Stall> {
+        self.stalled.lock().range(..=LAKE).next().map(|(_, stall)| *stall)
+    }
+
+    /// Waits for a stall of one of these logs, while the relay is well otherwise.
+    pub async fn of_any(&self, logs: &[LogId]) -> Stall {
+        loop {
+            let changed = self.has_changed.notified();
+            let of = |log: &LogId| self.stalled.lock().get(&Puts::Segments(*log)).copied();
+            match logs.iter().find_map(of) {
+                Some(stall) if self.general().is_none() => return stall,
+                _ => changed.await,
+            }
+        }
+    }
+}
 
 impl Relay {
-    /// Makes no request until a write fails.
+    /// Whether its puts hang or fail, if only those of one table's segments, while its gets succeed.
+    pub fn has_stalled_puts(&self) -> bool {
+        !self.stalls.stalled.lock().is_empty()
+    }
+
+    /// Makes no request until a put is overdue or has failed.
     pub(crate) async fn watch_own_writes(&self) -> Infallible {
-        let (objects, cannot_write) = (self.writer().objects(), &self.membership.cannot_write);
+        let doubts = self.writer().objects().doubts();
+        let (mut watched, mut watches) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
-            objects.await_failed_write().await;
-            let mut failures = 0;
-            // In an outage reads fail too. Callers must not leave it in the moment that one ends.
-            while timeout(PATIENCE, objects.fails_a_write(failures)).await == Ok(true)
-                && self.relays.reaches_bucket(PATIENCE).await
-            {
-                failures += 1;
-                if failures == FAILED_TRIALS {
-                    tracing::error!("the relay cannot write to the bucket, and sends callers away");
-                    cannot_write.store(true, Relaxed);
+            tokio::select! {
+                biased;
+                Some(puts) = watches.next() => {
+                    watched.remove(&puts);
+                    if doubts.contains(puts) {
+                        doubts.add(puts);
+                    }
                 }
+                doubted = doubts.next() => {
+                    let new = doubted.into_iter().filter(|puts| watched.insert(*puts));
+                    watches.extend(new.map(|puts| self.watch_puts(puts)));
+                }
+            }
+        }
+    }
+
+    /// Returns them once they have been judged, and are not stalled.
+    async fn watch_puts(&self, puts: Puts) -> Puts {
+        let (objects, stalls) = (self.writer().objects(), &self.stalls);
+        // A log takes no other segment while the put of one still hangs.
+        let is_held_up = || puts != Puts::Plain && objects.doubts().is_overdue(puts);
+        if self.have_stalled(puts).await {
+            tracing::error!(?puts, "the relay cannot write to the bucket, though it can read");
+            stalls.set(puts, Some(self.stall_of(puts)));
+            self.await_good_put(puts).await;
+            let recovered = Instant::now();
+            while is_held_up() {
+                stalls.set(puts, (recovered.elapsed() > LAST_CHANCE).then(|| self.stall_of(puts)));
                 sleep(BETWEEN_TRIALS).await;
             }
-            cannot_write.store(false, Relaxed);
-            sleep(PATIENCE).await;
+            stalls.set(puts, None);
         }
+        // A put that is still overdue would raise no second doubt.
+        if !is_held_up() {
+            objects.doubts().remove(puts);
+        }
+        sleep(REST).await;
+        puts
+    }
+
+    async fn await_good_put(&self, puts: Puts) {
+        let objects = self.writer().objects();
+        while objects.doubts().contains(puts) {
+            let (rest, choice) = (sleep(REST), objects.env().random());
+            if objects.try_a_put(self.stall_of(puts).after, choice).await == Some(true) {
+                return;
+            }
+            rest.await;
+        }
+    }
+
+    async fn have_stalled(&self, puts: Puts) -> bool {
+        if puts <= LAKE {
+            return self.fails_a_round(puts).await;
+        }
+        // The lake log shows whether all segments have stalled. It is judged a round sooner, since
+        // callers then go to the next relay, and not to the bucket.
+        self.writer().objects().doubts().add(LAKE);
+        let _turn = self.stalls.turns.acquire().await;
+        self.fails_a_round(puts).await && self.fails_a_round(puts).await
+    }
+
+    async fn fails_a_round(&self, puts: Puts) -> bool {
+        let (objects, stall) = (self.writer().objects(), self.stall_of(puts));
+        let (first, has_passed) =
+            (objects.env().random() >> 1, || !objects.doubts().contains(puts));
+        let mut trials = FuturesUnordered::from_iter((0..TRIALS).map(|number| async move {
+            sleep(BETWEEN_TRIALS * number).await;
+            if has_passed() {
+                return Some(true);
+            }
+            objects.try_a_put(stall.after, first + u64::from(number)).await
+        }));
+        let mut failures = 0;
+        while let Some(trial) = trials.next().await {
+            if trial == Some(true) || has_passed() {
+                return false;
+            }
+            failures += u32::from(trial.is_some());
+        }
+        failures >= FAILED_TRIALS
+    }
+
+    fn stall_of(&self, puts: Puts) -> Stall {
+        let Puts::Segments(log) = puts else { return Stall { after: None } };
+        let head = self.writer().logs().log(log).cached();
+        Stall { after: Some((log, head.map_or(0, |head| head.state.position))) }
     }
 }

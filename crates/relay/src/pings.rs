@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::beacon::BUCKET_TIMEOUT;
 use super::contact::Contact;
+use super::trials::Advice;
 use super::{BUSY_RATE, Health, LONG_QUEUE, Member, Relays};
 
 const PING_TIMEOUT: Duration = Duration::from_millis(350);
@@ -80,28 +81,31 @@ impl Relays {
         let began = Instant::now();
         let answer = tokio::select! {
             biased;
-            answer = self.network.health(relay) => answer,
+            answer = self.timed_ping(relay) => answer,
             finding = self.outwait_ping(relay, contact) => match finding {
                 Finding::Outdone => None,
                 Finding::Behind => {
                     let interval = self.objects.env().jitter(RESPITE);
                     self.set_suspect(relay, false);
-                    return Health { is_up: true, queue: RESPITE, interval, rate: 0 };
+                    return Health { is_up: true, queue: RESPITE, interval, ..Health::default() };
                 }
                 Finding::Nothing => {
                     return Health { is_up: !self.is_suspect(relay), ..Health::default() };
                 }
             },
         };
-        let is_up = match answer.map(|health| health.is_up) {
-            Some(true) => {
+        let is_up = match answer {
+            Some(Health { is_up: true, .. }) => {
                 contact.note_reply();
                 if !self.is_suspect(relay) {
                     contact.note_ping_time(began.elapsed());
                 }
                 true
             }
-            Some(false) => {
+            Some(Health { stall: Some(stall), .. }) => {
+                !self.is_suspect(relay) && self.trials.advise(stall).await != Advice::Leave
+            }
+            Some(_) => {
                 self.outwait_bucket(relay).await != Finding::Outdone
                     || self.ask_health(relay).await == Some(true)
             }

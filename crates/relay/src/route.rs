@@ -10,13 +10,14 @@ use ledgerline_commit::{Delivery, MOST_LISTED_BYTES, Route, Writer};
 use ledgerline_format::{Action, Answer, Error, LogId, Request, Result, Time};
 use ledgerline_inbox::{Inbox, Use};
 use ledgerline_log::Remote;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::admission::{LONGEST_ABSENCE, Priority};
 use crate::calls::{CALL_TIMEOUT, PING_AFTER};
 use crate::closer::REST;
 use crate::reads::Reader;
-use crate::{Call, Network, Relays, Reply};
+use crate::trials::Advice;
+use crate::{Call, Network, Relays, Reply, Stall};
 
 /// How long a request stays with the bucket before it goes back to a relay that answers again.
 /// It doubles each time, in case that relay only seems well.
@@ -84,7 +85,14 @@ impl Route for Router {
         delivery: &Delivery,
     ) -> Result<Answer> {
         let forwarded = from.options().is_server;
-        let call = Call::Submit { log, request: request.clone(), forwarded, has_permits: true };
+        let submit = |may_leave| Call::Submit {
+            log,
+            request: request.clone(),
+            forwarded,
+            has_permits: true,
+            may_leave,
+        };
+        let mut call = submit(self.via != Via::Relay);
         let by_bucket = || self.inbox.submit(from, log, request.clone(), delivery);
         if is_too_long_for_a_call(&request) {
             return by_bucket().await;
@@ -94,6 +102,11 @@ impl Route for Router {
         loop {
             match self.insist(log, &call, delivery).await? {
                 Asked::Replied(Reply::Answer(answer)) => return Ok(answer),
+                Asked::Replied(Reply::Stalled(stall)) => match Box::pin(self.advise(stall)).await {
+                    Advice::Stay => call = submit(false),
+                    Advice::AskAgain(time) => sleep_until(time).await,
+                    Advice::Leave => return by_bucket().await,
+                },
                 // Go back to a relay as soon as one answers: an inbox with a backlog is far slower.
                 Asked::Nobody => tokio::select! {
                     biased;
@@ -184,6 +197,11 @@ impl Router {
         self.relays.as_ref()?.busiest().await
     }
 
+    async fn advise(&self, stall: Stall) -> Advice {
+        let Some(relays) = &self.relays else { return Advice::Leave };
+        relays.trials.advise(stall).await
+    }
+
     async fn await_relay(&self, log: LogId, stay: Duration) {
         match &self.relays {
             Some(relays) => relays.await_owner(log, stay).await,
@@ -246,9 +264,13 @@ impl Router {
                 self.objects.pause(FIRST_BACKOFF).await;
                 continue;
             };
-            match relays.network.permit(&written, refused).await {
-                Err(Error::Unavailable(_)) => break,
-                permitted => permitted?,
+            if self.via == Via::Relay {
+                match relays.network.permit(&written, refused).await {
+                    Err(Error::Unavailable(_)) => break,
+                    permitted => permitted?,
+                }
+            } else if !relays.try_to_permit(&written, refused).await {
+                return Ok(Asked::Failed("a permit could not be written".to_owned()));
             }
             let sent = Instant::now();
             match Box::pin(relays.call(&relay, call, delivery)).await {

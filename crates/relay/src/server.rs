@@ -13,13 +13,18 @@ use super::closer::Closer;
 use super::intake::Intake;
 use super::lookout::Traffic;
 use super::membership::Membership;
+use super::own_writes::Stalls;
 use super::reads::Reads;
 use super::refusal::Refusals;
+use super::rights::{Control, Lapses};
 use super::{Call, Member, Network, Place, Relays, Reply};
 use crate::{Router, Via};
 
 /// The most bytes in a reader's call, packed or not.
 pub(crate) const LARGEST_READERS_CALL: usize = 9 << 10;
+
+/// If most puts take longer than this, they are waiting in line for the link or the store.
+const QUEUED_PUT: Duration = Duration::from_secs(3);
 
 /// A relay, without its sockets.
 #[derive(Debug)]
@@ -32,6 +37,9 @@ pub struct Relay {
     pub(crate) traffic: Traffic,
     /// What maintainers that may not write have told it.
     pub refusals: Refusals,
+    pub(crate) stalls: Stalls,
+    /// Of its checks of permits.
+    lapses: Lapses,
     admission: Admission,
     intake: Intake,
     closer: Closer,
@@ -62,6 +70,8 @@ impl Relay {
         Self {
             admission: Admission::new(writer.objects().clone()),
             reads: Reads::new(writer.logs().clone(), relays.clone()),
+            stalls: Stalls::new(),
+            lapses: Lapses::new(writer.objects().clone(), Control::Get),
             writer,
             router,
             relays,
@@ -86,7 +96,9 @@ impl Relay {
 
     /// About how long a new commit would wait for its turn.
     pub fn queue(&self) -> Duration {
-        self.admission.queue()
+        let puts = self.writer.objects().congestion().filter(|time| *time > QUEUED_PUT);
+        let behind = self.writer.backlog_of_transactions().max(puts.unwrap_or_default());
+        self.admission.queue().max(behind)
     }
 
     /// Answers a call from someone who has shown that they may write every log.
@@ -111,6 +123,9 @@ impl Relay {
     #[cfg(feature = "http")]
     pub(crate) fn admit_reader(&self, packed: &[u8]) -> Result<Entry, Box<Reply>> {
         let call = codec::decode_within::<Call>(packed, LARGEST_READERS_CALL as u64);
+        if let Ok((Call::Late, _)) = &call {
+            return Err(self.reads.congestion.note_late_ping().into());
+        }
         if let Ok((Call::Read(read), _)) = &call {
             self.reads.guess_from_memory(read).map_or(Ok(()), Err)?;
         }
@@ -143,15 +158,22 @@ impl Relay {
         may_write: impl FnOnce(Vec<LogId>) -> F,
     ) -> Bytes {
         entry.take_turn().await;
-        match may_write(call.written_logs()).await {
-            Ok(true) => {}
-            Ok(false) => return codec::encode(&Reply::Unproven),
-            Err(error) => return encoded_refusal(error),
+        let logs = call.written_logs();
+        match self.lapses.bound(&logs, may_write(logs.clone())).await {
+            Some(Ok(true)) => {}
+            Some(Ok(false)) => return codec::encode(&Reply::Unproven),
+            Some(Err(error)) => return encoded_refusal(error),
+            None => return codec::encode(&Reply::unchecked()),
         }
         // Thousands of commits wait at once, so whatever they do not need is boxed.
         let reply = match *call {
-            Call::Submit { log, request, forwarded, .. } => {
-                self.submit(log, request, forwarded, place).await.map(|it| codec::encode(&it))
+            Call::Submit { log, request, forwarded, may_leave, .. } => {
+                let reply = tokio::select! {
+                    biased;
+                    stall = self.stalls.of_any(&logs), if may_leave => Ok(Reply::Stalled(stall)),
+                    reply = self.submit(log, request, forwarded, place) => reply,
+                };
+                reply.map(|it| codec::encode(&it))
             }
             _ => Box::pin(self.answer(*call, place)).await,
         };
@@ -165,6 +187,7 @@ impl Relay {
             Ok((Call::Read(read), _)) => {
                 return self.reads.answer(read).await.unwrap_or_else(encoded_refusal);
             }
+            Ok((Call::Late, _)) => self.reads.congestion.note_late_ping(),
             Ok((Call::MaintainerRefused, _)) => self.refusals.note(),
             _ => Reply::Failed("a reader may only have a time closed, or read".to_owned()),
         })
@@ -204,6 +227,7 @@ impl Relay {
             Call::Submit { log, request, forwarded, .. } => {
                 self.submit(log, request, forwarded, place).await?
             }
+            Call::Late => self.reads.congestion.note_late_ping(),
             Call::MaintainerRefused => self.refusals.note(),
         };
         Ok(codec::encode(&reply))
@@ -254,7 +278,7 @@ impl Relay {
             elsewhere.extend(self.relays.owner(table.into()).await.map(|_| LogId::from(table)));
         }
         if !elsewhere.is_empty() {
-            let _ = self.relays.network.permit(&elsewhere, None).await;
+            self.relays.try_to_permit(&elsewhere, None).await;
         }
     }
 

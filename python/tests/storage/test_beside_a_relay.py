@@ -6,6 +6,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+import requests
+
 import ledgerline as ll
 from conftest import SCHEMA, ids, rows
 from gateway import s3_error
@@ -72,3 +75,47 @@ def test_commits_go_past_a_relay_whose_puts_fail(uri, relay):
     table.append(rows(2))
     table.append(rows(3))
     assert ids(table.scan()) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("part", ["/", "/log/"])
+@pytest.mark.parametrize("hangs", [False, True])
+def test_a_relay_whose_puts_stall_is_left_and_says_so(uri, relay, part, hangs):
+    sick, over = threading.Event(), threading.Event()
+
+    def stall_puts(method, path, forward):
+        if not (sick.is_set() and method == "PUT" and part in path):
+            return forward()
+        over.wait(60 if hangs else 0)
+        return s3_error(503, "SlowDown")
+
+    with ll.open(uri, via="direct") as lake:
+        lake.create_table("t", SCHEMA)
+    server = relay(stall_puts)
+    table = ll.open(uri, timeout=25).table("t")
+    table.append(rows(1))
+    sick.set()
+    try:
+        table.append(rows(2))
+        table.append(rows(3))
+        assert requests.get(f"{server.url}/health").status_code == 503
+    finally:
+        over.set()
+    assert ids(table.scan()) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("error", [(403, "AccessDenied"), (500, "InternalError")])
+@pytest.mark.parametrize("whose", ["writer", "relay", "both"])
+def test_commits_go_to_the_bucket_if_only_requests_for_permits_fail(
+    uri, relay, proxy, whose, error
+):
+    def fail_permits(method, path, forward):
+        return s3_error(*error) if "/permits/" in path else forward()
+
+    with ll.open(uri, via="direct") as lake:
+        lake.create_table("t", SCHEMA)
+    relay(None if whose == "writer" else fail_permits)
+    options = {} if whose == "relay" else proxy(fail_permits)
+    table = ll.open(uri, timeout=25, storage_options=options).table("t")
+    table.append(rows(1))
+    table.append(rows(2))
+    assert ids(table.scan()) == [1, 2]

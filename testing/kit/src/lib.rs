@@ -4,6 +4,7 @@
 #![allow(missing_docs, clippy::unwrap_used, reason = "only tests and examples use it")]
 
 mod later;
+mod link;
 mod passes;
 mod process;
 mod seeds;

@@ -14,6 +14,8 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use crate::link::Link;
+
 struct Host {
     relay: Arc<Relay>,
     bucket: Arc<Faulty>,
@@ -30,6 +32,7 @@ pub struct Wires {
     /// The addresses at which a call fails at once.
     closed: Mutex<BTreeSet<String>>,
     has_closed: Notify,
+    links: Mutex<BTreeMap<String, Arc<Link>>>,
     extra_delay: Mutex<Duration>,
     /// What the relays say of their queues.
     pub queue: Mutex<Duration>,
@@ -44,6 +47,24 @@ impl Wires {
         let running = relay.clone();
         let heartbeat = tokio::spawn(async move { drop(running.run().await) });
         self.hosts.lock().insert(address.to_owned(), Host { relay, bucket, heartbeat });
+    }
+
+    pub(crate) fn link(&self, address: &str) -> Arc<Link> {
+        self.links.lock().entry(address.to_owned()).or_default().clone()
+    }
+
+    /// From now on the relay's link carries so many bytes a second, each way.
+    pub fn limit(&self, address: &str, rate: f64) {
+        self.link(address).limit(rate);
+    }
+
+    pub fn relay(&self, address: &str) -> Arc<Relay> {
+        self.hosts.lock()[address].relay.clone()
+    }
+
+    /// The relay's way to the bucket.
+    pub fn bucket(&self, address: &str) -> Arc<Faulty> {
+        self.hosts.lock()[address].bucket.clone()
     }
 
     /// Adds this to each way of the calls to come.
@@ -71,6 +92,20 @@ impl Wires {
         let relay = self.hosts.lock()[address].relay.clone();
         relay.leave().await.unwrap();
         self.kill(address);
+    }
+
+    /// Carries a call of so many bytes, and its reply, over the relay's link.
+    async fn exchange(
+        &self,
+        to: &Member,
+        bytes: usize,
+        serve: impl Future<Output = Bytes>,
+    ) -> Bytes {
+        let link = self.link(&to.address);
+        link.receive(bytes).await;
+        let reply = serve.await;
+        link.outward.carry(reply.len()).await;
+        reply
     }
 
     /// None if the relay has been killed.
@@ -104,7 +139,11 @@ impl Network for Wires {
     async fn health(&self, to: &Member) -> Option<Health> {
         self.pings.fetch_add(1, Ordering::Relaxed);
         let queue = *self.queue.lock();
-        self.carry(&to.address, async |relay| relay.health(queue + relay.queue()).await).await
+        let answer = async |relay: Arc<Relay>| {
+            self.exchange(to, 0, async { Bytes::new() }).await;
+            relay.health(queue + relay.queue()).await
+        };
+        self.carry(&to.address, answer).await
     }
 
     async fn news(&self, to: &Member, known: &News) -> Option<News> {
@@ -121,14 +160,17 @@ impl Network for Wires {
         if !queue.is_zero() {
             sleep(queue).await;
         }
-        self.carry(&to.address, async |relay| relay.serve(&call).await).await.ok_or_else(reset)
+        let serve =
+            async |relay: Arc<Relay>| self.exchange(to, call.len(), relay.serve(&call)).await;
+        self.carry(&to.address, serve).await.ok_or_else(reset)
     }
 
     async fn call_as_reader(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         self.reads.fetch_add(1, Ordering::Relaxed);
-        self.carry(&to.address, async |relay| relay.serve_reader(&call).await)
-            .await
-            .ok_or_else(reset)
+        let serve = async |relay: Arc<Relay>| {
+            self.exchange(to, call.len(), relay.serve_reader(&call)).await
+        };
+        self.carry(&to.address, serve).await.ok_or_else(reset)
     }
 }
 

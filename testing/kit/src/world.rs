@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use ledgerline_bucket::testing::{Counts, Fault, Faults, Faulty, Profile, Verb};
-use ledgerline_bucket::{Env, Memory, Objects, Policy};
+use ledgerline_bucket::{Bucket, Env, Memory, Objects, Policy};
 use ledgerline_commit::Options;
 use ledgerline_format::{TableId, Time};
 use ledgerline_log::Logs;
@@ -14,6 +14,7 @@ use ledgerline_relay::{Member, Network, Relay, Via};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::link::Beyond;
 use crate::passes::WithPass;
 use crate::{Process, Wires};
 
@@ -57,7 +58,11 @@ impl World {
 
     /// A new way to the bucket, with faults and counts of its own.
     pub fn bucket(&self) -> Arc<Faulty> {
-        let bucket = Faulty::new(self.memory.clone(), self.env(), self.faults);
+        self.way_to(self.memory.clone())
+    }
+
+    fn way_to(&self, store: Arc<dyn Bucket>) -> Arc<Faulty> {
+        let bucket = Faulty::new(store, self.env(), self.faults);
         self.buckets.lock().push(bucket.clone());
         bucket
     }
@@ -97,7 +102,7 @@ impl World {
     }
 
     pub async fn start_relay(&self, address: &str) -> Arc<Relay> {
-        let bucket = self.bucket();
+        let bucket = self.way_to(Arc::new(Beyond(self.wires.link(address), self.memory.clone())));
         let me = Member { address: address.to_owned(), public_key: [0; 32] };
         let logs = self.logs(&bucket, self.env());
         let relay = Arc::new(Relay::new(logs, self.options.clone(), self.wires.clone(), me));

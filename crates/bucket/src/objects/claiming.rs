@@ -36,7 +36,9 @@ impl Objects {
             copies: Mutex::default(),
             has_news: Notify::new(),
         });
-        Ok(self.race_to_write(key, plan, || claiming.clone().attempt()).await?)
+        Ok(self
+            .race_to_write(key, claiming.bytes.len(), plan, || claiming.clone().attempt())
+            .await?)
     }
 
     /// Puts if absent, for callers who need not know whose object a contested key holds.
@@ -57,7 +59,7 @@ impl Objects {
                 }
             }
         };
-        Ok(self.race_to_write(key, plan, attempt).await?)
+        Ok(self.race_to_write(key, bytes.len(), plan, attempt).await?)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod backups;
 mod claiming;
+mod congestion;
 mod failed_writes;
 mod planning;
 mod prepare;
@@ -22,6 +23,8 @@ use tokio::sync::{Notify, OnceCell, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::backups::Backups;
+use self::congestion::Congestion;
+pub use self::failed_writes::{Doubts, Puts};
 use self::planning::Lane;
 use self::presence::Presence;
 use self::waiting::Failures;
@@ -88,7 +91,8 @@ pub struct Objects {
     writes: Lane,
     is_low_priority: bool,
     last_answer: Arc<Mutex<Option<Instant>>>,
-    write_has_failed: Arc<tokio::sync::Notify>,
+    doubts: Arc<Doubts>,
+    congestion: Arc<Congestion>,
     failures: Arc<Mutex<Failures>>,
     /// Tells of each. A `watch` would wake its waiters in a random order, and a seed would not replay.
     has_failed: Arc<Notify>,
@@ -117,7 +121,8 @@ impl Objects {
             writes: Lane::new(Duration::from_millis(60)),
             is_low_priority: false,
             last_answer: Arc::default(),
-            write_has_failed: Arc::default(),
+            doubts: Arc::default(),
+            congestion: Arc::default(),
             failures: Arc::default(),
             has_failed: Arc::default(),
             budget: Budget::new(),
@@ -282,7 +287,7 @@ impl Objects {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
             async move { bucket.put(&key, bytes).await }
         };
-        Ok(self.race_to_write(key, plan, attempt).await?)
+        Ok(self.race_to_write(key, bytes.len(), plan, attempt).await?)
     }
 
     /// Deletes objects.

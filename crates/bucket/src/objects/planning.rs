@@ -20,10 +20,14 @@ const STALLED: u32 = 6;
 const SLOW_BYTES_PER_SECOND: f64 = 10e6;
 /// The size of an object up to this makes little difference to its time.
 pub(super) const SMALL_BYTES: u64 = 256 << 10;
-/// A larger object that a commit waits for is hedged by the speed of the link, up to this size.
-const MEDIUM_BYTES: u64 = 8 << 20;
+/// Copies of an object up to this size fill no link.
+const CHEAP_BYTES: u64 = 4 << 10;
+/// A large object that a commit waits for is hedged by the speed of the link, up to this size.
+pub(super) const MEDIUM_BYTES: u64 = 8 << 20;
 /// Where a MiB takes longer, the link is the limit, and copies that go at once only share it.
 const QUICK_MIB: Duration = Duration::from_millis(40);
+/// While most puts are slow, one is sent again only once it has taken so many times as long as they do.
+const STUCK_IF_CONGESTED: u32 = 5;
 /// With so many gets under way, which is over a thousand a second, a second copy waits until the first
 /// proves slow. With three times as many, it waits until that is unusually slow.
 const MANY_GETS: u32 = 32;
@@ -63,16 +67,20 @@ impl Objects {
         let at_worst = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
         let transfer = if bytes <= MEDIUM_BYTES { per_mib.mul_f64(mibs) } else { at_worst };
         let (transfer, stuck) = (transfer.min(at_worst), STUCK.max(usual * 8) + at_worst);
+        let was_congested = std::ptr::eq(lane, &self.writes) && self.was_lately_congested();
+        let congestion = was_congested.then(|| self.congestion()).flatten();
+        let stuck = stuck.max(congestion.unwrap_or_default() * STUCK_IF_CONGESTED);
         let is_quick = bytes <= SMALL_BYTES || bytes <= MEDIUM_BYTES && per_mib <= QUICK_MIB;
         let is_for_readers = Cause::current() == Cause::Readers;
         let is_thrifty =
             is_for_readers || self.thrifty_until.lock().is_some_and(|until| Instant::now() < until);
         let (copies, delay) = match hedging {
             _ if !self.bucket.is_remote() => (1, self.policy.patience + at_worst),
-            _ if !self.policy.hedge => (1, stuck),
+            _ if !self.policy.hedge || congestion.is_some() => (1, stuck),
             Hedging::Idle if bytes > SMALL_BYTES => (1, stuck),
             Hedging::Idle => (1, usual.max(Duration::from_millis(25)) * STALLED + at_worst),
             Hedging::Normal => (1, usual * 2 + at_worst),
+            _ if was_congested && bytes > CHEAP_BYTES => (1, usual * 2 + at_worst),
             // So many wait for this one that its copies cost each of them next to nothing.
             Hedging::Copies(copies @ 3..) if is_quick => (copies, usual * 2 + transfer),
             _ if is_thrifty || !is_quick => (1, usual * 2 + at_worst),

@@ -148,7 +148,8 @@ impl Network for Http {
     }
 
     async fn permit(&self, logs: &[LogId], refused: Option<Instant>) -> Result<(), Error> {
-        self.pass().1.renew(logs, refused).await
+        let (pass, permits) = self.pass();
+        futures::join!(permits.renew(logs, refused), pass).0
     }
 
     async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {

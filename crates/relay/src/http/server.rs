@@ -132,6 +132,9 @@ async fn keep_tidy<F: Future<Output = Result<()>>>(
 /// For monitors. Writers believe only [`ping`].
 async fn health(State(service): State<Arc<Service>>) -> impl IntoResponse {
     let answer = match ledgerline_serve::health(service.is_healthy().await) {
+        _ if service.relay.has_stalled_puts() => {
+            (StatusCode::SERVICE_UNAVAILABLE, "its puts to the bucket hang or fail\n")
+        }
         (StatusCode::OK, _) if service.relay.is_unreachable() => {
             (StatusCode::SERVICE_UNAVAILABLE, "unreachable at the address that it advertises\n")
         }

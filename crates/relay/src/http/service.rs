@@ -182,7 +182,7 @@ impl Caller {
         let queue = self.service.relay.queue();
         codec::encode(&match self.service.is_healthy().await {
             true => self.service.relay.good_health(queue),
-            false => Health { queue, ..Health::default() },
+            false => Health { queue, stall: self.service.relay.stall(), ..Health::default() },
         })
     }
 

@@ -22,7 +22,7 @@ use super::feeds::LONGEST_HOLD;
 use super::{Challenge, Findings, Found, LARGEST_RANGE, Query, Read};
 use crate::admission::Priority;
 use crate::pings::stay_awake;
-use crate::rights::OwnWatchwords;
+use crate::rights::{Control, Lapses, OwnWatchwords};
 use crate::roster::Roster;
 use crate::route::MOST_PROOFS;
 use crate::{Call, Member, Relays, Reply};
@@ -50,6 +50,7 @@ pub(crate) struct Reader {
     relays: Arc<Relays>,
     state: Mutex<State>,
     watchwords: OwnWatchwords,
+    lapses: Lapses,
     /// Held while reading the roster for its nonces.
     renewing: tokio::sync::Mutex<()>,
 }
@@ -77,6 +78,7 @@ impl Reader {
         Arc::new_cyclic(|me| Self {
             me: me.clone(),
             watchwords: OwnWatchwords::new(objects.clone()),
+            lapses: Lapses::new(objects.clone(), Control::Get),
             objects,
             relays,
             state: Mutex::default(),
@@ -176,7 +178,11 @@ impl Reader {
                     return (!needs_proof || self.judge(&relay, echo).await).then_some(found);
                 }
                 Some(Reply::Unproven) if proofs < MOST_PROOFS => {
-                    self.watchwords.replace(query.subject()?, watchword).await.ok()?;
+                    let log = query.subject()?;
+                    self.lapses
+                        .bound(&[log], self.watchwords.replace(log, watchword))
+                        .await?
+                        .ok()?;
                     proofs += 1;
                 }
                 Some(Reply::Stranger) if is_roster_new => {
@@ -233,7 +239,8 @@ impl Reader {
             && let Some(relay) = self.relays.owner(table.into()).await
         {
             let contact = self.relays.contact(&relay);
-            let queued = contact.has_queue().then(|| Instant::now() + BEHIND_PAUSE);
+            let is_overloaded = contact.has_queue() || contact.was_full(Priority::Read);
+            let queued = is_overloaded.then(|| Instant::now() + BEHIND_PAUSE);
             if let Some(until) = contact.full_until(Priority::Read).or(queued) {
                 return Err(Error::Unavailable(format!(
                     "the table's relay has too many reads; try again in {:.1} s",

@@ -21,7 +21,8 @@ use super::looks::{Caller, Looks};
 use super::nonces::Nonces;
 use super::verdicts::Inquiries;
 use super::{Findings, Found, LARGEST_RANGE, Nonce, Query, Read};
-use crate::rights::Watchwords;
+use crate::congestion::Congestion;
+use crate::rights::{Control, Lapses, Watchwords};
 use crate::sharing::{Sharing, Until};
 use crate::{Relays, Reply};
 
@@ -37,6 +38,7 @@ const NAMES_LIFE: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(crate) struct Reads {
     pub forecast: Forecast,
+    pub congestion: Congestion,
     pub(super) logs: Logs,
     pub(super) looks: Looks,
     pub(super) cache: Cache,
@@ -45,6 +47,7 @@ pub(crate) struct Reads {
     pub(super) inquiries: Inquiries,
     nonces: Nonces,
     watchwords: Watchwords,
+    lapses: Lapses,
     echoes: Sharing<Cause, [u8; 32]>,
     places: Semaphore,
 }
@@ -74,8 +77,10 @@ impl Reads {
     pub fn new(logs: Logs, relays: Arc<Relays>) -> Arc<Self> {
         Arc::new(Self {
             forecast: Forecast::new(),
+            congestion: Congestion::default(),
             feeds: Feeds::new(Encloser::new(logs.objects().clone())),
             watchwords: Watchwords::new(logs.objects().clone()),
+            lapses: Lapses::new(logs.objects().clone(), Control::Get),
             logs,
             looks: Looks::new(),
             cache: Cache::new(),
@@ -136,20 +141,31 @@ impl Reads {
         let is_limited = !read.is_for_writer();
         let places = if read.hold().is_some() { &self.feeds.places } else { &self.places };
         let place = is_limited.then(|| places.try_acquire().ok()).flatten();
-        if is_limited && (place.is_none() || self.has_no_room_to_open(&read.query)) {
-            return Ok(codec::encode(&Reply::Full(self.logs.objects().env().jitter(ABSENCE))));
+        let full = || codec::encode(&Reply::Full(self.logs.objects().env().jitter(ABSENCE)));
+        let has_room =
+            || self.congestion.has_room_for_a_read() && !self.has_no_room_to_open(&read.query);
+        if is_limited && (place.is_none() || !has_room()) {
+            return Ok(full());
         }
         let caller = if is_limited { Caller::Reader } else { Caller::Writer };
-        if let Some(log) = self.unproven(&read)
-            && !caller.cause().scope(Box::pin(self.check(log, &read, caller))).await?
-        {
-            return Ok(codec::encode(&Reply::Unproven));
+        if let Some(log) = self.unproven(&read) {
+            let check = caller.cause().scope(Box::pin(self.check(log, &read, caller)));
+            match self.lapses.bound(&[log], check).await.transpose()? {
+                Some(true) => {}
+                Some(false) => return Ok(codec::encode(&Reply::Unproven)),
+                // The check may only be waiting for the log to be opened.
+                None if !self.logs.has_read(log) => {
+                    self.open_soon(log);
+                    return Ok(full());
+                }
+                None => return Ok(codec::encode(&Reply::unchecked())),
+            }
         }
         let echo = async {
             if read.challenge.is_none() { Ok(None) } else { Box::pin(self.echo()).await.map(Some) }
         };
         let (found, echo) = caller.cause().scope(try_join(self.find(read.query), echo)).await?;
-        found.with_echo(echo)
+        found.with_echo(echo).inspect(|reply| self.congestion.charge(reply.len()))
     }
 
     /// The log that a read is about, unless its caller is known to have the right to read that.

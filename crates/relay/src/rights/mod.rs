@@ -3,6 +3,7 @@
 //! A writer puts a [permit](permits) there, which the relay reads. A reader gets a
 //! [watchword](watchwords) from there, which a relay wrote. Either is a few random bytes.
 
+mod lapses;
 #[cfg(feature = "http")]
 mod permits;
 mod watchwords;
@@ -14,6 +15,7 @@ use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::Result;
 use tokio::time::Instant;
 
+pub(crate) use self::lapses::{Control, Lapses};
 #[cfg(feature = "http")]
 pub(crate) use self::permits::{OwnPermits, Permits};
 pub(crate) use self::watchwords::{OwnWatchwords, Watchwords};

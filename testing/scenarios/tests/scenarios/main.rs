@@ -8,9 +8,12 @@ mod coordinators;
 mod crowds;
 mod failover;
 mod first_versions;
+mod full_links;
+mod full_stores;
 mod giants;
 mod inboxes;
 mod late_writes;
+mod load;
 mod many_tables;
 mod old_committers;
 mod old_parts;
@@ -25,6 +28,8 @@ mod relayed_reads;
 mod relays;
 mod resizing;
 mod roster;
+mod slow_stores;
+mod stalled_puts;
 mod summaries;
 mod surges;
 mod thin;
@@ -32,7 +37,15 @@ mod transactions;
 
 /// Runs a scenario on 24 seeds. It gives an error if it misses its limit, and panics on anything worse.
 fn meets_its_limit_on_every_seed(scenario: impl AsyncFn(u64) -> Result<(), String> + Sync) {
-    let runs = ledgerline_kit::on_each_seed(1..25, |seed| ledgerline_kit::simulate(scenario(seed)));
+    meets_its_limit_on(1..25, scenario);
+}
+
+/// The same on these seeds, for a scenario that is costly.
+fn meets_its_limit_on(
+    seeds: std::ops::Range<u64>,
+    scenario: impl AsyncFn(u64) -> Result<(), String> + Sync,
+) {
+    let runs = ledgerline_kit::on_each_seed(seeds, |seed| ledgerline_kit::simulate(scenario(seed)));
     let missed =
         Vec::from_iter(runs.into_iter().filter_map(|(seed, run)| Some((seed, run.err()?))));
     assert!(missed.is_empty(), "{} seeds missed the limit: {missed:?}", missed.len());

@@ -1,0 +1,67 @@
+//! Finding out that most of a handle's puts are slow. Its link or the store is then full, and copies
+//! of them would only delay the rest.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::Objects;
+use super::planning::MEDIUM_BYTES;
+
+const SLOW: Duration = Duration::from_millis(400);
+/// Of so many last puts, so many must be slow, and those must have half of the bytes.
+const PUTS: usize = 32;
+const SLOW_PUTS: usize = 8;
+/// It lasts for this long after the last slow put, beyond the time of another.
+const LASTS: Duration = Duration::from_secs(1);
+/// Copies that go at once would fill the link again, so there are none for this much longer.
+const AFTERMATH: Duration = Duration::from_secs(20);
+
+#[derive(Debug, Default)]
+pub(super) struct Congestion(Mutex<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    /// How long each took, and its bytes.
+    puts: VecDeque<(Duration, u64)>,
+    /// The slow ones' mean time, and until when that counts.
+    found: Option<(Duration, Instant)>,
+}
+
+impl Congestion {
+    /// One copy of a put has succeeded.
+    pub fn observe(&self, took: Duration, bytes: u64) {
+        // A giant upload is slow on any link.
+        if bytes > MEDIUM_BYTES {
+            return;
+        }
+        let State { puts, found } = &mut *self.0.lock();
+        puts.truncate(PUTS - 1);
+        puts.push_front((took, bytes.max(1)));
+        let slow = || puts.iter().filter(|(took, _)| *took > SLOW);
+        if took <= SLOW || slow().count() < SLOW_PUTS {
+            return;
+        }
+        let slow_bytes: u64 = slow().map(|(_, bytes)| bytes).sum();
+        if slow_bytes * 2 >= puts.iter().map(|(_, bytes)| bytes).sum() {
+            let shares =
+                slow().map(|(took, bytes)| took.mul_f64(*bytes as f64 / slow_bytes as f64));
+            let mean = shares.sum();
+            *found = Some((mean, Instant::now() + mean + LASTS));
+        }
+    }
+}
+
+impl Objects {
+    /// How long this handle's puts are taking, if most are slow.
+    pub fn congestion(&self) -> Option<Duration> {
+        let (mean, until) = self.congestion.0.lock().found?;
+        (Instant::now() < until).then_some(mean)
+    }
+
+    pub(super) fn was_lately_congested(&self) -> bool {
+        self.congestion.0.lock().found.is_some_and(|(_, until)| until.elapsed() < AFTERMATH)
+    }
+}

@@ -1,0 +1,73 @@
+//! A relay whose network link is full.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline_bucket::testing::Profile;
+use ledgerline_kit::World;
+use ledgerline_log::Target;
+use ledgerline_relay::Via;
+
+use crate::at_most;
+use crate::load::{Load, Mix, SECOND, at_rate};
+
+async fn surge(seed: u64, mix: Mix, callers: usize) -> Result<(), String> {
+    let load = Load::start(World::new(Profile::S3, seed), &["a"], mix).await;
+    load.world.wires.limit("a", 1e6);
+    // The first callers come all at once, while the relay still sends copies.
+    load.best_rate(callers).await;
+    let best = load.best_rate(callers).await;
+    load.outlasts_a_surge(best, SECOND).await?;
+    at_most(0, load.strays(), "writers raced the relay")
+}
+
+#[test]
+fn transactions_keep_their_rate_when_the_coordinators_link_is_full() {
+    crate::meets_its_limit_on(1..5, async |seed| {
+        let (bytes, callers) = [(4000, 120), (16_000, 40)][seed as usize % 2];
+        surge(seed, Mix { writers: 100, tables: 8, width: 2, bytes }, callers).await
+    });
+}
+
+#[test]
+fn appends_keep_their_rate_when_their_relays_link_is_full() {
+    let mix = Mix { writers: 100, tables: 40, width: 1, bytes: 16_000 };
+    crate::meets_its_limit_on(1..4, async |seed| surge(seed, mix, 60).await);
+}
+
+#[derive(Default)]
+struct Reads {
+    answered: AtomicU64,
+    /// Those that read the log in the bucket.
+    strayed: AtomicU64,
+}
+
+async fn read_as_a_new_process(load: Arc<Load>, reads: Arc<Reads>) {
+    let (me, segments) = (load.world.process(Via::Auto), Arc::new(AtomicU64::new(0)));
+    let count = segments.clone();
+    me.bucket.script(move |_, key| {
+        count.fetch_add(key.contains("/log/").into(), Relaxed);
+        None
+    });
+    let is_answered = me.writer.view_named("t0", Target::Latest).await.is_ok();
+    reads.answered.fetch_add(is_answered.into(), Relaxed);
+    reads.strayed.fetch_add(segments.load(Relaxed).min(1), Relaxed);
+}
+
+#[test]
+fn readers_who_fill_a_relays_link_neither_crowd_out_commits_nor_go_to_the_bucket() {
+    crate::meets_its_limit_on(1..4, async |seed| {
+        let mix = Mix { writers: 50, tables: 1, width: 1, bytes: 1000 };
+        let load = Load::start(World::new(Profile::S3, seed), &["a"], mix).await;
+        load.world.wires.limit("a", 1e6);
+        load.offer(50.0, SECOND * 5).await;
+        let reads = Arc::new(Reads::default());
+        let read = |_| read_as_a_new_process(load.clone(), reads.clone());
+        let commits = load.keeps_up(50.0, SECOND * 20, SECOND * 3);
+        let (commits, ()) = tokio::join!(commits, at_rate(300.0, SECOND * 20, read));
+        commits?;
+        assert!(reads.answered.load(Relaxed) > 1200, "seed {seed}: {:?}", reads.answered);
+        at_most(60, reads.strayed.load(Relaxed), "reads went to the bucket")
+    });
+}

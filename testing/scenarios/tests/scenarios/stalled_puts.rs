@@ -1,0 +1,89 @@
+//! Puts that hang or fail while gets succeed: those of one relay, or everyone's.
+
+use std::time::Duration;
+
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_format::layout::is_segment;
+use ledgerline_kit::World;
+use ledgerline_relay::{Via, roster};
+use tokio::time::sleep;
+
+use crate::at_most;
+use crate::load::{Load, Mix, SECOND};
+
+const FAULTS: [Fault; 4] =
+    [Fault::Stall(Duration::from_hours(1)), Fault::Throttled, Fault::Error, Fault::Rejected];
+
+fn mix(seed: u64) -> Mix {
+    Mix { writers: 10, tables: 4, width: 1 + seed as usize / 4 % 2, bytes: 0 }
+}
+
+fn of_puts(keys: fn(&str) -> bool, fault: Fault) -> impl Fn(Verb, &str) -> Option<Fault> + Clone {
+    move |verb, key| (verb != Verb::Get && keys(key)).then_some(fault)
+}
+
+/// The seed also chooses the fault, whether commits are transactions, and the number of relays.
+async fn is_left_and_says_so(seed: u64, keys: fn(&str) -> bool) -> Result<(), String> {
+    let load = Load::start(World::new(Profile::S3, seed), &["a"], mix(seed)).await;
+    let world = &load.world;
+    if seed / 8 % 2 == 1 {
+        world.start_relay("b").await;
+    }
+    load.offer(5.0, SECOND * 2).await;
+    let objects = world.process(Via::Direct).logs.objects().clone();
+    let relays = roster(&objects).await.unwrap();
+    let owner = relays.iter().max_by_key(|it| it.score(load.tables[0].into())).unwrap();
+    let (relay, bucket) = (world.wires.relay(&owner.address), world.wires.bucket(&owner.address));
+
+    bucket.script(of_puts(keys, FAULTS[seed as usize % 4]));
+    load.keeps_up(5.0, SECOND * 10, SECOND * 10).await?;
+    load.keeps_up(5.0, SECOND * 40, SECOND * 4).await?;
+    if !relay.has_stalled_puts() {
+        return Err("it calls itself healthy".to_owned());
+    }
+
+    bucket.script(|_, _| None);
+    sleep(SECOND * 35).await;
+    assert!(relay.is_ready() && !relay.has_stalled_puts(), "seed {seed}");
+    assert_eq!(roster(&objects).await.unwrap(), relays, "seed {seed}");
+    load.offer(5.0, SECOND * 4).await;
+    load.keeps_up(5.0, SECOND * 2, SECOND).await
+}
+
+#[test]
+fn a_relay_whose_puts_stall_is_left_within_seconds() {
+    crate::meets_its_limit_on_every_seed(async |seed| is_left_and_says_so(seed, |_| true).await);
+}
+
+#[test]
+fn so_is_one_whose_puts_stall_only_for_segments() {
+    crate::meets_its_limit_on_every_seed(async |seed| is_left_and_says_so(seed, is_segment).await);
+}
+
+#[test]
+fn so_is_one_whose_puts_stall_only_for_the_segments_of_tables() {
+    let keys = |key: &str| is_segment(key) && key.starts_with("tables/");
+    crate::meets_its_limit_on_every_seed(async |seed| is_left_and_says_so(seed, keys).await);
+}
+
+#[test]
+fn a_store_that_is_as_bad_for_everyone_sends_nobody_to_the_bucket() {
+    crate::meets_its_limit_on_every_seed(async |seed| {
+        let relays = &["a", "b"][..1 + seed as usize / 12 % 2];
+        let load = Load::start(World::new(Profile::S3, seed), relays, mix(0)).await;
+        let (world, slow) = (&load.world, Fault::Stall(SECOND * 5));
+        match seed % 6 {
+            0 => world.slow_down(SECOND * 3),
+            1 => world.script(of_puts(|_| true, slow)),
+            2 => world.script(of_puts(|_| true, Fault::Throttled)),
+            3 => world.script(of_puts(is_segment, slow)),
+            4 => world.script(of_puts(|key| key.starts_with("tables/"), slow)),
+            _ => world.script(of_puts(|key| key.contains("/log/5/"), Fault::Error)),
+        }
+        load.offer(5.0, SECOND * 20).await;
+        world.script(|_, _| None);
+        load.offer(5.0, SECOND * 10).await;
+        load.keeps_up(5.0, SECOND * 2, SECOND).await?;
+        at_most(0, load.strays(), "writers raced the relays")
+    });
+}
