@@ -6,10 +6,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import ledgerline as ll
 import pytest
 import requests
-
-import ledgerline as ll
 from conftest import SCHEMA, ids, rows
 from gateway import s3_error
 
