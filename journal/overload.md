@@ -37,6 +37,7 @@ At 4 MB a second, a relay saved 120 appends a second with its usual copies. Offe
 - Going by a running quantile of all puts' times failed. Receipts are small and stay quick, so the copies came back while segments took seconds. The puts are now weighed by their bytes.
 - Without copies the link clears, and with them it fills again. So they stay few for 20 s.
 - A relay rations its readers' bytes only if a caller's ping is late and its own requests are slow. Either alone has other causes. A caller over 150 ms away, beside a store that is as slow, has readers rationed in vain.
+- A lack of CPU makes both slow. On a machine with five times more work than cores, `corvid` had 58% of its reads refused, and its appends' median fell from 14 s to 7. So a relay whose timers are late rations nobody.
 
 Beside 300 new readers a second on a link of 1 MB, 775 to 884 of 1,000 commits took over 3 s, and 2,051 to 3,931 reads went to the bucket. Now none does either. About 2,000 of the 6,000 reads are answered, and the rest are refused.
 

@@ -9,10 +9,11 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledgerline_format::codec;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::pings::stay_awake;
 use crate::{BUSY_RATE, Call, Health, Member, Relay, Relays, Reply};
@@ -22,6 +23,8 @@ const LATE: Duration = Duration::from_millis(150);
 /// A caller tells of that no more often than this, and a relay keeps checking for twice as long.
 pub(crate) const TELL_EVERY: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
+/// If its timers lose this much in one check, it is short of CPU, and all is slow on any link.
+const OVERRUN: Duration = Duration::from_millis(60);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Each check that finds the link full leaves readers this share of what they have had.
 const CUT: f64 = 0.7;
@@ -47,6 +50,8 @@ struct State {
     slow_until: Option<Instant>,
     /// The bytes sent to readers since the last check began.
     sent: usize,
+    /// When it was last short of CPU.
+    starved: Option<Instant>,
     limit: Option<Limit>,
 }
 
@@ -101,10 +106,13 @@ impl Congestion {
     }
 
     /// Takes in a check that began then.
-    fn adapt(&self, began: Instant, is_full: bool) {
+    fn adapt(&self, began: Instant, is_full: bool, is_starved: bool) {
         let (now, state) = (Instant::now(), &mut *self.state.lock());
         let had = state.sent as f64 / (now - began).as_secs_f64();
-        if is_full && (had > LEAST_RATE || state.limit.is_some()) {
+        state.starved = if is_starved { Some(now) } else { state.starved };
+        if state.starved.is_some_and(|at| now - at < CALM) {
+            state.limit = None;
+        } else if is_full && (had > LEAST_RATE || state.limit.is_some()) {
             let limit = state.limit.get_or_insert(Limit { rate: had, paid: now, needed: now });
             (limit.rate, limit.needed) = (LEAST_RATE.max(limit.rate * CUT), now);
         } else if let Some(limit) = &mut state.limit {
@@ -132,14 +140,18 @@ impl Relay {
         loop {
             congestion.has_news.notified().await;
             while !congestion.is_over() {
-                let (began, rest) = (Instant::now(), sleep(CHECK_EVERY));
+                let began = Instant::now();
                 congestion.state.lock().sent = 0;
-                let is_full = congestion.is_in_doubt() && self.is_link_slow().await;
-                if is_full || congestion.is_slow() || congestion.is_limited() {
-                    self.fall_behind();
-                }
-                rest.await;
-                congestion.adapt(began, is_full);
+                let check = async {
+                    let is_full = congestion.is_in_doubt() && self.is_link_slow().await;
+                    if is_full || congestion.is_slow() || congestion.is_limited() {
+                        self.fall_behind();
+                    }
+                    is_full
+                };
+                let (is_full, rest) =
+                    futures::join!(check, stay_awake(CHECK_EVERY).map(|()| began.elapsed()));
+                congestion.adapt(began, is_full, rest > CHECK_EVERY + OVERRUN);
             }
         }
     }
