@@ -579,3 +579,9 @@ One that is marked open may be so only in part, and its file says which.
 - [An engine's commit that was refused for a drop could land after an undrop](refused-commit-landed-after-an-undrop.md)
 - [A DuckDB whose clock was behind missed transactions](slow-duckdb-missed-transactions.md)
 - [Two engines' upserts of one new row were both saved in a table with no key](upserts-without-a-key-doubled-a-row.md)
+- [Commits failed if only the requests for permits did](failing-permits-failed-commits.md)
+- [A relay's full link made it send more, and its callers leave](full-link-collapsed-a-relay.md)
+- [An inbox collapsed on a full store, and stayed so](inbox-collapsed-on-a-full-store.md)
+- [A new handle sent 1,024 requests before it heard of throttling](new-handle-flooded-a-full-store.md)
+- [A relay whose puts hung, or failed only for segments, stalled every commit](relay-whose-puts-hung.md)
+- [A slower store cut transactions out of all proportion](slower-store-cut-transactions.md)
