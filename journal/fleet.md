@@ -69,7 +69,7 @@ My first guess was that a relay's main thread was full. That was a misreading of
 | The bill | Most commits to quiet tables are a segment of their own, with copies: 1.35 puts of segments a commit, which is $6.75 | Several quiet tables in one log |
 
 A network of 10 Gbit/s would carry the first, and barely the second. That is arithmetic, and no run shows it.
-When a relay's link is full its pings are lost too, so in run 3 callers gave it up and read the bucket. That is a reaction to overload that adds load, which [a later change](overload.md#a-full-link) is meant to end.
+When a relay's link is full its pings are lost too, so in run 3 callers gave it up and read the bucket. That is a reaction to overload that adds load, which [a later change](reactions-to-overload.md#a-full-link) is meant to end.
 
 ## Scaling out
 

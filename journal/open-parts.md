@@ -90,4 +90,4 @@ These are transactions saved a second, of 1,500 on two tables, in simulated time
 
 The last column lost. More transactions were under way when two coordinators crossed, and the longest wait then passed its limit of 4 s.
 
-The change itself lost [on separate machines](fleet.md#losing-a-zone), where both runs with it fell behind and did not recover. The likely reason is that a relay whose link is full sees a slower store, and so kept turns that it should have shed. [A later rule](overload.md#a-coordinators-turns) tells the two apart.
+The change itself lost [on separate machines](fleet.md#losing-a-zone), where both runs with it fell behind and did not recover. The likely reason is that a relay whose link is full sees a slower store, and so kept turns that it should have shed. [A later rule](reactions-to-overload.md#a-coordinators-turns) tells the two apart.

@@ -6,7 +6,7 @@
 
 **Cause.** Slow puts were sent again, up to five times. Nothing bounded the bytes that went to readers. And a late ping passed for a dead relay, since only a lack of CPU brought a beacon.
 
-**Fix.** A handle whose puts are mostly slow sends no copies. A relay that finds its link full writes beacons, and rations its readers' bytes. [The design](../overload.md#a-full-link) has the rest.
+**Fix.** A handle whose puts are mostly slow sends no copies. A relay that finds its link full writes beacons, and rations its readers' bytes. [The design](../reactions-to-overload.md#a-full-link) has the rest.
 
 **Test.** `testing/scenarios/tests/scenarios/full_links.rs`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The relay made trials only after an outright failure, did not count 503 or silence, and tried only plain puts of a probe.
 
-**Fix.** An overdue put starts trials of its own kind. The relay says which kind has stalled, and a caller leaves only if the same trial succeeds for itself. [The design](../overload.md#stalled-puts) has the reasons.
+**Fix.** An overdue put starts trials of its own kind. The relay says which kind has stalled, and a caller leaves only if the same trial succeeds for itself. [The design](../reactions-to-overload.md#stalled-puts) has the reasons.
 
 **Test.** `testing/scenarios/tests/scenarios/stalled_puts.rs`, and `test_a_relay_whose_puts_stall_is_left_and_says_so`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each transaction of over 600 ms cost the coordinator a turn, down to 128, whatever had made it slow.
 
-**Fix.** A transaction is slow only if it takes four times as long as it does among the fewest. [The design](../overload.md#a-coordinators-turns) has the figures.
+**Fix.** A transaction is slow only if it takes four times as long as it does among the fewest. [The design](../reactions-to-overload.md#a-coordinators-turns) has the figures.
 
 **Test.** `testing/scenarios/tests/scenarios/slow_stores.rs`, and `transactions_keep_their_rate_when_the_coordinators_link_is_full`.
 

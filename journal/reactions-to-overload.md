@@ -1,0 +1,52 @@
+# Reactions to overload that added load
+
+**Problem.** Four things made a fault or an overload worse than it had to be: callers waited for a relay that could not write, a coordinator shed turns when the store was only slower, a full link brought more copies and sent callers to the bucket, and an inbox's followers buried their leader.
+
+All figures are in simulated time, on the `s3` profile. A simulated link carries a relay's calls and its requests to the bucket, which take turns of 4 KiB. It loses no packet, so none of this shows how a real full link behaves.
+
+## Stalled puts
+
+A relay cannot tell its own trouble from the store's, and 503 is what a store says to everyone. So the relay only says what has stalled, and each caller makes the same trial before it leaves.
+
+| Choice | Why |
+|---|---|
+| A trial for segments puts an existing segment again, if absent | A fault may go by the key or by the condition. A new object among the segments would be met by cleanup, backups and older releases |
+| It takes one of the last four, and a round has six trials | One dead shard of the store stalls a log for everyone |
+| A caller whose trial passes asks again after 1.2 s | At the end of a fault that struck everyone, callers recovered before the relay did. Writers raced it on 13 seeds of 24, and with this on 5 |
+| The relay is well as soon as a trial passes, and gives its overdue puts 6 s | That took the 5 to none |
+
+A segment of 256 KiB or more is not put again, and a probe takes its place. So a fault that strikes only large puts, or only packs, is not found.
+
+## A coordinator's turns
+
+[The earlier try](open-parts.md#a-coordinators-turns) went by the store's speed, which a full link also lowers. This one goes by how long transactions take when only 128 are under way. If they are no quicker then, the turns come back at once.
+
+| Every request is slower by | Offered, after 1,500 | Saved before | In proportion, which the test demands |
+|---|--:|--:|--:|
+| 150 ms | 750 | not run | 375 |
+| 400 ms | 333 | 70 to 77 | 167 |
+| 1 s | 143 | 45 | 71 |
+
+The bound was first 1.5 times that time, then 2 and 3. With 1 s each missed its limit, since 128 transactions move in step and take two puts, and a stream takes six. It is 4, and a round of slow ones only halves the turns.
+The test that went with the earlier try is back, on 24 seeds. It also passes without this change, so it is the one above that shows the cliff.
+
+## A full link
+
+At 4 MB a second, a relay saved 120 appends a second with its usual copies. Offered twice that, it saved 35, as each slow put was sent up to five times.
+
+- Going by a running quantile of all puts' times failed. Receipts are small and stay quick, so the copies came back while segments took seconds. The puts are now weighed by their bytes.
+- Without copies the link clears, and with them it fills again. So they stay few for 20 s.
+- A relay rations its readers' bytes only if a caller's ping is late and its own requests are slow. Either alone has other causes. A caller over 150 ms away, beside a store that is as slow, has readers rationed in vain.
+- A lack of CPU makes both slow. On a machine with five times more work than cores, `corvid` had 58% of its reads refused, and its appends' median fell from 14 s to 7. So a relay whose timers are late rations nobody.
+
+Beside 300 new readers a second on a link of 1 MB, 775 to 884 of 1,000 commits took over 3 s, and 2,051 to 3,931 reads went to the bucket. Now none does either. About 2,000 of the 6,000 reads are answered, and the rest are refused.
+
+## The inbox
+
+With one post at a time and a pause after a slow one, a single table kept its rate, but six tables saved half of theirs: their followers' reads of the boards filled the store. Longer pauses after posts made some runs collapse, since a follower took its own pause for neglect, and raced the leader. Reads now pause too, and no pause counts as neglect.
+
+## What is left
+
+- When a surge first fills the store, an inbox saves well under four fifths of its rate for about eight seconds, until its followers have spread out. It then saves two to three times that rate, and makes up for them.
+- A relay does not refuse commits for their bytes, so an overload of its link that lasts for minutes ends in timeouts.
+- Readers who take a relay's processors, and not its link, are held back only by its admission control, as before.
