@@ -11,6 +11,7 @@ use ledgerline_format::{
 use ledgerline_log::{Floors, Head};
 
 use crate::end::check_end;
+use crate::floors::keep_last_samples;
 use crate::listing::Listing;
 use crate::sweep::{Fate, Kind, Sweep};
 use crate::trim::{segment_at, trimmed};
@@ -47,7 +48,11 @@ impl Sweep<'_> {
         if !self.raise_fence(fence).await? || !Box::pin(self.hand_back_places(table, head)).await? {
             return Ok(false);
         }
-        self.erase(Some(&self.log.refresh().await?.state)).await?;
+        let last = self.log.refresh().await?;
+        if !self.options.dry_run {
+            Box::pin(keep_last_samples(self.objects, &self.log, &last)).await?;
+        }
+        self.erase(Some(&last.state)).await?;
         self.forget(table).await.map(|()| true)
     }
 

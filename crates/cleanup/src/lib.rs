@@ -41,13 +41,14 @@ use serde::Serialize;
 
 pub use agreement::{check_has_verdicts, verify_agreement, verify_known};
 pub use backup::{clean_backup, purge_from_backup, table_folders, was_shut_damaged};
-pub use damaged::drop_table;
+pub use damaged::{DAMAGED, drop_table};
 pub use end::check_reaches;
 pub use lake::{vacuum_lake, vacuum_lake_log};
+pub use listing::Listing;
 pub use pins::{pin, pin_named, pins, unpin, view_of_pin};
 pub use repair::{Repaired, repair, repair_giving_up};
 pub use table::vacuum_table;
-pub use verify::{CheckFile, Verified, verify};
+pub use verify::{CheckFile, Verified, verify, verify_at};
 
 /// How to clean. Nothing here bypasses retention or grace.
 #[derive(Clone, Copy, Debug, Default)]

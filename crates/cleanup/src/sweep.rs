@@ -16,7 +16,7 @@ use crate::floors::sample;
 use crate::listing::Listing;
 use crate::{Options, Report};
 
-const KEYS_PER_DELETE: usize = 1000;
+pub const KEYS_PER_DELETE: usize = 1000;
 const DELETES: usize = 8;
 const FULL_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -113,7 +113,7 @@ impl<'a> Sweep<'a> {
     pub async fn raise_floor(&self, mut known: Floors, floor: Floor) -> Result<()> {
         while !self.options.dry_run && !known.cover(floor.position()) {
             let key = layout::floor(self.log.id(), known.count);
-            let sampled = Box::pin(sample(&self.log, known, floor)).await?;
+            let sampled = Box::pin(sample(self.objects, &self.log, known, floor)).await?;
             self.objects.claim(&key, codec::encode(&sampled), Hedging::Normal).await?;
             known = self.log.floors(known, Hedging::Normal).await?;
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_bucket::Pace;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Layers, LiveFile, Location,
@@ -24,6 +25,8 @@ use crate::receipts::ReceiptCheck;
 const FILES_AT_ONCE: usize = 32;
 /// Cleanup that runs meanwhile takes objects away, and then the check begins again.
 const TRIES: usize = 8;
+const REQUESTS_A_LOG: u64 = 30;
+const REQUESTS_A_CHECKPOINT: u64 = 2;
 
 /// What was checked, and found sound.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -58,6 +61,17 @@ pub type CheckFile<'a> = dyn Fn(DataFile) -> BoxFuture<'a, Result<()>> + Sync + 
 
 /// Replays all that is left of a log. Fails with `Corrupt`, naming the first bad object.
 pub async fn verify(logs: &Logs, log: LogId, check_file: &CheckFile<'_>) -> Result<Verified> {
+    verify_at(logs, log, check_file, None).await
+}
+
+/// The same, and keeps its reads of metadata to about this pace.
+pub async fn verify_at(
+    logs: &Logs,
+    log: LogId,
+    check_file: &CheckFile<'_>,
+    pace: Option<&Pace>,
+) -> Result<Verified> {
+    wait_for(pace, REQUESTS_A_LOG).await;
     // What this process remembers may be gone from the bucket, so it serves only as a witness.
     let seen = logs.log(log).cached().map_or(0, |head| head.state.position);
     let logs = &Logs::new(logs.objects().clone(), Shape::USUAL);
@@ -65,7 +79,7 @@ pub async fn verify(logs: &Logs, log: LogId, check_file: &CheckFile<'_>) -> Resu
     let mut head = logs.settled_or_stopped(&log).await?;
     check_reaches(&log, &head, seen).await?;
     for _ in 0..TRIES {
-        let error = match Check::new(logs, &log, &head, check_file).run().await {
+        let error = match Check::new(logs, &log, &head, check_file).run(pace).await {
             Err(error @ (Error::Corrupt { .. } | Error::Expired(_))) => error,
             result => return result,
         };
@@ -78,6 +92,12 @@ pub async fn verify(logs: &Logs, log: LogId, check_file: &CheckFile<'_>) -> Resu
         head = later;
     }
     Err(Error::Unavailable("cleanup kept overtaking the check; pause it and try again".to_owned()))
+}
+
+async fn wait_for(pace: Option<&Pace>, requests: u64) {
+    if let Some(pace) = pace {
+        drop(pace.turn(requests, 0).await);
+    }
 }
 
 /// What a checkpoint at some position has to agree with.
@@ -145,7 +165,7 @@ impl<'a, 'f> Check<'a, 'f> {
         if let LogId::Table(table) = self.log.id() { table } else { TableId(0) }
     }
 
-    async fn run(mut self) -> Result<Verified> {
+    async fn run(mut self, pace: Option<&Pace>) -> Result<Verified> {
         // What lies between the floor and this checkpoint may be half deleted.
         let retained = self.head.state.fence.checkpoint;
         let start = self.log.checkpoint_where(self.head, |c| c.number <= retained).await?;
@@ -158,9 +178,15 @@ impl<'a, 'f> Check<'a, 'f> {
         let mut receipts = ReceiptCheck::begin(self.logs.objects(), self.log, &self.state).await?;
         let mut replay = self.log.replay(self.head, start);
         while let Some(run) = replay.next().await? {
-            receipts.segments(&run.segments).await?;
+            // A backup has no receipts.
+            if !self.logs.objects().is_backup() {
+                receipts.segments(&run.segments).await?;
+            }
             for segment in &run.segments {
+                let before = self.verified.checkpoints;
                 self.segment(segment).await?;
+                wait_for(pace, 1 + REQUESTS_A_CHECKPOINT * (self.verified.checkpoints - before))
+                    .await;
             }
         }
         check_end(self.logs, self.log, self.head).await?;

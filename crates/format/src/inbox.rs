@@ -9,6 +9,9 @@ use crate::{Answer, Lane, Position, Question, Request, Time};
 /// A leader that finds nothing resigns well within this time, so an older promise is void.
 pub const PROMISE: Duration = Duration::from_secs(4);
 
+/// No leader polls more lanes.
+pub const MOST_LANES: Lane = 512;
+
 /// The requests in one slot of an inbox.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Post {

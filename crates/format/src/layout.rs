@@ -90,7 +90,12 @@ pub fn floor(log: LogId, number: u64) -> String {
     format!("{}/floor/{number}", home(log))
 }
 
-/// The samples of a backup's floor at this checkpoint, if it never had the segments under it.
+/// The samples of the segments that a table had when it was purged.
+pub fn last_samples(log: LogId) -> String {
+    format!("{}/floor/samples-gone", home(log))
+}
+
+/// Further samples of the floor at this checkpoint.
 pub fn samples(log: LogId, floor: crate::Checkpoint) -> String {
     format!("{}/floor/samples-{}", home(log), floor.root)
 }

@@ -80,7 +80,7 @@ pub use ids::{
     ClientId, ColumnId, FileId, FileName, LogId, Position, RequestId, RowId, TableId, Time, TxnId,
     Version,
 };
-pub use inbox::{Board, PROMISE, Post};
+pub use inbox::{Board, MOST_LANES, PROMISE, Post};
 pub use left_out::LeftOut;
 pub use limits::{DEEPEST_NESTING, check_limits};
 pub use list::List;

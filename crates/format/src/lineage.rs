@@ -9,16 +9,23 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, Position, Segment, State, Time, codec};
+use crate::{Bookmark, Checkpoint, Position, Segment, State, Time, codec};
 
 /// Every reader fetches a log's last floor, so that stays within a few kilobytes.
 const MOST_SAMPLES: usize = 128;
+/// To save a backup, stop a lake and put an older copy in its place takes longer than this.
+const SHORTEST_ROLLBACK: Duration = Duration::from_secs(1);
 
 /// A segment's position, id and time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Sample(Position, u64, Time);
 
 impl Sample {
+    /// Names its segment.
+    pub fn at(self) -> Bookmark {
+        Bookmark { position: self.0, segment: self.1 }
+    }
+
     /// Whether no log can have had both this segment and that state. No segment is dated before its
     /// parent, so a wrong clock cannot make this true.
     pub fn contradicts(self, state: &State) -> bool {
@@ -34,6 +41,7 @@ impl Sample {
 #[derive(Debug, Default)]
 pub struct Sampler {
     kept: BTreeSet<((bool, Duration), Sample)>,
+    more: BTreeSet<Sample>,
     last: Option<(u64, Time)>,
 }
 
@@ -44,9 +52,22 @@ impl Sampler {
         let rank =
             last.map_or((true, Duration::MAX), |(other, then)| (other != by, time.since(then)));
         self.kept.insert((rank, Sample(position, id, time)));
-        if self.kept.len() > MOST_SAMPLES {
-            self.kept.pop_first();
+        if self.kept.len() > MOST_SAMPLES
+            && let Some((rank, sample)) = self.kept.pop_first()
+            && rank >= (true, SHORTEST_ROLLBACK)
+        {
+            self.more.insert(sample);
         }
+    }
+
+    /// The segments at which a rollback may have forked the log, and for which a floor has no room.
+    pub fn take_overflow(&mut self) -> Option<SampledFloor> {
+        (!self.more.is_empty()).then(|| SampledFloor::Apart(std::mem::take(&mut self.more)))
+    }
+
+    /// All its samples, for a log that gets no floor to hold any.
+    pub fn all(self) -> SampledFloor {
+        SampledFloor::Apart(self.kept.into_iter().map(|(_, it)| it).chain(self.more).collect())
     }
 
     /// The floor that covers those segments.
@@ -70,9 +91,19 @@ pub enum SampledFloor {
     },
     /// As [`crate::Floor::Gone`].
     Gone,
+    /// No floor, but samples in an object beside one.
+    Apart(BTreeSet<Sample>),
 }
 
 impl SampledFloor {
+    /// Its samples.
+    pub fn into_samples(self) -> BTreeSet<Sample> {
+        match self {
+            Self::At { samples, .. } | Self::Apart(samples) => samples,
+            Self::Gone => BTreeSet::new(),
+        }
+    }
+
     /// Its checkpoint and its samples, unless the log is gone.
     pub fn into_parts(self) -> Option<(Checkpoint, BTreeSet<Sample>)> {
         let Self::At { checkpoint, samples } = self else { return None };
@@ -83,6 +114,13 @@ impl SampledFloor {
 codec::kinds!(b'F' => SampledFloor);
 
 impl State {
+    /// Whether `later` has forgotten so much that [`Self::may_lead_to`] would pass any history.
+    pub fn is_forgotten_by(&self, later: &Self) -> bool {
+        let mut marks = later.checkpoints.iter().map(|it| it.mark).chain([later.table.mark]);
+        !marks.any(|mark| mark == self.table.mark)
+            && self.last_requests().all(|request| request.stamp < later.fence.stamp)
+    }
+
     /// Whether nothing in the two states shows that `later` is of another history.
     pub fn may_lead_to(&self, later: &Self) -> bool {
         let fits = |theirs: Checkpoint| {

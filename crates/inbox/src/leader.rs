@@ -15,7 +15,7 @@ pub(crate) const NARROWEST: Lane = 8;
 /// How many it starts with if there may be a storm of new processes.
 pub(crate) const STORM_WIDTH: Lane = 128;
 /// With more, the polls would crowd out the leader's own segments.
-const WIDEST: Lane = 512;
+const WIDEST: Lane = ledgerline_format::MOST_LANES;
 /// A committer too busy to be beaten polls this lane, where its rivals ask it to lead.
 pub(crate) const DOORBELL: Lane = 0;
 const DOORBELL_EVERY: Duration = Duration::from_millis(200);

@@ -2,17 +2,19 @@
 
 import contextlib
 import os
+import re
 import subprocess
 import sys
 import time
 
 import ledgerline as ll
+import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, Server, ids, rows, run_json
 from pyarrow.fs import FileSelector, S3FileSystem
 
 from storage.test_lost_segments import append_to_both, lose_all_but
-from storage.test_repair import contents, lose_since, repair, repaired, segments
+from storage.test_repair import contents, give_up, lose_since, repair, repaired, segments
 
 
 def id_in(problem):
@@ -74,10 +76,12 @@ def test_a_repair_keeps_the_appends_after_a_gap(folder, count, carries):
             if id == 2:
                 lost = segments(log)[-1]
     lost.unlink()
-    repaired(folder)
     # Only a later checkpoint tells of the lost commit's file.
-    gone = set() if (carries, count) == ("false", 90) else {2}
-    assert ids(ll.open(folder).table("t").scan()) == sorted(set(range(count)) - gone)
+    if (carries, count) == ("false", 90):
+        (file,) = re.findall(r"tables/\S+parquet", give_up(folder)[0])
+        assert pq.read_table(folder / file)["id"].to_pylist() == [2]
+    repaired(folder)
+    assert ids(ll.open(folder).table("t").scan()) == sorted(set(range(count)) - {2})
 
 
 @pytest.mark.parametrize("count", [5, 90])

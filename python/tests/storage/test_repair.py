@@ -1,6 +1,7 @@
 """Going on after a lake has lost the last segments of a log."""
 
 import json
+import re
 import subprocess
 
 import ledgerline as ll
@@ -40,6 +41,21 @@ def repaired(folder):
     assert (repair(folder), contents(folder)) == (SOUND, after)
     ll.open(folder).verify()
     return "\n".join(report["repaired"])
+
+
+def give_up(folder):
+    """Checks that a repair is refused and changes nothing, and then gives up what it has named.
+
+    Gives the refusal, and the report of the second repair.
+    """
+    before = contents(folder)
+    try:
+        refusal = "\n".join(ll.open(folder).repair().unrepaired)
+    except ll.CorruptError as error:
+        refusal = str(error)
+    named = re.findall(r"--give-up (\S+)`", refusal)
+    assert named and contents(folder) == before
+    return refusal, ll.open(folder).repair(give_up=named)
 
 
 def noted_only_by_a(folder):
@@ -166,10 +182,11 @@ def test_a_repair_holds_a_pin_again_and_tells_of_one_whose_version_is_lost(folde
             table.append(rows(id))
         lake.snapshot().pin("lost")
     lose_since(log, before)
-    report = repair(folder, exit_code=1)
-    (problem,) = report["unrepaired"]
-    assert '"lost"' in problem
-    assert "from version 1" in report["repaired"][0]
+    refusal, report = give_up(folder)
+    (problem,) = report.unrepaired
+    assert '"lost"' in problem and problem in refusal
+    assert "from version 1" in report.repaired[0]
+    assert repair(folder, exit_code=1)["unrepaired"] == [problem]
     lake = ll.open(folder)
     for id in range(80):
         lake.table("t").overwrite(rows(id))

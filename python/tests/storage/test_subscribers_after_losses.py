@@ -6,6 +6,8 @@ import ledgerline as ll
 import pytest
 from conftest import SCHEMA, ids, rows, wait_until
 
+from storage.test_repair import give_up
+
 
 def copy_one(lake, id):
     """Appends a row, and has the subscriber copy all up to it."""
@@ -47,11 +49,12 @@ def test_a_place_at_a_lost_commit_is_not_taken_for_the_next_with_its_number(fold
         kept = len(segments(folder, source))
         copy_one(lake, 2)
     lose(segments(folder, source)[kept:])
-    (left,) = ll.open(folder).repair().unrepaired
+    (left,) = give_up(folder)[1].unrepaired
     assert '"copy"' in left
     lake = ll.open(folder)
     for id in range(10, 10 + appends):
         lake.table("source").append(rows(id))
+    assert lake.repair().unrepaired == [left]
     with pytest.raises(ll.ExpiredError, match="was lost"):
         lake.table("source").subscribe(name="copy")
     lake.table("source").unsubscribe("copy")
@@ -96,7 +99,7 @@ def test_a_skipped_commit_does_not_carry_a_place_past_rows_that_its_output_has_l
         subscription = source.subscribe(name="copy")
         wait_until(lambda: subscription.poll(0.05) or source.subscribers() == {"copy": 3})
     lose(segments(folder, output)[kept:])
-    ll.open(folder).repair()
+    give_up(folder)
     with pytest.raises(ll.ExpiredError, match="lost its last commits"):
         ll.open(folder).table("source").subscribe(name="copy")
 
@@ -146,7 +149,7 @@ def test_repair_says_how_far_a_subscriber_got_whose_output_has_lost_batches(fold
         subscription = source.subscribe(name="copy")
         wait_until(lambda: subscription.poll(0.05) or source.subscribers()["copy"] == batches + 2)
     lose(segments(folder, output)[kept:])
-    (left,) = ll.open(folder).repair().unrepaired
+    (left,) = give_up(folder)[1].unrepaired
     assert '"copy"' in left and ("after version 1" if batches else "all the batches") in left
     assert ll.open(folder).table("source").subscribers() == {"copy": batches}
 
@@ -188,7 +191,22 @@ def test_repair_finds_a_place_in_a_dropped_output(folder):
     lake, source, _ = begin(folder)
     with lake:
         copy_one(lake, 1)
+        kept = len(segments(folder, source)) - 2
         lake.drop_table("output")
-    lose(segments(folder, source)[-2:])
+    lose(segments(folder, source)[kept:])
     assert not ll.open(folder).repair().unrepaired
     assert ll.open(folder).table("source").subscribers() == {"copy": 1}
+
+
+def test_a_place_outlasts_an_output_that_is_damaged_between_its_drop_and_its_purge(folder):
+    lake, _, output = begin(folder)
+    with lake:
+        copy_one(lake, 1)
+        output.configure(retention=0)
+        lake.drop_table("output")
+    segments(folder, output)[0].write_bytes(b"damaged")
+    with ll.open(folder) as lake:
+        wait_until(lambda: lake.vacuum().tables_purged)
+        lake.create_table("output", SCHEMA)
+        copy_one(lake, 2)
+        assert ids(lake.table("output").scan()) == [2]

@@ -9,6 +9,7 @@ use ledgerline_log::{Log, Logs, Need};
 use ledgerline_manifest::Shape;
 
 use super::Repair;
+use super::inbox::state_at;
 use crate::end::{check_end, last_listed};
 use crate::trim::segment_at;
 
@@ -121,6 +122,9 @@ async fn last_in_chain(log: &Log, from: Position) -> Result<Option<Position>> {
 impl Repair {
     pub(super) async fn go_on_without(&mut self, lost: Lost) -> Result<()> {
         let (Lost { log, end, receipts, first, last }, objects) = (lost, self.logs.objects());
+        let own = Logs::new(objects.clone(), Shape::USUAL).log(log);
+        self.empty_inbox(&own, &state_at(&own, end).await?).await?;
+        self.shortened.insert(log);
         // The log stays refused until the last of these is gone, so another run would find the rest.
         objects.delete(&[layout::second_hint(log)]).await?;
         let (near, far): (Vec<_>, Vec<_>) = receipts.iter().partition(|at| **at <= end + 1);

@@ -1,7 +1,7 @@
 //! Joining a log up again over lost segments, so that the commits which followed them are kept.
 //!
-//! Each empty position gets a *filler*. In the lake log it has the lost segment's id, and the verdicts
-//! that tables have noted. In a table's, later commits get other versions and row ids, so none may name any.
+//! Each empty position gets a *filler*. In the lake log it has the verdicts that tables have noted.
+//! In a table's it is empty, and later commits get other versions and row ids, so none may name any.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,12 +9,13 @@ use std::sync::Arc;
 use ledgerline_bucket::Claim;
 use ledgerline_bucket::Hedging::Normal;
 use ledgerline_format::{
-    Action, Change, Checkpoint, DataFile, Error, Filter, LogId, Position, Record, Result, Ruling,
-    Segment, State, TableId, Time, Verdict, codec, layout,
+    Action, Checkpoint, Error, LogId, Position, Record, Result, Ruling, Segment, State, Time,
+    Verdict, codec, layout,
 };
 use ledgerline_log::{Head, Log, Logs};
 use ledgerline_manifest::Shape;
 
+use super::losses::is_append;
 use super::{Repair, another_writer, each};
 use crate::listing::Listing;
 use crate::trim::segment_at;
@@ -22,19 +23,23 @@ use crate::trim::segment_at;
 /// The bits of a segment's id that a repair changes. The others show the chain if it stops halfway.
 const TAG_BITS: u64 = u32::MAX as u64;
 
+fn tagged(id: u64, tag: u64) -> u64 {
+    id & !TAG_BITS | tag & TAG_BITS
+}
+
 fn retag(segment: &mut Segment, tag: u64) {
     for id in [&mut segment.id, &mut segment.parent] {
-        *id = *id & !TAG_BITS | tag & TAG_BITS;
+        *id = tagged(*id, tag);
     }
 }
 
 /// A log that has segments after an empty position.
 pub struct Gap {
-    log: Arc<Log>,
+    pub log: Arc<Log>,
     /// The state before the first empty position.
-    before: State,
+    pub before: State,
     /// All positions from that one to the last segment.
-    rest: BTreeMap<Position, Option<Segment>>,
+    pub rest: BTreeMap<Position, Option<Segment>>,
 }
 
 pub async fn find_gap(logs: &Logs, id: LogId) -> Result<Option<Gap>> {
@@ -69,18 +74,18 @@ pub async fn find_gap(logs: &Logs, id: LogId) -> Result<Option<Gap>> {
 }
 
 impl Gap {
-    fn records(&self) -> impl Iterator<Item = &Record> {
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
         self.rest.values().flatten().flat_map(|segment| &segment.records)
     }
 
-    fn actions(&self) -> impl Iterator<Item = &Action> {
+    pub fn actions(&self) -> impl Iterator<Item = &Action> {
         self.records().filter_map(|record| match record {
             Record::Accepted { action, .. } => Some(action),
             _ => None,
         })
     }
 
-    fn has_lost(&self, position: Position) -> bool {
+    pub fn has_lost(&self, position: Position) -> bool {
         self.rest.get(&position).is_some_and(Option::is_none)
     }
 
@@ -89,15 +94,20 @@ impl Gap {
         (it.position > self.before.position).then_some(*it)
     }
 
+    /// The checkpoints that cover a lost segment, as far as the later ones name them. Oldest first.
+    pub fn later_checkpoints(&self) -> Vec<Checkpoint> {
+        let named = self.rest.values().flatten().filter_map(|segment| segment.checkpoint);
+        let named = named.filter(|it| it.position > self.before.position);
+        let all = named.chain(self.records().filter_map(|it| self.as_later_checkpoint(it)));
+        BTreeMap::from_iter(all.map(|it| (it.number, it))).into_values().collect()
+    }
+
     /// Whether a table's record means the same without the lost ones.
     fn stands_alone(&self, action: &Action) -> bool {
         let revision = self.before.definitions().map(|it| it.revision).max();
         match action {
             Action::Change(change) => {
-                !change.needs_basis()
-                    && change.definition.is_none()
-                    && change.offsets.is_none()
-                    && change.add.iter().all(|file| Some(file.revision) <= revision)
+                is_append(change) && change.add.iter().all(|file| Some(file.revision) <= revision)
             }
             Action::Nothing | Action::Checkpoint(_) | Action::Claim { .. } | Action::Bar(_) => true,
             _ => false,
@@ -111,14 +121,7 @@ impl Gap {
         !table.offsets.is_empty() || !table.subscribers.is_empty()
     }
 
-    /// Whether a commit of this named writer follows the gap, and so restores its sequence.
-    fn has_later_commit_of(&self, writer: &str) -> bool {
-        self.actions().any(|action| {
-            matches!(action, Action::Change(it) if it.token.as_ref().is_some_and(|it| it.name == writer))
-        })
-    }
-
-    fn refusal(&self) -> Error {
+    pub fn refusal(&self) -> Error {
         let problem = "it is lost, and later segments or other tables depend on it: put it back";
         Error::corrupt(&layout::segment(self.log.id(), self.before.position + 1), problem)
     }
@@ -159,36 +162,53 @@ impl Repair {
         gap.before.check_writable()?;
         objects.prepare_to_write().await?;
         let mut fillers = gap.fillers(|| objects.env().random()).await?;
-        match id {
-            LogId::Lake => self.recover_verdicts(&gap, &mut fillers).await?,
+        let (label, losses) = match id {
+            LogId::Lake => {
+                self.recover_verdicts(&gap, &mut fillers).await?;
+                ("the lake".to_owned(), self.losses_of_lake(&gap, &fillers))
+            }
             LogId::Table(table) => {
                 if gap.holds_places() || !gap.actions().all(|action| gap.stands_alone(action)) {
                     return Err(gap.refusal());
                 }
-                let recovered = self.recover_files(table, &gap).await?;
-                let tag = objects.env().random();
-                self.rewrite_rest(table, &gap, recovered, tag).await?;
-                fillers.iter_mut().for_each(|filler| retag(filler, tag));
-                fillers[0].parent = gap.before.segment;
+                self.renumbered.insert(table, gap.refusal());
+                let name =
+                    gap.before.table.name.as_deref().map_or(table.to_string(), str::to_owned);
+                (format!("table {name:?}"), self.losses_of_table(table, &gap).await?)
+            }
+        };
+        let lost = Vec::from_iter(fillers.iter().map(|it| it.position));
+        if !losses.is_empty() {
+            let what = format!(
+                "if {label} goes on without its segments {lost:?}, {}",
+                losses.join(", and ")
+            );
+            self.gives_up(&format!("{}@{}", layout::home(id), lost[0]), &what);
+            // Only the rehearsal goes on, to find what else must be named.
+            if !self.is_rehearsal && !self.torn.is_empty() {
+                return Err(another_writer());
             }
         }
+        let tag = objects.env().random();
+        self.empty_inbox(&gap.log, &gap.before).await?;
+        self.rewrite_rest(&gap, tag).await?;
+        fillers.iter_mut().for_each(|filler| retag(filler, tag));
+        fillers[0].parent = gap.before.segment;
         // The log stays refused until the first is there. A folder would not let the others be claimed.
         for filler in fillers.iter().rev() {
             objects
                 .put(&layout::segment(id, filler.position), codec::encode(filler), Normal)
                 .await?;
         }
-        let (lost, table) =
-            (Vec::from_iter(fillers.iter().map(|it| it.position)), &gap.before.table);
-        let kept = format!("goes on without its lost segments {lost:?}, and keeps the later ones");
-        self.did(match id {
-            LogId::Lake => format!("the log of the lake {kept}"),
-            LogId::Table(id) => format!(
-                "the log of table {:?} {kept}: its versions after {} are numbered anew",
-                table.name.as_deref().unwrap_or(&id.to_string()),
-                table.mark.version
-            ),
-        });
+        let mut done = format!(
+            "the log of {label} goes on without its lost segments {lost:?}, and keeps the later ones"
+        );
+        if id != LogId::Lake {
+            let version = gap.before.table.mark.version;
+            done = format!("{done}: its versions after {version} are numbered anew");
+        }
+        self.did(done);
+        self.shortened.insert(id);
         self.gap = Some(layout::segment(id, lost[0]));
         Ok(())
     }
@@ -214,68 +234,41 @@ impl Repair {
         Ok(())
     }
 
-    /// An append of the lost commits' files, if a later checkpoint lists them and they lie elsewhere.
-    async fn recover_files(&self, table: TableId, gap: &Gap) -> Result<Option<Record>> {
-        let newest = gap.records().filter_map(|it| gap.as_later_checkpoint(it)).last();
-        let Some(newest) = newest else { return Ok(None) };
-        let root = gap.log.root(newest).await?.ok_or_else(|| gap.refusal())?;
-        let (then, before) = (&root.state.table, &gap.before.table);
-        // Readers have seen what the lost commits did, and only their appends could be made again.
-        if then.last_rewrite.max(then.defined_at) > before.mark.version {
-            return Err(gap.refusal());
+    /// The lake log keeps its later checkpoints, which have the pins and namespaces of the lost segments.
+    async fn retag_roots(&self, gap: &Gap, tag: u64) -> Result<()> {
+        let mut left = gap.later_checkpoints();
+        while let Some(checkpoint) = left.pop() {
+            let mut root = gap.log.root(checkpoint).await?.ok_or_else(|| gap.refusal())?;
+            // The record of its parent may be lost.
+            let parent = root.state.checkpoints.newest();
+            left.extend(
+                parent.filter(|it| it.position > gap.before.position && !left.contains(it)),
+            );
+            root.state.segment = tagged(root.state.segment, tag);
+            let key = gap.log.root_key(checkpoint);
+            self.logs.objects().put(&key, codec::encode(&root), Normal).await?;
         }
-        let mut known = std::collections::HashSet::new();
-        let queued = gap.before.queue.iter().map(|entry| &entry.action);
-        for action in queued.chain(gap.actions()) {
-            if let Action::Change(change) = action {
-                known.extend(change.add.iter().map(|file| &file.location));
-            }
-        }
-        let live = self.logs.manifests().files(table, &root.manifest, &[], &Filter::ALL).await?;
-        let survives = |it: &DataFile| {
-            it.place().is_none_or(|at| at.pack.is_some() || !gap.has_lost(at.position))
-        };
-        let files = live.into_iter().filter(|it| it.id >= before.next_file).map(|it| it.file);
-        let files = files.filter(|file| !known.contains(&file.location) && survives(file));
-        let mut change = Change::from(Vec::from_iter(files));
-        if change.add.is_empty() {
-            return Ok(None);
-        }
-        // Only the files come back. Whoever is told that their commit is lost would add them again.
-        let mut moved =
-            then.streams.iter().filter(|(name, it)| before.streams.get(*name) != Some(it));
-        if moved.any(|(name, _)| !gap.has_later_commit_of(name))
-            || !then.offsets.is_empty()
-            || !self.give_up.is_empty()
-        {
-            return Err(gap.refusal());
-        }
-        self.copy_out(table, &mut change).await?;
-        let (id, action) = (self.writer.new_txn().request, Action::Change(Arc::new(change)));
-        Ok(Some(Record::Accepted { id, action, part: None, time: None }))
+        Ok(())
     }
 
-    /// Takes the checkpoints that hold lost commits out of the later segments, and gives those new ids.
+    /// Gives the later segments new ids, and takes out a table's checkpoints that hold lost commits.
     ///
-    /// A backup or a running process may still have the lost commits, and so other row ids. With the
-    /// new ids, and one more segment in the place of that process's next claim, neither can follow on.
-    async fn rewrite_rest(
-        &self,
-        table: TableId,
-        gap: &Gap,
-        mut recovered: Option<Record>,
-        tag: u64,
-    ) -> Result<()> {
+    /// A backup or a running process may still have what was lost. With the new ids, and one more
+    /// segment in the place of that process's next claim, neither can follow on.
+    async fn rewrite_rest(&self, gap: &Gap, tag: u64) -> Result<()> {
         let (id, objects) = (gap.log.id(), self.logs.objects());
         let mut rest = Vec::from_iter(gap.rest.values().flatten().cloned());
+        rest.iter_mut().for_each(|segment| retag(segment, tag));
+        let mut outdated = vec![layout::hint(id), layout::second_hint(id)];
         let mut newest = gap.before.checkpoints.newest();
-        for segment in &mut rest {
-            segment.records.retain(|record| gap.as_later_checkpoint(record).is_none());
-            newest = segment.checkpoint.filter(|it| it.position <= gap.before.position).or(newest);
-            segment.checkpoint = newest;
-            // In the first, so that it is saved before the checkpoint that it came from is gone.
-            segment.records.splice(..0, recovered.take());
-            retag(segment, tag);
+        if let LogId::Table(table) = id {
+            outdated.push(layout::index_root(table));
+            for segment in &mut rest {
+                segment.records.retain(|record| gap.as_later_checkpoint(record).is_none());
+                newest =
+                    segment.checkpoint.filter(|it| it.position <= gap.before.position).or(newest);
+                segment.checkpoint = newest;
+            }
         }
         let last = rest.last().ok_or_else(|| gap.refusal())?;
         let next = Segment {
@@ -284,12 +277,10 @@ impl Repair {
             parent: last.id,
             time: last.time,
             by: objects.env().random(),
-            checkpoint: newest,
+            checkpoint: last.checkpoint,
             floors: last.floors,
             ..Segment::default()
         };
-        let mut outdated =
-            vec![layout::hint(id), layout::second_hint(id), layout::index_root(table)];
         // What names a later position tells of lost last segments, which are the next step's business.
         if gap.log.bookmark().await?.is_none_or(|it| it.position <= last.position) {
             gap.log.put_bookmark(last.link().at).await?;
@@ -299,10 +290,15 @@ impl Repair {
         let receipts = receipts.filter(|it| gap.rest.contains_key(&it.through().position));
         outdated.extend(receipts.map(|it| layout::receipt(id, it.from())));
         objects.delete(&outdated).await?;
+        if id == LogId::Lake {
+            self.retag_roots(gap, tag).await?;
+        }
 
         for mut segment in rest {
             for record in &mut segment.records {
-                if let Record::Accepted { action: Action::Change(change), .. } = record {
+                if let Record::Accepted { action: Action::Change(change), .. } = record
+                    && let LogId::Table(table) = id
+                {
                     self.copy_out(table, Arc::make_mut(change)).await?;
                 }
             }

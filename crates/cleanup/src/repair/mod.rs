@@ -9,9 +9,12 @@
 mod ends;
 mod floors;
 mod gaps;
+mod inbox;
+mod losses;
 mod names;
 mod namings;
 mod parts;
+mod pins;
 mod places;
 mod rehearsal;
 mod verdicts;
@@ -32,7 +35,6 @@ use serde::Serialize;
 use self::gaps::find_gap;
 use self::rehearsal::Rehearsal;
 use crate::listing::Folders;
-use crate::{pins, view_of_pin};
 
 const TABLES_AT_ONCE: usize = 16;
 
@@ -64,7 +66,7 @@ pub async fn repair_giving_up(
     Sent::begin_steps();
     let bucket = Arc::new(Rehearsal::of(real.clone()));
     let objects = Objects::new(bucket, real.env().clone(), real.policy());
-    let mut rehearsal = Repair::new(writer, objects, give_up);
+    let mut rehearsal = Repair { is_rehearsal: true, ..Repair::new(writer, objects, give_up) };
     let outcome = Box::pin(rehearsal.run(accept_dates)).await;
     rehearsal.writer.close().await;
     outcome?;
@@ -103,6 +105,11 @@ struct Repair {
     torn: Vec<String>,
     /// The key of a lost segment that had others after it.
     gap: Option<String>,
+    /// The logs that this run has had go on without some segments.
+    shortened: BTreeSet<LogId>,
+    /// The tables whose versions it has numbered anew, each with the error that refuses this.
+    renumbered: BTreeMap<TableId, Error>,
+    is_rehearsal: bool,
 }
 
 impl Repair {
@@ -110,8 +117,20 @@ impl Repair {
         // This process, or a relay, may remember the segments that are gone.
         let logs = Logs::new(objects, Shape::USUAL);
         let writer = Writer::new(logs.clone(), Arc::new(Local), writer.options().clone());
-        let (heads, stopped, report, torn, gap) = Default::default();
-        Self { logs, writer, heads, stopped, report, give_up: give_up.to_vec(), torn, gap }
+        let (heads, stopped, report, torn, gap, shortened, renumbered) = Default::default();
+        Self {
+            logs,
+            writer,
+            heads,
+            stopped,
+            report,
+            give_up: give_up.to_vec(),
+            torn,
+            gap,
+            shortened,
+            renumbered,
+            is_rehearsal: false,
+        }
     }
 
     async fn run(&mut self, accept_dates: bool) -> Result<()> {
@@ -145,6 +164,7 @@ impl Repair {
             self.withdraw_lost_parts().await?;
         }
         self.check_pins().await?;
+        self.give_up_nameless_pins().await?;
         self.check_places().await?;
         if accept_dates { self.accept_dates().await } else { Ok(()) }
     }
@@ -178,33 +198,6 @@ impl Repair {
 
     fn witness(&self, table: TableId) -> Option<&Arc<Head>> {
         self.heads.get(&table).or_else(|| self.stopped.get(&table))
-    }
-
-    async fn check_pins(&mut self) -> Result<()> {
-        for (pin, named) in pins(&self.logs).await? {
-            for (name, &(table, version)) in &named.tables {
-                let holds = |head: &Arc<Head>| head.state.table.pins.contains_key(&named.id);
-                if self.heads.get(&table).is_some_and(holds) {
-                    continue;
-                }
-                match view_of_pin(&self.logs, &named, table, version).await {
-                    Ok(_) if self.stopped.contains_key(&table) => {}
-                    Ok(view) if pins::is_in_log(&self.logs, &named, table).await? => drop(view),
-                    Ok(view) => {
-                        pins::pin_one(&self.writer, name, &view, &named).await?;
-                        self.did(format!(
-                            "the pin {pin:?} holds version {version} of {name:?} again"
-                        ));
-                    }
-                    Err(Error::Expired(_) | Error::NotFound(_)) => self.left(format!(
-                        "the pin {pin:?} has lost version {version} of {name:?}: unpin it, \
-                         unless you need its other tables"
-                    )),
-                    Err(error) => return Err(error),
-                }
-            }
-        }
-        Ok(())
     }
 
     /// A log refuses a write that must follow a commit from over an hour past its own time (R9).
@@ -292,7 +285,12 @@ impl Repair {
         self.report.repaired.push(what);
     }
 
-    fn left(&mut self, what: String) {
+    /// Tells of a pin or a subscriber that has lost what it needs of a table, until the user removes it.
+    /// If it is this run that would make the loss final, the user must name it first.
+    fn strand(&mut self, table: TableId, id: &str, what: String) {
+        if self.shortened.contains(&table.into()) {
+            self.gives_up(id, &what);
+        }
         self.report.unrepaired.push(what);
     }
 }

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::TryStreamExt;
 use ledgerline_commit::explain;
 use ledgerline_format::place::{PlaceKey, Reached};
 use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
-use ledgerline_format::{Action, Commit, Operation, Record, Result, TableId, Time};
+use ledgerline_format::{Action, Commit, Error, Operation, Record, Result, TableId, Time};
 use ledgerline_log::{Head, Output, Run, Standing};
 
 use super::Repair;
@@ -167,15 +168,34 @@ impl Repair {
         Ok(())
     }
 
+    /// Whether a table lacks the commit at a place, though another may have its number.
+    async fn has_lost(&self, table: TableId, head: &Head, reached: Reached) -> Result<bool> {
+        let Reached { version, time } = reached;
+        if version > head.state.table.mark.version {
+            return Ok(true);
+        }
+        let Some(time) = time.filter(|_| version > head.state.fence.oldest) else {
+            return Ok(false);
+        };
+        match self.logs.log(table).commits(head, version..=version).try_concat().await {
+            Err(Error::Expired(_)) => Ok(false),
+            commits => Ok(commits?.iter().any(|commit| commit.mark.time != time)),
+        }
+    }
+
     /// Names the subscribers that cannot go on.
     async fn report_shut_out(&mut self, table: TableId) -> Result<()> {
         let (head, label) = (self.logs.settled(&self.logs.log(table)).await?, self.label(table));
         let source = &head.state.table;
         for (name, record) in source.subscribers.iter().filter(|_| source.exists()) {
+            // The gap may have held its first record, so that only its output knew of it.
+            if let Some(refusal) = self.renumbered.get(&table) {
+                return Err(refusal.clone());
+            }
             let place = self.logs.place(table, name, *record).await?;
             let why = match (place.standing(), place.offset()) {
-                (Standing::At(Reached { version, .. }), _) if version > source.mark.version => {
-                    format!("was done with version {version}, which {label} has lost")
+                (Standing::At(reached), _) if self.has_lost(table, &head, reached).await? => {
+                    format!("was done with version {}, which {label} has lost", reached.version)
                 }
                 (Standing::At(_) | Standing::Ended, _) => continue,
                 (Standing::Lost, _) if matches!(place.output, Output::Gone) => {
@@ -188,7 +208,9 @@ impl Repair {
                     format!("of {label} has lost all the batches that its output had")
                 }
             };
-            self.left(format!(
+            let loser =
+                record.output.filter(|_| place.standing() == Standing::Lost).unwrap_or(table);
+            self.strand(loser, &format!("subscriber-{:016x}", record.id), format!(
                 "the subscriber {name:?} {why}: unsubscribe it, and say where it is to begin again"
             ));
         }

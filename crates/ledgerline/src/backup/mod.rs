@@ -12,14 +12,15 @@ mod round;
 mod soundness;
 mod transfer;
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::mend::Reads;
 use self::round::Copier;
 use self::transfer::Transfer;
 use crate::{Error, Lake, Result, Time, invalid};
@@ -29,6 +30,10 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(250);
 const REST: Duration = Duration::from_secs(2);
 const REST_A_TABLE: Duration = Duration::from_millis(5);
 const AFTER_FAILURE: Duration = Duration::from_secs(5);
+/// A follower checks the backup after a minute, and then rests from that so many times as long as it took.
+const CHECK_AFTER: Duration = Duration::from_mins(1);
+const RESTS_A_CHECK: u32 = 100;
+const LONGEST_UNCHECKED: Duration = Duration::from_hours(24);
 
 /// How much of the buckets' time a backup may take, and what it may leave out.
 #[derive(Clone, Copy, Debug)]
@@ -94,7 +99,7 @@ impl Lake {
 }
 
 impl Backup {
-    /// Brings the backup up to date. If this fails or is dropped, the last whole one still stands.
+    /// Brings the backup up to date, and checks and mends it. If this fails or is dropped, the last whole one still stands.
     ///
     /// `progress` hears how many steps are done, of those that have been found so far.
     pub fn run<'a>(
@@ -102,25 +107,50 @@ impl Backup {
         progress: &'a (dyn Fn(u64, u64) + Sync),
     ) -> BoxFuture<'a, Result<BackupReport>> {
         Box::pin(async move {
-            let (transfer, time) = (&self.transfer, self.lake.logs().objects().now_or_earlier());
-            self.lake.ready().await?;
-            transfer.take_counts();
-            let mut copier = self.copier.take().unwrap_or_else(|| Copier::new(transfer.clone()));
-            let report = {
-                let mut round = pin!(copier.catch_up(time));
-                loop {
-                    let ended = timeout(PROGRESS_EVERY, &mut round).await;
-                    let (done, found) = transfer.steps();
-                    progress(done, found);
-                    if let Ok(report) = ended {
-                        break report?;
-                    }
-                }
-            };
-            self.copier = Some(copier);
-            let BackupReport { time, tables, outside, .. } = report;
-            Ok(BackupReport { time, tables, outside, ..transfer.take_counts() })
+            self.transfer.take_counts();
+            let (transfer, mut report) = (self.transfer.clone(), self.round(progress).await?);
+            if watch(&transfer, progress, transfer.mend(Reads::Sample)).await?.is_some() {
+                // The damage may be to a version that the lake has expired since.
+                report = self.round(progress).await?;
+                watch(&transfer, progress, transfer.mend(Reads::All)).await?.map_or(Ok(()), Err)?;
+            }
+            Ok(self.with_counts(report))
         })
+    }
+
+    /// Saves a round, and mends the backup only if damage stands in the way.
+    fn round<'a>(
+        &'a mut self,
+        progress: &'a (dyn Fn(u64, u64) + Sync),
+    ) -> BoxFuture<'a, Result<BackupReport>> {
+        let (transfer, time) = (self.transfer.clone(), self.lake.logs().objects().now_or_earlier());
+        Box::pin(async move {
+            self.lake.ready().await?;
+            let mut copier = self.copier.take().unwrap_or_else(|| Copier::new(transfer.clone()));
+            let mut report = watch(&transfer, progress, copier.catch_up(time).boxed()).await;
+            if let Err(Error::Corrupt { .. }) = report
+                && transfer
+                    .copy
+                    .objects()
+                    .known_round()
+                    .is_some_and(|(number, it)| number > 0 && it.checked)
+            {
+                watch(&transfer, progress, transfer.mend(Reads::Sample))
+                    .await?
+                    .map_or(Ok(()), Err)?;
+                copier = Copier::new(transfer.clone());
+                report = watch(&transfer, progress, copier.catch_up(time).boxed()).await;
+            }
+            self.copier = report.is_ok().then_some(copier);
+            report
+        })
+    }
+
+    fn with_counts(
+        &self,
+        BackupReport { time, tables, outside, .. }: BackupReport,
+    ) -> BackupReport {
+        BackupReport { time, tables, outside, ..self.transfer.take_counts() }
     }
 
     /// Runs again and again, and tells `saved` of each round, until that or a round fails.
@@ -128,11 +158,25 @@ impl Backup {
     pub async fn follow<E: From<Error>>(
         &mut self,
         progress: &(dyn Fn(u64, u64) + Sync),
+        saved: impl FnMut(&BackupReport) -> Result<(), E>,
+    ) -> E {
+        let transfer = self.transfer.clone();
+        tokio::select! {
+            biased;
+            error = self.keep_copying(progress, saved) => error,
+            error = keep_mending(&transfer) => error.into(),
+        }
+    }
+
+    async fn keep_copying<E: From<Error>>(
+        &mut self,
+        progress: &(dyn Fn(u64, u64) + Sync),
         mut saved: impl FnMut(&BackupReport) -> Result<(), E>,
     ) -> E {
         loop {
             let began = Instant::now();
-            let rest = match self.run(progress).await {
+            self.transfer.take_counts();
+            let rest = match self.round(progress).await.map(|it| self.with_counts(it)) {
                 Ok(report) => match saved(&report) {
                     Ok(()) => {
                         REST.max(REST_A_TABLE.mul_f64(report.tables as f64).min(began.elapsed()))
@@ -146,6 +190,46 @@ impl Backup {
                 Err(error) => return error.into(),
             };
             sleep(rest).await;
+        }
+    }
+}
+
+/// Checks the backup beside a follower's rounds, until it finds damage that it cannot mend.
+async fn keep_mending(transfer: &Transfer) -> Error {
+    let (mut rest, mut reads) = (CHECK_AFTER, Reads::Sample);
+    loop {
+        sleep(std::mem::replace(&mut rest, CHECK_AFTER)).await;
+        if transfer.copy.objects().known_round().is_none_or(|(number, _)| number == 0) {
+            continue;
+        }
+        let began = Instant::now();
+        match transfer.mend(reads).await {
+            Ok(None) => {
+                rest = (began.elapsed() * RESTS_A_CHECK).clamp(CHECK_AFTER, LONGEST_UNCHECKED);
+                reads = Reads::Sample;
+            }
+            // The next rounds may expire what is damaged.
+            Ok(Some(_)) if reads == Reads::Sample => reads = Reads::All,
+            Err(error @ Error::Unavailable(_)) => {
+                tracing::warn!(%error, "the check of the backup is held up");
+            }
+            Ok(Some(error)) | Err(error) => return error,
+        }
+    }
+}
+
+/// Tells `progress` of the steps while some work lasts.
+async fn watch<T>(
+    transfer: &Transfer,
+    progress: &(dyn Fn(u64, u64) + Sync),
+    mut work: BoxFuture<'_, T>,
+) -> T {
+    loop {
+        let ended = timeout(PROGRESS_EVERY, &mut work).await;
+        let (done, found) = transfer.steps();
+        progress(done, found);
+        if let Ok(outcome) = ended {
+            return outcome;
         }
     }
 }

@@ -31,7 +31,7 @@ pub struct Transfer {
     pub pace: Pace,
     /// The hash of the original's address.
     pub address: u64,
-    pub leaves_outside: bool,
+    pub options: BackupOptions,
     trusts_copies: AtomicBool,
     counts: Mutex<Counts>,
 }
@@ -69,7 +69,7 @@ impl Transfer {
             copy: Writer::new(Logs::new(to, Shape::USUAL), router, Default::default()),
             pace: Pace::new(options.requests_per_second as f64, options.bytes_per_second as f64),
             address: hash_address(address),
-            leaves_outside: options.leave_outside,
+            options,
             trusts_copies: AtomicBool::new(false),
             counts: Mutex::default(),
         }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use ledgerline_bucket::Hedging;
-use ledgerline_cleanup::{check_reaches, was_shut_damaged};
+use ledgerline_cleanup::{DAMAGED, check_reaches, was_shut_damaged};
 use ledgerline_format::backup::Cleaning;
-use ledgerline_format::{Floor, IdSet, codec, layout};
+use ledgerline_format::{Floor, IdSet, LogId, codec, layout};
 use ledgerline_log::Head;
 
+use super::samples::Evidence;
 use super::{LogCopy, REQUESTS_TO_OPEN};
 use crate::backup::descent::Descent;
 use crate::{Error, Result, invalid};
@@ -53,7 +54,8 @@ impl LogCopy {
     pub(super) fn diverged(&self) -> Error {
         invalid(format!(
             "{} does not go on from the backup's copy of it: the backup has been written to or is \
-             another lake's, or this lake was rolled back or moved. Back it up to a new place",
+             another lake's, or this lake was rolled back, repaired or moved, or an earlier release has \
+             cleaned it up past the backup. Back it up to a new place",
             layout::home(self.id)
         ))
     }
@@ -63,22 +65,32 @@ impl LogCopy {
         let may_skip = self.saved() == 0
             || descent.may_skip
                 && self.state().may_lead_to(&later.state)
-                && !self.is_contradicted(later.floors.count).await?;
+                && match self.evidence(later.floors.count).await? {
+                    Evidence::For => true,
+                    Evidence::Against => false,
+                    // The lake log is trimmed within the hour, and its commits show in the tables' logs.
+                    Evidence::Lacking => {
+                        self.id == LogId::Lake || !self.state().is_forgotten_by(&later.state)
+                    }
+                };
         if may_skip { Ok(()) } else { Err(self.diverged()) }
     }
 
     pub(super) async fn note_gone(&mut self, descent: Descent) -> Result<()> {
-        if self.saved() > 0 && !descent.may_skip {
+        let was_stopped = self.transfer.copy.objects().stopped_at(self.id).is_some();
+        if self.saved() > 0 && !descent.may_skip && !was_stopped {
             return Err(self.diverged());
         }
-        if self.saved() > 0 && was_shut_damaged(self.transfer.source.objects(), self.id).await? {
+        let is_damaged = was_shut_damaged(self.transfer.source.objects(), self.id).await?;
+        if self.saved() > 0 && (is_damaged || was_stopped) {
             // The backup has the only sound copy. That stays until the lake log forgets the table.
             *self = Self { is_stopped: true, ..Self::open(&self.transfer, self.id, false).await? };
             return Ok(());
         }
+        self.check_purged().await?;
         // Nobody holds a position in a backup. One that has been taken over keeps its own list.
-        let none = codec::encode(&IdSet::new());
-        self.transfer.copy.objects().create(&layout::kept(self.id), none).await?;
+        let kept = codec::encode(&IdSet::from_iter(is_damaged.then_some(DAMAGED)));
+        self.transfer.copy.objects().create(&layout::kept(self.id), kept).await?;
         (self.staged.floor, self.staged.cleaning) = (Some(Floor::Gone), Cleaning::Nothing);
         Ok(())
     }

@@ -22,6 +22,7 @@ use super::BackupReport;
 use super::cut::Cut;
 use super::descent::{Descent, another_lake};
 use super::log::{LogCopy, UNFIT, is_overtaken, overtaken};
+use super::mend::Reads;
 use super::outside::names_of;
 use super::transfer::{Transfer, all, each};
 use crate::{Error, Result, TableId, Time, invalid};
@@ -82,7 +83,7 @@ impl Copier {
         self.check_same_lake(last).await?;
         self.damage = match last.checked {
             true => None,
-            false => self.transfer.mend().boxed().await?,
+            false => self.transfer.mend(Reads::All).await?,
         };
         self.finish(number, last).await?;
         self.logs.clear();

@@ -36,7 +36,9 @@ impl Copier {
     /// Fails if the backup would lack rows that lie outside the lake, unless it was told to leave them.
     pub(super) async fn check_inside(&mut self, catalog: &Catalog) -> Result<()> {
         let mut lacking = Vec::new();
-        for table in Vec::from_iter(tables(catalog).filter(|_| !self.transfer.leaves_outside)) {
+        for table in
+            Vec::from_iter(tables(catalog).filter(|_| !self.transfer.options.leave_outside))
+        {
             let Some(log) = self.logs.get_mut(&table.into()).filter(|it| it.may_need_outside())
             else {
                 continue;

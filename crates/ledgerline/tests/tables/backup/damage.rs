@@ -24,7 +24,7 @@ pub(super) async fn clone_of(world: &World, seed: u64) -> World {
 /// Flips a bit of an object: in the rows of a data file, and else near its end.
 pub(super) async fn damage(memory: &Memory, key: &str) {
     let mut bytes = content(memory, key).await.to_vec();
-    let at = if key.ends_with(".parquet") { 20 } else { bytes.len() - 12 };
+    let at = if key.ends_with(".parquet") { 20 } else { bytes.len().saturating_sub(12) };
     bytes[at] ^= 1;
     memory.put(key, bytes.into()).await.unwrap();
 }
@@ -47,7 +47,7 @@ async fn write_each_kind(table: &Table) {
     sleep(30 * SECOND).await;
 }
 
-fn kind_of(key: &str) -> String {
+pub(super) fn kind_of(key: &str) -> String {
     let parts = Vec::from_iter(key.split('/'));
     if parts[0] == "tables" { parts[2].to_owned() } else { parts[..2].join("/") }
 }
@@ -138,6 +138,24 @@ fn what_an_earlier_release_copied_damaged_is_copied_again() {
         let second = Sites { home: first.away, away: World::new(Profile::S3, 11) };
         second.back_up().await.unwrap();
         assert_same(&second, &first.home, "a backup of that").await;
+    });
+}
+
+#[test]
+fn what_the_backup_has_lost_or_damaged_of_each_kind_at_once_is_copied_again() {
+    on_seeds(async |sites| {
+        write_each_kind(&create(&open(&sites.home), "t", DAY, true).await).await;
+        sites.back_up().await.unwrap();
+        for (key, is_lost) in
+            victims(&sites.away).await.into_iter().zip([true, false].iter().cycle())
+        {
+            match is_lost {
+                true => sites.away.memory.delete(&[key]).await.unwrap(),
+                false => damage(&sites.away.memory, &key).await,
+            }
+        }
+        sites.back_up().await.unwrap();
+        assert_same(&sites, &sites.home, "all").await;
     });
 }
 

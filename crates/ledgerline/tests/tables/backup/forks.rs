@@ -124,44 +124,90 @@ fn so_is_one_that_comes_through_other_backups() {
     });
 }
 
-/// Has both lakes trimmed, after a pause, by a release whose floors have no samples.
-async fn fork_under_an_earlier_release(sites: Sites, pause: Duration) {
+/// Has a lake trimmed, after a pause, by a release whose floors have no samples.
+async fn trim_as_an_earlier_release(world: &World, pause: Duration) {
+    write_and_trim(world, 0..10, pause).await;
+    for key in keys(&world.memory, "").await.iter().filter(|it| it.contains("/floor/")) {
+        let floor: Floor = codec::decode(&content(&world.memory, key).await).unwrap();
+        world.memory.put(key, codec::encode(&floor)).await.unwrap();
+    }
+}
+
+async fn fork_under_an_earlier_release(sites: &Sites, pause: Duration) -> World {
     let options = TableOptions { retention: SECOND, grace: DAY, ..TableOptions::default() };
     open(&sites.home).create_table("t", &schema(), &options).await.unwrap().lake().close().await;
-    let fork = fork(&sites).await;
-    for world in [&fork, &sites.home] {
-        write_and_trim(world, 0..10, pause).await;
-        for key in keys(&world.memory, "").await.iter().filter(|it| it.contains("/floor/")) {
-            let floor: Floor = codec::decode(&content(&world.memory, key).await).unwrap();
-            world.memory.put(key, codec::encode(&floor)).await.unwrap();
-        }
-    }
-    assert_only_the_fork_is_refused(&sites, &fork).await;
+    let fork = fork(sites).await;
+    trim_as_an_earlier_release(&fork, pause).await;
+    fork
 }
 
 #[test]
 fn one_that_an_earlier_release_trimmed_is_known_by_the_request_that_it_lacks() {
-    on_seeds(async |sites| fork_under_an_earlier_release(sites, 60 * SECOND).await);
+    on_seeds(async |sites| {
+        let fork = fork_under_an_earlier_release(&sites, 60 * SECOND).await;
+        trim_as_an_earlier_release(&sites.home, 60 * SECOND).await;
+        assert_only_the_fork_is_refused(&sites, &fork).await;
+    });
 }
 
-/// A known issue: the lake then holds nothing that tells the two apart.
 #[test]
-#[should_panic(expected = "on an `Ok` value")]
-fn even_once_that_request_is_forgotten() {
-    simulate(Box::pin(async {
-        fork_under_an_earlier_release(Sites::new(Profile::S3, 0), 2 * DAY).await
-    }));
+fn once_that_request_is_forgotten_only_samples_let_a_lake_go_on() {
+    on_seeds(async |sites| {
+        let fork = fork_under_an_earlier_release(&sites, 2 * DAY).await;
+        write_and_trim(&sites.home, 0..10, 2 * DAY).await;
+        assert_only_the_fork_is_refused(&sites, &fork).await;
+    });
 }
 
-/// A known issue: the floor `gone` has no samples.
 #[test]
-#[should_panic(expected = "on an `Ok` value")]
 fn a_fork_that_has_purged_the_table_in_which_it_differs_is_refused() {
-    simulate(Box::pin(async {
-        let sites = Sites::new(Profile::S3, 0);
+    on_seeds(async |sites| {
         create(&open(&sites.home), "t", SECOND, true).await.lake().close().await;
-        let sites = Sites { home: fork(&sites).await, ..sites };
+        let fork = fork(&sites).await;
+        pauses::purge(&open(&fork), "t").await;
+        back_up(&fork, &sites.away).await.unwrap_err();
+        assert_eq!(count(&sites.away, "t").await, 1);
         pauses::purge(&open(&sites.home), "t").await;
-        sites.back_up().await.unwrap_err();
-    }));
+        assert_eq!(sites.back_up().await.unwrap().tables, 0);
+    });
+}
+
+#[test]
+fn a_fork_is_refused_though_a_floor_has_no_room_for_its_sample() {
+    on_seeds(async |sites| {
+        create(&open(&sites.home), "t", SECOND, true).await.lake().close().await;
+        let fork = fork(&sites).await;
+        for world in [&fork, &sites.home] {
+            for id in 0..140 {
+                sleep(if id == 0 { SECOND * 5 } else { SECOND * 600 }).await;
+                let table = open(world).table("t").await.unwrap();
+                fill(&table, id..id + 1).await;
+                table.lake().close().await;
+            }
+            write_and_trim(world, 200..210, 60 * SECOND).await;
+        }
+        assert_only_the_fork_is_refused(&sites, &fork).await;
+    });
+}
+
+#[test]
+fn a_stopped_copy_outlasts_the_backup_that_it_came_through() {
+    on_each_seed(0..4, |seed| {
+        simulate(Box::pin(async move {
+            let mut chain = [0, 1, 2].map(|it| World::new(Profile::S3, 10 * seed + it));
+            let table = create(&open(&chain[0]), "t", DAY, true).await;
+            fill(&table, 0..1).await;
+            table.lake().close().await;
+            let then = chain[0].env().now();
+            sleep(10 * SECOND).await;
+            pass_on(&chain).await;
+            let first = ledgerline_format::layout::segment(table.id().into(), 1);
+            damage::damage(&chain[0].memory, &first).await;
+            open(&chain[0]).drop_table("t").await.unwrap();
+            chain[1] = World::new(Profile::S3, 99);
+            pass_on(&chain).await;
+            let past = open(&chain[2]).snapshot(None, Some(then)).await.unwrap();
+            assert_eq!(pairs(&past.table("t").unwrap().scan(None, None).unwrap()).await, [(0, 0)]);
+        }))
+    });
 }

@@ -3,6 +3,7 @@
 mod damage;
 mod forks;
 mod kills;
+mod losses;
 mod pauses;
 mod stopped;
 

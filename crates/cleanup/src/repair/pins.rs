@@ -1,0 +1,70 @@
+//! Making the lake's named pins and its tables' pins agree.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_format::{Error, LogId, Result};
+use ledgerline_log::Head;
+
+use super::Repair;
+use crate::{pins, view_of_pin};
+
+impl Repair {
+    pub(super) async fn check_pins(&mut self) -> Result<()> {
+        for (pin, named) in pins(&self.logs).await? {
+            for (name, &(table, version)) in &named.tables {
+                let holds = |head: &Arc<Head>| head.state.table.pins.contains_key(&named.id);
+                if self.heads.get(&table).is_some_and(holds) {
+                    continue;
+                }
+                match view_of_pin(&self.logs, &named, table, version).await {
+                    Ok(_) if self.stopped.contains_key(&table) => {}
+                    Ok(view) if pins::is_in_log(&self.logs, &named, table).await? => drop(view),
+                    Ok(view) => {
+                        pins::pin_one(&self.writer, name, &view, &named).await?;
+                        self.did(format!(
+                            "the pin {pin:?} holds version {version} of {name:?} again"
+                        ));
+                    }
+                    Err(Error::Expired(_) | Error::NotFound(_)) => self.strand(
+                        table,
+                        &id_of(named.id),
+                        format!(
+                            "the pin {pin:?} has lost version {version} of {name:?}: unpin it, \
+                         unless you need its other tables"
+                        ),
+                    ),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Only the lake log has a pin's name, and cleanup releases a pin that has none.
+    pub(super) async fn give_up_nameless_pins(&mut self) -> Result<()> {
+        if !self.shortened.contains(&LogId::Lake) {
+            return Ok(());
+        }
+        let (lake, mut nameless) =
+            (self.logs.lake().refresh().await?, BTreeMap::<_, Vec<_>>::new());
+        for (&table, head) in &self.heads {
+            for pin in head.state.table.pins.values() {
+                if !lake.state.catalog.pins.values().any(|named| named.id == pin.id) {
+                    let held = format!("version {} of {}", pin.mark.version, self.label(table));
+                    nameless.entry(pin.id).or_default().push(held);
+                }
+            }
+        }
+        for (id, held) in nameless {
+            let what = format!("a pin of {} has lost its name: pin that again", held.join(" and "));
+            self.gives_up(&id_of(id), &what);
+        }
+        Ok(())
+    }
+}
+
+/// What a user names a pin by.
+fn id_of(pin: u64) -> String {
+    format!("pin-{pin:016x}")
+}
