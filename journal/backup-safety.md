@@ -34,6 +34,9 @@ Instead the copier deletes only what is garbage in every future of its saved rou
 Reading the whole backup in each run would find all damage, but a run would cost as much as the first. So objects are checked in memory on their way, and a round says that all before it were.
 A backup without that mark is verified once. A damaged file within a segment is mended at its own key, since the original may have trimmed that segment, or damaged another file in it.
 
+The backup's own bucket can lose objects too, so each run also checks that. A replay of every log was built first. At 100 requests a second, no run on a log of 1,000 segments then ended within 20 seconds, and the cost grew with history.
+So a long log is replayed for a stretch from a random checkpoint, and the files of its latest version and its pins are looked for.
+
 ## Files outside the lake
 
 Copies would need every reader, engine and cleaner to look for an imported file in a second place, and an adopted file's seal is its date, which a copy lacks. The copier refuses instead, until it is told to leave them.

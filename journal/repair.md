@@ -33,3 +33,11 @@ It writes only records that 0.1.0 knows, so it needs no feature.
 - The name of a pin, or a namespace, that only the lake log had does not come back.
 
 A repair replays all that is left of each table's log, at most five times, and reads no data file.
+
+## What a gap held
+
+| Option | Outcome |
+|---|---|
+| Append the files that a later checkpoint lists | Built, and removed. Each test found another thing that it tore: a commit, a transaction, a writer's sequence, a request's outcome |
+| Refuse every gap | A running committer may confirm commits for five seconds after a loss, and those would be lost too |
+| **Take the lost commits out whole, and refuse until the user names whatever else differs** | Chosen. The difference is computed, from the later checkpoint and a replay without the lost segments |

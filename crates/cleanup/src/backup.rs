@@ -89,6 +89,11 @@ impl Sweep<'_> {
             let Some(retained) = retained else { return Ok(()) };
             return self.trim(head, &retained, &[]).await;
         };
+        // A catalog that serves the backup writes here, and the original knows nothing of that.
+        if let Some(definition) = &head.state.table.definition {
+            let copies = self.delete_old_cache(table, definition, head.state.time).await?;
+            Box::pin(self.delete_unused_copies(table, copies)).await?;
+        }
         let pins = self.older_pins(head, fence, &[]).await?;
         // What the log says was swept, was swept in the original.
         let mut head = head.clone();

@@ -112,6 +112,8 @@ async fn vacuum_dropped(
     options: Options,
 ) -> Result<Report> {
     let mut sweep = Sweep::begin(writer, table.into(), options).await?;
+    // It may be a stopped copy that has lost the bookmark which says so.
+    sweep.objects.last_round().await?;
     match vacuum_table(writer, table, options).await {
         // Another cleaner began to purge it, and may have died.
         Err(Error::NotFound(_)) if sweep.is_gone().await? => {

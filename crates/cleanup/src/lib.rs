@@ -44,11 +44,10 @@ pub use backup::{clean_backup, purge_from_backup, table_folders, was_shut_damage
 pub use damaged::{DAMAGED, drop_table};
 pub use end::check_reaches;
 pub use lake::{vacuum_lake, vacuum_lake_log};
-pub use listing::Listing;
 pub use pins::{pin, pin_named, pins, unpin, view_of_pin};
 pub use repair::{Repaired, repair, repair_giving_up};
 pub use table::vacuum_table;
-pub use verify::{CheckFile, Verified, verify, verify_at};
+pub use verify::{Budget, CheckFile, Verified, verify, verify_within};
 
 /// How to clean. Nothing here bypasses retention or grace.
 #[derive(Clone, Copy, Debug, Default)]

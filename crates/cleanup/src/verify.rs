@@ -61,17 +61,27 @@ pub type CheckFile<'a> = dyn Fn(DataFile) -> BoxFuture<'a, Result<()>> + Sync + 
 
 /// Replays all that is left of a log. Fails with `Corrupt`, naming the first bad object.
 pub async fn verify(logs: &Logs, log: LogId, check_file: &CheckFile<'_>) -> Result<Verified> {
-    verify_at(logs, log, check_file, None).await
+    verify_within(logs, log, check_file, None).await
 }
 
-/// The same, and keeps its reads of metadata to about this pace.
-pub async fn verify_at(
+/// Bounds a check, so that its cost does not grow with a log's history.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget<'a> {
+    /// Its reads of metadata keep to about this.
+    pub pace: &'a Pace,
+    /// Of a longer log it replays only so many, from a random checkpoint on. It then checks the files
+    /// of those, of the latest version and of the pins.
+    pub segments: u64,
+}
+
+/// The same as [`verify`], within a budget.
+pub async fn verify_within(
     logs: &Logs,
     log: LogId,
     check_file: &CheckFile<'_>,
-    pace: Option<&Pace>,
+    budget: Option<Budget<'_>>,
 ) -> Result<Verified> {
-    wait_for(pace, REQUESTS_A_LOG).await;
+    wait_for(budget, REQUESTS_A_LOG).await;
     // What this process remembers may be gone from the bucket, so it serves only as a witness.
     let seen = logs.log(log).cached().map_or(0, |head| head.state.position);
     let logs = &Logs::new(logs.objects().clone(), Shape::USUAL);
@@ -79,7 +89,7 @@ pub async fn verify_at(
     let mut head = logs.settled_or_stopped(&log).await?;
     check_reaches(&log, &head, seen).await?;
     for _ in 0..TRIES {
-        let error = match Check::new(logs, &log, &head, check_file).run(pace).await {
+        let error = match Check::new(logs, &log, &head, check_file).run(budget).await {
             Err(error @ (Error::Corrupt { .. } | Error::Expired(_))) => error,
             result => return result,
         };
@@ -94,8 +104,8 @@ pub async fn verify_at(
     Err(Error::Unavailable("cleanup kept overtaking the check; pause it and try again".to_owned()))
 }
 
-async fn wait_for(pace: Option<&Pace>, requests: u64) {
-    if let Some(pace) = pace {
+async fn wait_for(budget: Option<Budget<'_>>, requests: u64) {
+    if let Some(Budget { pace, .. }) = budget {
         drop(pace.turn(requests, 0).await);
     }
 }
@@ -165,11 +175,18 @@ impl<'a, 'f> Check<'a, 'f> {
         if let LogId::Table(table) = self.log.id() { table } else { TableId(0) }
     }
 
-    async fn run(mut self, pace: Option<&Pace>) -> Result<Verified> {
+    async fn run(mut self, budget: Option<Budget<'_>>) -> Result<Verified> {
         // What lies between the floor and this checkpoint may be half deleted.
         let retained = self.head.state.fence.checkpoint;
-        let start = self.log.checkpoint_where(self.head, |c| c.number <= retained).await?;
+        let mut start = self.log.checkpoint_where(self.head, |c| c.number <= retained).await?;
         check_floors(self.logs, self.log, self.head, start).await?;
+        let (first, end) = (start.map_or(0, |it| it.position), self.head.state.position);
+        let most = budget.map_or(u64::MAX, |it| it.segments);
+        let is_partial = end.saturating_sub(first) > most;
+        if is_partial {
+            let from = first + self.logs.objects().env().random() % (end - first);
+            start = self.log.checkpoint_where(self.head, |it| it.position <= from).await?;
+        }
         if let Some(start) = start {
             let root = self.root(start).await?;
             (self.live, self.dead, self.unresolved) = self.contents(&root.manifest).await?;
@@ -177,7 +194,12 @@ impl<'a, 'f> Check<'a, 'f> {
         }
         let mut receipts = ReceiptCheck::begin(self.logs.objects(), self.log, &self.state).await?;
         let mut replay = self.log.replay(self.head, start);
-        while let Some(run) = replay.next().await? {
+        while self.verified.segments <= most
+            && let Some(run) = replay.next().await?
+        {
+            if is_partial {
+                self.files_of(&run.commits).await?;
+            }
             // A backup has no receipts.
             if !self.logs.objects().is_backup() {
                 receipts.segments(&run.segments).await?;
@@ -185,11 +207,15 @@ impl<'a, 'f> Check<'a, 'f> {
             for segment in &run.segments {
                 let before = self.verified.checkpoints;
                 self.segment(segment).await?;
-                wait_for(pace, 1 + REQUESTS_A_CHECKPOINT * (self.verified.checkpoints - before))
+                wait_for(budget, 1 + REQUESTS_A_CHECKPOINT * (self.verified.checkpoints - before))
                     .await;
             }
         }
         check_end(self.logs, self.log, self.head).await?;
+        if is_partial {
+            self.latest_version().await?;
+            return self.pins().await.map(|()| self.verified);
+        }
         // A transaction is saved once the lake has its verdict, which this log may have yet to note.
         let noted = self.state.table.definition.as_ref().map(|_| self.state.table.mark.version);
         let head = self.head;
@@ -327,9 +353,33 @@ impl<'a, 'f> Check<'a, 'f> {
             log.commits(self.head, oldest.saturating_add(1)..=state.table.mark.version)
         );
         while let Some(commits) = later.try_next().await? {
-            let added = commits.iter().flat_map(|c| c.added().chain(c.change.revive.clone()));
-            self.files(added.collect(), imports).await?;
+            self.files_of(&commits).await?;
         }
+        self.pins().await
+    }
+
+    async fn files_of(&mut self, commits: &[Commit]) -> Result<()> {
+        let State { fence, table, .. } = &self.head.state;
+        let retained = commits.iter().filter(|it| it.mark.version > fence.oldest);
+        let added = Vec::from_iter(retained.flat_map(|c| c.added().chain(c.change.revive.clone())));
+        self.files(added, !table.dropped).await
+    }
+
+    async fn latest_version(&mut self) -> Result<()> {
+        let (log, head) = (self.log, self.head);
+        if !head.state.table.exists() {
+            return Ok(());
+        }
+        let base = log.base(head.state.checkpoints.newest()).await?;
+        let start = head.state.checkpoints.newest().filter(|_| base.definition.is_some());
+        let versions = start.map_or(0, |it| it.mark.version + 1)..=head.state.table.mark.version;
+        let tail = log.commits(head, versions).try_concat().await?;
+        self.pieces(&base.manifest).await?;
+        self.version(&base.manifest, &tail, true).await
+    }
+
+    async fn pins(&mut self) -> Result<()> {
+        let (log, state) = (self.log, &self.head.state);
         for pin in state.table.pins.values() {
             let manifest = self.logs.pinned(log, pin).await?.base.manifest.clone();
             self.pieces(&manifest).await?;

@@ -106,6 +106,10 @@ impl Writer {
             {
                 return found;
             }
+            Box::pin(self.objects().look_for_unflagged_rounds()).await?;
+            if open.iter().any(|log| self.objects().stopped_at(*log).is_some()) {
+                continue;
+            }
             if reads == 0 && Box::pin(self.ask_to_close_first(&open, time)).await {
                 continue;
             }

@@ -138,3 +138,14 @@ def test_a_copy_keeps_up(seed):
                     del copy[row["id"]]
             after = changes.through
             assert copy == {row["id"]: row.get("c") for row in table.scan().to_arrow().to_pylist()}
+
+
+def test_a_restore_brings_back_no_values_of_a_column_that_stays_dropped(lake):
+    table = lake.create_table("t", pa.schema([("id", pa.int64()), ("secret", pa.string())]))
+    table.append([{"id": 1, "secret": "erase me"}])
+    version = table.drop_column("secret").version
+    table.overwrite([{"id": 2}])
+    table.restore(version)
+    assert table.scan().to_arrow().to_pylist() == [{"id": 1}]
+    (file,) = table.scan().files()
+    assert "secret" not in pq.read_schema(file).names

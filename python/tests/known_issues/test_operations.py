@@ -4,6 +4,7 @@ import shutil
 
 import ledgerline as ll
 from conftest import SCHEMA, rows
+from storage.test_subscribers_after_losses import begin, copy_one, segments
 
 from known_issues import known, run
 
@@ -20,3 +21,13 @@ def test_a_lost_floor_can_be_put_back_from_a_backup(folder, tmp_path):
     floor.unlink()
     shutil.copy(tmp_path / "backup" / floor.relative_to(folder), floor)
     assert run(folder, "verify").returncode == 0
+
+
+@pytest.mark.xfail(reason="only the damaged segment had it", raises=ll.ExpiredError, strict=True)
+def test_a_place_outlasts_an_output_that_is_dropped_as_damaged(folder):
+    lake, _, output = begin(folder)
+    with lake:
+        copy_one(lake, 1)
+    segments(folder, output)[-1].write_bytes(b"damaged")
+    ll.open(folder).drop_table("output")
+    assert ll.open(folder).table("source").subscribe(name="copy").poll(0.2) is None

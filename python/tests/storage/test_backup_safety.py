@@ -344,3 +344,38 @@ def test_a_lost_floor_can_be_put_back(lake, folder, vault):
     (floor := max(folder.glob("tables/*/floor/*"))).unlink()
     shutil.copy(vault / floor.relative_to(folder), floor)
     ll.open(folder).verify()
+
+
+def test_a_backup_of_a_backup_goes_on_from_the_original_with_a_stopped_copy(
+    lake, table, folder, vault
+):
+    then, second = table.append(rows(1)).timestamp, vault.with_name("second")
+    lake.close()
+    for is_dropped in False, True:
+        if is_dropped:
+            drop_damaged(table, folder)
+        ll.open(folder).backup(vault)
+        ll.open(vault).backup(second)
+    ll.open(folder).backup(second)
+    assert ids(ll.open(second).snapshot(as_of=then).table("shipments").scan()) == [1]
+
+
+@pytest.mark.parametrize("harm", [lambda file: file.unlink(), lambda file: file.write_text("x")])
+def test_a_copy_stays_stopped_without_its_bookmark(lake, table, folder, vault, harm):
+    lake.create_table("other", SCHEMA)
+    lake.backup(vault)
+    with lake.transaction() as transaction:
+        for name in "shipments", "other":
+            transaction.table(name).append(rows(1))
+    lake.close()
+    then = datetime.now(UTC)
+    drop_damaged(table, folder)
+    ll.open(folder).backup(vault)
+    with ll.open(vault) as copy:
+        copy.create_table("new", SCHEMA)
+        copy.table("other").append(rows(9))
+    harm(vault / f"tables/{table._id:016x}/end")
+    ll.open(vault).vacuum()
+    with pytest.raises(ll.UnavailableError):
+        ll.open(vault).snapshot(["shipments", "other"], as_of=then)
+    assert ll.open(vault).repair() == ll.RepairReport([], [])

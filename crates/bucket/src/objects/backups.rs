@@ -30,6 +30,7 @@ pub struct Backups {
     /// Whether it is one, and has not been ended.
     is_live: AtomicBool,
     has_read_a_bookmark: AtomicBool,
+    has_missed_a_bookmark: AtomicBool,
     last: Mutex<Option<Numbered>>,
     ending: tokio::sync::Mutex<()>,
 }
@@ -53,6 +54,16 @@ impl Objects {
     /// Whether this handle has had the chance to find that its lake is a backup.
     pub fn has_read_a_bookmark(&self) -> bool {
         self.backups.has_read_a_bookmark.load(Ordering::SeqCst) || self.known_round().is_some()
+    }
+
+    /// Looks for rounds, if none is known and a bookmark that would tell of them may be lost.
+    pub async fn look_for_unflagged_rounds(&self) -> Result<()> {
+        if self.backups.has_missed_a_bookmark.load(Ordering::SeqCst) && self.known_round().is_none()
+        {
+            self.last_round().await?;
+            self.backups.has_missed_a_bookmark.store(false, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
     /// The last round and its number, as of this call. Its steps may have been done since it was read.
@@ -125,10 +136,13 @@ impl Objects {
 
     /// Whether this object shows that there may be rounds, of which the handle knows nothing yet.
     pub(super) fn tells_of_backup(&self, key: &str, found: Option<&Object>) -> bool {
-        let is_flagged =
-            |it: &Object| codec::decode::<Flagged>(&it.bytes).is_ok_and(|it| it.backup);
+        let may_be_flagged =
+            |it: &Object| codec::decode::<Flagged>(&it.bytes).map_or(true, |it| it.backup);
+        if found.is_none() && key.ends_with("/end") {
+            self.backups.has_missed_a_bookmark.store(true, Ordering::SeqCst);
+        }
         let Some(bookmark) = found.filter(|_| key.ends_with("/end")) else { return false };
-        if !is_flagged(bookmark) {
+        if !may_be_flagged(bookmark) {
             self.backups.has_read_a_bookmark.store(true, Ordering::SeqCst);
             return false;
         }

@@ -134,6 +134,8 @@ impl Repair {
     }
 
     async fn run(&mut self, accept_dates: bool) -> Result<()> {
+        // A stopped copy may have lost the bookmark which says so.
+        self.logs.objects().last_round().await?;
         let (mut listed, mut folders) = (BTreeSet::new(), Folders::default());
         while let Some(tables) = folders.next(self.logs.objects()).await? {
             listed.extend(tables);

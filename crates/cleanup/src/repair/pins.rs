@@ -17,15 +17,20 @@ impl Repair {
                 if self.heads.get(&table).is_some_and(holds) {
                     continue;
                 }
-                match view_of_pin(&self.logs, &named, table, version).await {
-                    Ok(_) if self.stopped.contains_key(&table) => {}
-                    Ok(view) if pins::is_in_log(&self.logs, &named, table).await? => drop(view),
-                    Ok(view) => {
-                        pins::pin_one(&self.writer, name, &view, &named).await?;
-                        self.did(format!(
-                            "the pin {pin:?} holds version {version} of {name:?} again"
-                        ));
+                let restore = async {
+                    let view = view_of_pin(&self.logs, &named, table, version).await?;
+                    if self.stopped.contains_key(&table)
+                        || pins::is_in_log(&self.logs, &named, table).await?
+                    {
+                        return Ok(false);
                     }
+                    // A dropped table takes no pin.
+                    pins::pin_one(&self.writer, name, &view, &named).await.map(|()| true)
+                };
+                match restore.await {
+                    Ok(false) => {}
+                    Ok(true) => self
+                        .did(format!("the pin {pin:?} holds version {version} of {name:?} again")),
                     Err(Error::Expired(_) | Error::NotFound(_)) => self.strand(
                         table,
                         &id_of(named.id),

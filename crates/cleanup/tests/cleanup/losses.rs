@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_bucket::Bucket;
-use ledgerline_bucket::testing::{Fault, Verb};
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_cleanup::{Repaired, repair, repair_giving_up, verify_agreement};
 use ledgerline_format::{Change, Error, LogId, TableId, feature, layout};
 use ledgerline_kit::{on_each_seed, simulate};
 use ledgerline_log::Target;
+use ledgerline_relay::Via;
 use tokio::time::sleep;
 
 use crate::common::{HOUR, MINUTE, Process, World, adding, definition, edit};
@@ -48,6 +49,46 @@ async fn live(me: &Process) -> [TableId; 2] {
     }
     sleep(MINUTE).await;
     tables
+}
+
+/// Gives up the lost commits' files, if a later checkpoint still has any.
+async fn repair_gap(me: &Process) -> Result<Repaired, Error> {
+    match repair(&me.writer, false).await {
+        Err(Error::Corrupt { problem, .. }) if problem.contains("rows of lost commits leave") => {
+            let id = problem.rsplit(' ').next().unwrap().replace('`', "");
+            repair_giving_up(&me.writer, false, &[id]).await
+        }
+        outcome => outcome,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_post_is_taken_again_after_the_segment_that_took_it_is_lost() {
+    for seed in 0..4 {
+        let world = World::new(seed);
+        let table = world.process().create("t", HOUR, HOUR).await;
+        let crowd = async || {
+            let writers = (0..24).map(async |_| {
+                let me = world.process_via(Via::Inbox);
+                me.faulty.set(|faults| faults.profile = Profile::S3);
+                for _ in 0..4 {
+                    me.append(table).await.unwrap();
+                }
+                me.writer.close().await;
+            });
+            futures::future::join_all(writers).await;
+            sleep(MINUTE).await;
+        };
+        crowd().await;
+        let kept = end(&world.process(), table.into()).await;
+        crowd().await;
+        let lost = kept + 1..=end(&world.process(), table.into()).await;
+        let lost = Vec::from_iter(lost.map(|at| layout::segment(table.into(), at)));
+        world.bucket.delete(&lost).await.unwrap();
+        assert!(repair(&world.process().writer, false).await.unwrap().unrepaired.is_empty());
+        crowd().await;
+        assert_eq!(world.process().files(table, Target::Latest).await.unwrap().len(), 2 * 96);
+    }
 }
 
 /// Says whether anything had to be given up.
@@ -123,7 +164,7 @@ async fn a_committer_stops_within_five_seconds_of_a_loss_and_a_repair_keeps_its_
         assert!(matches!(error, Error::Corrupt { .. }), "{error}");
         me.writer.close().await;
         let me = world.process();
-        assert!(repair(&me.writer, false).await.unwrap().unrepaired.is_empty());
+        assert!(repair_gap(&me).await.unwrap().unrepaired.is_empty());
         let live = me.files(table, Target::Latest).await.unwrap();
         assert!(saved.iter().all(|file| live.iter().any(|it| it.file == *file)));
         assert!(live.len() >= 8 + saved.len());
@@ -135,7 +176,6 @@ async fn a_committer_stops_within_five_seconds_of_a_loss_and_a_repair_keeps_its_
 #[tokio::test(start_paused = true)]
 async fn a_repair_of_gaps_that_stops_at_any_write_is_finished_by_the_next() {
     for (seed, lost) in (0..6).zip([[2, 4, 7], [0, 1, 7]].into_iter().cycle()) {
-        let mut files = None;
         for stop in 0.. {
             let world = World::new(seed);
             let me = world.process();
@@ -155,15 +195,13 @@ async fn a_repair_of_gaps_that_stops_at_any_write_is_finished_by_the_next() {
                 let is_write = !matches!(verb, Verb::Get | Verb::List);
                 (is_write && writes.fetch_add(1, Relaxed) >= stop).then_some(Fault::Rejected)
             });
-            let has_ended =
-                repair(&first.writer, false).await.is_ok_and(|it| it.unrepaired.is_empty());
-            let report = repair(&world.process().writer, false).await;
+            let has_ended = repair_gap(&first).await.is_ok_and(|it| it.unrepaired.is_empty());
+            let report = repair_gap(&world.process()).await;
             assert_eq!(report.map(|it| it.unrepaired), Ok(Vec::new()), "{stop}");
             let me = world.process();
-            // A later checkpoint lists the lost commits' files, which come back as one commit.
-            assert_eq!(me.append(table).await, Ok(8), "{stop}");
+            assert_eq!(me.append(table).await, Ok(7), "{stop}");
             let live = me.files(table, Target::Latest).await.unwrap();
-            assert_eq!(*files.get_or_insert(live.len()), live.len(), "{stop}");
+            assert_eq!(live.len(), 7, "{stop}");
             me.verify(table).await.unwrap();
             if has_ended {
                 break;

@@ -281,7 +281,7 @@ async fn a_dropped_table_goes_when_its_retention_and_its_pins_are_over() {
     assert_eq!(vacuum().await.tables_purged, 1);
     assert_eq!(
         world.keys(table, "").await,
-        ["0", "1", "kept"].map(|name| format!("tables/{table}/floor/{name}"))
+        ["0", "1", "kept", "samples-gone"].map(|name| format!("tables/{table}/floor/{name}"))
     );
     let catalog = &process.logs.lake().refresh().await.unwrap().state.catalog;
     assert!(catalog.dropped.is_empty() && catalog.pins.is_empty());
@@ -289,7 +289,7 @@ async fn a_dropped_table_goes_when_its_retention_and_its_pins_are_over() {
     // A writer that slept through it all is refused, and a full sweep finds what it left.
     assert!(matches!(process.append(table).await, Err(Error::NotFound(_))));
     vacuum_lake_log(&process.writer, FULL).await.unwrap();
-    assert_eq!(world.keys(table, "").await.len(), 3);
+    assert_eq!(world.keys(table, "").await.len(), 4);
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,13 +2,15 @@
 //!
 //! Each object that is put back has the bytes that it always had, so a put may land at any time.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::Hedging::Idle;
-use ledgerline_cleanup::{Listing, verify_at};
+use ledgerline_cleanup::{Budget, verify_within};
 use ledgerline_data::{Source, check_file};
 use ledgerline_format::backup::Flagged;
 use ledgerline_format::layout::{self, Area};
@@ -19,74 +21,81 @@ use super::soundness::Contents;
 use super::transfer::Transfer;
 use crate::{Error, Result, TableId};
 
-const LOGS_AT_ONCE: usize = 16;
-/// A sample of the data files takes about so many seconds of the rates of requests and of bytes.
-const SAMPLE_SECONDS: [f64; 2] = [2.0, 10.0];
+const LOGS_AT_ONCE: usize = 64;
+/// A check replays as many segments, and reads as many bytes of files, as take so long at the rates.
+const SECONDS_OF_SEGMENTS: u64 = 2;
+const SECONDS_OF_BYTES: u64 = 10;
+/// However many logs share those segments, each gets so many.
+const FEWEST_SEGMENTS: u64 = 128;
 
-/// Which data files a check reads.
+/// How much of a backup a check reads.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reads {
     All,
-    /// Those that a listing does not show at their length, and a random sample of the others.
+    /// All of a small log. Of a large one, a stretch of its history and a random sample of its files.
+    /// It sees that the other files of its latest version and its pins are there, at their length.
     Sample,
-}
-
-/// What a listing shows of the objects that can hold a table's rows.
-#[derive(Default)]
-struct Lengths(HashMap<String, u64>);
-
-impl Lengths {
-    fn shows(&self, table: TableId, file: &DataFile) -> bool {
-        match file.place() {
-            Some(at) => self.0.get(&at.key(table)) >= Some(&at.offset.saturating_add(file.bytes)),
-            None => file.location.key(table).is_some_and(|it| self.0.get(&it) == Some(&file.bytes)),
-        }
-    }
 }
 
 impl Transfer {
     /// Verifies the backup, and copies again whatever is lost or damaged there and sound in the
     /// original. Gives the first damage that is left.
     pub fn mend(&self, reads: Reads) -> BoxFuture<'_, Result<Option<Error>>> {
-        let mend = async move |log, logs| match self.mend_log(log, reads, logs).boxed().await {
-            Ok(()) | Err(Error::NotFound(_)) => Ok(None),
-            Err(_) if !self.copy.objects().is_still_backup().await? => Ok(None),
-            Err(Error::Corrupt { key, .. }) => {
-                let problem = "it is lost or damaged in the backup, and the lake has no sound copy \
-                               of it: mend the lake, or back it up to a new place";
-                Ok(Some(Error::corrupt(&key, problem)))
-            }
-            Err(error) => Err(error),
-        };
         Box::pin(async move {
-            if let damage @ Some(_) = mend(LogId::Lake, 1).await? {
+            if let damage @ Some(_) = self.mend_log(LogId::Lake, reads, 1).await? {
                 return Ok(damage);
             }
             let lake = self.copy.logs().lake().refresh().await?;
-            let tables = Vec::from_iter(tables(&lake.state.catalog));
-            let mends = Vec::from_iter(tables.iter().map(|it| mend((*it).into(), tables.len())));
-            let left: Vec<_> = stream::iter(mends).buffered(LOGS_AT_ONCE).try_collect().await?;
+            let tables = Vec::from_iter(tables(&lake.state.catalog).map(LogId::from));
+            let mends = Vec::from_iter(
+                tables.iter().map(|it| self.mend_log(*it, reads, tables.len() as u64)),
+            );
+            let left: Vec<_> =
+                stream::iter(mends).buffer_unordered(LOGS_AT_ONCE).try_collect().await?;
             Ok(left.into_iter().flatten().next())
         })
     }
 
-    /// The sample is shared among so many `logs`.
-    async fn mend_log(&self, log: LogId, reads: Reads, logs: usize) -> Result<()> {
+    /// The same for one of so many `logs`, which share the sample.
+    pub fn mend_log(
+        &self,
+        log: LogId,
+        reads: Reads,
+        logs: u64,
+    ) -> BoxFuture<'_, Result<Option<Error>>> {
+        let share = |rate: u64, seconds| match reads {
+            Reads::All => u64::MAX,
+            Reads::Sample => rate.saturating_mul(seconds) / logs,
+        };
+        let segments =
+            share(self.options.requests_per_second, SECONDS_OF_SEGMENTS).max(FEWEST_SEGMENTS);
+        let bytes = share(self.options.bytes_per_second, SECONDS_OF_BYTES);
+        Box::pin(async move {
+            match self.mend_within(log, Budget { pace: &self.pace, segments }, bytes).await {
+                Ok(()) | Err(Error::NotFound(_)) => Ok(None),
+                Err(_) if !self.copy.objects().is_still_backup().await? => Ok(None),
+                Err(Error::Corrupt { key, .. }) => {
+                    let problem = "it is lost or damaged in the backup, and the lake has no sound \
+                                   copy of it: mend the lake, or back it up to a new place";
+                    Ok(Some(Error::corrupt(&key, problem)))
+                }
+                Err(error) => Err(error),
+            }
+        })
+    }
+
+    async fn mend_within(&self, log: LogId, budget: Budget<'_>, bytes: u64) -> Result<()> {
         let table = if let LogId::Table(table) = log { table } else { TableId(0) };
-        let is_sampled = reads == Reads::Sample && log != LogId::Lake;
-        let lengths = if is_sampled { self.lengths(log).await? } else { Lengths::default() };
-        let (objects, bytes) = (lengths.0.len() as f64, lengths.0.values().sum::<u64>() as f64);
-        let by_requests = SAMPLE_SECONDS[0] * self.options.requests_per_second as f64 / objects;
-        let by_bytes = SAMPLE_SECONDS[1] * self.options.bytes_per_second as f64 / bytes;
-        let share = by_requests.min(by_bytes) / logs as f64;
+        let met = AtomicU64::new(0);
         let mend_file = |file: DataFile| {
-            let draw = self.copy.objects().env().random() as f64 / u64::MAX as f64;
-            let is_read = draw <= share || !lengths.shows(table, &file);
-            async move { if is_read { self.mend_file(table, file).await } else { Ok(()) } }.boxed()
+            // Every file has a chance, and what is read grows only with the logarithm of what is met.
+            let met = met.fetch_add(file.bytes, Relaxed).saturating_add(file.bytes).max(1);
+            let is_read = self.copy.objects().env().random() % met < bytes;
+            self.mend_file(table, file, is_read).boxed()
         };
         let mut tried = BTreeSet::new();
         loop {
-            match verify_at(self.copy.logs(), log, &mend_file, Some(&self.pace)).await {
+            match verify_within(self.copy.logs(), log, &mend_file, Some(budget)).await {
                 Err(Error::Corrupt { key, .. }) if tried.insert(key.clone()) => {
                     self.mend_metadata(&key).await?;
                 }
@@ -96,13 +105,15 @@ impl Transfer {
         }
     }
 
-    async fn lengths(&self, log: LogId) -> Result<Lengths> {
-        let (mut listing, mut lengths) = (Listing::all(log, ""), HashMap::new());
-        while let Some(page) = listing.next(self.copy.objects()).await? {
-            drop(self.pace.turn(1, 0).await);
-            lengths.extend(page.into_iter().map(|it| (it.key, it.bytes)));
+    /// Whether the backup has the last byte of a file, whose own key this is.
+    async fn has_end_of(&self, table: TableId, file: &DataFile, key: &str) -> Result<bool> {
+        let (key, offset) =
+            file.place().map_or((key.to_owned(), 0), |at| (at.key(table), at.offset));
+        let (end, _turn) = (offset.saturating_add(file.bytes), self.pace.turn(1, 0).await);
+        match self.copy.objects().get(&key, Some(end.saturating_sub(1)..end), Idle).await {
+            Err(Error::Corrupt { .. }) => Ok(false),
+            found => Ok(found?.is_some_and(|it| !it.bytes.is_empty())),
         }
-        Ok(Lengths(lengths))
     }
 
     /// It has the flag that tells readers and writers of the rounds.
@@ -168,8 +179,11 @@ impl Transfer {
         Ok(())
     }
 
-    async fn mend_file(&self, table: TableId, file: DataFile) -> Result<()> {
+    async fn mend_file(&self, table: TableId, file: DataFile, is_read: bool) -> Result<()> {
         let Some(key) = file.location.key(table) else { return Ok(()) };
+        if !is_read && self.has_end_of(table, &file, &key).await? {
+            return Ok(());
+        }
         let turn = self.pace.turn(1, file.bytes).await;
         let source = Source { objects: self.copy.objects().clone(), key: key.clone() };
         match check_file(source, &file).await {

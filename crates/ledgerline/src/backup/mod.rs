@@ -12,11 +12,13 @@ mod round;
 mod soundness;
 mod transfer;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use ledgerline_format::{LogId, layout};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -108,12 +110,10 @@ impl Backup {
     ) -> BoxFuture<'a, Result<BackupReport>> {
         Box::pin(async move {
             self.transfer.take_counts();
-            let (transfer, mut report) = (self.transfer.clone(), self.round(progress).await?);
-            if watch(&transfer, progress, transfer.mend(Reads::Sample)).await?.is_some() {
-                // The damage may be to a version that the lake has expired since.
-                report = self.round(progress).await?;
-                watch(&transfer, progress, transfer.mend(Reads::All)).await?.map_or(Ok(()), Err)?;
-            }
+            let report = self.round(progress).await?;
+            watch(&self.transfer, progress, self.transfer.mend(Reads::Sample))
+                .await?
+                .map_or(Ok(()), Err)?;
             Ok(self.with_counts(report))
         })
     }
@@ -126,23 +126,21 @@ impl Backup {
         let (transfer, time) = (self.transfer.clone(), self.lake.logs().objects().now_or_earlier());
         Box::pin(async move {
             self.lake.ready().await?;
-            let mut copier = self.copier.take().unwrap_or_else(|| Copier::new(transfer.clone()));
-            let mut report = watch(&transfer, progress, copier.catch_up(time).boxed()).await;
-            if let Err(Error::Corrupt { .. }) = report
-                && transfer
-                    .copy
-                    .objects()
-                    .known_round()
-                    .is_some_and(|(number, it)| number > 0 && it.checked)
-            {
-                watch(&transfer, progress, transfer.mend(Reads::Sample))
-                    .await?
-                    .map_or(Ok(()), Err)?;
-                copier = Copier::new(transfer.clone());
-                report = watch(&transfer, progress, copier.catch_up(time).boxed()).await;
+            let mut mended = BTreeSet::new();
+            loop {
+                let mut copier =
+                    self.copier.take().unwrap_or_else(|| Copier::new(transfer.clone()));
+                let report = watch(&transfer, progress, copier.catch_up(time).boxed()).await;
+                self.copier = report.is_ok().then_some(copier);
+                // The error does not say which of the two buckets is damaged.
+                let Err(Error::Corrupt { key, .. }) = &report else { return report };
+                let log = layout::table_of(key).map_or(LogId::Lake, LogId::from);
+                if !transfer.has_saved_a_round() || !mended.insert(log) {
+                    return report;
+                }
+                let mend = transfer.mend_log(log, Reads::Sample, 1);
+                watch(&transfer, progress, mend).await?.map_or(Ok(()), Err)?;
             }
-            self.copier = report.is_ok().then_some(copier);
-            report
         })
     }
 
@@ -196,20 +194,14 @@ impl Backup {
 
 /// Checks the backup beside a follower's rounds, until it finds damage that it cannot mend.
 async fn keep_mending(transfer: &Transfer) -> Error {
-    let (mut rest, mut reads) = (CHECK_AFTER, Reads::Sample);
     loop {
-        sleep(std::mem::replace(&mut rest, CHECK_AFTER)).await;
-        if transfer.copy.objects().known_round().is_none_or(|(number, _)| number == 0) {
+        sleep(CHECK_AFTER).await;
+        if !transfer.has_saved_a_round() {
             continue;
         }
         let began = Instant::now();
-        match transfer.mend(reads).await {
-            Ok(None) => {
-                rest = (began.elapsed() * RESTS_A_CHECK).clamp(CHECK_AFTER, LONGEST_UNCHECKED);
-                reads = Reads::Sample;
-            }
-            // The next rounds may expire what is damaged.
-            Ok(Some(_)) if reads == Reads::Sample => reads = Reads::All,
+        match transfer.mend(Reads::Sample).await {
+            Ok(None) => sleep((began.elapsed() * RESTS_A_CHECK).min(LONGEST_UNCHECKED)).await,
             Err(error @ Error::Unavailable(_)) => {
                 tracing::warn!(%error, "the check of the backup is held up");
             }

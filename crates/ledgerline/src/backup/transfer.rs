@@ -134,6 +134,11 @@ impl Transfer {
         Ok(())
     }
 
+    /// Whether the backup is known to have its first copy.
+    pub fn has_saved_a_round(&self) -> bool {
+        self.copy.objects().known_round().is_some_and(|(number, _)| number > 0)
+    }
+
     /// Says whether all that lies in the backup was checked when it was copied.
     pub fn trust_copies(&self, trusts: bool) {
         self.trusts_copies.store(trusts, Relaxed);

@@ -10,18 +10,21 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::{DataFile, IdSet};
 
 use super::job::Job;
-use super::plan::Rules;
+use super::plan::{Dropped, Rules};
 use super::survey::COUNTS_AT_ONCE;
 use super::{CompactOptions, JOBS_AT_ONCE, Settings, TARGET_BYTES, sort};
 use crate::{LiveFile, Result, TableView};
 
 impl TableView {
-    /// Those of its `files` that hold any of these rows.
+    /// Those of its `files` that hold any of these rows, or may hold a column that it has dropped.
     pub(crate) async fn holding(
         &self,
-        mut files: Vec<LiveFile>,
+        files: Vec<LiveFile>,
         rows: &IdSet,
     ) -> Result<Vec<LiveFile>> {
+        let dropped = Dropped::from(self.definition());
+        let (with_dropped, mut files): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|live| dropped.may_be_in(live));
         files.retain(|live| rows.range_cardinality(live.row_range()) > 0);
         let reads = Vec::from_iter(files.into_iter().map(|live| async move {
             let ids = self.row_ids(slice::from_ref(&live)).await?;
@@ -29,7 +32,7 @@ impl TableView {
         }));
         let found: Result<Vec<_>> =
             stream::iter(reads).buffered(COUNTS_AT_ONCE).try_collect().await;
-        Ok(found?.into_iter().flatten().collect())
+        Ok(found?.into_iter().flatten().chain(with_dropped).collect())
     }
 
     /// Copies each of `files` without the `dead` rows, and commits nothing. The other rows keep

@@ -29,6 +29,8 @@ use crate::{Error, Result, TableId, Time, invalid};
 
 const WITNESSES: usize = 8;
 const MOST_CUTS: usize = 64;
+/// Only parts that are open raise a cut's time again and again.
+const MOST_RAISES: usize = 8;
 /// A part whose verdict lies further back in the lake log is seldom still open.
 const RECENT_POSITIONS: u64 = 8;
 /// About what it takes to clean a log that has little to delete.
@@ -248,9 +250,12 @@ impl Copier {
             let is_risky =
                 |log: &LogId| troubled.contains(log) || mentioned.get(log) > Some(&recent);
             let mut failed = self.stage_to(&cut, &mentioned, &is_risky).await?;
-            if failed.is_empty() {
-                // They may have gone on to close their parts, and all that came before must follow.
+            for pass in 0..MOST_RAISES {
+                // Some may have gone on to a part or its close, and all that came before must follow.
                 let (time, newest) = self.times();
+                if !failed.is_empty() || pass > 0 && time <= cut.time {
+                    break;
+                }
                 let is_raised = time > cut.time && attempt < MOST_CUTS / 8;
                 cut = Cut { time, newest, is_raised, ..cut };
                 failed = self.stage_to(&cut, &mentioned, &|_| true).await?;

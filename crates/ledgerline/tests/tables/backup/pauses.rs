@@ -3,6 +3,7 @@
 use std::pin::pin;
 
 use ledgerline::SubscribeOptions;
+use ledgerline_format::layout;
 
 use super::*;
 
@@ -111,5 +112,64 @@ fn a_round_that_a_purge_overtakes_has_the_places_that_it_handed_back() {
             }
             assert_eq!(subscribe(&sites.away).await.version(), 1);
         }))
+    });
+}
+
+#[test]
+fn a_part_that_lands_after_its_abort_brings_no_write_without_an_earlier_one() {
+    on_each_seed(0..48, |seed| {
+        simulate(Box::pin(async move {
+            let sites = Sites::new(Profile::S3, seed);
+            let (lake, mut tables) = (open(&sites.home), Vec::new());
+            for name in ["a", "b", "c"] {
+                tables.push(create(&lake, name, DAY, true).await);
+            }
+            sites.back_up().await.unwrap();
+            let (bucket, slow) = (sites.home.bucket(), format!("tables/{}/log/", tables[1].id()));
+            let lands = Instant::now() + 25 * SECOND;
+            bucket.script(move |verb, key| {
+                (verb == Verb::Create && key.starts_with(&slow))
+                    .then(|| Fault::Stall(lands - Instant::now()))
+            });
+            let transaction = open_over(&sites.home, bucket).transaction(Default::default());
+            for name in ["a", "b"] {
+                transaction.table(name).await.unwrap().append(rows(&[(0, 0)])).await.unwrap();
+            }
+            let meanwhile = async {
+                sleep(SECOND).await;
+                fill(&tables[0], 1..2).await;
+                for number in 0..10 {
+                    create(&lake, &format!("later{number}"), DAY, true).await;
+                }
+                let mut copier = sites.copier();
+                let mut paused = pin!(copier.run(&|_, _| ()));
+                let is_over = timeout(Duration::from_millis(50 * seed), &mut paused).await.is_ok();
+                fill(&tables[2], 1..2).await;
+                sleep(2 * SECOND).await;
+                fill(&tables[1], 1..2).await;
+                tokio::time::sleep_until(lands + SECOND).await;
+                if !is_over {
+                    paused.await.unwrap();
+                }
+            };
+            let _ = tokio::join!(transaction.commit(), Box::pin(meanwhile));
+            let later = latest(&open(&sites.away).table("b").await.unwrap()).await;
+            assert!(!later.contains(&(1, 1)) || count(&sites.away, "c").await == 1, "{seed}");
+        }))
+    });
+}
+
+#[test]
+fn what_a_catalog_has_written_in_a_backup_goes_as_it_does_in_the_lake() {
+    on_seeds(async |sites| {
+        let table = create(&open(&sites.home), "t", SECOND, true).await;
+        fill(&table, 0..2).await;
+        sites.back_up().await.unwrap();
+        let folder = layout::cache(table.id(), layout::cache_day(sites.away.env().now()));
+        sites.away.memory.put(&format!("{folder}manifest"), "values".into()).await.unwrap();
+        sleep(3 * DAY).await;
+        table.lake().vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap();
+        sites.back_up().await.unwrap();
+        assert_eq!(keys(&sites.away.memory, &folder).await, [""; 0]);
     });
 }

@@ -1,0 +1,13 @@
+# `backup` succeeded though its own bucket had lost or damaged objects
+
+**Found by** a model's reading of the copier.
+
+**Showed.** A run exited with 0, and `verify` of the backup failed.
+
+**Cause.** What had been copied was never read again.
+
+**Fix.** Each run checks the backup and copies again what it lacks. A [large one is sampled](../backup-safety.md#damage).
+
+**Test.** `whatever_the_backup_loses_the_next_run_mends_it_or_fails`, `a_follower_mends_its_backup_and_ends_if_it_cannot`.
+
+**Cost.** By default each run reads about 4,000 segments and a few gigabytes at most, and makes a request for each live or pinned file.
