@@ -3,6 +3,7 @@
 import shutil
 
 import ledgerline as ll
+import pytest
 from conftest import SCHEMA, rows
 from storage.test_subscribers_after_losses import begin, copy_one, segments
 

@@ -236,6 +236,16 @@ def test_a_gap_is_not_closed_if_that_would_double_or_skip_a_batch(folder, kind):
         for id in range(2, 92):
             table.append(rows(id))
     lost.unlink()
+    if kind in ("named writer", "transaction"):
+        refusal, report = give_up(folder)
+        assert ("make that write again" in refusal, report.unrepaired) == (
+            kind == "transaction",
+            [],
+        )
+        table = ll.open(folder).table("t")
+        table.append(rows(1), writer="w", sequence=1)
+        assert ids(table.scan()) == list(range(92))
+        return
     untouched = contents(folder)
     with pytest.raises(ll.CorruptError, match="put it back"):
         try:
