@@ -37,6 +37,7 @@ use self::rehearsal::Rehearsal;
 use crate::listing::Folders;
 
 const TABLES_AT_ONCE: usize = 16;
+const REHEARSALS: usize = 4;
 
 /// What a repair did, and what it could not do, as sentences. Both are empty for a sound lake.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -64,13 +65,7 @@ pub async fn repair_giving_up(
     let real = writer.objects();
     real.require_lake().await?;
     Sent::begin_steps();
-    let bucket = Arc::new(Rehearsal::of(real.clone()));
-    let objects = Objects::new(bucket, real.env().clone(), real.policy());
-    let mut rehearsal = Repair { is_rehearsal: true, ..Repair::new(writer, objects, give_up) };
-    let outcome = Box::pin(rehearsal.run(accept_dates)).await;
-    rehearsal.writer.close().await;
-    outcome?;
-    let Repair { torn, gap, report, .. } = rehearsal;
+    let Repair { torn, gap, report, .. } = rehearse(writer, accept_dates, give_up).await?;
     match gap {
         _ if torn.is_empty() && report.repaired.is_empty() => return Ok(report),
         _ if torn.is_empty() => {}
@@ -90,6 +85,22 @@ pub async fn repair_giving_up(
         Ok(()) => {}
     }
     Ok(report)
+}
+
+/// Runs a repair in memory, and begins again if a cleaner overtakes it.
+async fn rehearse(writer: &Writer, accept_dates: bool, give_up: &[String]) -> Result<Repair> {
+    let real = writer.objects();
+    for _ in 0..REHEARSALS {
+        let bucket = Arc::new(Rehearsal::of(real.clone()));
+        let objects = Objects::new(bucket, real.env().clone(), real.policy());
+        let mut rehearsal = Repair { is_rehearsal: true, ..Repair::new(writer, objects, give_up) };
+        let outcome = Box::pin(rehearsal.run(accept_dates)).await;
+        rehearsal.writer.close().await;
+        if !matches!(outcome, Err(Error::Expired(_))) {
+            return outcome.map(|()| rehearsal);
+        }
+    }
+    Err(another_writer())
 }
 
 struct Repair {

@@ -183,7 +183,7 @@ async fn repair(world: &World, key: &str) -> &'static str {
 fn on_loss_seeds<T: Send + Ord>(
     test: impl AsyncFn(Sites, bool) -> BTreeSet<T> + Sync,
 ) -> BTreeSet<T> {
-    let seeds = std::env::var("LOSS_SEEDS").map_or(6, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("LOSS_SEEDS").map_or(30, |seeds| seeds.parse().unwrap());
     let run = |seed| simulate(Box::pin(test(Sites::new(Profile::S3, seed), seed % 3 < 2)));
     on_each_seed(0..seeds, run).into_iter().flat_map(|(_, found)| found).collect()
 }
