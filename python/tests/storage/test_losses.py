@@ -2,17 +2,19 @@
 
 import contextlib
 import os
+import re
 import subprocess
 import sys
 import time
 
 import ledgerline as ll
+import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, Server, ids, rows, run_json
 from pyarrow.fs import FileSelector, S3FileSystem
 
 from storage.test_lost_segments import append_to_both, lose_all_but
-from storage.test_repair import contents, lose_since, repair, repaired, segments
+from storage.test_repair import contents, give_up, lose_since, repair, repaired, segments
 
 
 def id_in(problem):
@@ -74,10 +76,12 @@ def test_a_repair_keeps_the_appends_after_a_gap(folder, count, carries):
             if id == 2:
                 lost = segments(log)[-1]
     lost.unlink()
-    repaired(folder)
     # Only a later checkpoint tells of the lost commit's file.
-    gone = set() if (carries, count) == ("false", 90) else {2}
-    assert ids(ll.open(folder).table("t").scan()) == sorted(set(range(count)) - gone)
+    if (carries, count) == ("false", 90):
+        (file,) = re.findall(r"tables/\S+parquet", give_up(folder)[0])
+        assert pq.read_table(folder / file)["id"].to_pylist() == [2]
+    repaired(folder)
+    assert ids(ll.open(folder).table("t").scan()) == sorted(set(range(count)) - {2})
 
 
 @pytest.mark.parametrize("count", [5, 90])
@@ -232,6 +236,16 @@ def test_a_gap_is_not_closed_if_that_would_double_or_skip_a_batch(folder, kind):
         for id in range(2, 92):
             table.append(rows(id))
     lost.unlink()
+    if kind in ("named writer", "transaction"):
+        refusal, report = give_up(folder)
+        assert ("make that write again" in refusal, report.unrepaired) == (
+            kind == "transaction",
+            [],
+        )
+        table = ll.open(folder).table("t")
+        table.append(rows(1), writer="w", sequence=1)
+        assert ids(table.scan()) == list(range(92))
+        return
     untouched = contents(folder)
     with pytest.raises(ll.CorruptError, match="put it back"):
         try:
