@@ -20,7 +20,8 @@ use crate::{Committer, Delivery, Writer};
 const TICK: Duration = Duration::from_millis(10);
 /// The same for one that is only waiting for the bucket, as most of a relay's are.
 const SLOW_TICK: Duration = Duration::from_millis(200);
-/// An idle worker does no I/O. It stays this long for the sake of what it knows of its log.
+/// An idle worker does no I/O. It stays this long for the sake of what it knows of its log, unless
+/// that is crowded out.
 const LINGER: Duration = Duration::from_secs(60);
 /// A server's workers also hold their next positions, which saves each commit a round.
 const SERVERS_LINGER: Duration = Duration::from_secs(600);
@@ -60,6 +61,8 @@ impl Writer {
         self.objects().prepare_to_date().await?;
         self.objects().check_put_if_absent().await?;
         let (waiter, reply) = Waiter::new(request, delivery.clone());
+        // A log that is in use is not crowded out.
+        drop(self.logs().log(log));
         {
             let mut running = self.0.workers.0.lock();
             if running.get(&log).is_none_or(|queue| queue.is_closed()) {
@@ -82,6 +85,14 @@ impl Writer {
     ) {
         let mut in_order = InOrder::default();
         let linger = if self.options().is_server { SERVERS_LINGER } else { LINGER };
+        let held = self.logs().log(log);
+        let unwanted = async || {
+            tokio::select! {
+                biased;
+                () = self.closing() => {}
+                () = held.crowded_out() => {}
+            }
+        };
         loop {
             let is_idle = worker.is_idle() && in_order.is_empty();
             let tick = if worker.awaits_io() && in_order.is_empty() { SLOW_TICK } else { TICK };
@@ -90,7 +101,7 @@ impl Writer {
                 () = worker.complete() => {}
                 Some(waiter) = arrivals.recv() => in_order.push(waiter, &mut |it| worker.enter(it)),
                 () = sleep(tick), if !is_idle => {}
-                _ = timeout(linger, self.closing()), if is_idle => {
+                _ = timeout(linger, unwanted()), if is_idle => {
                     let mut running = self.0.workers.0.lock();
                     if arrivals.is_empty() {
                         running.remove(&log);

@@ -74,6 +74,9 @@ pub struct Stats {
     pub checkpoints: AtomicU64,
 }
 
+/// A table whose last name is forgotten gets a new origin for its next file.
+const MOST_NAMED_TABLES: usize = 65_536;
+
 /// Commits to a lake's logs. Clones share everything.
 #[derive(Clone, Debug)]
 pub struct Writer(pub(crate) Arc<Shared>);
@@ -167,6 +170,9 @@ impl Writer {
             }
             _ => self.objects().upload_name(),
         };
+        if last_names.len() >= MOST_NAMED_TABLES {
+            last_names.clear();
+        }
         last_names.insert(table, name);
         name
     }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline_format::Checkpoint;
+use ledgerline_format::codec::body_bytes;
 
 use crate::Base;
 
@@ -42,6 +43,11 @@ impl Bases {
         self.kept.retain(|kept| kept.is_sought || is_recent(&kept.base, self.newest));
         self.kept.truncate(MOST - 1);
         self.put_first(Arc::new(base))
+    }
+
+    pub fn encoded_bytes(&self) -> usize {
+        let of = |it: &Base| body_bytes(&(&it.manifest, &it.definition, &it.earlier, &it.stretch));
+        self.kept.iter().map(|kept| of(&kept.base)).sum()
     }
 
     fn put_first(&mut self, base: Arc<Base>) -> Arc<Base> {

@@ -16,6 +16,7 @@ mod held;
 mod hint;
 mod log;
 mod logs;
+mod open;
 mod places;
 mod read;
 mod remote;

@@ -17,6 +17,7 @@ use crate::bases::Bases;
 use crate::guard::Known;
 use crate::held::Claims;
 use crate::hint::Hints;
+use crate::open::Crowding;
 use crate::read::{Floors, Head, Need, Observed, on_own_task, stopping};
 use crate::segment::FrameGuess;
 
@@ -68,7 +69,8 @@ pub struct Log {
     /// Held while the log is opened. It has the result, and when that came, until a head is confirmed.
     pub(crate) opened: tokio::sync::Mutex<Option<(Head, Instant)>>,
     pub(crate) hints: Hints,
-    bases: Mutex<Bases>,
+    pub(crate) bases: Mutex<Bases>,
+    pub(crate) crowding: Crowding,
     told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
     pub(crate) guard: Mutex<Known>,
@@ -99,6 +101,7 @@ impl Log {
             opened: tokio::sync::Mutex::default(),
             hints: Hints::default(),
             bases: Mutex::default(),
+            crowding: Crowding::default(),
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),
             guard: Mutex::default(),

@@ -2,21 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use ledgerline_bucket::Objects;
 use ledgerline_format::{LogId, TableId};
 use ledgerline_manifest::{Manifests, Shape};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
 
 use crate::guard::WIDE_LOOKS;
+use crate::open::Open;
 use crate::read::{Head, Observed};
 use crate::{Closer, Log, Remote};
-
-/// A log that nothing has used for this long is forgotten.
-const IDLE: Duration = Duration::from_secs(600);
 
 /// A lake's logs. Clones share everything.
 #[derive(Clone, Debug)]
@@ -35,12 +31,6 @@ pub(crate) struct Shared {
     open: Mutex<Open>,
 }
 
-#[derive(Debug)]
-struct Open {
-    logs: BTreeMap<LogId, (Arc<Log>, Instant)>,
-    pruned: Instant,
-}
-
 impl Logs {
     /// Makes no request. `shape` is how large the pieces of new manifests are.
     pub fn new(objects: Objects, shape: Shape) -> Self {
@@ -57,7 +47,7 @@ impl Logs {
             remote: OnceLock::new(),
             closer: OnceLock::new(),
             wide_looks: Arc::new(Semaphore::new(WIDE_LOOKS)),
-            open: Mutex::new(Open { logs: BTreeMap::new(), pruned: Instant::now() }),
+            open: Mutex::new(Open::new()),
         }))
     }
 
@@ -78,28 +68,20 @@ impl Logs {
 
     /// One log. Makes no request.
     pub fn log(&self, id: impl Into<LogId>) -> Arc<Log> {
-        let (id, now) = (id.into(), Instant::now());
-        let mut open = self.0.open.lock();
-        if now - open.pruned > IDLE / 4 {
-            open.pruned = now;
-            open.logs.retain(|_, (log, used)| Arc::strong_count(log) > 1 || now - *used < IDLE);
-        }
-        let Shared { objects, observed, wide_looks, .. } = &*self.0;
-        let new = || (Log::new(id, objects.clone(), observed.clone(), wide_looks.clone()), now);
-        let (log, used) = open.logs.entry(id).or_insert_with(new);
-        *used = now;
-        log.clone()
+        let (id, Shared { objects, observed, wide_looks, open, .. }) = (id.into(), &*self.0);
+        open.lock()
+            .get_or(id, || Log::new(id, objects.clone(), observed.clone(), wide_looks.clone()))
     }
 
     /// Whether this process has a whole head of a log. Makes no request.
     pub fn has_read(&self, id: impl Into<LogId>) -> bool {
-        self.0.open.lock().logs.get(&id.into()).is_some_and(|(log, _)| log.cached().is_some())
+        self.0.open.lock().peek(id.into()).is_some_and(|log| log.cached().is_some())
     }
 
     /// The newest head that this process has seen of each log. Makes no request.
     pub(crate) fn last_seen(&self) -> BTreeMap<LogId, Arc<Head>> {
         let open = self.0.open.lock();
-        open.logs.iter().filter_map(|(id, (log, _))| Some((*id, log.last_seen()?))).collect()
+        open.iter().filter_map(|log| Some((log.id, log.last_seen()?))).collect()
     }
 
     /// The lake log.

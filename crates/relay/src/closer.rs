@@ -38,13 +38,16 @@ impl Closer {
         if !self.take_place(log) {
             return Reply::Busy;
         }
-        let (writer, reads, places) = (writer.clone(), reads.clone(), self.places.clone());
+        let place = scopeguard::guard(self.places.clone(), move |places| {
+            places.lock().remove(&log);
+        });
+        let (writer, reads) = (writer.clone(), reads.clone());
         let (tell, told) = oneshot::channel();
         // A task of its own, so that a caller frees no place by hanging up.
         tokio::spawn(async move {
             let work = async { drop(tell.send(close_if_known(&writer, &reads, log, time).await)) };
             tokio::join!(Cause::Readers.scope(work), sleep(REST));
-            places.lock().remove(&log);
+            drop(place);
         });
         match told.await {
             Ok(Ok(true)) => Reply::Ready,

@@ -45,6 +45,9 @@ pub(crate) struct Relays {
     reading: tokio::sync::Mutex<()>,
 }
 
+/// A log that is forgotten is only announced again.
+const MOST_ANNOUNCED: usize = 65_536;
+
 #[derive(Debug, Default)]
 struct Known {
     roster: Roster,
@@ -108,6 +111,9 @@ impl Relays {
         }
         let is_debut = known.has_opened && known.announced.is_empty();
         let call = if is_debut { Call::FirstAnnounce(log) } else { Call::Announce(log) };
+        if known.announced.len() >= MOST_ANNOUNCED {
+            known.announced.clear();
+        }
         known.announced.insert(log, Instant::now());
         let relays = self.clone();
         tokio::spawn(async move {
@@ -230,11 +236,11 @@ impl Relays {
 
     fn reread<F: Future + Send + 'static>(self: &Arc<Self>, read: impl FnOnce(Arc<Self>) -> F) {
         if !std::mem::replace(&mut self.known.lock().is_rereading, true) {
-            let (relays, read) = (self.clone(), read(self.clone()));
+            let relays = scopeguard::guard(self.clone(), |it| it.known.lock().is_rereading = false);
+            let read = read(self.clone());
             tokio::spawn(async move {
                 read.await;
                 relays.recall_suspects();
-                relays.known.lock().is_rereading = false;
             });
         }
     }

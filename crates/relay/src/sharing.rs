@@ -62,7 +62,8 @@ impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> Sharing<
     }
 
     async fn join_or_start(&self, key: K, until: Until, work: Work<T>) -> Result<(T, bool)> {
-        let (result, is_own) = {
+        let mut task = None;
+        let result = {
             let mut lanes = self.lanes.lock();
             let lane = lanes.entry(key.clone()).or_insert_with(|| Lane {
                 open: None,
@@ -70,48 +71,94 @@ impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> Sharing<
                 turns: Arc::new(Semaphore::new(self.at_once)),
                 tasks: 0,
             });
-            let is_own = lane.open.is_none();
-            let result = lane.open.take().unwrap_or_else(|| self.start(key, lane, until, work));
-            (lane.open.insert(result).clone(), is_own)
+            let start = || {
+                let (tell, result) = oneshot::channel();
+                lane.tasks += 1;
+                let piece = Piece { lanes: self.lanes.clone(), key, is_open: true };
+                let work = piece.run(lane.turns.clone(), lane.began, until, work);
+                task = Some(work.map(|ended| drop(tell.send(ended))).boxed());
+                result.shared()
+            };
+            lane.open.get_or_insert_with(start).clone()
         };
-        let stopped = |_| Error::Unavailable("the relay is stopping".to_owned());
+        // Outside the lock, since a runtime that is stopping drops the task at once.
+        let is_own = task.map(|task| tokio::spawn(Cause::current().scope(task))).is_some();
+        let stopped = |_| Error::Unavailable("a task that this call shared has stopped".to_owned());
         Ok((result.await.map_err(stopped)??, is_own))
     }
+}
 
-    fn start(
-        &self,
-        key: K,
-        lane: &mut Lane<T>,
+/// A piece of work's place in its lane, which it gives up however it ends.
+struct Piece<K: Ord, T> {
+    lanes: Arc<Mutex<BTreeMap<K, Lane<T>>>>,
+    key: K,
+    /// Whether it is the one that new callers join.
+    is_open: bool,
+}
+
+impl<K: Ord, T> Piece<K, T> {
+    async fn run(
+        mut self,
+        turns: Arc<Semaphore>,
+        last: Option<Instant>,
         until: Until,
         work: Work<T>,
-    ) -> Shared<oneshot::Receiver<Result<T>>> {
-        let (lanes, turns, last) = (self.lanes.clone(), lane.turns.clone(), lane.began);
-        let (tell, result) = oneshot::channel();
-        let work = Cause::current().scope(work);
-        lane.tasks += 1;
-        tokio::spawn(async move {
-            let _turn = turns.acquire().await;
-            if let Until::ItBegins(gap) = until {
-                let gap = gap.max(WIDEST_GAP.min(GAP_FOR_EACH_KEY * lanes.lock().len() as u32));
-                if let Some(last) = last.filter(|last| last.elapsed() < gap) {
-                    sleep_until(last + gap).await;
-                }
-                if let Some(lane) = lanes.lock().get_mut(&key) {
-                    (lane.open, lane.began) = (None, Some(Instant::now()));
-                }
+    ) -> Result<T> {
+        let _turn = turns.acquire().await;
+        if let Until::ItBegins(gap) = until {
+            let gap = gap.max(WIDEST_GAP.min(GAP_FOR_EACH_KEY * self.lanes.lock().len() as u32));
+            if let Some(last) = last.filter(|last| last.elapsed() < gap) {
+                sleep_until(last + gap).await;
             }
-            let ended = work.await;
-            let mut lanes = lanes.lock();
-            if let Some(lane) = lanes.get_mut(&key) {
-                lane.open.take_if(|_| until == Until::ItEnds);
-                lane.tasks -= 1;
-                if lane.tasks == 0 {
-                    lanes.remove(&key);
-                }
+            if let Some(lane) = self.lanes.lock().get_mut(&self.key) {
+                (lane.open, lane.began, self.is_open) = (None, Some(Instant::now()), false);
             }
-            drop(lanes);
-            let _ = tell.send(ended);
-        });
-        result.shared()
+        }
+        work.await
+    }
+}
+
+impl<K: Ord, T> Drop for Piece<K, T> {
+    fn drop(&mut self) {
+        let mut lanes = self.lanes.lock();
+        if let Some(lane) = lanes.get_mut(&self.key) {
+            lane.open.take_if(|_| self.is_open);
+            lane.tasks -= 1;
+            if lane.tasks == 0 {
+                lanes.remove(&self.key);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{ok, pending};
+    use tokio::runtime::Builder;
+
+    use super::*;
+
+    const BOTH: [Until; 2] = [Until::ItEnds, Until::ItBegins(Duration::from_millis(1))];
+
+    #[tokio::test(start_paused = true)]
+    async fn a_panic_fails_those_who_wait_and_nobody_later() {
+        for until in BOTH {
+            let sharing = Sharing::<(), u8>::new(1);
+            let broken = sharing.run((), until, async { panic!("on purpose") });
+            let ended = tokio::join!(biased; broken, sharing.run((), until, ok(1)));
+            assert!(matches!(ended, (Err(Error::Unavailable(_)), Err(Error::Unavailable(_)))));
+            assert_eq!(sharing.run((), until, ok(2)).await.unwrap(), (2, true));
+            assert!(sharing.lanes.lock().is_empty());
+        }
+    }
+
+    #[test]
+    fn work_that_is_cancelled_with_its_runtime_is_not_joined() {
+        let runtime = || Builder::new_current_thread().enable_time().build().unwrap();
+        for until in BOTH {
+            let sharing = Sharing::<(), u8>::new(1);
+            runtime().block_on(async { drop(sharing.run((), until, pending()).now_or_never()) });
+            assert_eq!(runtime().block_on(sharing.run((), until, ok(2))).unwrap(), (2, true));
+        }
     }
 }

@@ -11,8 +11,13 @@ const MOST_PREPARED: u64 = 1 << 16;
 /// wants one, for longer the busier the machine is. A server that a crowd has just found would pass
 /// for dead. Opening a high descriptor gets that over with.
 pub fn make_room_for_connections() {
+    let most = raise_limit().min(MOST_PREPARED);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), most as i32 - 1);
+}
+
+/// Raises that limit, and returns it.
+pub(crate) fn raise_limit() -> u64 {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(MOST_PREPARED);
-    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), most as i32 - 1);
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

@@ -1,6 +1,7 @@
 //! What Ledgerline's servers share: listening, TLS, tokens, `/health`, `/metrics`, and draining.
 
 mod access;
+mod connections;
 mod descriptors;
 mod huge_pages;
 mod listen;
@@ -10,6 +11,7 @@ mod threads;
 mod token;
 
 pub use access::{Access, bearer};
+pub use connections::Connection;
 pub use descriptors::make_room_for_connections;
 pub use huge_pages::prefer_huge_pages;
 pub use listen::{Listen, Server, terminated};

@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use axum::Router;
 use axum_server::Handle;
-use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use hyper_util::rt::TokioTimer;
 use ledgerline_format::{Error, Result};
-use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::Access;
+use crate::connections::{Connection, Connections, FIRST_WORD, LONGEST_STALL};
 use crate::protocol::{Protocol, Serving, Sorter};
 
 /// How long requests under way may take once the server has been told to stop.
@@ -134,7 +134,7 @@ impl Server {
     pub fn with_protocol(
         self,
         first_byte: u8,
-        serve: impl Fn(TcpStream, CancellationToken) -> Serving<()> + Send + Sync + 'static,
+        serve: impl Fn(Connection, CancellationToken) -> Serving<()> + Send + Sync + 'static,
     ) -> Self {
         Self { other: Some(Protocol { first_byte, serve: Arc::new(serve) }), ..self }
     }
@@ -144,25 +144,34 @@ impl Server {
         tracing::info!(url = self.url(), "listening");
         let failed = |error| Error::Unavailable(format!("the server stopped: {error}"));
         let (handle, draining) = (Handle::new(), CancellationToken::new());
-        let mut server =
-            axum_server::from_tcp(self.listener).map_err(failed)?.handle(handle.clone());
+        let mut server = axum_server::from_tcp(self.listener)
+            .map_err(failed)?
+            .handle(handle.clone())
+            .first_request_timeout(FIRST_WORD);
         // One relay passes all its calls to another on one connection, and may give up on many at once.
         let mut http2 = server.http_builder().http2();
         http2
+            .timer(TokioTimer::new())
+            .keep_alive_interval(LONGEST_STALL)
+            .keep_alive_timeout(LONGEST_STALL)
             .max_frame_size(LARGEST_FRAME)
             .max_concurrent_streams(MOST_STREAMS)
             .max_pending_accept_reset_streams(MOST_STREAMS as usize);
-        let service = routes.into_make_service();
+        let (service, connections) = (routes.into_make_service(), Connections::new());
         let serving = async {
             match (self.tls, self.other) {
                 (Some(tls), _) => {
-                    let acceptor = RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor);
+                    let acceptor = RustlsAcceptor::new(tls).acceptor(connections);
                     server.acceptor(acceptor).serve(service).await
                 }
                 (None, Some(other)) => {
                     let others = TaskTracker::new();
-                    let sorter =
-                        Sorter { other, others: others.clone(), draining: draining.clone() };
+                    let sorter = Sorter {
+                        connections,
+                        other,
+                        others: others.clone(),
+                        draining: draining.clone(),
+                    };
                     let drained = async {
                         draining.cancelled().await;
                         others.close();
@@ -170,7 +179,7 @@ impl Server {
                     };
                     tokio::try_join!(server.acceptor(sorter).serve(service), drained).map(drop)
                 }
-                (None, None) => server.acceptor(NoDelayAcceptor).serve(service).await,
+                (None, None) => server.acceptor(connections).serve(service).await,
             }
         };
         let stopping = async {

@@ -9,12 +9,14 @@ use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::connections::{Connection, Connections};
+
 pub type Serving<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 #[derive(Clone)]
 pub struct Protocol {
     pub first_byte: u8,
-    pub serve: Arc<dyn Fn(TcpStream, CancellationToken) -> Serving<()> + Send + Sync>,
+    pub serve: Arc<dyn Fn(Connection, CancellationToken) -> Serving<()> + Send + Sync>,
 }
 
 impl fmt::Debug for Protocol {
@@ -26,23 +28,22 @@ impl fmt::Debug for Protocol {
 /// Tells the two apart, and accepts only those connections that are HTTP's.
 #[derive(Clone)]
 pub struct Sorter {
+    pub connections: Connections,
     pub other: Protocol,
     pub others: TaskTracker,
     pub draining: CancellationToken,
 }
 
 impl<S: Send + 'static> Accept<TcpStream, S> for Sorter {
-    type Stream = TcpStream;
+    type Stream = Connection;
     type Service = S;
-    type Future = Serving<io::Result<(TcpStream, S)>>;
+    type Future = Serving<io::Result<(Connection, S)>>;
 
     fn accept(&self, socket: TcpStream, service: S) -> Self::Future {
-        let Self { other, others, draining } = self.clone();
+        let Self { connections, other, others, draining } = self.clone();
         Box::pin(async move {
-            socket.set_nodelay(true)?;
-            let mut first = [0];
-            socket.peek(&mut first).await?;
-            if first != [other.first_byte] {
+            let socket = connections.admit(socket)?;
+            if socket.first_byte().await? != other.first_byte {
                 return Ok((socket, service));
             }
             // A token has one lock, which all its waiters take whenever they are polled.

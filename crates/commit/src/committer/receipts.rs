@@ -121,6 +121,7 @@ impl Receipts {
             let early_turn = tokio::select! {
                 biased;
                 () = writer.closing() => None,
+                () = self.log.crowded_out() => None,
                 () = sleep_until(wake) => None,
                 () = self.has_new_run.notified() => continue,
                 turn = self.turn_once_quiet(&writer.0.output.early_turns) => turn,
@@ -154,7 +155,7 @@ impl Receipts {
 
     fn take_due(&self, writer: &Writer, is_quiet: bool) -> (Vec<Receipt>, Option<Bookmark>) {
         let (mut owed, now) = (self.owed.lock(), Instant::now());
-        let is_due = |due: Instant| due <= now || writer.is_closing();
+        let is_due = |due: Instant| due <= now || writer.is_closing() || self.log.is_crowded_out();
         let taken = owed.runs.take_if(|(_, due)| is_quiet || is_due(*due));
         // An early receipt does not bring the bookmark forward.
         let (runs, due) = taken.unwrap_or((Vec::new(), now));

@@ -1,6 +1,7 @@
 //! A writer's way to the relays.
 
 use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
@@ -74,7 +75,8 @@ impl Http {
             };
             let permits = OwnPermits::new(objects.clone(), holder.public_key());
             let pass = async move { pass::issue(&objects, &holder).await.ok().map(|()| holder) };
-            let pass = pass.boxed().shared();
+            // A shared future that has panicked would panic in every later call.
+            let pass = AssertUnwindSafe(pass).catch_unwind().map(|it| it.ok()?).boxed().shared();
             tokio::spawn(pass.clone());
             passes.push((Instant::now(), pass, Arc::new(permits)));
         }

@@ -11,6 +11,7 @@ mod seal;
 mod server;
 mod service;
 mod session;
+mod unread;
 mod vitals;
 
 use std::time::Duration;

@@ -6,6 +6,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_format::{Time, codec};
@@ -18,6 +19,7 @@ use super::lag::Lag;
 use super::metrics::Metrics;
 use super::pass::Gate;
 use super::seal::{Exchange, Identity, PublicKey};
+use super::unread::Unread;
 use super::vitals::Vitals;
 use super::{Endpoint, ORDINARY_CALL};
 use crate::membership::PROBE_TIMEOUT;
@@ -34,6 +36,8 @@ const CALLS_AT_ONCE: usize = 32_768;
 const HANDOFFS: usize = 4;
 /// To seal and send a longer answer takes several times what a whole commit does.
 const LONG_ANSWER: usize = 64 << 10;
+/// How long a reader stays away if there was no room for its answer.
+const ABSENCE: Duration = Duration::from_secs(1);
 
 pub struct Service {
     pub relay: Relay,
@@ -46,6 +50,7 @@ pub struct Service {
     identity: Identity,
     calls: Semaphore,
     long_answers: Semaphore,
+    unread: Unread,
     room: Room,
     unchecked_room: Room,
     /// To the threads that commit, and make every request to the bucket.
@@ -68,6 +73,7 @@ impl Service {
             identity,
             calls: Semaphore::new(CALLS_AT_ONCE),
             long_answers: Semaphore::new(threads),
+            unread: Unread::new(),
             room: Room::new(ORDINARY_CALL as u64, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
             unchecked_room: Room::new(ORDINARY_CALL as u64, ALL_UNCHECKED_CALLS, 0),
             handoffs: (0..threads * HANDOFFS).map(|_| Handoff::to(Handle::current())).collect(),
@@ -167,15 +173,28 @@ impl Caller {
         }
     }
 
-    /// Sends an answer. Long ones take turns, a few in each round of the scheduler, so that commits pass
-    /// between those of a hundred subscribers.
-    pub(super) async fn send_in_turn(&self, answer: &[u8], send: impl FnOnce(&[u8])) {
+    /// Seals an answer once the caller has read enough of its others, or else a refusal in its place.
+    ///
+    /// Long ones take turns, a few in each round of the scheduler, so that commits pass between those
+    /// of a hundred subscribers.
+    pub(super) async fn seal_in_turn(
+        &self,
+        endpoint: Endpoint,
+        answer: Bytes,
+        seal: impl FnOnce(&[u8]) -> Option<Bytes>,
+    ) -> Option<Bytes> {
+        let Some(share) = self.service.unread.room_for(self.key, &answer).await else {
+            // A writer takes `Full` to mean that its call had no effect.
+            let is_reader = endpoint == Endpoint::Reader;
+            return seal(&self.decline(if is_reader { Reply::Full(ABSENCE) } else { Reply::Busy }));
+        };
         if answer.len() <= LONG_ANSWER {
-            return send(answer);
+            return seal(&answer).map(|sealed| share.hold(sealed));
         }
         let _turn = self.service.long_answers.acquire().await;
-        send(answer);
+        let sealed = seal(&answer).map(|sealed| share.hold(sealed));
         tokio::task::yield_now().await;
+        sealed
     }
 
     async fn ping(&self) -> Bytes {

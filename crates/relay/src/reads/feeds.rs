@@ -63,7 +63,12 @@ impl Reads {
             head.state.table.mark.version > after.version || head.check_followable(after).is_err()
         };
         let news = heads.wait_for(|(head, _)| head.as_ref().map_or(true, is_news));
-        let is_quiet = timeout(hold.min(LONGEST_HOLD), news).await.is_err();
+        let is_quiet = match timeout(hold.min(LONGEST_HOLD), news).await {
+            Ok(Err(_)) => {
+                return Err(Error::Unavailable("the table's feed has stopped".to_owned()));
+            }
+            waited => waited.is_err(),
+        };
         let (head, came) = heads.borrow().clone();
         if is_quiet && came.elapsed() > STALE {
             return Err(Error::Unavailable("the relay cannot reach the bucket".to_owned()));
@@ -84,19 +89,23 @@ impl Reads {
             return Ok(feed.clone());
         }
         let (log, head) = self.look(table, Caller::Reader).await?;
+        let mut new = None;
         let begin = || {
             let (sender, heads) = watch::channel((Ok(head), Instant::now()));
-            tokio::spawn(Cause::Readers.scope(self.clone().supply(table, sender)));
+            new = Some(sender);
             Feed { heads, carried: log.keep_carried(), asked: Instant::now() }
         };
-        Ok(self.feeds.feeds.lock().entry(table).or_insert_with(begin).clone())
+        let feed = self.feeds.feeds.lock().entry(table).or_insert_with(begin).clone();
+        if let Some(sender) = new {
+            // However its task ends, the next caller begins another feed.
+            let end = move |reads: Arc<Self>| drop(reads.feeds.feeds.lock().remove(&table));
+            let reads = scopeguard::guard(self.clone(), end);
+            tokio::spawn(Cause::Readers.scope(async move { reads.supply(table, sender).await }));
+        }
+        Ok(feed)
     }
 
-    async fn supply(
-        self: Arc<Self>,
-        table: TableId,
-        heads: watch::Sender<(Result<Arc<Head>>, Instant)>,
-    ) {
+    async fn supply(&self, table: TableId, heads: watch::Sender<(Result<Arc<Head>>, Instant)>) {
         let (mut poller, mut version) = (self.logs.poller(table), 0);
         loop {
             let head = poller.head_after(version).await;
@@ -105,9 +114,8 @@ impl Reads {
                 Ok(head) => version = head.state.table.mark.version,
                 Err(_) => self.logs.objects().pause(PAUSE_AFTER_ERROR).await,
             }
-            let mut feeds = self.feeds.feeds.lock();
+            let feeds = self.feeds.feeds.lock();
             if feeds.get(&table).is_none_or(|feed| feed.asked.elapsed() > LINGER) {
-                feeds.remove(&table);
                 return;
             }
         }

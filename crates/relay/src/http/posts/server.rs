@@ -36,7 +36,8 @@ async fn handle(
     let caller = Caller::new(service, exchange.peer(), headers.contains_key(OBEYS));
     let answer = answer(&caller, &exchange, endpoint, body).await?;
     let status = if answer.is_empty() { StatusCode::FORBIDDEN } else { StatusCode::OK };
-    Ok((status, exchange.seal(&answer).ok_or(StatusCode::INTERNAL_SERVER_ERROR)?))
+    let sealed = caller.seal_in_turn(endpoint, answer, |answer| exchange.seal(answer)).await;
+    Ok((status, sealed.ok_or(StatusCode::INTERNAL_SERVER_ERROR)?))
 }
 
 async fn answer(

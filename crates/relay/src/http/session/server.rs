@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{AbortHandle, abortable, poll_immediate};
+use futures::future::{AbortHandle, OptionFuture, abortable, poll_immediate};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use tokio::io::{AsyncReadExt, BufReader};
-use tokio::net::TcpStream;
-use tokio::net::tcp::ReadHalf;
+use ledgerline_serve::Connection;
+use tokio::io::{AsyncReadExt, BufReader, ReadHalf};
 use tokio::task::coop::unconstrained;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -31,11 +30,11 @@ const MOST_UNREAD: usize = 4 << 20;
 /// A caller that lives closes an idle connection sooner than this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(600);
 
-type Reader<'a> = BufReader<ReadHalf<'a>>;
+type Reader = BufReader<ReadHalf<Connection>>;
 
 /// Answers a caller until it hangs up or breaks a rule, or until the relay has drained.
-pub async fn serve(service: Arc<Service>, mut socket: TcpStream, draining: CancellationToken) {
-    let (from, to) = socket.split();
+pub async fn serve(service: Arc<Service>, socket: Connection, draining: CancellationToken) {
+    let (from, to) = tokio::io::split(socket);
     let mut from = BufReader::with_capacity(READ_BUFFER, from);
     let mut opening = [0; PREFACE.len() + TICKET_BYTES];
     let Ok(Ok(_)) = timeout(UPLOAD_TIMEOUT, from.read_exact(&mut opening)).await else { return };
@@ -78,7 +77,7 @@ enum Received<'a> {
 }
 
 impl Session {
-    async fn run(&self, from: Reader<'_>, draining: CancellationToken) -> io::Result<()> {
+    async fn run(&self, from: Reader, draining: CancellationToken) -> io::Result<()> {
         let frames =
             stream::unfold(
                 from,
@@ -118,7 +117,7 @@ impl Session {
         Ok(())
     }
 
-    async fn receive(&self, from: &mut Reader<'_>) -> io::Result<(Header, Received<'_>)> {
+    async fn receive(&self, from: &mut Reader) -> io::Result<(Header, Received<'_>)> {
         let header = async {
             self.outbox.drain_to(MOST_UNREAD).await;
             Header::read(from).await
@@ -133,7 +132,7 @@ impl Session {
     }
 
     /// Keeps no message before it has room for it.
-    async fn take_in(&self, header: Header, from: &mut Reader<'_>) -> io::Result<Received<'_>> {
+    async fn take_in(&self, header: Header, from: &mut Reader) -> io::Result<Received<'_>> {
         let Self { exchange, caller, .. } = self;
         let room = match header.kind {
             Kind::Ask(endpoint) if header.length > endpoint.largest() => Err(Received::TooLarge),
@@ -162,12 +161,10 @@ impl Session {
             Ok((call, room)) => self.caller.answer(endpoint, call, room).await,
             Err(answer) => answer,
         };
-        match answer {
-            Some(answer) => {
-                let send =
-                    |it: &[u8]| self.send(Kind::Answer, number, it, endpoint == Endpoint::Ping);
-                self.caller.send_in_turn(&answer, send).await;
-            }
+        let seal = |answer: &[u8]| frame::seal(&self.exchange, Kind::Answer, number, answer);
+        let sealed = answer.map(|answer| self.caller.seal_in_turn(endpoint, answer, seal));
+        match OptionFuture::from(sealed).await.flatten() {
+            Some(frame) => self.outbox.push(frame, endpoint == Endpoint::Ping),
             None => self.send(Kind::Failure, number, &[], false),
         }
         number
