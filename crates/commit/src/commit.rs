@@ -386,6 +386,13 @@ pub fn explain(table: &str, refusal: Refusal) -> Error {
         | Refusal::Taken
         | Refusal::Withdrawn
         | Refusal::ClockAhead => Error::Unavailable(format!("{message}; try again")),
+        Refusal::Unsupported(feature) if feature == ledgerline_format::MORE_WRITERS => {
+            Error::InvalidInput(format!(
+                "{table:?} takes no more than {} named writers, and forgets none: reuse a name with a \
+                 higher sequence",
+                ledgerline_format::MOST_WRITERS
+            ))
+        }
         Refusal::Unsupported(_) => Error::Unsupported(message),
         Refusal::Malformed => Error::InvalidInput(message),
     }

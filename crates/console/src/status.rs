@@ -1,9 +1,11 @@
 //! The lake's status, which all who ask within a few seconds share.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline::{Lake, Status, TableFindings};
+use futures::FutureExt;
+use ledgerline::{Error, Lake, Status, TableFindings};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -34,10 +36,10 @@ impl Watch {
             let (lake, last) = (self.lake.clone(), self.last.clone());
             // A task of its own, so that it ends even if every caller gives up.
             tokio::spawn(async move {
-                let status = lake
-                    .status_after(&mut findings)
-                    .await
-                    .unwrap_or_else(|error| Status::unreadable(&error));
+                let judged = AssertUnwindSafe(lake.status_after(&mut findings)).catch_unwind();
+                let stopped = |_| Err(Error::Unavailable("the check of the lake stopped".into()));
+                let status = judged.await.unwrap_or_else(stopped);
+                let status = status.unwrap_or_else(|error| Status::unreadable(&error));
                 last.send_replace(Some((Arc::new(status), Instant::now())));
                 drop(findings);
             });

@@ -18,10 +18,12 @@ use ledgerline_format::{
 use siphasher::sip128::{Hasher128, SipHasher13};
 
 use crate::value::{Cell, for_each};
-use crate::{Shape, batch_bounds, invalid, partition};
+use crate::{Shape, batch_bounds, invalid, memory, partition};
 
 /// More ranges skip more files, and take longer to test against each.
 pub const MOST_RANGES: usize = 128;
+/// After so many more keys, a collector asks whether there is memory left.
+const CHECK_EVERY: usize = 1 << 18;
 
 /// The hash of each row's key. `batch` must hold the key's columns, in the table's types.
 pub fn key_hashes(shape: &Shape, batch: &RecordBatch) -> Result<Vec<u128>> {
@@ -118,6 +120,10 @@ impl KeyCollector {
     pub fn add(&mut self, shape: &Shape, batch: &RecordBatch) -> Result<()> {
         self.shape = shape.clone();
         self.sample.get_or_insert_with(|| batch.clone());
+        let count = self.hashes.len() + batch.num_rows();
+        if count / CHECK_EVERY > self.hashes.len() / CHECK_EVERY {
+            memory::check_keys(count as u64)?;
+        }
         self.hashes.extend(key_hashes(&self.shape, batch)?);
         let bounds = batch_bounds(shape, &shape.conform_key(batch)?);
         self.bounds =

@@ -25,6 +25,8 @@ const LARGEST_SPARE: u64 = 2 * LARGEST_MARGIN;
 pub const BATCH_ROWS: u64 = 8192;
 /// What the next step may make of a batch.
 const GROWTH: u64 = 3;
+/// For the copies of a key's hash that are made as it is sorted, encoded or merged.
+const KEY_BYTES: u64 = 64;
 
 /// The tightest of the machine's, the container's and the process's limits.
 #[derive(Clone, Copy, Debug)]
@@ -107,6 +109,11 @@ pub(crate) fn make_room(bytes: u64) -> u64 {
 /// Fails unless so many bytes can be had at once.
 pub fn check(bytes: u64) -> Result<()> {
     if bytes < STEP_BYTES { Ok(()) } else { Allowance::now().check(bytes) }
+}
+
+/// Fails unless there is room to commit so many keys, or to read past them.
+pub fn check_keys(count: u64) -> Result<()> {
+    check(count.saturating_mul(KEY_BYTES))
 }
 
 /// Fails unless so many bytes can be set aside, as for a stack. Only the process's own limits count

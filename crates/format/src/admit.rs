@@ -274,6 +274,7 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
 
 /// A conflict says "not saved", so a batch that may have been saved is never refused for its epoch.
 fn check_token(state: &State, change: &Change, token: &Token) -> Result<(), Refusal> {
+    state.check_room_for_writer(&token.name)?;
     let stream = state.table.streams.get(&token.name).copied().unwrap_or_default();
     let shut_out = Refusal::Conflict(state.table.mark.version, Reason::Epoch);
     match stream.saved {
@@ -361,6 +362,7 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             if queued_changes(state).any(|(_, change)| is_theirs(change)) {
                 return Err(Obstacle::Blocked(None));
             }
+            state.check_room_for_writer(name)?;
             let is_newer = state.table.streams.get(name).is_none_or(|stream| *epoch > stream.epoch);
             require(is_newer, Refusal::Conflict(state.table.mark.version, Reason::Epoch))
         }

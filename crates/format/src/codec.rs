@@ -11,7 +11,11 @@ use std::io::Read;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zstd::zstd_safe::{CCtx, DCtx, compress_bound, get_frame_content_size};
+use zstd::zstd_safe::{
+    CCtx, DCtx, compress_bound, find_frame_compressed_size, get_error_name, get_frame_content_size,
+};
+
+use crate::inflation;
 
 /// The format version that this release writes, and the highest that it reads.
 pub const VERSION: u8 = 1;
@@ -20,17 +24,19 @@ const MAGIC: &[u8; 4] = b"LDGL";
 pub(crate) const HEADER_BYTES: usize = 11;
 const PLAIN: u8 = 0;
 const ZSTD: u8 = 1;
+/// Begins a frame that Zstandard passes over.
+const SKIPPABLE: u32 = 0x184D_2A50;
 const PACK_FROM_BYTES: usize = 2048;
 /// Keeps a hostile object from unpacking into all of memory. A longer body is stored unpacked.
 const MAX_BODY_BYTES: u64 = 1 << 30;
-/// A body that says it is no longer than this gets its memory at once.
-const ONE_STEP_BYTES: u64 = 4 << 20;
 
 thread_local! {
     /// The bytes left to a [`decode_within`]. Serde has no way to hand them to the frames within a frame.
     static ALLOWANCE: Cell<Option<u64>> = const { Cell::new(None) };
     /// How much of the body being encoded is compressed already. Serde has no way to hand that up.
     static COMPRESSED: Cell<usize> = const { Cell::new(0) };
+    /// What the frames within the body being encoded unpack to.
+    static NESTED: Cell<u64> = const { Cell::new(0) };
     /// Making one costs more than unpacking a segment does.
     static CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
     static PACKER: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
@@ -87,14 +93,20 @@ pub fn encode<T: Framed>(value: &T) -> Bytes {
 
 /// Frames a small value, with zeros at the end of its body so that the frame has this length.
 pub fn encode_padded<T: Framed>(value: &T, length: usize) -> Bytes {
-    let outer = COMPRESSED.take();
+    let (outer, outer_nested) = (COMPRESSED.take(), NESTED.take());
     let mut plain = Vec::with_capacity(256);
     #[allow(clippy::expect_used, reason = "our types always serialise, and a Vec takes any write")]
     rmp_serde::encode::write_named(&mut plain, value).expect("metadata serialises");
     plain.resize(plain.len().max(length.saturating_sub(HEADER_BYTES)), 0);
     let is_mostly_plain = COMPRESSED.replace(outer) < plain.len() / 4;
     let packed = (may_pack(plain.len()) && is_mostly_plain).then(|| pack(&plain));
-    let (packing, body) = packed.flatten().map_or((PLAIN, plain), |packed| (ZSTD, packed));
+    let least = inflation::least_length(plain.len() as u64 + NESTED.replace(outer_nested));
+    let (packing, mut body) = packed.flatten().map_or((PLAIN, plain), |packed| (ZSTD, packed));
+    let padding = least.saturating_sub(body.len());
+    if padding > 0 && packing == ZSTD {
+        body.extend([SKIPPABLE, padding as u32].map(u32::to_le_bytes).as_flattened());
+    }
+    body.resize(body.len() + padding, 0);
     frame(&[VERSION, T::KIND, packing], &[&body])
 }
 
@@ -113,6 +125,16 @@ pub(crate) fn frame(header: &[u8; 3], body: &[&[u8]]) -> Bytes {
 /// Says that so many bytes of the body being encoded would gain nothing from packing.
 pub(crate) fn note_compressed(bytes: usize) {
     COMPRESSED.set(COMPRESSED.get().saturating_add(bytes));
+}
+
+/// Says that the body being encoded holds this frame, which holds no other.
+pub(crate) fn note_nested(frame: &[u8]) {
+    let body = frame.get(HEADER_BYTES..).unwrap_or_default();
+    let unpacked = match frame.get(HEADER_BYTES - 1) {
+        Some(&ZSTD) => unpacked_length(body, MAX_BODY_BYTES).unwrap_or(MAX_BODY_BYTES),
+        _ => body.len() as u64,
+    };
+    NESTED.set(NESTED.get().saturating_add(unpacked));
 }
 
 /// What a frame's checksum covers, or as much of that as there is.
@@ -161,21 +183,22 @@ pub(crate) fn decode_frame<T: Framed>(bytes: &[u8]) -> Result<T, DecodeError> {
     if u32::from_le_bytes(*checksum) != crc32c::crc32c(checked) {
         return Err(DecodeError::Checksum);
     }
-    match checked {
+    inflation::limited(bytes.len(), || match checked {
         [version, ..] if *version > VERSION => Err(DecodeError::TooNew(*version)),
         [_, kind, ..] if *kind != T::KIND => Err(DecodeError::WrongKind),
         [_, _, PLAIN, body @ ..] => parse(body),
         [_, _, ZSTD, body @ ..] => parse(&unpack(body)?),
         _ => Err(DecodeError::NotFramed),
-    }
+    })
 }
 
 /// As [`decode`], if its body and those of all frames within it come to fewer than `most` bytes
 /// unpacked. Also says how many.
 pub fn decode_within<T: Framed>(bytes: &[u8], most: u64) -> Result<(T, u64), DecodeError> {
     ALLOWANCE.set(Some(most));
+    scopeguard::defer!(ALLOWANCE.set(None));
     let decoded = decode(bytes);
-    match ALLOWANCE.take() {
+    match ALLOWANCE.get() {
         Some(left @ 1..) => Ok((decoded?, most - left)),
         _ => Err(DecodeError::TooLarge),
     }
@@ -186,23 +209,30 @@ fn parse<T: Framed>(body: &[u8]) -> Result<T, DecodeError> {
     if ALLOWANCE.get() == Some(0) {
         return Err(DecodeError::TooLarge);
     }
+    inflation::charge(body)?;
     T::from_body(body)
 }
 
 fn unpack(packed: &[u8]) -> Result<Vec<u8>, DecodeError> {
-    let most = ALLOWANCE.get().map_or(MAX_BODY_BYTES, |left| left.min(MAX_BODY_BYTES));
-    if let Ok(Some(length)) = get_frame_content_size(packed)
-        && length <= most.min(ONE_STEP_BYTES)
-    {
-        let mut body = Vec::with_capacity(length as usize);
-        if CONTEXT.with_borrow_mut(|context| context.decompress(&mut body, packed)).is_ok() {
-            return Ok(body);
-        }
+    let most = ALLOWANCE.get().unwrap_or(u64::MAX).min(inflation::left()).min(MAX_BODY_BYTES);
+    let length = unpacked_length(packed, most)?;
+    if length > most {
+        inflation::spend(u64::MAX)?;
     }
-    let mut body = Vec::new();
+    let mut body = Vec::with_capacity(length as usize);
+    let unpacked = CONTEXT.with_borrow_mut(|context| context.decompress(&mut body, packed));
+    unpacked.map(|_| body).map_err(|code| DecodeError::Malformed(get_error_name(code).to_owned()))
+}
+
+/// Takes no memory for the body, and stops counting once it is past `most`.
+fn unpacked_length(packed: &[u8], most: u64) -> Result<u64, DecodeError> {
+    if let Ok(Some(length)) = get_frame_content_size(packed)
+        && (length > most || find_frame_compressed_size(packed) == Ok(packed.len()))
+    {
+        return Ok(length);
+    }
     let decoder = zstd::Decoder::with_buffer(packed).map_err(malformed)?;
-    decoder.take(most).read_to_end(&mut body).map_err(malformed)?;
-    Ok(body)
+    std::io::copy(&mut decoder.take(most + 1), &mut std::io::sink()).map_err(malformed)
 }
 
 fn malformed(error: impl std::error::Error) -> DecodeError {

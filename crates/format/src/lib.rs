@@ -28,6 +28,7 @@ pub mod feature;
 mod first_release;
 mod ids;
 mod inbox;
+mod inflation;
 pub mod layout;
 mod left_out;
 mod limits;
@@ -82,7 +83,7 @@ pub use ids::{
 };
 pub use inbox::{Board, PROMISE, Post};
 pub use left_out::LeftOut;
-pub use limits::{DEEPEST_NESTING, check_limits};
+pub use limits::{DEEPEST_NESTING, MORE_WRITERS, MOST_WRITERS, check_limits};
 pub use list::List;
 pub use lock::{LOCK_LEASE, Lock, Locking};
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};

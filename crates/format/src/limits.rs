@@ -5,13 +5,20 @@
 
 use std::slice::from_ref;
 
-use crate::{Action, Basis, Change, Definition, Error, Field, Filter, Result, Type, codec};
+use crate::{
+    Action, Basis, Change, Definition, Error, Field, Filter, Refusal, Result, State, Type, codec,
+};
 
 /// How many structs, lists and maps may enclose a field.
 pub const DEEPEST_NESTING: usize = 32;
 const DEEPEST_FILTER: usize = 128;
 /// What a write may take before packing, apart from its long lists of files.
 const MOST_BYTES: usize = 256 << 20;
+
+/// How many named writers a table takes. None is ever forgotten, or its replay would be saved twice.
+pub const MOST_WRITERS: usize = 65_536;
+/// The feature that a table is said to need for one more. Every release can read that refusal.
+pub const MORE_WRITERS: &str = "more-named-writers";
 
 /// The door for every write. Its writer calls this before anything is sent.
 pub fn check_limits(action: &Action, basis: Option<&Basis>) -> Result<()> {
@@ -30,6 +37,22 @@ pub fn check_limits(action: &Action, basis: Option<&Basis>) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+impl State {
+    /// Refuses a new name in a table that is full. Any entry of the queue may bring one.
+    pub(crate) fn check_room_for_writer(&self, name: &str) -> Result<(), Refusal> {
+        let streams = &self.table.streams;
+        let queued = self.queue.iter().filter_map(|entry| match &entry.action {
+            Action::Change(change) => change.token.as_ref(),
+            _ => None,
+        });
+        let new = queued.filter(|token| !streams.contains_key(&token.name));
+        if streams.contains_key(name) || streams.len() + new.count() < MOST_WRITERS {
+            return Ok(());
+        }
+        Err(Refusal::Unsupported(MORE_WRITERS.to_owned()))
+    }
 }
 
 impl Change {

@@ -116,7 +116,10 @@ impl<T> DerefMut for List<T> {
 impl<T: Clone + Serialize + DeserializeOwned> Serialize for List<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.packed() {
-            Some(packed) => packed.serialize(serializer),
+            Some(packed) => {
+                packed.chunks.iter().for_each(|chunk| codec::note_nested(chunk));
+                packed.serialize(serializer)
+            }
             None => self.items.serialize(serializer),
         }
     }

@@ -1,6 +1,7 @@
 //! Frames, sets and names: what is written is read back, and nothing else is believed.
 
 use std::collections::BTreeSet;
+use std::io::Read;
 
 use ledgerline_format::codec::{self, DecodeError, Framed};
 use ledgerline_format::layout::{self, Area};
@@ -146,4 +147,46 @@ fn an_allowance_covers_the_chunks_within_a_frame() {
     let (names, unpacked) = codec::decode_within::<Names>(&bytes, 21 << 20).unwrap();
     assert_eq!((names.0.len(), unpacked >> 20), (20_480, 20));
     assert!(codec::decode::<Names>(&bytes).is_ok(), "the allowance outlived its call");
+}
+
+/// A packed frame of a kind, whose body begins so and goes on with so many zeros.
+fn inflating(kind: u8, start: &[u8], zeros: u32) -> Vec<u8> {
+    let body = start.chain(std::io::repeat(0).take(zeros.into()));
+    frame(1, kind, 1, &zstd::encode_all(body, 1).unwrap_or_default())
+}
+
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+struct Texts(List<String>);
+
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+struct Numbers(Vec<u64>);
+
+codec::kinds!(b'x' => Texts, b'y' => Numbers);
+
+#[test]
+fn a_small_object_that_would_fill_memory_is_refused() {
+    let text = |kind, bytes: u32| {
+        inflating(kind, &[&[0x91, 0xdb], &bytes.to_be_bytes()[..]].concat(), bytes)
+    };
+    let refusal = |object: &[u8]| codec::decode::<Texts>(object).err();
+    assert_eq!(refusal(&text(b'x', 900 << 20)), Some(DecodeError::TooLarge));
+
+    let chunks = vec![bytes::Bytes::from(text(b'A', 100 << 20)); 12];
+    let body = codec::to_body(&std::collections::BTreeMap::from([("chunks", chunks)]));
+    assert_eq!(refusal(&frame(1, b'x', 0, &body)), Some(DecodeError::TooLarge));
+
+    let numbers = inflating(b'y', &[0xdd, 2, 0, 0, 0], 2 << 24);
+    assert_eq!(codec::decode::<Numbers>(&numbers).err(), Some(DecodeError::TooLarge));
+
+    // Earlier releases did not pad even the largest write.
+    assert_eq!(refusal(&text(b'x', 256 << 20)), None);
+}
+
+#[test]
+fn what_packs_very_well_is_padded_so_that_it_can_be_read() {
+    for (count, length) in [(1, 400 << 20), (40_000, 10 << 10)] {
+        let object = codec::encode(&Texts(vec!["a".repeat(length); count].into()));
+        assert!((700_000..900_000).contains(&object.len()), "{}", object.len());
+        assert_eq!(codec::decode::<Texts>(&object).unwrap().0.len(), count);
+    }
 }

@@ -39,6 +39,7 @@ impl TableView {
             return Ok(None);
         }
         let load = async || {
+            ledgerline_data::memory::check_keys(self.view.backlog())?;
             let (changes, bytes) = (self.view.unresolved().await?, self.backlog_bytes());
             compute(bytes, move || Ok(Arc::new(Superseded::new(&changes)))).await
         };

@@ -6,13 +6,15 @@ use std::sync::{Arc, OnceLock};
 use ledgerline_bucket::Objects;
 use ledgerline_format::{LogId, TableId};
 use ledgerline_manifest::{Manifests, Shape};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
 use crate::guard::WIDE_LOOKS;
 use crate::open::Open;
 use crate::read::{Head, Observed};
 use crate::{Closer, Log, Remote};
+
+const MOST_GUESSES: usize = 131_072;
 
 /// A lake's logs. Clones share everything.
 #[derive(Clone, Debug)]
@@ -24,7 +26,7 @@ pub(crate) struct Shared {
     pub manifests: Manifests,
     pub observed: Observed,
     /// The labels read by a process that has not read the lake log.
-    pub labels: Mutex<BTreeMap<String, TableId>>,
+    labels: Mutex<BTreeMap<String, TableId>>,
     pub remote: OnceLock<Arc<dyn Remote>>,
     pub closer: OnceLock<Box<dyn Closer>>,
     wide_looks: Arc<Semaphore>,
@@ -82,6 +84,15 @@ impl Logs {
     pub(crate) fn last_seen(&self) -> BTreeMap<LogId, Arc<Head>> {
         let open = self.0.open.lock();
         open.iter().filter_map(|log| Some((log.id, log.last_seen()?))).collect()
+    }
+
+    /// The guesses at what names stand for. They are all forgotten once there are too many.
+    pub(crate) fn guesses(&self) -> MutexGuard<'_, BTreeMap<String, TableId>> {
+        let mut guesses = self.0.labels.lock();
+        if guesses.len() > MOST_GUESSES {
+            guesses.clear();
+        }
+        guesses
     }
 
     /// The lake log.

@@ -172,3 +172,21 @@ def test_a_deep_arrow_type_is_refused(call):
             print(error)
     """
     assert "nests more than" in output(program)
+
+
+def test_nested_subqueries_are_answered_or_refused():
+    form = "SELECT kg FROM t WHERE kg IN ({})"
+    assert answer(nest(form, "SELECT 1", 12)) == "1"
+    assert "deep" in answer(nest(form, "SELECT 1", 17))
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT v, count(*) FROM {} GROUP BY v", "1 1 2 1 3 1"),
+        ("SELECT DISTINCT v FROM {}", "1 2 3"),
+    ],
+)
+def test_the_first_groups_of_a_huge_series_do_not_wait_for_the_rest(sql, expected):
+    series = "generate_series(1, 1000000000000) AS g(v)"
+    assert answer(sql.format(series) + " ORDER BY v LIMIT 3") == expected

@@ -8,7 +8,9 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Constraints, JoinType, Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::memory::LazyMemoryExec;
 use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, PhysicalExpr,
@@ -93,6 +95,20 @@ fn may_be_sorted(plan: &Plan) -> Result<bool> {
     })
 }
 
+/// Whether it groups a series by one integer. Such groups keep what order they have, since a series
+/// may be too long ever to be sorted.
+fn groups_a_series(plan: &Plan) -> bool {
+    fn is_of_a_series(plan: &Plan) -> bool {
+        match plan.children()[..] {
+            [only] => is_of_a_series(only),
+            _ => plan.downcast_ref::<LazyMemoryExec>().is_some(),
+        }
+    }
+    plan.downcast_ref::<AggregateExec>().is_some_and(|it| it.group_expr().expr().len() == 1)
+        && plan.schema().field(0).data_type().is_integer()
+        && is_of_a_series(plan)
+}
+
 /// Passes its input's rows on, and says all of them that it does, but for their order and keys.
 #[derive(Debug)]
 struct Unsorted {
@@ -103,7 +119,9 @@ struct Unsorted {
 impl Unsorted {
     fn of(input: Plan) -> Plan {
         let mut known = input.equivalence_properties().clone();
-        known.clear_orderings();
+        if !groups_a_series(&input) {
+            known.clear_orderings();
+        }
         known.set_constraints(Constraints::default());
         let properties = (**input.properties()).clone().with_eq_properties(known).into();
         Arc::new(Self { input, properties })

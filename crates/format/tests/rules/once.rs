@@ -2,8 +2,8 @@
 
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
-    Action, Admission, Answer, CLOCK_LEAD, Change, FileName, Location, Refusal, Request, RequestId,
-    Swept, Token, Write,
+    Action, Admission, Answer, CLOCK_LEAD, Change, FileName, Location, MORE_WRITERS, MOST_WRITERS,
+    Refusal, Request, RequestId, Stream, Swept, Token, Write,
 };
 
 use crate::log::*;
@@ -161,4 +161,24 @@ fn a_claim_shuts_out_lower_epochs() {
     assert_eq!(log.record(claim(2)), shut_out);
     assert_eq!(log.try_commit(batch(1, 1)), shut_out);
     assert_eq!(log.try_commit(batch(2, 1)), Ok(1));
+}
+
+#[test]
+fn a_table_that_is_full_of_writers_refuses_new_names_and_forgets_none() {
+    let batch = |name: &str, sequence| Change {
+        token: Some(Token { name: name.to_owned(), epoch: 0, sequence }),
+        ..append()
+    };
+    let claim = |name: &str| Action::Claim { name: name.to_owned(), epoch: 1 };
+    let mut log = Log::table();
+    log.state.table.streams =
+        (1..MOST_WRITERS).map(|it| (it.to_string(), Stream::default())).collect();
+    log.commit(batch("last", 1));
+
+    let full = Err(Refusal::Unsupported(MORE_WRITERS.to_owned()));
+    assert_eq!(log.try_commit(batch("new", 1)), full);
+    assert_eq!(log.record(claim("new")), full);
+    assert!(matches!(log.try_commit(batch("last", 1)), Err(Refusal::Replayed(1, _))));
+    assert_eq!(log.try_commit(batch("last", 2)), Ok(2));
+    assert!(log.record(claim("last")).is_ok());
 }

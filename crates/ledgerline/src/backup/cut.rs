@@ -31,21 +31,37 @@ enum Fate {
     Beyond,
 }
 
+/// Finds a table's end in a cut from its segments, one at a time.
+pub struct Search<'a> {
+    cut: &'a Cut,
+    state: State,
+    /// The last position that belongs to the cut. None if that would lose the segments' order.
+    pub end: Option<Position>,
+}
+
+impl Search<'_> {
+    /// Takes in the next segment. Says whether a later one may matter.
+    pub fn consider(&mut self, segment: &Segment) -> bool {
+        let Self { cut, state, end } = self;
+        let is_open =
+            *end == Some(state.position) && state.queue.iter().any(|it| cut.leaves_open(it));
+        match cut.judge(segment) {
+            Fate::Beyond => {
+                end.take_if(|_| cut.is_raised && segment.time <= cut.time);
+                return false;
+            }
+            Fate::Late if !is_open => {}
+            Fate::Late | Fate::Taken => *end = Some(segment.position),
+        }
+        state.apply(segment, &mut Vec::new());
+        true
+    }
+}
+
 impl Cut {
-    /// How many of the segments after a state belong to it. None if it would lose their order.
-    pub fn take(&self, state: &State, segments: &[Segment]) -> Option<usize> {
-        let fates = Vec::from_iter(segments.iter().map(|segment| self.judge(segment)));
-        let most = fates.iter().take_while(|fate| **fate != Fate::Beyond).count();
-        if self.is_raised && segments.get(most).is_some_and(|beyond| beyond.time <= self.time) {
-            return None;
-        }
-        let least = fates[..most].iter().rposition(|it| *it == Fate::Taken).map_or(0, |at| at + 1);
-        let (mut state, mut taken) = (state.clone(), 0);
-        while taken < least || taken < most && state.queue.iter().any(|it| self.leaves_open(it)) {
-            state.apply(&segments[taken], &mut Vec::new());
-            taken += 1;
-        }
-        Some(taken)
+    /// Begins with the segment after a state.
+    pub fn search_after(&self, state: &State) -> Search<'_> {
+        Search { cut: self, state: state.clone(), end: Some(state.position) }
     }
 
     /// Whether an entry may be a committed part that is still open, which no reader goes by (R21).

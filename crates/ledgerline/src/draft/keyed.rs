@@ -10,7 +10,7 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
 use itertools::Itertools;
-use ledgerline_data::{Batches, KeyCollector, Keys, key_hashes, slices};
+use ledgerline_data::{Batches, KeyCollector, Keys, key_hashes, memory, slices};
 use ledgerline_format::{DataFile, IdSet, LeftOut, Premise};
 
 use super::omissions::{Missing, Omissions};
@@ -81,6 +81,7 @@ impl Keyed<'_> {
                 loop {
                     let (chunk, is_last) = next_chunk(&mut rows.batches).await?;
                     chunks.extend(applied(stager.clone(), &chunk, deleted, rows.missing).await?);
+                    memory::check_keys(count(chunks.iter().map(|it| &it.keys)))?;
                     if is_last {
                         break (Operation::Merge, chunks);
                     }
@@ -111,6 +112,7 @@ impl Draft {
         if let Some(version) = since {
             self.check_exists(version).await?;
         }
+        memory::check_keys(count(change.chunks.iter().map(|it| &it.keys).chain(&self.by_key)))?;
         let premise = std::mem::take(&mut change.premise);
         if change.chunks.len() == 1 && self.grown.is_none() && change.grown.is_none() {
             self.replace(change).await?;
@@ -214,6 +216,10 @@ impl Draft {
         let found = self.peek().await?.scan_keys(keys, plan).await?;
         Ok(found.into_iter().map(|(_, id)| id).collect())
     }
+}
+
+fn count<'a>(keys: impl Iterator<Item = &'a Arc<Keys>>) -> u64 {
+    keys.map(|it| it.hashes().len() as u64).sum()
 }
 
 /// The rows go straight to their files, and only their keys' hashes stay in memory.

@@ -23,6 +23,9 @@ use crate::{
     Error, Lake, Operation, Reason, Result, TableId, TableOptions, TableView, Target, Version,
 };
 
+/// An import gives up once it has lost to so many others.
+const ATTEMPTS: usize = 64;
+
 /// How to import.
 #[derive(Clone, Debug, Default)]
 pub struct ImportOptions {
@@ -112,7 +115,7 @@ impl Lake {
             }
             found => found?,
         };
-        loop {
+        for _ in 0..ATTEMPTS {
             let view = table.view(Target::Latest).await?;
             match add(&view, &folder, options.only_new, &progress).await {
                 // Another import had some of the same files. Looking again finds out which.
@@ -120,6 +123,9 @@ impl Lake {
                 result => return result,
             }
         }
+        Err(Error::Unavailable(format!(
+            "others keep writing the same files or keys to {name:?}; try again"
+        )))
     }
 
     /// Creates a table that has the folder's files from the start.

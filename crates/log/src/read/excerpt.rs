@@ -54,7 +54,7 @@ impl Logs {
                 lake.head(if lookup.is_for_writer { Need::Prompt } else { Need::Whole }).await?
             }
         };
-        let mut guesses = self.0.labels.lock();
+        let mut guesses = self.guesses();
         for name in lookup.names {
             match head.state.catalog.names.get(&name) {
                 Some(table) => guesses.insert(name, *table),

@@ -65,7 +65,7 @@ impl Logs {
     /// The last view that this process had of a name, if it was quiet. It is good only as a guess.
     pub async fn likely_view(&self, name: &str) -> Option<View> {
         let listed = self.lake().cached().and_then(|it| it.state.catalog.names.get(name).copied());
-        let log = self.log(listed.or_else(|| self.0.labels.lock().get(name).copied())?);
+        let log = self.log(listed.or_else(|| self.guesses().get(name).copied())?);
         let head = log.cached().filter(|head| head.state.undecided().next().is_none())?;
         let age = self.objects().now().since(head.state.table.mark.time);
         if age.saturating_sub(log.staleness()) < QUIET {
@@ -120,11 +120,11 @@ impl Logs {
         if let Some(table) = known.filter(|_| !self.has_remote()) {
             return Ok(table);
         }
-        if let Some(table) = self.0.labels.lock().get(name).copied().or(known.flatten()) {
+        if let Some(table) = self.guesses().get(name).copied().or(known.flatten()) {
             return Ok(Some(table));
         }
         let table = self.ask_for_table(name).await?;
-        self.0.labels.lock().extend(table.map(|table| (name.to_owned(), table)));
+        self.guesses().extend(table.map(|table| (name.to_owned(), table)));
         Ok(table)
     }
 

@@ -72,3 +72,24 @@ async fn a_lake_log_with_a_large_root_is_checkpointed_less_often_and_followed_wi
     assert!(positions.len() > 1, "{positions:?}");
     assert!(positions.is_sorted_by(|earlier, later| later - earlier >= 64), "{positions:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_forgets_the_tables_that_it_used_longest_ago_and_commits_to_them_again() {
+    let world = World::new(Profile::default(), 1);
+    let (relay, me) = (world.start_relay("a").await, world.process(Via::Relay));
+    let mut tables = Vec::new();
+    for batch in 0..60 {
+        let names = Vec::from_iter((0..100).map(|number| format!("t{batch}_{number}")));
+        tables.extend(join_all(names.iter().map(|name| me.create(name))).await);
+        sleep(SECOND / 10).await;
+    }
+    for _ in 0..15 {
+        me.append(&tables[..1]).await.unwrap();
+        sleep(SECOND).await;
+    }
+    let is_kept = |table| relay.writer().logs().has_read(table);
+    let kept = tables.iter().filter(|table| is_kept(**table)).count();
+    assert!((4000..5500).contains(&kept), "{kept} tables");
+    assert_eq!([0, 1, 5999].map(|at| is_kept(tables[at])), [true, false, true]);
+    assert_eq!(me.append(&tables[1..2]).await.unwrap().marks[0].version, 1);
+}

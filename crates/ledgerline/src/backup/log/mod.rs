@@ -279,12 +279,17 @@ impl LogCopy {
             let _turn = self.transfer.pace.turn(1, 0).await;
             log.segment(at, Hedging::Idle).await?.ok_or_else(ledgerline_log::trimmed)
         };
-        let segments = all(Vec::from_iter((first..=head.state.position).map(read))).await?;
-        if !segments.is_empty() && log.floors(self.floors, Hedging::Idle).await?.cover(first) {
+        let (mut search, last) = (cut.search_after(self.state()), head.state.position);
+        for from in (first..=last).step_by(SEGMENTS_AT_ONCE as usize) {
+            let batch = (from..=last).take(SEGMENTS_AT_ONCE as usize);
+            if !all(Vec::from_iter(batch.map(read))).await?.iter().all(|it| search.consider(it)) {
+                break;
+            }
+        }
+        if first <= last && log.floors(self.floors, Hedging::Idle).await?.cover(first) {
             return Err(ledgerline_log::trimmed());
         }
-        let taken = cut.take(self.state(), &segments).ok_or_else(unfit)?;
-        Ok(first - 1 + taken as u64)
+        search.end.ok_or_else(unfit)
     }
 
     async fn stage_through(&mut self, end: Position, expired: Expired) -> Result<()> {

@@ -139,3 +139,25 @@ fn a_steady_stage_reads_no_log_in_order_to_save_its_place() {
         assert!(gets < COMMITS as u64 / 2, "seed {seed}: {gets} gets");
     }
 }
+
+#[test]
+fn a_subscriber_gets_every_commit_after_its_relays_reads_have_panicked() {
+    on_each_seed(0..4, |seed| {
+        simulate(async move {
+            let kit = Kit::new(Profile::S3, seed).dating_replies();
+            kit.start_relay("a").await;
+            let panics = Instant::now() + Duration::from_secs(10);
+            // Only the relay has a bucket so far.
+            kit.watch(move |_, key| {
+                let is_due = (panics..panics + Duration::from_secs(3)).contains(&Instant::now());
+                assert!(!(is_due && key.starts_with("tables/")), "on purpose");
+            });
+            let (lake, options) = (process(&kit, Via::Direct).0, TableOptions::default());
+            let table = lake.create_table("t", &schema(), &options).await.unwrap();
+            let (task, _) = subscriber(&kit).await;
+            sleep(Duration::from_secs(20)).await;
+            write(&table).await;
+            tokio::time::timeout(Duration::from_secs(10), task).await.unwrap().unwrap();
+        });
+    });
+}
