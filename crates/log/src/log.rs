@@ -1,6 +1,6 @@
 //! One log, and what this process knows of it.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -72,6 +72,8 @@ pub struct Log {
     pub(crate) bases: Mutex<Bases>,
     pub(crate) crowding: Crowding,
     told_definition: Mutex<Option<Arc<Definition>>>,
+    /// Whether the last definition may be from before the table was last opened.
+    pub is_definition_in_doubt: AtomicBool,
     pub(crate) last_floors: Mutex<Floors>,
     pub(crate) guard: Mutex<Known>,
     pub(crate) claims: Claims,
@@ -103,6 +105,7 @@ impl Log {
             bases: Mutex::default(),
             crowding: Crowding::default(),
             told_definition: Mutex::default(),
+            is_definition_in_doubt: AtomicBool::default(),
             last_floors: Mutex::default(),
             guard: Mutex::default(),
             claims: Claims::default(),
