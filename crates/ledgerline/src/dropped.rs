@@ -2,6 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_commit::not_dropped;
+use ledgerline_format::layout;
 use serde::Serialize;
 
 use crate::{Error, Lake, Result, Table, TableId, Time};
@@ -47,7 +48,16 @@ impl Lake {
     /// None if it has been brought back meanwhile, or can no longer be.
     async fn describe_dropped(&self, id: TableId, name: &str) -> Result<Option<DroppedTable>> {
         let head = match self.logs().settled(&self.logs().log(id)).await {
-            Err(Error::NotFound(_) | Error::Corrupt { .. }) => return Ok(None),
+            Err(Error::NotFound(_)) => return Ok(None),
+            Err(Error::Corrupt { key, problem }) if layout::table_of(&key) == Some(id) => {
+                tracing::warn!(
+                    table = name,
+                    key,
+                    problem,
+                    "a dropped table is damaged, and cannot be undropped until that is mended"
+                );
+                return Ok(None);
+            }
             head => head?,
         };
         let (table, name) = (&head.state.table, name.to_owned());

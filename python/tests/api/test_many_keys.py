@@ -21,15 +21,15 @@ PROGRAM = """
 """
 
 
-@pytest.mark.parametrize("call", ["upsert", "delete_keys"])
+@pytest.mark.parametrize("call", ["table.upsert({})", "table.delete(keys={})"])
 def test_a_change_of_too_many_keys_is_refused(lake, folder, call):
     table = lake.create_table("k", SCHEMA, key=["id"])
-    assert "more memory" in output(PROGRAM, folder, 150, f"table.{call}(batches(400))")
+    assert "more memory" in output(PROGRAM, folder, 150, call.format("batches(400)"))
     assert table.version() == 1
 
 
 def test_a_read_past_too_many_unresolved_keys_is_refused(lake, folder):
     lake.create_table("k", SCHEMA, key=["id"])
-    assert output(PROGRAM, folder, 2000, "table.upsert(batches(60))") == ""
-    assert "more memory" in output(PROGRAM, folder, 60, "table.scan().count()")
-    assert ll.open(folder).table("k").version() >= 3
+    assert output(PROGRAM, folder, 2000, "table.upsert(batches(14))") == ""
+    assert "more memory" in output(PROGRAM, folder, 40, "table.scan().count()")
+    assert ll.open(folder).table("k").scan().count() == 14 << 16
