@@ -12,7 +12,7 @@ import requests
 from conftest import command, wait_until
 
 
-@pytest.mark.parametrize("role", ["relay", "catalog", "console"])
+@pytest.mark.parametrize("role", ["relay", "iceberg", "console"])
 def test_a_server_outlasts_more_connections_than_it_has_descriptors(table, folder, role):
     def limit():
         resource.setrlimit(resource.RLIMIT_NOFILE, (400, 400))
