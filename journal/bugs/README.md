@@ -556,3 +556,20 @@ One that is marked open may be so only in part, and its file says which.
 - [A refused put kept its space for a day](store-refused-put-kept-space.md)
 - [A new store node could not join nodes of 0.1.0](store-rolling-upgrade.md)
 - [Two tests of the store failed on a busy machine](store-tests-on-a-busy-machine.md)
+- [A write was dated before the serializable transaction that had read its table](a-write-was-dated-before-its-reader.md)
+- [In a transaction, an old version could be of another table](an-old-version-was-of-another-table.md)
+- [`adopt` and `import` took sources whose parts disagreed](sources-that-disagreed-with-themselves.md)
+- [Three kinds of value changed on their way in or out](three-values-that-changed.md)
+- [SQL and the command rounded for a column that had been widened](callers-rounded-before-the-core-saw.md)
+- [Garbage could outgrow cleanup's fixed pace](garbage-outgrew-cleanup.md)
+- [Eight long rewrites stopped all of a maintainer's upkeep](long-rewrites-held-every-visit.md)
+- [A maintainer hid the panics of its chores](maintainer-hid-panics.md)
+- [A maintainer's memory grew with every table that it met](maintainer-kept-every-table.md)
+- [With no maintainer, a stream made its table unreadable](no-maintainer-no-bound.md)
+- [An overwrite's rows escaped a transaction that had been yielded to](overwrite-escaped-a-yield.md)
+- [A read-only reader could not read the latest version after a crash](read-only-reader-after-a-crash.md)
+- [A slow partial upsert never got past a stream of one of its keys](slow-partial-upsert-starved.md)
+- [An update swapped which of a key's rows was the newest](update-swapped-a-keys-rows.md)
+- [A vacuum of a large lake took hours to fail](vacuum-outlasted-an-outage.md)
+- [A reader's search for verdicts had no deadline](verdicts-had-no-deadline.md)
+- [A table that woke in a large lake waited 42 minutes for its maintainer](waking-table-waited.md)

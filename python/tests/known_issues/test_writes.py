@@ -45,27 +45,27 @@ def test_an_append_to_a_purged_table_has_a_known_outcome(uri):
         assert operator.resolve(unknown.value.commit_id) is None
 
 
-@known("an update writes its rows in the order of their partitions", strict=False)
-def test_an_update_of_both_rows_of_a_key_keeps_their_order(lake):
-    for older, newer in ("oslo", "rome"), ("rome", "oslo"):
-        table = lake.create_table(older, SCHEMA, key=["id"], partition_by=["depot"])
-        for depot in older, newer:
-            table.append(rows(1, depot=depot))
-        table.update({"kg": 2})
-        table.upsert({"id": [1], "kg": [5]})
-        assert values(table, "depot") == [newer]
+@known("an append follows only two million rows")
+def test_a_write_that_is_too_large_to_follow_keeps_a_keys_rows_in_order(lake):
+    table = lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
+    others = range(2, 2_300_000)
+    table.append({"id": [1, 1, *others], "depot": ["rome"] + ["oslo"] * (1 + len(others))})
+    table.upsert({"id": [1], "kg": [5]})
+    assert table.get({"id": [1]}).to_arrow()["depot"].to_pylist() == ["oslo"]
 
 
-@known("an overwrite is not held against the transaction that was yielded to")
-def test_an_overwrite_comes_before_a_transaction_that_was_yielded_to(lake):
-    for name in "ab":
+@known("in tables that it has not read, it yields only to transactions that met it where it has")
+def test_a_yield_comes_before_what_followed_the_transaction_that_it_yields_to(lake):
+    for name in "abc":
         lake.create_table(name, SCHEMA, key=["id"]).append(rows(1))
     job = lake.transaction(on_conflict="yield")
     job.table("a").update({"kg": 7})
-    job.table("b").overwrite(rows(2))
-    with lake.transaction() as rival:
-        rival.table("a").upsert(rows(1))
-        rival.table("b").delete(keys={"id": [2]})
+    for name in "bc":
+        job.table(name).upsert(rows(1, depot="job"))
+    for names in "ab", "bc":
+        with lake.transaction() as rival:
+            for name in names:
+                rival.table(name).upsert(rows(1, depot=names))
     with contextlib.suppress(ll.ConflictError):
         job.commit()
-        assert values(lake.table("b"), "id") == []
+    assert values(lake.table("b"), "depot") == values(lake.table("c"), "depot")
