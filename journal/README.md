@@ -23,6 +23,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [two-round-transactions.md](two-round-transactions.md): transactions that read nothing first, proposals that name one part, and the collapses that a cap had hidden.
 - [open-parts.md](open-parts.md): how writes take their versions ahead of undecided transactions, and what that costs transactions and readers.
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
+- [bounded-memory.md](bounded-memory.md): why servers' memory grew, and thirty minutes in which it did not.
 - [reactions-to-overload.md](reactions-to-overload.md): stalled puts, a slower store, a full link and a full store.
 - [relay-overload.md](relay-overload.md): a relay past its limit for minutes, frozen there, and flooded with large calls.
 - [busy-relays.md](busy-relays.md): how a busy relay is told from a dead one, how it refuses calls, and the budget for leaving it.

@@ -585,3 +585,27 @@ One that is marked open may be so only in part, and its file says which.
 - [A new handle sent 1,024 requests before it heard of throttling](new-handle-flooded-a-full-store.md)
 - [A relay whose puts hung, or failed only for segments, stalled every commit](relay-whose-puts-hung.md)
 - [A slower store cut transactions out of all proportion](slower-store-cut-transactions.md)
+- [A backup lost a transaction after the lake's log was repaired](backup-followed-a-repaired-lake-log.md)
+- [A backup had a write without an earlier one](backup-had-a-write-without-an-earlier-one.md)
+- [Erased values stayed in a backup that a catalog had served](backup-kept-a-catalogs-metadata.md)
+- [`backup` succeeded though its own bucket had lost or damaged objects](backup-missed-its-own-losses.md)
+- [Damage hid dropped tables without a word](damage-hid-dropped-tables.md)
+- [A rolled-back lake overwrote its backup where no sample showed the fork](fork-without-samples-overwrote-a-backup.md)
+- [A frozen subscriber held a copy of a commit in its relay for each subscription](frozen-subscriber-held-memory.md)
+- [The first groups of a huge series waited for all the rest](groups-of-a-huge-series.md)
+- [An upsert of more keys than memory takes ended the process](huge-upsert-ended-the-process.md)
+- [A panic in a shared task failed every later caller](panic-in-a-shared-task.md)
+- [A place was lost with an output that was damaged after its drop](place-went-with-a-dropped-output.md)
+- [A lost delete came back after `repair`, and killed a new row](post-was-taken-again-after-repair.md)
+- [Relays and maintainers grew with the tables that they met](relays-kept-growing.md)
+- [A backup that was made anew shut the only sound copy in the next](remade-backup-shut-a-stopped-copy.md)
+- [`repair` of a sound lake failed beside a cleaner](repair-beside-a-cleaner.md)
+- [`repair` brought back part of a lost commit](repair-brought-back-half-a-commit.md)
+- [`repair` could never finish if a dropped table had lost a pin](repair-failed-on-a-dropped-tables-pin.md)
+- [`repair` numbered versions anew under a subscriber](repair-renumbered-under-a-subscriber.md)
+- [A restore brought back the file of an erased column](restore-revived-a-dropped-columns-values.md)
+- [A small object could inflate to gigabytes](small-object-that-inflates.md)
+- [A stopped copy that lost its bookmark tore a transaction](stopped-copy-lost-its-bookmark.md)
+- [A backup held all of a table's new segments, and an import could retry for ever](unbounded-steps.md)
+- [Only store nodes limited their connections](unlimited-connections.md)
+- [A table's list of named writers had no bound](unlimited-named-writers.md)
