@@ -14,7 +14,7 @@ import time
 
 import ledgerline as ll
 import pytest
-from conftest import command, wait_until
+from conftest import NO_SERVICE, command, wait_until
 
 SECRET, ROLE = "hunter2-hunter2", "arn:aws:iam::1:role/r"
 SERVICES = ["sso", "assumed", "web", "container", "instance"]
@@ -31,8 +31,10 @@ class Aws:
         self.home, self.patch, self.url = home, patch, ""
         self.life, self.outage, self.ended = 3600, None, threading.Event()
         self.asked, self.expiries, self.signed = collections.Counter(), {}, []
+        self.calls = []
 
     def reply(self, path, headers, body):
+        self.calls.append(f"{path}\n{headers}\n{body}")
         if path.startswith("/b"):
             key, region = re.search(r"=([^/]*)/\d+/([^/]*)/", headers["authorization"]).groups()
             self.signed.append((key, region, headers["x-amz-security-token"]))
@@ -289,3 +291,129 @@ def test_a_handle_takes_nothing_from_a_container_address_that_came_later(aws):
     aws.patch.setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", f"{aws.url}/container/other")
     with pytest.raises(ll.InvalidInputError, match="has changed since"):
         lake.tables()
+
+
+def test_a_handle_keeps_its_containers_token(aws):
+    aws.offer("container")
+    aws.patch.setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN", "first-token")
+    lake = aws.open()
+    aws.patch.setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN", "later-token")
+    assert aws.key_of(lake) == "container-1" and "first-token" in aws.calls[0]
+
+
+@pytest.mark.parametrize("user", ["web", "profile", "container", "options"])
+def test_a_relative_token_file_stays_where_it_was_at_the_opening(aws, user):
+    for name in "first", "later":
+        aws.write(f"{name}/token", f"{name}-token")
+    options = {}
+    if user == "web":
+        aws.offer("web")
+        aws.patch.setenv("AWS_WEB_IDENTITY_TOKEN_FILE", "token")
+    elif user == "profile":
+        aws.write("config", f"[default]\nrole_arn = {ROLE}\nweb_identity_token_file = token")
+    elif user == "container":
+        aws.offer("container")
+        aws.patch.setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", "token")
+    else:
+        options["aws_container_credentials_full_uri"] = f"{aws.url}/container"
+        options["aws_container_authorization_token_file"] = "token"
+    aws.patch.chdir(aws.home / ".aws/first")
+    lake = aws.open(**options)
+    aws.patch.chdir("../later")
+    assert aws.key_of(lake) and "first-token" in aws.calls[0]
+
+
+@pytest.mark.parametrize("through_role", [False, True])
+def test_a_credential_process_has_the_variables_and_directory_of_the_opening(aws, through_role):
+    keys = json.dumps({"Version": 1, "AccessKeyId": "%s-%s", "SecretAccessKey": SECRET})
+    role = f"role_arn = {ROLE}\nsource_profile = base\n[profile base]\n" * through_role
+    aws.write("config", f"[default]\n{role}credential_process = printf '{keys}' $WHO $(cat who)")
+    handles = {}
+    for name in "reader", "writer":
+        aws.patch.setenv("WHO", name)
+        aws.patch.chdir(os.path.dirname(aws.write(f"{name}/who", name)))
+        handles[name] = aws.open()
+    for name, lake in handles.items():
+        aws.calls.clear()
+        assert aws.key_of(lake) and f"Credential={name}-{name}/" in "".join(aws.calls)
+
+
+def test_a_role_keeps_the_environments_keys_of_the_opening(aws):
+    role = f"role_arn = {ROLE}\nexternal_id = ours\nrole_session_name = nightly"
+    aws.write("config", f"[profile p]\n{role}\ncredential_source = Environment")
+    aws.offer("environment")
+    lake = aws.open(profile="p")
+    aws.patch.setenv("AWS_ACCESS_KEY_ID", "later")
+    assert aws.key_of(lake) == "assumed-1"
+    for part in "Credential=environment-1/", "ExternalId=ours", "RoleSessionName=nightly":
+        assert part in aws.calls[0]
+
+
+@pytest.mark.parametrize(
+    ("rest", "signers"),
+    [
+        (f"source_profile = default\n{keys_of('own')}", ["own"]),
+        ("credential_source = EcsContainer", ["container-1"]),
+        ("credential_source = Ec2InstanceMetadata", ["instance-1"]),
+        (
+            f"source_profile = a\n[profile a]\nrole_arn = {ROLE}\nsource_profile = b\n"
+            f"[profile b]\n{keys_of('b')}",
+            ["b", "assumed-1"],
+        ),
+    ],
+    ids=range(4),
+)
+def test_each_role_is_asked_for_with_the_credentials_before_it(aws, rest, signers):
+    aws.offer("container")
+    aws.write("config", f"[default]\nrole_arn = {ROLE}\n{rest}")
+    assert aws.key_of(aws.open()) == f"assumed-{len(signers)}"
+    assert re.findall(r"Credential=([^/]*)/\S*/sts/", "".join(aws.calls)) == signers
+
+
+def test_single_sign_on_takes_no_token_from_a_later_home(aws):
+    aws.offer("sso")
+    lake = aws.open()
+    aws.home /= "other"
+    aws.offer("sso")
+    aws.patch.setenv("HOME", str(aws.home))
+    with pytest.raises(ll.InvalidInputError, match="HOME has changed since"):
+        lake.tables()
+    assert not aws.calls
+
+
+@pytest.mark.parametrize("source", ["sso", "assumed", "web"])
+def test_a_handle_keeps_its_token_service(aws, source):
+    aws.offer(source)
+    lake = aws.open()
+    for service in "STS", "SSO":
+        aws.patch.setenv(f"AWS_ENDPOINT_URL_{service}", f"{aws.url}/later")
+    assert aws.key_of(lake) == f"{source}-1" and "/later" not in aws.calls[0]
+
+
+@pytest.mark.parametrize("source", ["environment", "container"])
+def test_a_profiles_settings_apply_whoever_gives_the_credentials(aws, source):
+    aws.offer(source)
+    aws.write("config", "[default]\nregion = eu-north-1\nendpoint_url = ftp://127.0.0.1")
+    assert aws.key_of(aws.open()) == f"{source}-1" and aws.signed[-1][1] == "eu-north-1"
+    aws.patch.delenv("AWS_ENDPOINT_URL")
+    # Opening sends nothing, so a handle that ignored this endpoint would call no other.
+    with pytest.raises(ll.InvalidInputError, match="an endpoint must start with"):
+        aws.open()
+    aws.patch.setenv("AWS_PROFILE", "mistyped")
+    with pytest.raises(ll.InvalidInputError, match="no AWS profile"):
+        aws.open()
+
+
+def test_the_endpoint_for_s3_in_a_profiles_services_comes_first(aws):
+    profile = f"[default]\n{keys_of('a')}services = local\nendpoint_url = http://{NO_SERVICE}\n"
+    aws.write("config", f"{profile}[services local]\ns3 =\n  endpoint_url = {aws.url}\n")
+    aws.patch.delenv("AWS_ENDPOINT_URL")
+    assert aws.key_of(aws.open(timeout=10)) == "a"
+
+
+def test_a_directory_buckets_name_must_give_its_zone(aws):
+    aws.offer("environment")
+    aws.patch.delenv("AWS_ENDPOINT_URL")
+    # Opening sends nothing.
+    with pytest.raises(ll.InvalidInputError, match="Zone"):
+        ll.open("s3://b--x-s3/lake", create=False)

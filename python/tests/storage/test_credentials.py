@@ -6,6 +6,7 @@ import threading
 
 import ledgerline as ll
 import pytest
+from known_issues import known
 
 KEYS = {"access_key_id": "given", "secret_access_key": "secret"}
 
@@ -98,3 +99,57 @@ def test_a_part_of_some_credentials_is_not_made_whole_from_elsewhere(
     with pytest.raises(ll.InvalidInputError, match="all of the credentials") as raised:
         read(scheme, url, {part: "hush"})
     assert heads == [] and "hush" not in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "sent"),
+    [
+        ("KEY", "a2V5", "SharedKey a:"),
+        ("CONNECTION_STRING", "AccountName=a;AccountKey=a2V5cw==;", "SharedKey a:"),
+        ("CONNECTION_STRING", "SharedAccessSignature=sv=1&sig=inherited", "sig=inherited"),
+    ],
+)
+def test_the_azure_cli_s_variables_come_before_the_machine_s_identity(
+    cloud, monkeypatch, name, value, sent
+):
+    url, heads = cloud
+    monkeypatch.setenv(f"AZURE_STORAGE_{name}", value)
+    read("az", url, {"sas_token": "sig=given"})
+    assert heads and not any(sent in head for head in heads)
+    read("az", url, {})
+    assert any(sent in head for head in heads)
+
+
+def test_a_connection_string_gives_the_account_and_the_endpoint(cloud, monkeypatch):
+    url, heads = cloud
+    text = f"AccountName=a;AccountKey=a2V5;BlobEndpoint={url}/a"
+    monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", text)
+    with pytest.raises(ll.NotFoundError):
+        ll.open("az://b/lake", create=False).tables()
+    assert heads and all(head.startswith("/a/b") and "SharedKey a:" in head for head in heads)
+
+
+def test_another_account_s_signature_is_not_sent(cloud, monkeypatch):
+    url, heads = cloud
+    text = "BlobEndpoint=http://other.blob.localhost:1;SharedAccessSignature=sig=theirs"
+    monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", text)
+    options = {"endpoint": url, "allow_http": "true", "account_name": "a"}
+    with pytest.raises(ll.LedgerlineError):
+        ll.open("az://b/lake", options, create=False, timeout=2).tables()
+    assert heads and "theirs" not in "".join(heads)
+
+
+@known("object_store runs `az` in the environment of the moment")
+def test_the_azure_cli_has_the_variables_of_the_opening(cloud, monkeypatch, tmp_path):
+    url, heads = cloud
+    reply = '{"accessToken": "%s", "expiresOn": "2099-01-01 00:00:00", "tokenType": "Bearer"}'
+    (tmp_path / "az").write_text(f"#!/bin/sh\nprintf '{reply}' $WHO\n")
+    (tmp_path / "az").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.setenv("WHO", "first")
+    options = {"endpoint": url, "allow_http": "true", "account_name": "a", "use_azure_cli": "true"}
+    lake = ll.open("az://b/lake", options, create=False)
+    monkeypatch.setenv("WHO", "later")
+    with pytest.raises(ll.NotFoundError):
+        lake.tables()
+    assert "Bearer first" in heads[0]

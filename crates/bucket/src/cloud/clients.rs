@@ -13,11 +13,12 @@ use url::Url;
 
 use super::checksums::Checksums;
 use super::heard::{Heard, Listening};
+use super::listing::is_directory_bucket;
 use super::pool::Pool;
 use super::s3::S3;
 use super::settings::{Key, invalid, parse, settings};
 use super::transport::Connector;
-use super::{Client, Store, credentials};
+use super::{Client, Store, azure_cli, credentials};
 use crate::open::{not_a_lake, refuse_credentials, switch};
 
 /// As good as none. A request is given up for its silence, and never for its length.
@@ -71,6 +72,12 @@ macro_rules! configured {
 
 fn s3(url: &Url, options: &mut Vec<(String, String)>, http: &Connecting) -> Result<Vec<Client>> {
     let (mut settings, fetched) = credentials::with_settings(options)?;
+    let leads_there = |(key, value): &(S3Key, String)| {
+        matches!(key, S3Key::Endpoint | S3Key::S3Endpoint | S3Key::S3Express) && !value.is_empty()
+    };
+    if is_directory_bucket(url) && !settings.iter().any(leads_there) {
+        settings.push((S3Key::S3Express, "true".to_owned()));
+    }
     let builder = configured!(AmazonS3Builder, S3Key, url, settings, http);
     let mut builder = fetched.into_iter().fold(builder, AmazonS3Builder::with_credentials);
     let is_plain = settings.iter().all(|(key, _)| leaves_requests_plain(key));
@@ -163,7 +170,12 @@ fn google(url: &Url, options: &[(String, String)], http: &Connecting) -> Result<
     Ok(Box::new(builder.build().map_err(invalid)?))
 }
 
-fn azure(url: &Url, options: &[(String, String)], http: &Connecting) -> Result<Box<dyn Store>> {
+fn azure(
+    url: &Url,
+    options: &mut Vec<(String, String)>,
+    http: &Connecting,
+) -> Result<Box<dyn Store>> {
+    azure_cli::add_to(options, url)?;
     let settings = settings::<AzureConfigKey>(options)?;
     let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, settings, http);
     Ok(Box::new(builder.build().map_err(invalid)?))

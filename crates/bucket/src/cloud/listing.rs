@@ -21,12 +21,16 @@ pub enum Order {
     Unsorted,
 }
 
+/// Whether this is one of S3's directory buckets, by its name.
+pub fn is_directory_bucket(url: &Url) -> bool {
+    ["--x-s3", "--xa-s3"].iter().any(|it| url.authority().ends_with(it))
+}
+
 impl Order {
     /// Empty if only a listing can tell.
     pub fn of(url: &Url, options: &[(String, String)]) -> Result<OnceLock<Self>> {
-        let is_directory = ["--x-s3", "--xa-s3"].iter().any(|it| url.authority().ends_with(it));
         Ok(match url.scheme() {
-            "s3" | "s3a" if is_directory => Self::Unsorted.into(),
+            "s3" | "s3a" if is_directory_bucket(url) => Self::Unsorted.into(),
             "s3" | "s3a" => OnceLock::new(),
             "gs" => Self::Resumable.into(),
             _ if settings::may_be_azurite(options)? => Self::FromTheStart.into(),

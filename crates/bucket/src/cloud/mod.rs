@@ -1,5 +1,6 @@
 //! S3, Google Cloud Storage and Azure, through `object_store` with its own retries turned off.
 
+mod azure_cli;
 mod bodies;
 mod checksums;
 mod clients;

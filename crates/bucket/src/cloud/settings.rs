@@ -13,6 +13,8 @@ pub trait Key: FromStr + AsRef<str> + PartialEq + 'static {
     const CREDENTIALS: &[&[Self]];
     /// The keys that choose among credentials.
     const CHOICES: &[Self];
+    /// The keys that name a file which each renewal reads.
+    const TOKEN_FILES: &[Self] = &[];
 
     /// Whether `object_store` reads a variable of this name for this provider.
     fn reads(variable: &str) -> bool;
@@ -31,6 +33,7 @@ impl Key for S3 {
         &[Self::ContainerCredentialsFullUri, Self::ContainerAuthorizationTokenFile],
     ];
     const CHOICES: &[Self] = &[Self::SkipSignature];
+    const TOKEN_FILES: &[Self] = &[Self::ContainerAuthorizationTokenFile];
 
     fn reads(variable: &str) -> bool {
         variable.starts_with("AWS_")
@@ -70,6 +73,7 @@ impl Key for Azure {
         ],
     ];
     const CHOICES: &[Self] = &[Self::SkipSignature, Self::CredentialType];
+    const TOKEN_FILES: &[Self] = &[Self::FederatedTokenFile];
 
     fn reads(variable: &str) -> bool {
         variable.starts_with("AZURE_") || variable == "IDENTITY_ENDPOINT"
@@ -92,6 +96,11 @@ pub fn settings<K: Key>(options: &[(String, String)]) -> Result<Vec<(K, String)>
     });
     let mut settings = Vec::from_iter(inherited);
     settings.extend(given);
+    for (_, file) in settings.iter_mut().filter(|(key, _)| K::TOKEN_FILES.contains(key)) {
+        if let Ok(path) = std::path::absolute(&file) {
+            *file = path.to_string_lossy().into_owned();
+        }
+    }
     Ok(settings)
 }
 
@@ -125,8 +134,19 @@ fn check_whole<K: Key>(given: &[&K]) -> Result<()> {
 }
 
 pub fn parse<K: Key>(options: &[(String, String)]) -> Result<Vec<(K, String)>> {
-    let key = |key: &str| key.parse().map_err(|_| invalid(format!("there is no option {key:?}")));
+    let key = |key: &str| key.parse().map_err(|_| no_such_option(key));
     options.iter().map(|(name, value)| Ok((key(name)?, value.clone()))).collect()
+}
+
+/// A secret in Base64 ends in `=`, so a mistyped `KEY=VALUE` can have it for a name.
+fn no_such_option(name: &str) -> Error {
+    let is_word = |word: &str| word.len() < 16 && word.chars().all(char::is_alphanumeric);
+    match name.split(['_', '.', '-']).all(is_word) {
+        true => invalid(format!("there is no option {name:?}")),
+        false => {
+            invalid("there is no option of that name, which is not shown as it may be a secret")
+        }
+    }
 }
 
 pub fn invalid(why: impl std::fmt::Display) -> Error {

@@ -10,6 +10,7 @@ use aws_config::imds::credentials::ImdsCredentialsProvider;
 use aws_config::profile::ProfileFileCredentialsProvider;
 use aws_config::provider_config::ProviderConfig;
 use aws_config::retry::RetryConfig;
+use aws_config::sts::AssumeRoleProvider;
 use aws_config::web_identity_token::{StaticConfiguration, WebIdentityTokenCredentialsProvider};
 use aws_config::{Region, imds};
 use aws_credential_types::Credentials;
@@ -20,11 +21,13 @@ use aws_smithy_runtime_api::client::http::{
 };
 use aws_smithy_runtime_api::client::orchestrator::{HttpRequest, HttpResponse};
 use aws_smithy_runtime_api::client::result::ConnectorError;
+use http::header::AUTHORIZATION;
 use http_body_util::BodyExt;
 use object_store::{ClientConfigKey, ClientOptions};
 use tracing::subscriber::{NoSubscriber, with_default};
 
-use super::{Origin, Source};
+use super::profiles::Profiles;
+use super::{Origin, Source, process};
 use crate::Failure;
 use crate::cloud::dial::Names;
 use crate::cloud::general;
@@ -48,7 +51,7 @@ pub fn fetch(origin: &Origin) -> Result<Credentials, Failure> {
     let may_pass = Arc::new(AtomicBool::new(false));
     let fetched = unlogged(|| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let asking = Box::pin(ask(origin, may_pass.clone()));
+        let asking = Box::pin(ask(origin, &origin.source, may_pass.clone()));
         let fetched = runtime.block_on(async { tokio::time::timeout(FETCH, asking).await });
         runtime.shutdown_background();
         fetched.inspect_err(|_| may_pass.store(true, Relaxed))?
@@ -58,7 +61,6 @@ pub fn fetch(origin: &Origin) -> Result<Credentials, Failure> {
         let is_absent =
             matches!(error.downcast_ref(), Some(CredentialsError::CredentialsNotLoaded(_)));
         let source = match &origin.source {
-            Source::Nothing => return Failure::Rejected(why),
             Source::Instance { .. } if is_absent && !may_pass.load(Relaxed) => {
                 return Failure::Rejected(format!(
                     "{NONE_FOUND}, and the machine has no role: {why}"
@@ -67,41 +69,69 @@ pub fn fetch(origin: &Origin) -> Result<Credentials, Failure> {
             Source::Instance { .. } => "the machine's role".to_owned(),
             Source::Container => "the container's role".to_owned(),
             Source::WebIdentity { .. } => "the web identity".to_owned(),
-            Source::Profile(name, _) => format!("the AWS profile {name:?}"),
+            Source::Profile(name) => format!("the AWS profile {name:?}"),
+            _ => return Failure::Rejected(why),
         };
         let failure = if may_pass.load(Relaxed) { Failure::Transient } else { Failure::Rejected };
         failure(format!("{source} gave no credentials: {why}"))
     })
 }
 
-/// The provider is made anew each time, so that it sees files that have changed.
-async fn ask(origin: &Origin, may_pass: Arc<AtomicBool>) -> Fallible<Credentials> {
-    let http = SharedHttpConnector::new(Http { origin: origin.clone(), may_pass });
+/// Providers are made anew each time, so that they see files that have changed.
+async fn ask(origin: &Origin, source: &Source, may_pass: Arc<AtomicBool>) -> Fallible<Credentials> {
+    let Origin { surroundings, services, region, .. } = origin;
+    let origin = Origin { source: source.clone(), ..origin.clone() };
+    let http =
+        SharedHttpConnector::new(Http { origin: origin.clone(), may_pass: may_pass.clone() });
+    let http = http_client_fn(move |_, _| http.clone());
     let config = ProviderConfig::without_region()
-        .with_region(Some(Region::new(origin.region.clone())))
+        .with_region(Some(Region::new(region.clone())))
         .with_retry_config(RetryConfig::disabled())
-        .with_http_client(http_client_fn(move |_, _| http.clone()));
-    let provider: Box<dyn ProvideCredentials> = match origin.source.clone() {
-        Source::Profile(name, paths) => {
-            let provider = ProfileFileCredentialsProvider::builder().configure(&config);
-            Box::new(provider.profile_files(paths.read()).profile_name(name).build())
+        .with_http_client(http.clone());
+    let provider: Box<dyn ProvideCredentials> = match source.clone() {
+        Source::Profile(name) => {
+            let source = Profiles::load(surroundings, &name).await?.source()?;
+            return Box::pin(ask(&origin, &source, may_pass)).await;
         }
-        Source::WebIdentity { token_file, role: role_arn, session: session_name, .. } => {
-            let web_identity_token_file = token_file.into();
-            let identity = StaticConfiguration { web_identity_token_file, role_arn, session_name };
+        Source::Keys { id, secret, token } => {
+            return Ok(Credentials::new(id, secret, token, None, "profile"));
+        }
+        Source::Process(line) => return process::run(&line, surroundings).await,
+        Source::Sso { profile, .. } => {
+            let provider = ProfileFileCredentialsProvider::builder().configure(&config);
+            let files = surroundings.profile_files();
+            Box::new(provider.profile_files(files).profile_name(profile).build())
+        }
+        Source::Assumed { role, external_id, base } => {
+            let base = Box::pin(ask(&origin, &base, may_pass)).await?;
+            let sts = aws_config::from_env()
+                .region(Region::new(region.clone()))
+                .endpoint_url(services.sts(region))
+                .use_fips(false)
+                .use_dual_stack(false)
+                .retry_config(RetryConfig::disabled())
+                .http_client(http)
+                .credentials_provider(base);
+            let mut provider =
+                AssumeRoleProvider::builder(role.arn).configure(&Box::pin(sts.load()).await);
+            if let Some(session) = role.session {
+                provider = provider.session_name(session);
+            }
+            if let Some(id) = external_id {
+                provider = provider.external_id(id);
+            }
+            Box::new(Box::pin(provider.build()).await)
+        }
+        Source::WebIdentity { token_file, role } => {
+            let identity = StaticConfiguration {
+                web_identity_token_file: surroundings.directory.join(token_file),
+                role_arn: role.arn,
+                session_name: role.session.unwrap_or("WebIdentitySession".to_owned()),
+            };
             let provider = WebIdentityTokenCredentialsProvider::builder().configure(&config);
             Box::new(provider.static_configuration(identity).build())
         }
-        Source::Container => {
-            // The library takes its address only from the environment as it is now.
-            for name in CONTAINER_ADDRESSES {
-                let then = origin.variables.iter().find(|it| it.0 == name).map(|it| &it.1);
-                if then != std::env::var_os(name).as_ref() {
-                    return Err(format!("{name} has changed since the lake was opened").into());
-                }
-            }
-            Box::new(EcsCredentialsProvider::builder().configure(&config).build())
-        }
+        Source::Container => Box::new(EcsCredentialsProvider::builder().configure(&config).build()),
         Source::Instance { endpoint } => {
             let mut client = imds::Client::builder().configure(&config).max_attempts(1);
             if let Some(endpoint) = endpoint {
@@ -114,7 +144,16 @@ async fn ask(origin: &Origin, may_pass: Arc<AtomicBool>) -> Fallible<Credentials
             return Err(format!("{NONE_FOUND}, and AWS_EC2_METADATA_DISABLED is set").into());
         }
     };
-    Ok(provider.provide_credentials().await?)
+    let read_by_library: &[&str] = match source {
+        Source::Sso { .. } => &["HOME"],
+        Source::Container => &CONTAINER_ADDRESSES,
+        Source::Instance { endpoint: None } => &["AWS_EC2_METADATA_SERVICE_ENDPOINT"],
+        _ => &[],
+    };
+    surroundings.check_unchanged(read_by_library)?;
+    let credentials = provider.provide_credentials().await?;
+    surroundings.check_unchanged(read_by_library)?;
+    Ok(credentials)
 }
 
 /// The library's way to the network, with the handle's own proxy and certificates.
@@ -126,13 +165,40 @@ struct Http {
 }
 
 impl Http {
+    /// Puts the handle's own endpoint and token in place of those that the library has just looked up.
+    fn amend(&self, request: &mut http::Request<Vec<u8>>) -> Fallible<()> {
+        let Origin { source, services, surroundings, region, .. } = &self.origin;
+        match source {
+            Source::WebIdentity { .. } => *request.uri_mut() = services.sts(region).parse()?,
+            Source::Sso { region, .. } => {
+                let unknown = "a profile with single sign-on cannot be the source of its own role";
+                let (endpoint, path) = services.sso(request.uri().path(), region).ok_or(unknown)?;
+                let query = request.uri().query().map(|it| format!("?{it}")).unwrap_or_default();
+                let endpoint = endpoint.trim_end_matches('/');
+                *request.uri_mut() = format!("{endpoint}{path}{query}").parse()?;
+            }
+            Source::Container => {
+                let token = match surroundings.variable("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE") {
+                    Some(file) => Some(std::fs::read_to_string(surroundings.directory.join(file))?),
+                    None => {
+                        surroundings.variable("AWS_CONTAINER_AUTHORIZATION_TOKEN").map(Into::into)
+                    }
+                };
+                request.headers_mut().remove(AUTHORIZATION);
+                if let Some(token) = token {
+                    request.headers_mut().insert(AUTHORIZATION, token.into_bytes().try_into()?);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     async fn exchange(self, request: HttpRequest) -> Fallible<HttpResponse> {
         let is_instance = matches!(self.origin.source, Source::Instance { .. });
         let mut request =
             request.try_into_http1x()?.map(|body| body.bytes().unwrap_or_default().to_vec());
-        if let Source::WebIdentity { endpoint: Some(endpoint), .. } = &self.origin.source {
-            *request.uri_mut() = endpoint.parse()?;
-        }
+        self.amend(&mut request)?;
         let token_life = request.headers().get(TOKEN_LIFE).cloned();
         let settings = self.origin.client.iter();
         let mut options = settings.fold(ClientOptions::new(), |all, (k, v)| all.with_config(*k, v));

@@ -2,42 +2,73 @@
 //! a profile that fails must not turn into the machine's role. See journal/credentials.md.
 
 mod fetch;
-mod files;
+mod process;
+mod profiles;
 mod renewal;
+mod services;
+mod surroundings;
 
 use std::sync::{Arc, Weak};
 
-use aws_config::profile::{self, Profile};
 use ledgerline_format::Result;
 use object_store::ClientConfigKey;
 use object_store::aws::{AmazonS3ConfigKey as S3Key, AwsCredentialProvider};
 use parking_lot::Mutex;
 
 use super::settings::{Key, invalid, settings};
-use crate::open::{is_switched_on, switch};
-use files::ProfilePaths;
+use crate::open::switch;
+use profiles::Profiles;
 use renewal::Renewed;
+use services::Services;
+use surroundings::Surroundings;
 
 const REGION: &str = "us-east-1";
-/// A profile with any of these means to give credentials.
-const PROFILE_CREDENTIALS: [&str; 8] = [
-    "aws_access_key_id",
-    "aws_secret_access_key",
-    "credential_process",
-    "login_session",
-    "role_arn",
-    "sso_session",
-    "sso_start_url",
-    "web_identity_token_file",
-];
+
+#[derive(Clone, PartialEq)]
+struct Role {
+    arn: String,
+    session: Option<String>,
+}
 
 #[derive(Clone, PartialEq)]
 enum Source {
-    Profile(String, ProfilePaths),
-    WebIdentity { token_file: String, role: String, session: String, endpoint: Option<String> },
+    /// Each renewal reads it again, and finds one of the others in it.
+    Profile(String),
+    Keys {
+        id: String,
+        secret: String,
+        token: Option<String>,
+    },
+    Process(String),
+    Sso {
+        profile: String,
+        region: String,
+    },
+    Assumed {
+        role: Role,
+        external_id: Option<String>,
+        base: Box<Self>,
+    },
+    WebIdentity {
+        token_file: String,
+        role: Role,
+    },
     Container,
-    Instance { endpoint: Option<String> },
+    Instance {
+        endpoint: Option<String>,
+    },
     Nothing,
+}
+
+impl Source {
+    /// The machine's role, unless that is switched off.
+    fn instance(surroundings: &Surroundings, in_profile: Option<&str>) -> Self {
+        if surroundings.variable("AWS_EC2_METADATA_DISABLED").and_then(switch) == Some(true) {
+            return Self::Nothing;
+        }
+        let endpoint = surroundings.variable("AWS_EC2_METADATA_SERVICE_ENDPOINT").or(in_profile);
+        Self::Instance { endpoint: endpoint.map(str::to_owned) }
+    }
 }
 
 /// A source and the way to it. Handles whose origins are equal share their credentials.
@@ -45,9 +76,9 @@ enum Source {
 struct Origin {
     source: Source,
     region: String,
+    services: Services,
     client: Vec<(ClientConfigKey, String)>,
-    /// The variables that the library reads for itself.
-    variables: Vec<(std::ffi::OsString, std::ffi::OsString)>,
+    surroundings: Surroundings,
     /// A forked child lacks the thread that renews its parent's credentials.
     process: u32,
 }
@@ -55,106 +86,106 @@ struct Origin {
 type Settings = Vec<(S3Key, String)>;
 
 /// S3's settings, and its credentials unless `object_store` has all that it needs, as with keys.
-/// Takes `profile` from among the options, and adds a chosen profile's region and endpoint to them.
+/// Takes `profile` from among the options, and adds the profile's region and endpoint to them.
 pub fn with_settings(
     options: &mut Vec<(String, String)>,
 ) -> Result<(Settings, Option<AwsCredentialProvider>)> {
     let named = options.extract_if(.., |(key, _)| key == "profile" || key == "aws_profile").last();
-    let so_far = settings(options)?;
-    Ok(match choose(named.map(|(_, name)| name), &so_far, options)? {
-        Some(origin) => (settings(options)?, Some(shared(origin))),
-        None => (so_far, None),
-    })
-}
-
-fn choose(
-    named: Option<String>,
-    settings: &Settings,
-    options: &mut Vec<(String, String)>,
-) -> Result<Option<Origin>> {
+    let (so_far, mut surroundings) = (settings(options)?, Surroundings::now());
+    let name = named.as_ref().map(|(_, name)| name.as_str());
+    let name = name.or(surroundings.variable("AWS_PROFILE")).filter(|name| !name.is_empty());
+    let name = name.unwrap_or("default").to_owned();
     let is_credential = |name: &str| name.parse().is_ok_and(|key: S3Key| key.is_credential());
     let is_given = options.iter().any(|(name, value)| is_credential(name) && !value.is_empty());
-    let get = |key| {
-        let last = settings.iter().rfind(|(its, _)| *its == key);
-        last.map(|(_, value)| value.clone()).filter(|value| !value.is_empty())
+    if is_given && named.is_some() {
+        return Err(invalid("give a profile or credentials, not both"));
+    }
+    let may_sign = named.is_some() || !is_given && !needs_no_source(&so_far);
+    let has_endpoint = get(&so_far, S3Key::Endpoint).or(get(&so_far, S3Key::S3Endpoint)).is_some();
+    // It reads two small files, and waits for nothing.
+    let load = || futures::executor::block_on(Profiles::load(&surroundings, &name));
+    let profiles = match fetch::unlogged(load) {
+        Err(_) if has_endpoint && !may_sign => None,
+        loaded => Some(loaded.map_err(invalid)?),
     };
-    let is_on = |key| get(key).is_some_and(|value| switch(&value) == Some(true));
-    let has_keys = get(S3Key::AccessKeyId).or_else(|| get(S3Key::SecretAccessKey)).is_some();
-    let profile = match named {
-        Some(_) if is_given => return Err(invalid("give a profile or credentials, not both")),
-        Some(name) => {
-            let lacking = invalid(format!("the AWS profile {name:?} has no credentials"));
-            Some(profile_with_credentials(Some(name))?.ok_or(lacking)?)
-        }
-        None if has_keys || is_on(S3Key::SkipSignature) => return Ok(None),
-        None if is_given => None,
-        None => profile_with_credentials(std::env::var("AWS_PROFILE").ok())?,
-    };
-    let mut region = get(S3Key::Region).or_else(|| get(S3Key::DefaultRegion));
-    let container =
-        get(S3Key::ContainerCredentialsRelativeUri).or(get(S3Key::ContainerCredentialsFullUri));
-    let source = if let Some(profile) = profile {
-        let mut add = |key: &str, value: &str| options.push((key.to_owned(), value.to_owned()));
+    let profiles = profiles.as_ref();
+
+    let mut add = |key: &str, value: &str| options.push((key.to_owned(), value.to_owned()));
+    let mut region = get(&so_far, S3Key::Region).or(get(&so_far, S3Key::DefaultRegion));
+    if let (None, Some(its)) = (&region, profiles.and_then(|it| it.get("region"))) {
+        add("region", region.insert(its.to_owned()));
+    }
+    if let Some(its) = profiles.and_then(Profiles::endpoint_of_store).filter(|_| !has_endpoint) {
+        add("endpoint", its);
+    }
+    let source = if may_sign && profiles.is_some_and(Profiles::has_credentials) {
         add("skip_signature", "false");
-        if let (None, Some(its)) = (&region, profile.get("region")) {
-            add("region", region.insert(its.to_owned()));
-        }
-        let endpoint = get(S3Key::Endpoint).or(get(S3Key::S3Endpoint));
-        if let (None, Some(its)) = (endpoint, profile.get("endpoint_url")) {
-            add("endpoint", its);
-        }
-        Source::Profile(profile.name().to_owned(), ProfilePaths::now())
-    } else if let Some(token_file) = get(S3Key::WebIdentityTokenFile) {
-        let lacking = || invalid("AWS_WEB_IDENTITY_TOKEN_FILE needs AWS_ROLE_ARN beside it");
-        let role = get(S3Key::RoleArn).ok_or_else(lacking)?;
-        let session = get(S3Key::RoleSessionName).unwrap_or("WebIdentitySession".to_owned());
-        // The library would take AWS_ENDPOINT_URL, which here names only a store, for STS too.
-        let amazon = format!("https://sts.{}.amazonaws.com", region.as_deref().unwrap_or(REGION));
-        let endpoint = get(S3Key::StsEndpoint).or(get(S3Key::Endpoint).map(|_| amazon));
-        Source::WebIdentity { token_file, role, session, endpoint }
-    } else if is_given {
-        // The library takes a container's address only from the environment.
-        return Ok(None);
-    } else if container.is_some() {
-        Source::Container
-    } else if is_switched_on("AWS_EC2_METADATA_DISABLED") {
-        Source::Nothing
-    } else if is_on(S3Key::ImdsV1Fallback) {
-        // Nor does it speak the first version of the metadata service.
-        return Ok(None);
+        Some(Source::Profile(name))
+    } else if named.is_some() {
+        return Err(invalid(format!("the AWS profile {name:?} has no credentials")));
     } else {
-        let usual = std::env::var("AWS_EC2_METADATA_SERVICE_ENDPOINT").ok();
-        Source::Instance { endpoint: get(S3Key::MetadataEndpoint).or(usual) }
+        let instance =
+            profiles.map_or_else(|| Source::instance(&surroundings, None), Profiles::instance);
+        without_profile(&so_far, is_given, instance)?
     };
-    let client = settings.iter().filter_map(|(key, value)| match key {
-        S3Key::Client(key) => Some((*key, value.clone())),
+    let Some(source) = source else { return Ok((settings(options)?, None)) };
+
+    let services = Services::new(get(&so_far, S3Key::StsEndpoint), &surroundings, profiles);
+    if !matches!(source, Source::Profile(_)) {
+        surroundings.keep_only_aws();
+    }
+    let client = so_far.into_iter().filter_map(|(key, value)| match key {
+        S3Key::Client(key) => Some((key, value)),
         _ => None,
     });
-    let variables = std::env::vars_os()
-        .filter(|(name, _)| name.to_str().is_some_and(|it| S3Key::reads(it) || it == "HOME"));
-    Ok(Some(Origin {
-        source,
-        region: region.unwrap_or(REGION.to_owned()),
-        client: client.collect(),
-        variables: variables.collect(),
-        process: std::process::id(),
-    }))
+    let (region, process) = (region.unwrap_or(REGION.to_owned()), std::process::id());
+    let origin =
+        Origin { source, region, services, client: client.collect(), surroundings, process };
+    Ok((settings(options)?, Some(shared(origin))))
 }
 
-/// The profile of this name, which must exist, or else the default one.
-fn profile_with_credentials(name: Option<String>) -> Result<Option<Profile>> {
-    let name = name.filter(|name| !name.is_empty()).unwrap_or("default".to_owned());
-    let (disk, variables, files) = Default::default();
-    // It reads two small files, and waits for nothing.
-    let load = profile::load(&disk, &variables, &files, Some(name.clone().into()));
-    let profiles = fetch::unlogged(|| futures::executor::block_on(load)).map_err(|error| {
-        invalid(format!("AWS's profiles cannot be read: {}", fetch::with_causes(&error)))
-    })?;
-    let gives = |it: &&Profile| PROFILE_CREDENTIALS.iter().any(|key| it.get(key).is_some());
-    match profiles.get_profile(&name) {
-        None if name != "default" => Err(invalid(format!("there is no AWS profile {name:?}"))),
-        profile => Ok(profile.filter(gives).cloned()),
-    }
+fn get(settings: &Settings, key: S3Key) -> Option<String> {
+    let last = settings.iter().rfind(|(its, _)| *its == key);
+    last.map(|(_, value)| value.clone()).filter(|value| !value.is_empty())
+}
+
+fn is_on(settings: &Settings, key: S3Key) -> bool {
+    get(settings, key).is_some_and(|value| switch(&value) == Some(true))
+}
+
+fn needs_no_source(settings: &Settings) -> bool {
+    let key = get(settings, S3Key::AccessKeyId).or(get(settings, S3Key::SecretAccessKey));
+    key.is_some() || is_on(settings, S3Key::SkipSignature)
+}
+
+/// None leaves the credentials to `object_store`. `is_given` says that they are in the options.
+fn without_profile(
+    settings: &Settings,
+    is_given: bool,
+    instance: Source,
+) -> Result<Option<Source>> {
+    let get = |key| get(settings, key);
+    let container =
+        get(S3Key::ContainerCredentialsRelativeUri).or(get(S3Key::ContainerCredentialsFullUri));
+    Ok(if needs_no_source(settings) {
+        None
+    } else if let Some(token_file) = get(S3Key::WebIdentityTokenFile) {
+        let lacking = || invalid("AWS_WEB_IDENTITY_TOKEN_FILE needs AWS_ROLE_ARN beside it");
+        let arn = get(S3Key::RoleArn).ok_or_else(lacking)?;
+        let role = Role { arn, session: get(S3Key::RoleSessionName) };
+        Some(Source::WebIdentity { token_file, role })
+    } else if is_given {
+        // The library takes a container's address only from the environment.
+        None
+    } else if container.is_some() {
+        Some(Source::Container)
+    } else if let Source::Instance { endpoint } = instance {
+        // Nor does it speak the first version of the metadata service.
+        let endpoint = get(S3Key::MetadataEndpoint).or(endpoint);
+        (!is_on(settings, S3Key::ImdsV1Fallback)).then_some(Source::Instance { endpoint })
+    } else {
+        Some(instance)
+    })
 }
 
 /// So that a thousand handles ask a token service once.

@@ -1,0 +1,102 @@
+//! The variables of Azure's own command line, which `object_store` does not know.
+
+use std::collections::BTreeMap;
+
+use ledgerline_format::Result;
+use object_store::azure::AzureConfigKey as Azure;
+use url::Url;
+
+use super::settings::{Key, invalid, settings};
+use crate::open::switch;
+
+const CONNECTION_STRING: &str = "AZURE_STORAGE_CONNECTION_STRING";
+
+/// Adds what they say to the options, unless another setting says it or they are another account's.
+pub fn add_to(options: &mut Vec<(String, String)>, url: &Url) -> Result<()> {
+    let mut settings = settings::<Azure>(options)?;
+    settings.retain(|(_, value)| !value.is_empty() && switch(value) != Some(false));
+    let get = |key| settings.iter().rfind(|(its, _)| *its == key).map(|(_, value)| value.as_str());
+    let is_given = |key: &Azure| options.iter().any(|(it, _)| it.parse().ok() == Some(*key));
+    // Many machines have these two in their environment, and neither is a secret.
+    let chooses =
+        |key: &Azure| !matches!(key, Azure::ClientId | Azure::AuthorityId) || is_given(key);
+    let has_credentials = (settings.iter())
+        .any(|(key, _)| key.is_credential() && chooses(key) || Azure::CHOICES.contains(key));
+
+    let mut fields = match fields() {
+        Err(_) if has_credentials => return Ok(()),
+        fields => fields?,
+    };
+    let in_endpoint = |endpoint: &String| {
+        Some(
+            Url::parse(endpoint)
+                .ok()?
+                .host_str()?
+                .split_once(".blob.")?
+                .0
+                .split('.')
+                .next()?
+                .to_owned(),
+        )
+    };
+    let theirs = fields.remove("accountname").or(fields.get("blobendpoint").and_then(in_endpoint));
+    // Other credentials must not go to the endpoint of an unknown account.
+    if theirs.is_none() && has_credentials {
+        return Ok(());
+    }
+    let in_address = url.host_str().and_then(|host| Some(host.split_once('.')?.0));
+    let mut add = |key: &str, value: String| options.insert(0, (key.to_owned(), value));
+    let account = match (in_address.or(get(Azure::AccountName)), theirs) {
+        (Some(ours), Some(theirs)) if !ours.eq_ignore_ascii_case(&theirs) => return Ok(()),
+        (Some(ours), _) => Some(ours.to_owned()),
+        (None, theirs) => theirs.inspect(|theirs| add("account_name", theirs.clone())),
+    };
+    if fields.get("usedevelopmentstorage").is_some_and(|it| switch(it) == Some(true)) {
+        if account.is_none_or(|it| it == "devstoreaccount1") {
+            add("use_emulator", "true".to_owned());
+        }
+        return Ok(());
+    }
+    let usual = account.zip(fields.remove("endpointsuffix")).map(|(account, suffix)| {
+        let scheme = fields.get("defaultendpointsprotocol").map_or("https", String::as_str);
+        format!("{scheme}://{account}.blob.{suffix}")
+    });
+    if let (None, Some(endpoint)) = (get(Azure::Endpoint), fields.remove("blobendpoint").or(usual))
+    {
+        if endpoint.starts_with("http://") {
+            add("allow_http", "true".to_owned());
+        }
+        add("endpoint", endpoint);
+    }
+    match (fields.remove("accountkey"), fields.remove("sharedaccesssignature")) {
+        _ if has_credentials => {}
+        (Some(key), _) => add("account_key", key),
+        (None, Some(signature)) => add("sas_token", signature),
+        (None, None) if variable(CONNECTION_STRING).is_some() => {
+            return Err(invalid(format!(
+                "{CONNECTION_STRING} has neither an AccountKey nor a SharedAccessSignature"
+            )));
+        }
+        (None, None) => {}
+    }
+    Ok(())
+}
+
+/// Those of the connection string, or else the same from single variables. Names are in lower case.
+fn fields() -> Result<BTreeMap<String, String>> {
+    let Some(text) = variable(CONNECTION_STRING) else {
+        let names = [("accountname", "AZURE_STORAGE_ACCOUNT"), ("accountkey", "AZURE_STORAGE_KEY")];
+        let read = |(field, name): (&str, _)| Some((field.to_owned(), variable(name)?));
+        return Ok(names.into_iter().filter_map(read).collect());
+    };
+    let field = |part: &str| {
+        let malformed = || invalid(format!("{CONNECTION_STRING} must be NAME=VALUE;NAME=VALUE"));
+        let (name, value) = part.split_once('=').ok_or_else(malformed)?;
+        Ok((name.trim().to_lowercase(), value.trim().to_owned()))
+    };
+    text.split(';').filter(|part| !part.trim().is_empty()).map(field).collect()
+}
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
