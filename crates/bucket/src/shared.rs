@@ -70,11 +70,12 @@ impl Objects {
     }
 
     /// The same for those that have no copy yet. A get costs far less than a put.
+    /// Says whether there were any.
     pub fn copy_out_missing<'a>(
         &'a self,
         table: TableId,
         mut files: Vec<&'a DataFile>,
-    ) -> BoxFuture<'a, Result<()>> {
+    ) -> BoxFuture<'a, Result<bool>> {
         files.retain(|file| file.within.is_some());
         let look = move |file: &'a DataFile| async move {
             let own = file.location.key(table).unwrap_or_default();
@@ -85,7 +86,8 @@ impl Objects {
             let lacks: Vec<_> = stream::iter(looks).buffered(FILES_AT_ONCE).try_collect().await?;
             let missing = files.into_iter().zip(lacks).filter(|(_, lacks)| *lacks);
             let missing = Vec::from_iter(missing.map(|(file, _)| file));
-            self.copy_out(table, missing).await
+            let is_any = !missing.is_empty();
+            self.copy_out(table, missing).await.map(|()| is_any)
         })
     }
 }

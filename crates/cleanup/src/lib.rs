@@ -18,6 +18,7 @@ mod floors;
 mod index;
 mod lake;
 mod landed;
+mod late_copies;
 mod leaps;
 mod listing;
 mod misdated;
@@ -44,6 +45,7 @@ pub use backup::{clean_backup, purge_from_backup, table_folders, was_shut_damage
 pub use damaged::drop_table;
 pub use end::check_reaches;
 pub use lake::{vacuum_lake, vacuum_lake_log};
+pub use late_copies::withdraw_late_copies;
 pub use pins::{pin, pin_named, pins, unpin, view_of_pin};
 pub use repair::{Repaired, repair, repair_giving_up};
 pub use table::vacuum_table;

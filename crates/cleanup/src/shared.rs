@@ -9,6 +9,7 @@ use ledgerline_format::layout::Area;
 use ledgerline_format::{Checkpoint, DataFile, FileId, IdSet, PACK_LEAD, Result, State};
 
 use crate::expired::queued;
+use crate::late_copies::withdraw_late_copies;
 use crate::sweep::Sweep;
 use crate::table::Round;
 
@@ -39,9 +40,18 @@ impl Sweep<'_> {
         let judged = HashSet::<_>::from_iter(shared.iter().map(|(_, file)| &file.location));
         let queued = queued(&retained.root.state).flat_map(|change| &change.add);
         let queued = queued.filter(|it| is_trimmed_now(it) && !judged.contains(&it.location));
-        let needed = shared.iter().filter(|(id, _)| !gone.contains(**id)).map(|(_, file)| *file);
-        let needed = Vec::from_iter(needed.chain(queued));
-        self.objects.copy_out(round.table, needed).await
+        let needed = Vec::from_iter(shared.iter().filter(|(id, _)| !gone.contains(**id)));
+        let files = Vec::from_iter(needed.iter().map(|(_, file)| *file).chain(queued));
+        let copies =
+            needed.iter().filter_map(|(id, it)| Some((**id, it.location.key(round.table)?)));
+        let copies = Vec::from_iter(copies);
+        let copied = self.objects.copy_out(round.table, files).await;
+        if !copies.is_empty() {
+            // If this fails, the weekly sweep takes them.
+            let oldest = round.fence.oldest;
+            let _ = Box::pin(withdraw_late_copies(self.logs, round.table, oldest, copies)).await;
+        }
+        copied
     }
 
     /// Once a floor covers the checkpoint with this state. No later segment can name these packs.

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use ledgerline_cleanup::withdraw_late_copies;
 use ledgerline_data::{
     Assignments, Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, Source,
     Superseded, Task, gather_ids,
 };
-use ledgerline_format::{DataFile, Filter, IdSet, Location, RowId, RowIds};
+use ledgerline_format::{Filter, IdSet, Location, RowId, RowIds};
 use ledgerline_log::View;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -195,11 +196,24 @@ impl TableView {
         let (logs, table) = (self.table.lake.logs(), self.table.id);
         let floors = logs.log(table).known_floors();
         let may_lack_one =
-            |file: &&DataFile| !file.place().is_some_and(|it| floors.cover(it.position));
-        let files = Vec::from_iter(files.iter().map(|live| &live.file).filter(may_lack_one));
-        match logs.objects().copy_out_missing(table, files).await {
+            |live: &&LiveFile| !live.file.place().is_some_and(|it| floors.cover(it.position));
+        let files = Vec::from_iter(files.iter().filter(may_lack_one));
+        let wanted = Vec::from_iter(files.iter().map(|live| &live.file));
+        let copied = logs.objects().copy_out_missing(table, wanted).await;
+        if !matches!(copied, Ok(false)) {
+            let carried = files.iter().filter(|live| live.file.place().is_some());
+            let copies = carried.filter_map(|live| Some((live.id, live.file.location.key(table)?)));
+            let (copies, version) = (Vec::from_iter(copies), self.version());
+            // If this fails, the weekly sweep takes them.
+            let withdrawn = Box::pin(withdraw_late_copies(logs, table, version, copies)).await;
+            if withdrawn.unwrap_or(false) {
+                let name = self.table.name();
+                return Err(Error::Expired(format!("version {version} of {name:?} has expired")));
+            }
+        }
+        match copied {
             Err(error) => Err(self.view.explain(error).await),
-            copied => copied,
+            Ok(_) => Ok(()),
         }
     }
 

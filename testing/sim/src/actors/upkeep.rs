@@ -50,7 +50,7 @@ impl Client {
         let files = Vec::from_iter(files.iter().map(|live| &live.file));
         match self.logs.objects().copy_out_missing(table, files).await {
             Err(error) => Err(view.explain(error).await),
-            done => done,
+            Ok(_) => Ok(()),
         }
     }
 
