@@ -11,6 +11,7 @@ mod logging;
 mod output;
 mod progress;
 mod rows;
+mod secrets;
 mod time;
 
 use std::ffi::OsString;
@@ -41,8 +42,13 @@ struct Arguments {
 ///
 /// If this were generic, every command would be compiled in the crate that calls it.
 pub fn main(words: Vec<OsString>) -> u8 {
-    let Arguments { mut context, command } = Arguments::parse_from(words);
+    let Arguments { mut context, command } = Arguments::try_parse_from(words)
+        .unwrap_or_else(|error| secrets::without_stray_word(error).exit());
+    let hidden = secrets::hide_from_other_users();
     logging::start(command.log_filter(), context.json);
+    if cfg!(target_os = "linux") && hidden.is_err() {
+        tracing::warn!("other users can see this command's arguments: give secrets as variables");
+    }
     hush_damaged_files();
     if command.acts_for_others() {
         context.distrust_imports();

@@ -268,10 +268,13 @@ impl Status {
             servers.push(server);
         }
         let running = || heard.iter().filter(|it| it.is_running()).map(|it| &it.report.work);
-        if running().any(|work| matches!(work, Work::Relay(load) if load.hears_of_refusal)) {
+        let is_maintained = running().any(|work| work.role() == Role::Maintainer);
+        // Any reader can say this to a relay, so a maintainer's own report outweighs it.
+        if !is_maintained
+            && running().any(|work| matches!(work, Work::Relay(load) if load.hears_of_refusal))
+        {
             problems.push(Cause::MaintainerReadOnly.problem(format!("A maintainer {READ_ONLY}")));
         }
-        let is_maintained = running().any(|work| work.role() == Role::Maintainer);
         let tables_examined = examined.len();
         examined.retain(|table| table.burden() > (false, 0));
         examined

@@ -1,7 +1,7 @@
 //! The token that a server makes up when it is given none.
 
 use std::fs::{File, Permissions};
-use std::io;
+use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
@@ -28,16 +28,19 @@ pub fn console_link(url: &str, token: Option<&str>) -> String {
 }
 
 /// Call this before printing a secret. If the stream goes to a file, only its owner may then use it.
-pub fn make_private(stream: impl AsFd) -> io::Result<()> {
+/// Says whether it is a file or a terminal. Nothing tells who reads any other stream.
+pub fn make_private(stream: impl AsFd) -> io::Result<bool> {
     let file = File::from(stream.as_fd().try_clone_to_owned()?);
     let metadata = file.metadata()?;
     if !metadata.is_file() || metadata.mode() & 0o077 == 0 {
-        return Ok(());
+        return Ok(metadata.is_file() || file.is_terminal());
     }
-    file.set_permissions(Permissions::from_mode(metadata.mode() & 0o700)).map_err(|error| {
-        io::Error::other(format!(
-            "the output has a secret, and its file cannot be closed to other users ({error}): \
+    file.set_permissions(Permissions::from_mode(metadata.mode() & 0o700)).map(|()| true).map_err(
+        |error| {
+            io::Error::other(format!(
+                "the output has a secret, and its file cannot be closed to other users ({error}): \
              send it to a file of your own"
-        ))
-    })
+            ))
+        },
+    )
 }

@@ -1,6 +1,7 @@
 """Any writer can import any address, so readers do not open just any."""
 
 import os
+import struct
 import subprocess
 
 import ledgerline as ll
@@ -102,6 +103,27 @@ def test_a_shared_folder_lends_its_writers_no_private_file(
         path.chmod(mode)
     assert is_read(folder) == is_allowed
     assert is_read(folder, allow_imports=[file.parent])
+
+
+def give_another_user(path, rights, kind="access"):
+    """As `setfacl -m user:4321:RIGHTS` does."""
+    owner, group, others = (path.stat().st_mode >> shift & 7 for shift in (6, 3, 0))
+    entries = [(1, owner, -1), (2, rights, 4321), (4, group, -1), (16, group | rights, -1)]
+    packed = b"".join(struct.pack("<HHi", *it) for it in [*entries, (32, others, -1)])
+    os.setxattr(path, f"system.posix_acl_{kind}", struct.pack("<I", 2) + packed)
+
+
+@pytest.mark.parametrize("listed", ["lake", "tables", "file", "home"])
+def test_nor_a_file_that_an_access_list_keeps_from_a_writer(lake, folder, file, listed):
+    lake.import_files("t", file)
+    for path, mode in (folder, 0o775), (file.parent, 0o750), (file, 0o640):
+        path.chmod(mode)
+    give_another_user(folder, 5)
+    give_another_user(file, 4)
+    assert is_read(folder)
+    lists = {"lake": (folder, 7), "tables": (folder, 7, "default")}
+    give_another_user(*(lists | {"file": (file, 0), "home": (file.parent, 0)})[listed])
+    assert not is_read(folder) and is_read(folder, allow_imports=[file.parent])
 
 
 def test_a_file_that_cleanup_would_overwrite_is_not_imported(lake, folder, file):

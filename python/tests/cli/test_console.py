@@ -96,9 +96,14 @@ def test_the_link_that_it_prints_opens_it_and_keeps_its_token_from_the_address_b
 ):
     monkeypatch.delenv("LEDGERLINE_NO_TOKEN")
     words = [command(), "--lake", folder, "console"]
-    with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as console:
+    ours, its = os.openpty()
+    with (
+        open(ours) as screen,
+        open(its) as terminal,
+        subprocess.Popen(words, stdout=terminal) as console,
+    ):
         try:
-            link = console.stdout.readline().strip()
+            link = screen.readline().strip()
             page.goto(link.partition("#")[0])
             expect(page.locator("#login")).to_be_visible()
             for visit in lambda: page.goto(link), page.reload:

@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 import traceback
+from pathlib import Path
 
 import ledgerline as ll
 import pytest
@@ -68,6 +69,9 @@ def test_in_errors(uri, options):
         ["import", "t", f"s3://me:{SECRET}/{SECRET}@corvid/old"],
         ["relay", "--advertise", f"https://me:{SECRET}@relay"],
         ["console", "--token", f"{SECRET} "],
+        ["console", SECRET],
+        ["console", f"--no-token={SECRET}"],
+        ["--storage-option", "secret_access_key", SECRET, "tables"],
         ["iceberg", "--token", SECRET, "--read-token", SECRET],
     ],
     ids=lambda words: words[0],
@@ -86,6 +90,24 @@ def test_in_help(name):
     code, text = output_of(command(), *name.split(), "--help", **variables)
     assert code == 0 and "[env: LEDGERLINE_" in text
     assert_hidden(text)
+
+
+def test_in_the_name_of_an_option():
+    key = base64.b64encode(SECRET.encode()).decode()
+    options = [f"--storage-option=endpoint={NOWHERE}", f"--storage-option=account_key:{key}"]
+    code, text = output_of(command(), "--lake", "az://corvid/lake", *options, "tables")
+    assert code == 2 and "no option" in text
+    assert_hidden(text, key.rstrip("="))
+
+
+def test_in_the_list_of_processes(folder, table):
+    words = ["--token", SECRET, f"--read-token={SECRET}-reads"]
+    with Server("--lake", folder, "iceberg", *words) as server:
+        shown = Path(f"/proc/{server.process.pid}/cmdline").read_text()
+        headers = {"authorization": f"Bearer {SECRET}"}
+        assert requests.get(f"{server.url}/v1/namespaces", headers=headers).ok
+    assert f"{folder}\0iceberg\0--token\0" in shown
+    assert_hidden(shown)
 
 
 def test_in_reprs(shared_cluster):

@@ -100,6 +100,10 @@ def test_a_maintainer_with_read_only_credentials_is_named_though_it_cannot_repor
         assert health(it)[0] == 503 and "maintainer_read_only" in health(it)[1] & gauges(it)
         assert_console_shows(console, "maintainer_read_only")
         assert health(relay)[0] == 200 and "maintainer_read_only" not in gauges(relay)
+        # Any reader could have said as much, so it counts for nothing beside one that does write.
+        with Server("--lake", lake, "maintain"):
+            wait_until(lambda: "maintainer_read_only" not in causes(lake))
+            assert health(it)[0] == 503
 
 
 @contextlib.contextmanager

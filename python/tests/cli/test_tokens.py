@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 import requests
@@ -20,7 +21,9 @@ def defaults(monkeypatch, folder, table):
 
 
 def printed_token(server):
-    return json.loads(server.process.stdout.readline())["token"]
+    printed = json.loads(server.process.stdout.readline())
+    assert printed["token"] is None
+    return Path(printed["token_file"]).read_text() if "token_file" in printed else None
 
 
 def status(url, token=None):
@@ -35,6 +38,16 @@ def test_a_server_with_no_token_makes_up_a_new_one_and_never_logs_it(name, monke
         url, token = server.url + GUARDED[name], printed_token(server)
         assert [status(url, it) for it in (None, printed_token(other), token)] == [401, 401, 200]
     assert token not in "".join(server.log)
+
+
+@pytest.mark.parametrize("name", GUARDED)
+def test_a_pipe_is_told_only_of_a_private_file_with_the_token(name):
+    with Server(name) as server:
+        line = server.process.stdout.readline()
+        file = Path(json.loads(line)["token_file"])
+        assert file.stat().st_mode & 0o777 == 0o600 and file.read_text() not in line
+        assert status(server.url + GUARDED[name], file.read_text()) == 200
+    assert not file.exists()
 
 
 def test_only_the_printed_token_drops_a_table(lake):

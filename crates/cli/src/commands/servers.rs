@@ -1,10 +1,11 @@
 //! The console and the catalog, which print how to reach them.
 
-use std::io;
+use std::io::{self, Write};
 
 use ledgerline_console::{Console, Subject};
 use ledgerline_serve::{make_private, terminated};
 use serde_json::json;
+use tempfile::NamedTempFile;
 
 use crate::context::Context;
 use crate::failure::Result;
@@ -15,7 +16,7 @@ pub async fn console(context: &Context, args: ledgerline_console::Args) -> Resul
     let endpoints = if uri.starts_with("s3://") { context.endpoints() } else { Vec::new() };
     let console = Console::bind(Subject { uri, lake, endpoints }, args).await?;
     let stop = terminated();
-    announce(context, &console.url(), console.new_token(), &console.link())?;
+    let _file = announce(context, &console.url(), console.new_token(), &console.link())?;
     Ok(console.run(stop).await?)
 }
 
@@ -24,14 +25,26 @@ pub async fn catalog(context: &Context, args: ledgerline_iceberg::Args) -> Resul
     let catalog = ledgerline_iceberg::Server::bind(args).await?;
     let (url, token) = (catalog.url(), catalog.new_token());
     let text = token.map_or_else(|| url.clone(), |token| format!("{url}\ntoken={token}"));
-    announce(context, &url, token, &text)?;
+    let _file = announce(context, &url, token, &text)?;
     Ok(catalog.run(lake, stop).await?)
 }
 
-/// A token is printed only if the server made it up, and never goes to the log.
-fn announce(context: &Context, url: &str, token: Option<&str>, text: &str) -> Result<()> {
-    if token.is_some() {
-        make_private(io::stdout())?;
+/// A token is printed only if the server made it up. A pipe or a socket may lead to a log, so it is
+/// given the name of a private file instead, which lasts as long as the result.
+fn announce(
+    context: &Context,
+    url: &str,
+    token: Option<&str>,
+    text: &str,
+) -> Result<Option<NamedTempFile>> {
+    match token {
+        Some(token) if !make_private(io::stdout())? => {
+            let mut file = NamedTempFile::with_prefix("ledgerline-token-")?;
+            file.write_all(token.as_bytes())?;
+            let path = file.path().display().to_string();
+            let value = json!({ "url": url, "token": null, "token_file": path });
+            context.print(value, format!("{url}\ntoken_file={path}")).map(|()| Some(file))
+        }
+        _ => context.print(json!({ "url": url, "token": token }), text).map(|()| None),
     }
-    context.print(json!({ "url": url, "token": token }), text)
 }

@@ -1,5 +1,6 @@
 //! Adding Parquet files where they lie. They are never written to, and never deleted.
 
+mod access_list;
 mod find;
 mod inspect;
 mod jobs;

@@ -5,6 +5,7 @@ use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use super::access_list::AccessList;
 use super::outside::absolute;
 use super::paths::is_in_a_table;
 
@@ -39,7 +40,10 @@ fn is_shared_with_writers(folder: &Path, uri: &str) -> std::io::Result<bool> {
     let lake = folder.metadata()?;
     let me = Path::new("/proc/self").metadata().map(|process| process.uid()).ok();
     let is_trusted = lake.uid() == 0 || Some(lake.uid()) == me;
-    let (by_group, by_others) = (lake.mode() >> 3 & WRITE != 0, lake.mode() & WRITE != 0);
+    // Those whom a list names may be anyone. The default list is that of the tables' folders.
+    let lists = [AccessList::of(folder)?, AccessList::default_in(folder)?];
+    let by_others = lake.mode() & WRITE != 0 || lists.iter().any(|it| it.grants_by_name(WRITE));
+    let by_group = lake.mode() >> 3 & WRITE != 0;
     if is_trusted && !by_group && !by_others {
         return Ok(true);
     } else if !uri.starts_with('/') {
@@ -54,6 +58,9 @@ fn is_shared_with_writers(folder: &Path, uri: &str) -> std::io::Result<bool> {
     // The writers get through the folders above the lake. A missing file is left to its reader.
     let mut path = Path::new(uri).ancestors().take_while(|it| !folder.starts_with(it)).enumerate();
     Ok(path.all(|(height, it)| {
-        it.metadata().ok().is_none_or(|it| allows(&it, if height == 0 { READ } else { SEARCH }))
+        let right = if height == 0 { READ } else { SEARCH };
+        it.metadata().ok().is_none_or(|metadata| {
+            allows(&metadata, right) && AccessList::of(it).is_ok_and(|list| !list.denies(right))
+        })
     }))
 }
