@@ -97,7 +97,7 @@ def test_in_the_name_of_an_option():
     options = [f"--storage-option=endpoint={NOWHERE}", f"--storage-option=account_key:{key}"]
     code, text = output_of(command(), "--lake", "az://corvid/lake", *options, "tables")
     assert code == 2 and "no option" in text
-    assert_hidden(text, key.rstrip("="))
+    assert_hidden(text.lower(), key.rstrip("=").lower())
 
 
 def test_in_the_list_of_processes(folder, table):

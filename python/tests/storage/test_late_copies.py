@@ -8,6 +8,7 @@ import time
 import ledgerline as ll
 import pytest
 from conftest import SCHEMA, endpoint, ids, rows
+from known_issues import known
 from pyarrow.fs import FileType, S3FileSystem
 
 COPY = """
