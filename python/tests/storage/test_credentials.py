@@ -1,6 +1,7 @@
 """Credentials come from the options or from the environment, never from both."""
 
 import http.server
+import json
 import os
 import threading
 
@@ -142,7 +143,8 @@ def test_another_account_s_signature_is_not_sent(cloud, monkeypatch):
 @known("object_store runs `az` in the environment of the moment")
 def test_the_azure_cli_has_the_variables_of_the_opening(cloud, monkeypatch, tmp_path):
     url, heads = cloud
-    reply = '{"accessToken": "%s", "expiresOn": "2099-01-01 00:00:00", "tokenType": "Bearer"}'
+    expiry = "2099-01-01 00:00:00.000000"
+    reply = json.dumps({"accessToken": "%s", "expiresOn": expiry, "tokenType": "Bearer"})
     (tmp_path / "az").write_text(f"#!/bin/sh\nprintf '{reply}' $WHO\n")
     (tmp_path / "az").chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
