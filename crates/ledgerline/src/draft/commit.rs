@@ -6,7 +6,7 @@ use futures::future::{BoxFuture, join_all, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use ledgerline_commit::{Edit, Saved};
-use ledgerline_data::Reader;
+use ledgerline_data::{Batches, Reader};
 use ledgerline_format::{
     Attached, Basis, Bounds, ByKey, Change, DataFile, Filter, IdSet, KeySet, Location,
 };
@@ -15,7 +15,7 @@ use super::Draft;
 use super::offsets::upgrade_again;
 use super::partial::{Refilling, Tries};
 use super::premise::check_only_read;
-use super::redo::{alone, yielding};
+use super::redo::{alone, upserts, yielding};
 use super::rows::MOST_BOUNDS;
 use super::since::commit_in_doubt;
 use crate::alter::is_out_of_date;
@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// Each holds a file in memory.
-const REWRITES_AT_ONCE: usize = 4;
+pub(super) const REWRITES_AT_ONCE: usize = 4;
 
 /// Commits a write that stands alone.
 pub async fn commit_one(draft: Draft) -> Result<Commit> {
@@ -60,13 +60,15 @@ pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, C
 }
 
 /// How the next try at a commit is made.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Way {
+#[derive(PartialEq)]
+pub(super) enum Way {
     Plain,
     /// Its writer looks at the keys of new rows.
     InDoubt,
     /// It copies old values while other writers wait.
     Locked,
+    /// After this refusal, it copies only the old values that have changed.
+    Redone(Error),
 }
 
 /// Commits drafts, of which the statements are not redone. At least one must have a write.
@@ -87,7 +89,7 @@ pub(super) fn commit_as_they_are(
         let mut way = Way::Plain;
         loop {
             let known = Vec::from_iter(drafts.iter().map(Draft::known_properties));
-            let result = match way {
+            let result = match &way {
                 Way::Plain => {
                     let edits =
                         drafts.iter().zip(&known).map(|(it, known)| it.edit_knowing(*known));
@@ -100,6 +102,12 @@ pub(super) fn commit_as_they_are(
                 }
                 Way::Locked => {
                     Box::pin(writer.commit_locked(&mut Refilling(&writer, &mut drafts))).await
+                }
+                Way::Redone(refusal) => {
+                    match Box::pin(upserts::commit(&writer, &drafts, refusal.clone())).await {
+                        Ok(commits) => return Ok(commits),
+                        Err(error) => Err(error),
+                    }
                 }
             };
             let error = match result {
@@ -121,8 +129,7 @@ pub(super) fn commit_as_they_are(
                     way = Way::InDoubt;
                 }
                 _ if Tries::can_answer(&drafts, &error) => {
-                    let locks = Box::pin(tries.answer(&writer, &mut drafts, &error)).await?;
-                    way = if locks { Way::Locked } else { Way::Plain };
+                    way = Box::pin(tries.answer(&writer, &mut drafts, &way, &error)).await?;
                 }
                 _ if yielding::may_answer(&drafts, &error) => {
                     return Box::pin(yielding::commit(drafts, error)).await;
@@ -172,6 +179,9 @@ pub(super) async fn results(drafts: Vec<Draft>, saved: Saved) -> Vec<(Table, Com
             commit.rows_removed = None;
             let keys = draft.unread.iter().map(|(keys, _)| keys.hashes().len() as u64).sum();
             Box::pin(draft.table.share_resolving(mark.version, keys)).await;
+        }
+        if !saved.replayed {
+            draft.table.share_merging(mark.version, draft.overlay.added.len() as u64).await;
         }
         (draft.table, commit)
     });
@@ -297,14 +307,22 @@ async fn survivors(view: &TableView, live: &LiveFile, dead: &Arc<IdSet>) -> Resu
     }
     let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
     let plan = Plan { files: vec![live.clone()], dead: dead.clone(), superseded: None };
-    let mut batches = view.read(reader, plan);
     let stager = Stager::new(view.table(), Some(view.shape().clone())).await?;
+    write_again(stager, &live.file, view.read(reader, plan)).await
+}
+
+/// Stores some of a file's rows in the way that it was stored.
+pub(super) async fn write_again(
+    stager: Stager,
+    file: &DataFile,
+    mut batches: Batches,
+) -> Result<Vec<DataFile>> {
     let mut writer =
-        if live.file.enclosed().is_some() { stager } else { stager.uploading() }.writer()?;
+        if file.enclosed().is_some() { stager } else { stager.uploading() }.writer()?;
     while let Some(batch) = batches.try_next().await? {
         writer.write_shaped(&batch).await?;
     }
-    let amends = live.file.amends;
+    let amends = file.amends;
     Ok(writer.finish().await?.into_iter().map(|file| DataFile { amends, ..file }).collect())
 }
 
