@@ -609,3 +609,13 @@ One that is marked open may be so only in part, and its file says which.
 - [A backup held all of a table's new segments, and an import could retry for ever](unbounded-steps.md)
 - [Only store nodes limited their connections](unlimited-connections.md)
 - [A table's list of named writers had no bound](unlimited-named-writers.md)
+- [The Azure CLI's variables were ignored](azure-cli-variables-ignored.md)
+- [A directory bucket's name did not lead to its endpoint](directory-bucket-endpoint.md)
+- [Local imports ignored access lists](imports-ignored-access-lists.md)
+- [A paused `Scan.files()` put an erased value back](late-copy-of-an-erased-file.md)
+- [A made-up token reached logs](made-up-token-in-logs.md)
+- [A profile's endpoint and region were often ignored](profile-settings-ignored.md)
+- [Any reader could make a maintained lake look unwell](readers-false-alarm.md)
+- [A handle renewed its credentials as another identity](renewals-changed-identity.md)
+- [Secrets in arguments showed in `ps` and in errors](secrets-in-arguments.md)
+- [A profile's call for a role went to the store](token-calls-went-to-the-store.md)
