@@ -619,3 +619,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A handle renewed its credentials as another identity](renewals-changed-identity.md)
 - [Secrets in arguments showed in `ps` and in errors](secrets-in-arguments.md)
 - [A profile's call for a role went to the store](token-calls-went-to-the-store.md)
+- [A slow upsert that was redone kept the older row's values](a-redone-upsert-swapped-a-keys-rows.md)

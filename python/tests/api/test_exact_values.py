@@ -72,3 +72,12 @@ def test_a_write_that_a_widening_overtakes_is_not_rounded(uri, proxy, tmp_path, 
         assert "definition changed" in run(uri, *through, how, "t", file).stderr
         assert run(uri, *through, how, "t", file).returncode == 0
     assert lake.table("t").scan().to_arrow()["f"].to_pylist() == [19.99]
+
+
+def test_text_is_not_rounded_for_a_column_that_another_file_widens(lake, folder, tmp_path):
+    lake.sql("CREATE TABLE t (f FLOAT)")
+    files = [tmp_path / "a.csv", tmp_path / "b.parquet"]
+    files[0].write_text("f\n19.99\n")
+    pq.write_table(pa.table({"f": [0.1]}), files[1])
+    assert run(folder, "append", "t", *files, "--merge-schema").returncode == 0
+    assert lake.table("t").scan().to_arrow()["f"].to_pylist() == [19.99, 0.1]

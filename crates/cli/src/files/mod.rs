@@ -89,7 +89,14 @@ impl Input {
         let own = self.columns(known).await?;
         foreign::check_spellings(known.fields(), own.fields())
             .map_err(|why| self.source.bad(why))?;
-        Ok(Schema::new(foreign::union(known.fields(), own.fields(), |_, _| false)).into())
+        // Text must not be rounded for a column that this file widens.
+        let yields: fn(&DataType, &DataType) -> bool = match self.kind {
+            Kind::Parquet | Kind::Arrow => {
+                |a, b| (a, b) == (&DataType::Float32, &DataType::Float64)
+            }
+            _ => |_, _| false,
+        };
+        Ok(Schema::new(foreign::union(known.fields(), own.fields(), yields)).into())
     }
 
     async fn columns(&mut self, table: &Schema) -> Result<SchemaRef> {

@@ -10,11 +10,12 @@ use arrow::compute::kernels::zip::zip;
 use arrow::compute::{concat_batches, filter_record_batch, is_null, nullif, take_record_batch};
 use arrow::error::ArrowError;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::{Batches, Keys, ROW_ID_COLUMN, Reader, Shape, Writer, key_hashes, row_ids};
+use ledgerline_data::{Batches, Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
 use ledgerline_format::{ColumnId, DataFile, Field, RowId, Type};
 
 use super::keyed::next_chunk;
 use super::omissions::{Omissions, loosened};
+use crate::draft::OrderedWriter;
 use crate::stage::Stager;
 use crate::view::Overlay;
 use crate::{LiveFile, Plan, Result, TableView, invalid};
@@ -66,7 +67,8 @@ impl<'a> Filler<'a> {
             return Ok(files.to_vec());
         }
         let stager = Stager::new(self.view.table(), Some(self.view.shape().clone())).await?;
-        let (mut given, mut writer) = (self.read_given(files, only)?, stager.writer()?);
+        let mut given = self.read_given(files, only)?;
+        let mut writer = OrderedWriter::new(&stager, only.is_some())?;
         for number in 0.. {
             let (chunk, is_last) = next_chunk(&mut given).await?;
             let rows = concat_batches(self.loose.schema(), &chunk).map_err(invalid)?;
@@ -122,7 +124,12 @@ impl<'a> Filler<'a> {
         Ok(OldRows { newest, batches, may_have_values })
     }
 
-    async fn write(&self, rows: &RecordBatch, mut old: OldRows, writer: &mut Writer) -> Result<()> {
+    async fn write(
+        &self,
+        rows: &RecordBatch,
+        mut old: OldRows,
+        writer: &mut OrderedWriter,
+    ) -> Result<()> {
         let keys = key_hashes(&self.loose, rows)?;
         let replaced =
             keys.iter().zip(0..).filter_map(|(key, at)| Some((*old.newest.get(key)?, at)));

@@ -9,6 +9,7 @@ use ledgerline_data::{Reader, Shape, evolve};
 use ledgerline_format::{DataFile, Field, Premise};
 
 use super::omissions::loosened;
+use crate::draft::OrderedWriter;
 use crate::stage::Stager;
 use crate::view::Overlay;
 use crate::{Definition, Destination, LiveFile, Result, Staged};
@@ -65,9 +66,10 @@ impl Destination {
         let mut batches = table.read(Reader::new(&given, &given.names(), None)?, files);
         let shape = Shape::new(now.clone());
         let shape = if lack_required { loosened(&shape) } else { shape };
-        let mut writer = Stager::new(table, Some(shape)).await?.uploading().writer()?;
+        let stager = Stager::new(table, Some(shape)).await?.uploading();
+        let mut writer = OrderedWriter::new(&stager, true)?;
         while let Some((_, batch)) = batches.try_next().await? {
-            writer.write(&batch).await?;
+            writer.write_shaped(&stager.shape.conform(&batch)?).await?;
         }
         writer.finish().await
     }
