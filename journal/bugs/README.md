@@ -620,3 +620,5 @@ One that is marked open may be so only in part, and its file says which.
 - [Secrets in arguments showed in `ps` and in errors](secrets-in-arguments.md)
 - [A profile's call for a role went to the store](token-calls-went-to-the-store.md)
 - [A slow upsert that was redone kept the older row's values](a-redone-upsert-swapped-a-keys-rows.md)
+- [A snapshot at a barrier went by dates beside changes of names](a-barrier-gave-up-in-silence.md)
+- [A process with no uptime made others forget a leap of the clock](a-process-with-no-uptime-undid-a-leap.md)

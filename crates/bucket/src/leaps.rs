@@ -14,6 +14,9 @@ use crate::clock::ERROR;
 /// How old the note's last sight of the machine may be at a look, before it is written again.
 const SEEN_EVERY: Duration = Duration::from_mins(1);
 
+/// Stands for the start of a machine that does not tell its uptime.
+const UNKNOWN: &str = "unknown";
+
 /// How long a machine has been up, sleep included.
 #[derive(Clone, Debug)]
 pub struct Uptime {
@@ -28,7 +31,7 @@ pub struct Uptime {
 impl Uptime {
     /// Only Linux tells it. Elsewhere it stands still, so all the time that passes is in doubt.
     pub(crate) fn of_this_machine() -> Self {
-        let (boot, elapsed) = Self::told().unwrap_or(("unknown".to_owned(), Duration::ZERO));
+        let (boot, elapsed) = Self::told().unwrap_or((UNKNOWN.to_owned(), Duration::ZERO));
         Self { boot, elapsed, is_clock_trusted: crate::is_switched_on("LEDGERLINE_TRUST_CLOCK") }
     }
 
@@ -81,8 +84,12 @@ impl Starts {
         let [boot, start, seen, lead, _, earlier_lead, ..] = words[..] else { return None };
         let span = |word: &str| word.parse().ok().map(Duration::from_micros);
         let (start, seen) = (Time(start.parse().ok()?), span(seen)?);
-        let (start, seen) =
-            if boot == up.boot { (start, seen) } else { (start + seen, Duration::ZERO) };
+        let (start, seen) = match boot {
+            _ if boot == up.boot => (start, seen),
+            // It may be of this very start, so an earlier one does not show that the clock was set back.
+            UNKNOWN => (start - up.elapsed, Duration::ZERO),
+            _ => (start + seen, Duration::ZERO),
+        };
         Some(Self { start, seen, lead: span(lead)? + span(earlier_lead)? })
     }
 }
@@ -113,6 +120,12 @@ mod tests {
         // Its clock is set right, or it is restarted under the same wrong one.
         assert_eq!(leads(&[("a", 9, 0), ("b", 1, 39), ("b", 2, 9)]), [0, 30, 0]);
         assert_eq!(leads(&[("a", 9, 0), ("b", 1, 39), ("c", 1, 40)]), [0, 30, 30]);
+    }
+
+    #[test]
+    fn a_process_that_is_told_no_uptime_undoes_no_leap() {
+        let looks = [("a", 50, 0), ("a", 51, 30), (UNKNOWN, 0, 81), ("a", 51, 30)];
+        assert_eq!(leads(&looks), [0, 30, 30, 30]);
     }
 
     #[test]

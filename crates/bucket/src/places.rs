@@ -11,13 +11,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// More wait their turn, so that a process with too much to do still has sockets, and time to answer pings.
 const MOST: f64 = 1024.0;
 /// A new handle has so many, and gains so many with each answer, since the store may be full already.
 const FIRST: f64 = 64.0;
 const OPENED_BY_AN_ANSWER: f64 = 2.0;
+/// A full store says so within this time. If not, all are opened, lest requests that hang hold up others.
+const OPENED_AFTER: Duration = Duration::from_millis(750);
 /// So many more are kept from requests of low priority.
 const RESERVE: f64 = 8.0;
 /// One place in so many goes to each lower priority in turn, so that none starves.
@@ -134,8 +136,19 @@ impl Places {
             state.grant();
         }
         // The sender is dropped only by sending.
-        let _ = (&mut waiting.1).await;
+        if timeout(OPENED_AFTER, &mut waiting.1).await.is_err() {
+            self.open_all_unless_throttled();
+            let _ = (&mut waiting.1).await;
+        }
         Place(self)
+    }
+
+    fn open_all_unless_throttled(&self) {
+        let state = &mut *self.0.lock();
+        if state.last_throttled.is_none() && state.opened < MOST {
+            state.opened = MOST;
+            state.grant();
+        }
     }
 
     /// Whether a second copy of a request would keep nobody waiting, and add to no overload.

@@ -15,7 +15,7 @@ use ledgerline_log::{Target, View};
 use crate::commit::MOST_TABLES;
 use crate::{Edit, Writer};
 
-const MOST_TRIES: usize = 5;
+const MOST_TRIES: usize = 10;
 
 type Views = BTreeMap<String, View>;
 
@@ -30,7 +30,11 @@ impl Writer {
             return Ok(before);
         }
         for _ in 0..MOST_TRIES {
-            let mut stopped = self.views_at_barrier(&held).await?;
+            let mut stopped = match self.views_at_barrier(&held).await {
+                // One of them has been dropped meanwhile.
+                Err(Error::NotFound(_)) => BTreeMap::new(),
+                views => views?,
+            };
             let mut after = self.snapshot(names, None).await?;
             let has_moved = |(name, view): &(&String, &View)| {
                 let is_still =
@@ -49,13 +53,13 @@ impl Writer {
             held = after.iter().filter(is_due).map(|(name, it)| (it.table, name.clone())).collect();
             before = after;
             if held.len() > MOST_TABLES {
-                break;
+                return Ok(before);
             }
         }
-        Ok(before)
+        let why = "tables keep coming, going or waking during the snapshot: name those that you need, or try again";
+        Err(Error::Unavailable(why.to_owned()))
     }
 
-    /// Empty if one of the tables has been dropped meanwhile.
     async fn views_at_barrier(
         &self,
         tables: &BTreeMap<TableId, String>,
@@ -65,10 +69,7 @@ impl Writer {
         }
         let edits = tables.iter().map(|(table, name)| Edit::blind(*table, name, None)).collect();
         // An inspection keeps the parts from being open, so that no later commit gets ahead of one.
-        let marks = match self.commit_if(edits, &|| ok(()).boxed()).await {
-            Err(Error::NotFound(_)) => return Ok(BTreeMap::new()),
-            saved => saved?.marks,
-        };
+        let marks = self.commit_if(edits, &|| ok(()).boxed()).await?.marks;
         let views = tables.keys().zip(marks).map(async |(&table, mark)| {
             Ok((table, self.logs().view(table, Target::Version(mark.version)).await?))
         });

@@ -69,3 +69,24 @@ async fn tables_that_stand_still_need_no_barrier() {
     let views = reader.writer.snapshot_at_barrier(None).await.unwrap();
     assert!(views.values().map(|view| view.mark.version).eq([1, 1]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn it_is_refused_while_tables_keep_coming_unless_its_own_are_named() {
+    let world = World::new(Profile::S3, 1);
+    let (maker, reader) = (world.process(Via::Direct), world.process(Via::Direct));
+    let names = ["a", "z"].map(String::from);
+    join_all(names.iter().map(|name| maker.create(name))).await;
+    reader.bucket.script(|_, _| Some(Fault::Stall(Duration::from_millis(150))));
+    tokio::spawn(async move {
+        for number in 0..u32::MAX {
+            let (from, to) = (format!("n{number}"), format!("n{}", number + 1));
+            match number {
+                0 => drop(maker.create(&to).await),
+                _ => maker.writer.rename_table(&from, &to).await.unwrap(),
+            }
+        }
+    });
+    let all = reader.writer.snapshot_at_barrier(None).await;
+    assert!(matches!(all, Err(ledgerline_format::Error::Unavailable(_))));
+    assert_eq!(reader.writer.snapshot_at_barrier(Some(&names)).await.unwrap().len(), 2);
+}
