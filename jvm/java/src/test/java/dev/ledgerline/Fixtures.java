@@ -1,6 +1,7 @@
 package dev.ledgerline;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** What the tests of every module share. */
 public final class Fixtures {
@@ -82,6 +84,11 @@ public final class Fixtures {
       assertThat(deadline - System.nanoTime()).as("the time left for " + what).isPositive();
       Thread.sleep(20);
     }
+  }
+
+  /** Runs the check of a known issue, which asserts what should hold. */
+  public static void expectedToFail(ThrowingCallable check) {
+    assertThatThrownBy(check).isInstanceOf(AssertionError.class);
   }
 
   /** Freezes or wakes a process that a test has started. */

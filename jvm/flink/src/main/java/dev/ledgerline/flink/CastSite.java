@@ -1,7 +1,9 @@
 package dev.ledgerline.flink;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,6 +15,7 @@ import java.util.regex.Pattern;
  * @param rest the code after it
  */
 record CastSite(String variable, String type, String rest) {
+  private static final String TRY = "TRY_CAST(";
   private static final Pattern OUTPUT = Pattern.compile("\\bout\\.set\\w+\\((\\d+)");
 
   /** Whether its result goes into a row, and not just into a condition or a function. */
@@ -27,7 +30,8 @@ record CastSite(String variable, String type, String rest) {
   }
 
   /**
-   * Whether its field is selected with a TRY_CAST to its type. The code of the two casts is alike.
+   * Whether its field is selected with a TRY_CAST to its type, and with no CAST to that type
+   * outside one. The code of the two casts is alike.
    *
    * @param plan the operator's description
    * @param fields the names of the operator's output
@@ -39,31 +43,41 @@ record CastSite(String variable, String type, String rest) {
     }
     String alias = " AS " + fields.get(Integer.parseInt(output.group(1)));
     // Literals are tokens, so that the marks in them are passed over.
-    Matcher token = Pattern.compile("'[^']*'|select=\\[|TRY_CAST\\(|[(),\\]]").matcher(plan);
-    var open = new ArrayDeque<String>();
-    boolean isTried = false;
+    Matcher token = Pattern.compile("'[^']*'|select=\\[|\\b(TRY_)?CAST\\(|[(),\\]]").matcher(plan);
+    var open = new ArrayDeque<MatchResult>();
+    var outermost = new ArrayList<MatchResult>();
     while (token.find()) {
       switch (token.group()) {
         case "select=[" -> {
           open.clear();
-          isTried = false;
+          outermost.clear();
         }
-        case "(", "TRY_CAST(" -> open.push(token.group());
+        case "(", "CAST(", TRY -> open.push(token.toMatchResult());
         case ")" -> {
-          if ("TRY_CAST(".equals(open.poll())) {
-            int as = Math.max(0, plan.lastIndexOf(" AS ", token.start()));
-            isTried |= plan.substring(as, token.start()).contains(type);
+          MatchResult call = open.poll();
+          int as = Math.max(0, plan.lastIndexOf(" AS ", token.start()));
+          if (call != null
+              && !call.group().equals("(")
+              && plan.substring(as, token.start()).contains(type)) {
+            outermost.removeIf(inner -> inner.start() > call.start());
+            outermost.add(call);
           }
         }
         case ",", "]" -> {
-          if (isTried && open.isEmpty() && plan.startsWith(alias, token.start() - alias.length())) {
-            return true;
+          if (open.isEmpty()) {
+            if (plan.startsWith(alias, token.start() - alias.length()) && areTried(outermost)) {
+              return true;
+            }
+            outermost.clear();
           }
-          isTried &= !open.isEmpty();
         }
         default -> {}
       }
     }
     return false;
+  }
+
+  private static boolean areTried(List<MatchResult> casts) {
+    return !casts.isEmpty() && casts.stream().allMatch(it -> it.group().equals(TRY));
   }
 }

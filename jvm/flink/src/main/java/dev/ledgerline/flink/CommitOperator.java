@@ -57,6 +57,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
 
   private final UUID run;
   private final Long replayFrom;
+  private final boolean onlyResumes;
   private final transient List<Staged> staged = new ArrayList<>();
 
   /** The last sequence in each checkpoint that it has offered. */
@@ -78,12 +79,14 @@ final class CommitOperator extends AbstractStreamOperator<Void>
       Target target,
       NewTable made,
       UUID run,
-      Long replayFrom) {
+      Long replayFrom,
+      boolean onlyResumes) {
     super(parameters);
     this.target = target;
     this.made = made;
     this.run = run;
     this.replayFrom = replayFrom;
+    this.onlyResumes = onlyResumes;
   }
 
   @Override
@@ -97,6 +100,13 @@ final class CommitOperator extends AbstractStreamOperator<Void>
     if (made != null && restored != START) {
       progress = ownProgress();
       return;
+    } else if (onlyResumes && !state.get().iterator().hasNext()) {
+      throw new SuppressRestartsException(
+          new FlinkRuntimeException(
+              "The table \""
+                  + target.destination().name()
+                  + "\" already exists, and CREATE TABLE IF NOT EXISTS adds no rows to it."
+                  + " Restore the job that made it, drop it, or use INSERT INTO"));
     }
     for (byte[] bytes : state.get()) {
       Progress found = Progress.fromBytes(bytes);

@@ -19,14 +19,16 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
   private final Target target;
   private final NewTable made;
   private final Long replayFrom;
+  private final boolean onlyResumes;
 
   /** A job's id alone will not do for a new writer's name, as a deployment may fix it. */
   private final UUID plan = UUID.randomUUID();
 
-  CommitOperatorFactory(Target target, NewTable made, Long replayFrom) {
+  CommitOperatorFactory(Target target, NewTable made, Long replayFrom, boolean onlyResumes) {
     this.target = target;
     this.made = made;
     this.replayFrom = replayFrom;
+    this.onlyResumes = onlyResumes;
   }
 
   @Override
@@ -35,7 +37,7 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
       StreamOperatorParameters<Void> parameters) {
     JobID job = parameters.getContainingTask().getEnvironment().getJobID();
     UUID run = UUID.nameUUIDFromBytes((plan + "/" + job).getBytes(UTF_8));
-    return (T) new CommitOperator(parameters, target, made, run, replayFrom);
+    return (T) new CommitOperator(parameters, target, made, run, replayFrom, onlyResumes);
   }
 
   @Override

@@ -25,6 +25,7 @@ public final class LakeCatalog extends TablesOnlyCatalog {
   private final String uri;
   private final LakeOptions options;
   private final Replacements replacements = new Replacements();
+  private final TakenNames taken = new TakenNames();
   private Lake lake;
 
   /** Makes no request. */
@@ -92,7 +93,8 @@ public final class LakeCatalog extends TablesOnlyCatalog {
       return replacement.get();
     }
     Destination destination = require(path, false).orElseThrow().destination();
-    return Definitions.describe(destination.schema(lake), destination.settings(lake));
+    return taken.mark(
+        path, Definitions.describe(destination.schema(lake), destination.settings(lake)));
   }
 
   /** Flink's planner takes two scans of a table for one, unless their hints differ. */
@@ -124,6 +126,7 @@ public final class LakeCatalog extends TablesOnlyCatalog {
       if (!ignoreIfExists) {
         throw new TableAlreadyExistException(name, path, error);
       }
+      taken.note(path);
     }
   }
 

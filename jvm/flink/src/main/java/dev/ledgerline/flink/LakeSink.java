@@ -41,6 +41,7 @@ public final class LakeSink {
   private Set<String> columns;
   private TableOptions settings;
   private boolean replaces;
+  private boolean onlyResumes;
 
   private LakeSink(String uri, String table) {
     this.uri = requireNonNull(uri, "uri");
@@ -97,6 +98,12 @@ public final class LakeSink {
     return this;
   }
 
+  /** Has its job fail unless it goes on from the state of one that wrote to the table. */
+  LakeSink onlyResuming() {
+    onlyResumes = true;
+    return this;
+  }
+
   /**
    * Adds the sink to a stream's job. It reads the table's columns now, and fails if the rows do not
    * fit.
@@ -133,7 +140,9 @@ public final class LakeSink {
         staged
             .rescale()
             .transform(
-                "Commit " + table, Types.VOID, new CommitOperatorFactory(target, made, replayFrom))
+                "Commit " + table,
+                Types.VOID,
+                new CommitOperatorFactory(target, made, replayFrom, onlyResumes))
             .forceNonParallel();
     DataStreamSink<Void> end = saved.sinkTo(new DiscardingSink<>()).name(table).setParallelism(1);
     uids.apply("stage").ifPresent(staged::uid);

@@ -1,11 +1,13 @@
 package dev.ledgerline.flink;
 
 import dev.ledgerline.Lake;
+import dev.ledgerline.NotFoundException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.catalog.StagedTable;
 import org.apache.flink.table.connector.ChangelogMode;
@@ -34,6 +36,11 @@ final class LakeTableSink
   private boolean creates;
   private boolean replaces;
 
+  /** Whether its statement was to create the table if that did not exist, and it does. */
+  private boolean isTaken;
+
+  private boolean isAtomic;
+
   LakeTableSink(LakeTableFactory lake, DynamicTableFactory.Context definition) {
     this.lake = lake;
     this.definition = definition;
@@ -43,6 +50,7 @@ final class LakeTableSink
     keyColumns = definition.getPrimaryKeyIndexes().length;
     replaces = options.remove(Replacements.MARK) != null;
     creates = replaces;
+    isTaken = options.remove(TakenNames.MARK) != null;
   }
 
   @Override
@@ -51,13 +59,23 @@ final class LakeTableSink
     replaces =
         purpose == StagingPurpose.REPLACE_TABLE_AS
             || purpose == StagingPurpose.CREATE_OR_REPLACE_TABLE_AS;
-    try (Lake opened = Lake.open(lake.uri(), lake.options())) {
-      creates = replaces || !opened.tables().contains(table);
-    }
-    if (!creates && purpose == StagingPurpose.CREATE_TABLE_AS) {
+    isAtomic = true;
+    isTaken = exists() && !replaces;
+    creates = !isTaken;
+    if (isTaken && purpose == StagingPurpose.CREATE_TABLE_AS) {
       throw new ValidationException("the table \"" + table + "\" already exists");
     }
     return new LeftToTheJob();
+  }
+
+  /** Fails if no table may have the name. */
+  private boolean exists() {
+    try (Lake opened = Lake.open(lake.uri(), lake.options())) {
+      opened.table(table);
+      return true;
+    } catch (NotFoundException missing) {
+      return false;
+    }
   }
 
   /** The job makes the table itself, so that a failure to do so is the job's. */
@@ -104,10 +122,16 @@ final class LakeTableSink
     LakeSink sink = LakeSink.into(lake.uri(), table).options(lake.options()).columns(columns);
     if (creates) {
       sink.creating(Definitions.settings(definition.getCatalogTable().copy(options)), replaces);
+    } else if (isTaken) {
+      sink.onlyResuming();
     }
     options.forEach((name, value) -> set(sink, name, value));
     return (DataStreamSinkProvider)
         (provider, rows) -> {
+          // An atomic job that ends makes its table last, so it has nothing to resume.
+          if (isTaken && isAtomic && new Upstream(rows.getTransformation()).isBounded()) {
+            return rows.sinkTo(new DiscardingSink<>());
+          }
           CheckedDecimals.addTo(rows.getTransformation(), type, definition.getConfiguration());
           return sink.uids(provider::generateUid).write(rows, type);
         };
@@ -135,6 +159,8 @@ final class LakeTableSink
     var copy = new LakeTableSink(lake, definition);
     copy.creates = creates;
     copy.replaces = replaces;
+    copy.isTaken = isTaken;
+    copy.isAtomic = isAtomic;
     copy.columns = columns;
     return copy;
   }

@@ -4,25 +4,44 @@ import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.flink.api.common.functions.FilterFunction;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.operators.AbstractUdfStreamOperator;
-import org.apache.flink.streaming.api.operators.StreamFilter;
+import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.table.runtime.operators.bundle.KeyedMapBundleOperator;
 import org.apache.flink.table.runtime.operators.bundle.trigger.CountBundleTrigger;
+import org.apache.flink.table.runtime.operators.misc.DropUpdateBeforeFunction;
 
 /** Changes to operators that Flink's planner has made, for which it has no setting or interface. */
 final class Operators {
+  private static final String GIVES_OLD_ROWS = "generateUpdateBefore";
+  private static final FilterFunction<Object> KEEP_ALL = row -> true;
+
   private Operators() {}
 
-  /** Has a DropUpdateBefore or a ChangelogNormalize give the old row of each update. */
-  static void giveOldRows(Transformation<?> step) {
-    Object operator = ((OneInputTransformation<?, ?>) step).getOperator();
-    if (operator instanceof StreamFilter) {
-      write(operator, "userFunction", (FilterFunction<Object>) row -> true);
-    } else if (operator instanceof AbstractUdfStreamOperator<?, ?> single) {
-      write(single.getUserFunction(), "generateUpdateBefore", true);
-    } else {
-      write(read(operator, "function"), "generateUpdateBefore", true);
+  /**
+   * Has a step give the old row of each update, if that is for it to decide, and tells whether it
+   * is. So it is for a DropUpdateBefore, a ChangelogNormalize, an aggregate, a rank and the like.
+   */
+  static boolean giveOldRows(Transformation<?> step) {
+    if (!(step instanceof OneInputTransformation<?, ?> single
+        && single.getOperatorFactory() instanceof SimpleOperatorFactory<?> factory)) {
+      return false;
     }
+    Object function = function(factory.getOperator());
+    if (function instanceof DropUpdateBeforeFunction || function == KEEP_ALL) {
+      write(factory.getOperator(), "userFunction", KEEP_ALL);
+    } else if (FieldUtils.getField(function.getClass(), GIVES_OLD_ROWS, true) != null) {
+      write(function, GIVES_OLD_ROWS, true);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private static Object function(Object operator) {
+    if (operator instanceof AbstractUdfStreamOperator<?, ?> single) {
+      return single.getUserFunction();
+    }
+    return operator instanceof KeyedMapBundleOperator ? read(operator, "function") : operator;
   }
 
   /** Has a ChangelogNormalize take rows one by one, even if mini-batches are on. */

@@ -7,6 +7,7 @@ import org.apache.flink.table.api.internal.TableEnvironmentImpl;
 import org.apache.flink.table.catalog.CatalogBaseTable;
 import org.apache.flink.table.catalog.ObjectPath;
 import org.apache.flink.table.catalog.ResolvedCatalogTable;
+import org.apache.flink.table.operations.Operation;
 import org.apache.flink.table.operations.ReplaceTableAsOperation;
 
 /**
@@ -26,13 +27,18 @@ final class Replacements {
 
   /** Nothing but the stack tells the calls of a REPLACE from those of a DROP and a CREATE. */
   static boolean isUnderWay() {
+    return isRunning(ReplaceTableAsOperation.class);
+  }
+
+  /** Whether this thread is running such a statement. */
+  static boolean isRunning(Class<? extends Operation> statement) {
     return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
         .walk(
             frames ->
                 frames
                     .filter(it -> it.getDeclaringClass() == TableEnvironmentImpl.class)
                     .flatMap(it -> it.getMethodType().parameterList().stream())
-                    .anyMatch(ReplaceTableAsOperation.class::equals));
+                    .anyMatch(statement::equals));
   }
 
   void put(ObjectPath path, ResolvedCatalogTable table) {

@@ -31,8 +31,7 @@ record Upstream(Transformation<?> last) {
               + "MultiJoin|Join(?=\\(joinType=\\[Full)");
 
   private static final Pattern NORMALIZE = operator("ChangelogNormalize");
-  private static final Pattern DECIDES_ON_OLD_ROWS =
-      operator("ChangelogNormalize|DropUpdateBefore");
+  private static final Pattern VALUES = operator("Values");
   private static final Pattern JOIN = operator("(Multi|Lookup|Temporal)?Join");
   private static final Pattern LEFT_JOIN = operator("Join(?=\\(joinType=\\[Left)");
   private static final Pattern RIGHT_JOIN = operator("Join(?=\\(joinType=\\[Right)");
@@ -67,8 +66,11 @@ record Upstream(Transformation<?> last) {
         .map(Reading.class::cast);
   }
 
+  /** In streaming mode, Flink calls even a list of constants unbounded. */
   boolean isBounded() {
-    return steps(WithBoundedness.class).allMatch(it -> it.getBoundedness() == Boundedness.BOUNDED);
+    return steps(WithBoundedness.class)
+        .allMatch(
+            it -> it.getBoundedness() == Boundedness.BOUNDED || is((Transformation<?>) it, VALUES));
   }
 
   /** Whether a DELETE may be the first half of an update. */
@@ -110,9 +112,10 @@ record Upstream(Transformation<?> last) {
   }
 
   private static void giveOldRows(Transformation<?> step) {
-    if (is(step, DECIDES_ON_OLD_ROWS)) {
-      Operators.giveOldRows(step);
-    } else if (is(step, TEMPORAL_JOIN)) {
+    if (Operators.giveOldRows(step)) {
+      return;
+    }
+    if (is(step, TEMPORAL_JOIN)) {
       // On its other side, an old row would erase a version.
       giveOldRows(step.getInputs().get(0));
     } else if (step.getInputs().isEmpty()) {

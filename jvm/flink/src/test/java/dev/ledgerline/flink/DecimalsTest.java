@@ -29,6 +29,9 @@ class DecimalsTest extends WithSql {
             + " JOIN wide AS c ON a.id = c.id",
         "SELECT id, CASE WHEN id > 0 THEN cost ELSE 1 END FROM wide",
         "SELECT id, TRY_CAST(cost AS DOUBLE) FROM wide",
+        "SELECT id, TRY_CAST(id AS DECIMAL(4, 2)) * cost FROM wide",
+        "SELECT id, COALESCE(TRY_CAST(cost AS DECIMAL(4, 2)), cost) FROM wide",
+        "SELECT id, CASE WHEN id > 1 THEN TRY_CAST(cost AS DECIMAL(4, 2)) ELSE cost END FROM wide",
         "VALUES (1, 12345.67)",
         "VALUES (1, 12345.67), (2, 1)"
       })
@@ -59,9 +62,11 @@ class DecimalsTest extends WithSql {
         SELECT id, TRY_CAST(CAST(cost AS DOUBLE) AS DECIMAL(4, 2)) FROM wide
         UNION ALL SELECT id + 3, COALESCE(CAST(cost AS DECIMAL(4, 2)), 99.99) FROM wide
         UNION ALL SELECT id + 6, cost FROM wide WHERE CAST(cost AS DECIMAL(4, 2)) IS NOT NULL
+        UNION ALL SELECT 9, TRY_CAST(cost AS DECIMAL(4, 2)) * 2 FROM wide WHERE id = 1
         """);
     assertThat(rows("narrow"))
-        .containsExactly("1 null", "2 12.34", "3 null", "4 99.99", "5 12.34", "6 99.99", "8 12.34");
+        .containsExactly(
+            "1 null", "2 12.34", "3 null", "4 99.99", "5 12.34", "6 99.99", "8 12.34", "9 null");
   }
 
   @Test

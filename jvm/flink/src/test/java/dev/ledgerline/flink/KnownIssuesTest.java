@@ -1,25 +1,23 @@
 package dev.ledgerline.flink;
 
+import static dev.ledgerline.Fixtures.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Table;
 import java.util.ArrayDeque;
 import org.apache.flink.table.api.TableResult;
 import org.apache.flink.types.Row;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** Each asserts what should hold, and is expected to fail. Move it to its subject once it holds. */
 class KnownIssuesTest extends WithSql {
-  private static void expectedToFail(ThrowingCallable check) {
-    assertThatThrownBy(check).isInstanceOf(AssertionError.class);
-  }
-
   @Test
   void foldedConstantsThatAreTooLargeAreRefused() throws Exception {
     run("CREATE TABLE t (price DECIMAL(4, 2))");
     expectedToFail(() -> refuses("INSERT INTO t SELECT 99.5 + 1", "price"));
+    elsewhere("CREATE TABLE wide AS SELECT CAST(100.5 AS DECIMAL(9, 2)) AS cost");
+    String known = "SELECT * FROM wide /*+ OPTIONS('scan.follow' = 'false') */ WHERE cost = 100.5";
+    expectedToFail(() -> refuses("INSERT INTO t " + known, "price"));
   }
 
   @Test

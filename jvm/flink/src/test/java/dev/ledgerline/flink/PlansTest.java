@@ -1,17 +1,21 @@
 package dev.ledgerline.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.ledgerline.Table;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.flink.table.api.TableResult;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Plans in which Flink would lose or miscount a retraction. */
 class PlansTest extends WithSql {
@@ -63,6 +67,39 @@ class PlansTest extends WithSql {
         "UPDATE caps SET cap = 0 WHERE id = 4",
         "UPDATE s SET kg = 2 WHERE id = 5");
     await(job, () -> rows("o").equals(List.of("5 2 ann")));
+  }
+
+  private static Stream<Arguments> updatingQueries() {
+    String sums = "SELECT id, SUM(kg) AS kg FROM scans GROUP BY id";
+    String last =
+        "SELECT id, kg FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY %s DESC) AS n FROM scans) WHERE n = 1";
+    return Stream.of(
+        arguments(sums, JOIN, false),
+        arguments(sums, JOIN, true),
+        arguments(sums, ANTI, false),
+        arguments(
+            sums, "WHERE EXISTS (SELECT 1 FROM caps WHERE s.id = caps.id AND kg < cap)", false),
+        arguments(sums + " ORDER BY kg LIMIT 9", JOIN, false),
+        arguments(last.formatted("kg"), JOIN, false),
+        arguments(last.formatted("PROCTIME()"), JOIN, false));
+  }
+
+  @ParameterizedTest
+  @MethodSource("updatingQueries")
+  void resultsThatStopMatchingLeaveJoins(String query, String join, boolean batches)
+      throws Exception {
+    if (batches) {
+      useMiniBatches();
+    }
+    elsewhere(
+        "CREATE TABLE scans (id BIGINT NOT NULL, kg BIGINT)", "INSERT INTO scans SELECT * FROM s");
+    TableResult job =
+        start(
+            "INSERT INTO o (id, kg) SELECT s.id, kg FROM (" + query + ") s " + join.formatted(""));
+    await(job, () -> rows("o").stream().filter(it -> it.endsWith(" 1 ann")).count() == 5);
+    elsewhere("INSERT INTO scans VALUES (1, 99), (2, 99), (3, 99), (4, 99), (5, 2)");
+    String kept = query.contains("SUM") ? "5 3 ann" : "5 2 ann";
+    await(job, () -> rows("o").equals(List.of(kept)));
   }
 
   @Test

@@ -87,6 +87,54 @@ class ReplaceTest extends WithSql {
     assertThat(rows("u")).containsExactly("1", "2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE TABLE", "CREATE TABLE IF NOT EXISTS", "CREATE OR REPLACE TABLE"})
+  void invalidNamesLeaveNoTable(String create) {
+    sql.getConfig().set("table.rtas-ctas.atomicity-enabled", "true");
+    for (String name : List.of("a/b", "two words")) {
+      refuses(create + " `" + name + "` AS SELECT *" + ONCE, "InvalidInputException");
+    }
+    assertThat(lake.tables()).containsExactly("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void creationAddsNothingToTablesThatExist(boolean isBatch) throws Exception {
+    if (isBatch) {
+      connect(EnvironmentSettings.inBatchMode());
+    }
+    String create = "CREATE TABLE IF NOT EXISTS u AS SELECT *" + ONCE;
+    run(create);
+    refuses(create, "already exists");
+    sql.getConfig().set("table.rtas-ctas.atomicity-enabled", "true");
+    run(create, "CREATE TABLE IF NOT EXISTS u AS SELECT 'other' AS note");
+    run("CREATE TABLE IF NOT EXISTS u (id BIGINT)", "INSERT INTO u VALUES (3)");
+    assertThat(rows("u")).containsExactly("1", "2", "3");
+    assertThat(lake.tables()).containsExactly("t", "u");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"false", "true"})
+  void endlessCreationGoesOnOnlyFromItsState(String isAtomic) throws Exception {
+    sql.getConfig()
+        .set("table.rtas-ctas.atomicity-enabled", isAtomic)
+        .set("execution.checkpointing.interval", "50 ms");
+    String create = "CREATE TABLE IF NOT EXISTS u AS SELECT * FROM t";
+    TableResult job = start(create);
+    await(job, () -> rows("u").size() == 2);
+    String savepoint =
+        job.getJobClient()
+            .orElseThrow()
+            .stopWithSavepoint(
+                false, folder.resolve("stop").toString(), SavepointFormatType.CANONICAL)
+            .get();
+    elsewhere("INSERT INTO t VALUES (3)");
+    refuses(create, "already exists");
+    sql.getConfig().set("execution.state-recovery.path", savepoint);
+    await(start(create), () -> rows("u").contains("3"));
+    assertThat(rows("u")).containsExactly("1", "2", "3");
+  }
+
   private void createSlowSource(int rows) throws Exception {
     SEEN.set(0);
     sql.getConfig().set("parallelism.default", "1");
@@ -117,6 +165,15 @@ class ReplaceTest extends WithSql {
     awaitEnds();
     assertThat(rows("t")).containsExactly("1", "2");
     assertThat(lake.tables()).containsExactly("t");
+  }
+
+  @Test
+  void queriesWithConstantsWaitForAllTheirRows() throws Exception {
+    sql.getConfig().set("execution.checkpointing.interval", "50 ms");
+    createSlowSource(10_000);
+    TableResult job = start("REPLACE TABLE t" + SLOWLY + " UNION ALL SELECT CAST(0 AS BIGINT)");
+    await(job, () -> SEEN.get() > 100);
+    assertThat(rows("t")).containsExactly("1", "2");
   }
 
   @Test
