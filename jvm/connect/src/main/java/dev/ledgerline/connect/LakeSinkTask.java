@@ -47,6 +47,7 @@ public final class LakeSinkTask extends SinkTask {
   private SinkConfig config;
   private Worker worker;
   private Positions positions;
+  private Starts starts;
   private BadRecords badRecords;
   private Lake lake;
   private TableNames names;
@@ -58,6 +59,7 @@ public final class LakeSinkTask extends SinkTask {
     config = new SinkConfig(given);
     worker = new Worker(context);
     positions = new Positions(worker);
+    starts = new Starts(worker, config);
     config.refuseAutoCommit(worker.consumerSettings());
     badRecords = new BadRecords(context.errantRecordReporter(), config.toleratesBadRecords());
     lake = config.open();
@@ -70,6 +72,9 @@ public final class LakeSinkTask extends SinkTask {
       throw new ConnectException("a commit failed: " + failure.getMessage(), failure);
     }
     positions.requireSameTopics();
+    if (!starts.save()) {
+      records.forEach(it -> behind.add(Place.partitionOf(it)));
+    }
     tables.values().forEach(TableBuffer::doubtColumns);
     try {
       records.stream().filter(it -> !behind.contains(Place.partitionOf(it))).forEach(this::take);
@@ -129,11 +134,13 @@ public final class LakeSinkTask extends SinkTask {
   @Override
   public void open(Collection<TopicPartition> partitions) {
     positions.open(partitions);
+    starts.open(partitions);
   }
 
   @Override
   public void close(Collection<TopicPartition> partitions) {
     positions.close(partitions);
+    starts.close(partitions);
     forget(partitions);
   }
 

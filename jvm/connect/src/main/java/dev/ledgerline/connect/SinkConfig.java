@@ -15,6 +15,7 @@ import org.apache.kafka.connect.sink.SinkTask;
 
 /** A connector's options. Those of {@link LakeOptions} begin with {@code lake.} too. */
 final class SinkConfig extends AbstractConfig {
+  private static final String OVERRIDE = "consumer.override.";
   private static final String PREFIX = "lake.";
   private static final String URI = "lake.uri";
   private static final String TABLE = "lake.table";
@@ -92,12 +93,20 @@ final class SinkConfig extends AbstractConfig {
   /** Fails if the consumer would pass records that no table has yet. */
   void refuseAutoCommit(Map<String, Object> ofWorker) {
     String name = ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG;
-    String override = "consumer.override." + name;
-    Object value = originals().getOrDefault(override, ofWorker.get(name));
-    if (Boolean.parseBoolean(String.valueOf(value).strip())) {
+    if (Boolean.parseBoolean(ofConsumer(name, ofWorker))) {
       throw new ConfigException(
-          "with " + name + ", a crash would lose records: set " + override + " to false");
+          "with " + name + ", a crash would lose records: set " + OVERRIDE + name + " to false");
     }
+  }
+
+  /** Whether a partition that the group lacks starts where the time of its assignment says. */
+  boolean startsByTime(Map<String, Object> ofWorker) {
+    String reset = ofConsumer(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, ofWorker);
+    return reset.equals("latest") || reset.startsWith("by_duration");
+  }
+
+  private String ofConsumer(String name, Map<String, Object> ofWorker) {
+    return String.valueOf(originals().getOrDefault(OVERRIDE + name, ofWorker.get(name))).strip();
   }
 
   /** One of Connect's own settings, or nothing. */

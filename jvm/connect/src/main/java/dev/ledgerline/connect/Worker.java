@@ -4,6 +4,7 @@ import java.lang.reflect.Field;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -32,6 +33,11 @@ final class Worker {
   /** The id by which the task's consumer fetches a topic, or null. It makes no request. */
   String topicId(String topic) {
     return metadata.map(it -> it.topicIds().get(topic)).map(Object::toString).orElse(null);
+  }
+
+  /** The task's consumer, which only the task's thread may use. */
+  Optional<Consumer<?, ?>> consumer() {
+    return read(Consumer.class, context, "consumer").map(it -> (Consumer<?, ?>) it);
   }
 
   /** What the worker sets for all its consumers. */

@@ -1,9 +1,11 @@
 package dev.ledgerline.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Move;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -171,6 +173,40 @@ class OffsetsTest extends WithWorker {
     assertThat(awaitFailure()).contains("set consumer.override.enable.auto.commit to false");
     connect(Map.of("consumer.override.enable.auto.commit", "false"));
     Fixtures.await("the record", () -> ids(name).equals("1"));
+  }
+
+  @Test
+  void tasksThatStartAtTheEndSkipNothingLater() throws Exception {
+    send(name, 1);
+    connect(Map.of("topics", name + ", " + other, "consumer.override.auto.offset.reset", "latest"));
+    // Once a record of one topic is saved, the task has its position in both.
+    Fixtures.await(
+        "the task to start",
+        () -> {
+          send(other, 7);
+          return !ids(other).isEmpty();
+        });
+    stop();
+    send(name, 2, 3);
+    resume();
+    assertThat(ids(name)).isEqualTo("2 3");
+  }
+
+  @Test
+  void changesOfOffsetsThatFailDoubleNoRows() throws Exception {
+    connectBoth();
+    stop();
+    // The group is behind the table, as after a crash, and has a member that stops any change.
+    var behind = Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(2));
+    insist(() -> admin.alterConsumerGroupOffsets(group, behind).all().get());
+    try (var member = consumer()) {
+      member.subscribe(List.of(name));
+      Fixtures.await("a member", () -> !member.poll(Duration.ofMillis(100)).isEmpty());
+      assertThatThrownBy(() -> setOffset(name, 0L)).hasMessageContaining("consumer group offsets");
+    }
+    send(name, 4);
+    resume();
+    Fixtures.expectedToFail(() -> assertThat(ids(name)).isEqualTo("1 2 3 4"));
   }
 
   private void makeAgainWhilePaused(String... topics) throws Exception {

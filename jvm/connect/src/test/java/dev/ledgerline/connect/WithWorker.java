@@ -19,9 +19,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -141,6 +143,13 @@ abstract class WithWorker {
   void stop() throws Exception {
     rest("PUT", "stop", null);
     Fixtures.await("the task to stop", () -> task().isMissingNode());
+  }
+
+  /** Another consumer in the connector's group, which commits nothing. */
+  KafkaConsumer<String, String> consumer() {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address, "group.id", group, "enable.auto.commit", false);
+    return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
   }
 
   void produce(String topic, Long time, String key, String value) throws Exception {
