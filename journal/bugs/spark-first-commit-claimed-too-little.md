@@ -6,7 +6,7 @@
 
 **Cause.** The keys were listed only once another commit had overtaken the statement.
 
-**Fix.** A statement lists and claims them before its first commit. One whose source cannot be run again, fails on a value or has over 1,048,576 rows still commits first without them. To close that, the keys must be gathered as the join runs.
+**Fix.** A statement lists and claims them before its first commit. One that cannot list them [claims a range](spark-unlisted-keys.md).
 
 **Test.** Spark's `IsolationTest.aStatementThatCommitsFirstClaimsTheKeysThatItLookedFor`.
 

@@ -33,6 +33,9 @@ pub enum Call {
     StageLookups {
         to: Bound,
     },
+    UnlistedLookups {
+        to: Bound,
+    },
     Receive {
         lake: Handle<Lake>,
         share: Blob,
@@ -120,6 +123,7 @@ impl Call {
                     async move { Ok(blob(to.stage_lookups(keys).await?.to_bytes())) }.boxed()
                 }))
             }
+            Self::UnlistedLookups { to } => Ok(blob(to.get()?.unlisted_lookups().to_bytes())),
             Self::Receive { lake, share } => {
                 lake.hold(caller.wait(async move { StagedEdits::from_bytes(&share.0) })?)
             }

@@ -74,6 +74,8 @@ struct Tally {
     fresh: Vec<(Filter, Bounds)>,
     /// The claims of the keys that it has looked for.
     sought: Vec<u64>,
+    /// Whether it has also looked for keys that it cannot list.
+    has_unlisted: bool,
 }
 
 impl StagedEdits {
@@ -240,6 +242,13 @@ impl Destination {
         Ok(StagedEdits { added: Staged::of(self.table(), Vec::new()), tally })
     }
 
+    /// The same for a statement that cannot list those keys. It claims the whole range that the
+    /// statement reads, which then conflicts as an overwrite of that range does.
+    pub fn unlisted_lookups(&self) -> StagedEdits {
+        let tally = Tally { has_unlisted: true, ..Tally::default() };
+        StagedEdits { added: Staged::of(self.table(), Vec::new()), tally }
+    }
+
     /// Commits all the shares of a statement that read `view`. It conflicts as it would in a transaction.
     pub fn commit_edits<'a>(
         &'a self,
@@ -299,7 +308,17 @@ impl Destination {
         let (mut staged, mut all) = (Vec::new(), Tally::default());
         for StagedEdits { added, tally } in shares {
             staged.push(added);
-            let Tally { removed, named, inserted, taken, written, repeated, fresh, sought } = tally;
+            let Tally {
+                removed,
+                named,
+                inserted,
+                taken,
+                written,
+                repeated,
+                fresh,
+                sought,
+                has_unlisted,
+            } = tally;
             all.removed |= removed;
             all.named = all.named.saturating_add(named);
             all.inserted = all.inserted.saturating_add(inserted);
@@ -307,6 +326,7 @@ impl Destination {
             all.written.extend(written);
             all.fresh.extend(fresh);
             all.sought.extend(sought);
+            all.has_unlisted |= has_unlisted;
             all.repeated.extend(repeated);
         }
         Draft::alone(self.table()).check_ours(&staged)?;
@@ -430,6 +450,9 @@ impl Draft {
         tally.written.iter().for_each(|keys| self.keys.extend(keys.claims().as_slice()));
         self.keys.extend(&tally.sought);
         self.keys.sort();
+        if tally.has_unlisted {
+            self.replaces.push(read);
+        }
         if operation == Operation::Append && !gained.hashes().is_empty() {
             let bounds = Vec::from_iter(tally.fresh.into_iter().map(|(_, bounds)| bounds));
             let near = Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds));

@@ -82,6 +82,11 @@ public final class Destination implements Serializable {
     return new Upload(new Feed(call("edits", "stage_lookups", lake.handle), lake.handle));
   }
 
+  /** The same for a statement that cannot list those keys. It claims the range that it reads. */
+  public Staged unlistedLookups(Lake lake) {
+    return new Staged(Values.bytes(call("edits", "unlisted_lookups", lake.handle).run()));
+  }
+
   /**
    * What to commit, with a token, in place of a write whose table has since been restored or has
    * given one of its names to another column. The latter takes a job that was planned again.

@@ -18,7 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -118,23 +118,24 @@ final class Inputs {
     if (!goesByKey || !lookups.nameKeys()) {
       return table.commit(edits, view, shares, all);
     }
-    Function<List<Staged>, Commit> claiming =
-        claims ->
+    BiFunction<List<Staged>, List<Source>, Commit> claiming =
+        (claims, sources) ->
             table.commit(
-                edits, view, Stream.concat(shares.stream(), claims.stream()).toList(), all);
+                edits, view, Stream.concat(shares.stream(), claims.stream()).toList(), sources);
     Optional<List<Staged>> few = lookups.stageFew();
     if (few.isPresent()) {
-      return claiming.apply(few.get());
+      return claiming.apply(few.get(), all);
     }
-    // Without its keys, it is saved only if no row that it scanned has changed.
+    // Without its keys, it conflicts with any change of the rows that it scanned, in either order.
     var scanned = new Source(read, range, Isolation.SERIALIZABLE);
     try {
-      return table.commit(edits, view, shares, sources(scanned));
+      Staged whole = table.planned.unlistedLookups(table.address.lake());
+      return claiming.apply(List.of(whole), sources(scanned));
     } catch (ConflictException changed) {
       if (changed instanceof FencedException) {
         throw changed;
       }
-      return claiming.apply(lookups.stage().orElseThrow(() -> changed));
+      return claiming.apply(lookups.stage().orElseThrow(() -> changed), all);
     }
   }
 

@@ -7,9 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.WeakHashMap;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.QueryPlan;
@@ -27,14 +25,10 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 
 /** Finds the scans that a plan's rows come from, through caches, checkpoints and RDDs. */
 final class Lineage {
-  /** The reads behind the RDD of each query and each checkpoint. */
-  private static final Map<RDD<?>, List<Read>> NOTED =
-      Collections.synchronizedMap(new WeakHashMap<>());
-
   private Lineage() {}
 
   static void note(RDD<?> rows, QueryPlan<?> plan) {
-    NOTED.putIfAbsent(rows, of(plan));
+    RddReads.note(rows, of(plan));
   }
 
   /** Spark analyzes a checkpoint's frame within the execution of the frame that it copies. */
@@ -88,7 +82,7 @@ final class Lineage {
       found.addAll(asJava(it.children()));
       found.addAll(asJava(it.logicalLink().toList()));
     } else if (node instanceof RDD<?> it) {
-      found.addAll(NOTED.getOrDefault(it, List.of()));
+      found.addAll(RddReads.of(it));
       asJava(it.dependencies()).forEach(parent -> found.add(parent.rdd()));
     }
     return found;

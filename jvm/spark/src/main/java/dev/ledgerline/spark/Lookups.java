@@ -58,6 +58,9 @@ import scala.Option;
 final class Lookups {
   private static final int MOST_COMBINATIONS = 1 << 20;
 
+  /** A side with more rows is listed only if its statement would otherwise be refused. */
+  private static final int MOST_ROWS = 1 << 24;
+
   /** The class of SQLSTATE for a value that an expression cannot take. */
   private static final String DATA_EXCEPTION = "22";
 
@@ -230,12 +233,17 @@ final class Lookups {
       if (!Reruns.isRepeatable(keys.queryExecution().optimizedPlan())) {
         return Optional.empty();
       }
-      boolean isBounded = onlyFew || key.stream().anyMatch(it -> borrows(side, it));
+      boolean isProduct = key.stream().anyMatch(it -> borrows(side, it));
+      boolean isBounded = onlyFew || isProduct;
       Dataset<Row> listed = isBounded ? keys.limit(MOST_COMBINATIONS + 1) : keys;
       LongAccumulator count = keys.sparkSession().sparkContext().longAccumulator();
-      shares.addAll(upload(listed, count));
-      if (isBounded && count.sum() > MOST_COMBINATIONS) {
+      List<Staged> first = upload(listed, count);
+      if (!isBounded || count.sum() <= MOST_COMBINATIONS) {
+        shares.addAll(first);
+      } else if (isProduct || keys.count() > MOST_ROWS) {
         return Optional.empty();
+      } else {
+        shares.addAll(upload(keys, count));
       }
     }
     return Optional.of(shares);

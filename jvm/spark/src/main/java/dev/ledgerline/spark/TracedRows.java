@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import java.util.List;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -67,6 +68,11 @@ public final class TracedRows extends SparkPlan {
   @Override
   public RDD<InternalRow> doExecute() {
     RDD<InternalRow> rows = child.execute();
+    if (rows.getNumPartitions() == 0) {
+      // A job with no partition lists no RDD, so its checkpoint could not be traced.
+      var context = JavaSparkContext.fromSparkContext(rows.context());
+      rows = context.parallelize(List.<InternalRow>of(), 1).rdd().retag(InternalRow.class);
+    }
     Lineage.note(rows, AdaptivePlans.whole(this));
     return rows;
   }

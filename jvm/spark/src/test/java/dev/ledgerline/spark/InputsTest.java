@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 class InputsTest extends WithSpark {
@@ -208,7 +207,6 @@ class InputsTest extends WithSpark {
   }
 
   @Test
-  @Disabled("A known issue: an RDD's own checkpoint forgets its parents")
   void anRddThatCutItsLineageUndoesNoWrite() {
     final Table table = table("t", Fixtures.KEYED, 1, 10);
     var rows = spark.table("t").javaRDD();

@@ -24,7 +24,6 @@ import org.apache.spark.sql.SQLContext;
 import org.apache.spark.sql.sources.BaseRelation;
 import org.apache.spark.sql.sources.TableScan;
 import org.apache.spark.sql.types.StructType;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 class IsolationTest extends WithSpark {
@@ -282,10 +281,33 @@ class IsolationTest extends WithSpark {
   }
 
   @Test
-  @Disabled("A known issue: keys that are not listed are not claimed against later commits")
   void aStatementThatCommitsFirstClaimsKeysThatItCannotList() {
+    spark.baseRelationToDataFrame(new Database()).createOrReplaceTempView("foreign");
+    String merge = "MERGE INTO t USING %s s ON t.id < 9 AND (%s) WHEN MATCHED THEN %s";
+    String random = "(SELECT id + floor(rand()) AS id FROM range(6, 8))";
+    String guarded = "s.id = 'all' OR t.id = cast(s.id AS BIGINT)";
+    for (String statement :
+        List.of(
+            merge.formatted(random, "t.id = s.id", "DELETE"),
+            merge.formatted("foreign", "t.id = s.id", "UPDATE SET kg = 0"),
+            merge.formatted("foreign", "t.id = s.id + 1", "DELETE"),
+            merge.formatted("(VALUES ('all'), ('7') AS v(id))", guarded, "DELETE"),
+            "DELETE FROM t WHERE id < 9 AND id IN (TABLE foreign)")) {
+      Table table = table("t", Fixtures.KEYED, 6, 60);
+      sql(statement);
+      assertThatThrownBy(() -> write(table.since(1)::upsert, 7, 70), statement)
+          .isInstanceOf(ConflictException.class);
+      write(table.since(1)::upsert, 9, 90);
+      write(table::upsert, 7, 71);
+      assertThat(Fixtures.rows(table)).endsWith("7 71", "9 90");
+      lake.dropTable("t");
+    }
+  }
+
+  @Test
+  void aLargeSourceClaimsItsKeysAndNoOthers() {
     refusesALateUpsertOfSeven(
-        "MERGE INTO t USING (SELECT id + floor(rand()) AS id FROM range(6, 8)) s ON t.id = s.id WHEN MATCHED THEN DELETE");
+        "DELETE FROM t WHERE id IN (SELECT id FROM range(-1100000, 8, 1, 3))");
   }
 
   private void refusesALateUpsertOfSeven(String statement) {
