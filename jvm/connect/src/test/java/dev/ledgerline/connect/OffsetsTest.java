@@ -178,14 +178,11 @@ class OffsetsTest extends WithWorker {
   @Test
   void tasksThatStartAtTheEndSkipNothingLater() throws Exception {
     send(name, 1);
-    connect(Map.of("topics", name + ", " + other, "consumer.override.auto.offset.reset", "latest"));
-    // Once a record of one topic is saved, the task has its position in both.
+    connect(Map.of("consumer.override.auto.offset.reset", "latest"));
     Fixtures.await(
-        "the task to start",
-        () -> {
-          send(other, 7);
-          return !ids(other).isEmpty();
-        });
+        "the group to have the task's start",
+        () ->
+            !admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get().isEmpty());
     stop();
     send(name, 2, 3);
     resume();
