@@ -7,12 +7,15 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_data::evolve::all_fields;
-use ledgerline_data::{Folder, Predicate, Shape, WriteOptions, Writer, key_hashes, slices};
+use ledgerline_data::{
+    Folder, Predicate, RowOrder, Shape, WriteOptions, Writer, key_hashes, narrowed, slices,
+};
 use ledgerline_format::codec;
 use ledgerline_format::{DataFile, KeySet, Location, Premise};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::draft::OrderedWriter;
 use crate::draft::omissions::{Missing, Omissions, loosened};
 use crate::draft::premise::rounded;
 use crate::draft::staged::StagedKeys;
@@ -119,7 +122,7 @@ impl Table {
 /// Uploads a user's rows.
 #[derive(Clone)]
 pub(crate) struct Stager {
-    table: Table,
+    pub table: Table,
     folder: Folder,
     pub shape: Shape,
     /// Whether the shape is only the last one seen, so that rows may fit a newer one.
@@ -131,6 +134,8 @@ pub(crate) struct Stager {
     is_used: bool,
     /// What they have taken from it. Its clones add to the same one.
     pub premise: Arc<Mutex<Premise>>,
+    /// If present, it is told where its last writer puts each row.
+    pub order: Option<Arc<Mutex<RowOrder>>>,
 }
 
 impl Stager {
@@ -154,6 +159,7 @@ impl Stager {
             grown: None,
             is_used: false,
             premise: Arc::default(),
+            order: None,
         })
     }
 
@@ -210,7 +216,9 @@ impl Stager {
         Rows { mut batches, missing, .. }: Rows,
         mut inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
     ) -> Result<(Staged, Arc<Omissions>)> {
-        let (mut writer, mut files) = (self.writer()?, Vec::new());
+        // An upsert has each key once, and a caller that follows the order keeps it itself.
+        let may_repeat = missing == Missing::Null && self.order.is_none();
+        let (mut writer, mut files) = (OrderedWriter::new(&self, may_repeat)?, Vec::new());
         let (mut omissions, is_unchecked) = (Omissions::default(), self.may_be_stale);
         let mut keys = (!self.shape.definition().key.is_empty()).then(Vec::new);
         while let Some(batch) = batches.try_next().await? {
@@ -220,17 +228,31 @@ impl Stager {
                 let mut shaped = self.shape.conform(&slice);
                 if shaped.is_err() && self.may_be_stale {
                     self.refresh().await?;
-                    files = std::mem::replace(&mut writer, self.writer()?).finish().await?;
+                    files = std::mem::replace(&mut writer, OrderedWriter::new(&self, may_repeat)?)
+                        .finish()
+                        .await?;
                     shaped = self.shape.conform(&slice);
                 }
                 let lacked_required = omissions.lacks_required;
                 let kinds = keeps.then(|| omissions.classify(&self.shape, &slice, notes.as_ref()));
                 if omissions.lacks_required && !lacked_required {
                     (self.shape, self.may_be_stale) = (loosened(&self.shape), false);
-                    files.extend(std::mem::replace(&mut writer, self.writer()?).finish().await?);
+                    files.extend(
+                        std::mem::replace(&mut writer, OrderedWriter::new(&self, may_repeat)?)
+                            .finish()
+                            .await?,
+                    );
                     shaped = self.shape.conform(&slice);
                 }
                 let shaped = shaped?;
+                if was_rounded_in_vain(&slice, &shaped) {
+                    let version = Box::pin(self.table.version()).await?;
+                    return Err(crate::Error::conflict(
+                        self.table.name(),
+                        version,
+                        crate::Reason::Definition,
+                    ));
+                }
                 self.note_use(&slice, &shaped);
                 omissions.remember(&self.shape, &shaped, kinds.unwrap_or_default())?;
                 inspect(&self.shape, &shaped)?;
@@ -303,7 +325,9 @@ impl Stager {
         if self.may_enclose && self.shape.definition().wants_enclosed_files() {
             options.enclosed_bytes = MOST_ENCLOSED_BYTES;
         }
-        Writer::new(self.folder.clone(), self.shape.clone(), options)
+        let mut writer = Writer::new(self.folder.clone(), self.shape.clone(), options)?;
+        self.order.iter().for_each(|order| *order.lock() = writer.follow_order());
+        Ok(writer)
     }
 }
 
@@ -314,4 +338,12 @@ pub(crate) fn require_within(range: Option<&Predicate>, rows: &RecordBatch) -> R
         }
         _ => Ok(()),
     }
+}
+
+/// Whether their writer has cast some rows for a column that has since been widened.
+fn was_rounded_in_vain(given: &RecordBatch, shaped: &RecordBatch) -> bool {
+    given.schema_ref().fields().iter().filter(|it| narrowed::is_marked(it)).any(|column| {
+        let now = shaped.column_by_name(column.name());
+        now.is_some_and(|now| narrowed::is_widened(column.data_type(), now.data_type()))
+    })
 }
