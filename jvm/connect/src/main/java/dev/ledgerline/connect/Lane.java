@@ -37,6 +37,10 @@ final class Lane {
     reached = saved;
   }
 
+  Place saved() {
+    return saved;
+  }
+
   Place reached() {
     return reached;
   }

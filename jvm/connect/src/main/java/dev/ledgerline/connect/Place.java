@@ -3,6 +3,7 @@ package dev.ledgerline.connect;
 import dev.ledgerline.Move;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -97,6 +98,14 @@ record Place(TopicPartition partition, Map<String, Long> held) {
           "the partition's offset to 0 to write them again, or to " + next() + " to skip them");
     }
     return isCovered;
+  }
+
+  /** Whether the table has passed this very record, and nothing asks for it again. */
+  boolean hasPassed(SinkRecord record, String id) {
+    return !held.containsKey(RESET)
+        && covers(record)
+        && !isOlderThan(record)
+        && Objects.equals(topicId(), id);
   }
 
   boolean isOlderThan(SinkRecord record) {

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -68,6 +69,9 @@ final class TableBuffer {
     Lane lane = lanes.computeIfAbsent(Place.partitionOf(record), it -> open(it, topicId));
     Place place = lane.reached();
     place.requireTopic(topicId);
+    if (names.isInPredecessor(table, record, topicId)) {
+      return;
+    }
     if (!place.covers(record)) {
       lane.add(record, topicId, this::convert);
     } else if (place.isOlderThan(record) && fits(record)) {
@@ -203,7 +207,10 @@ final class TableBuffer {
   }
 
   void forget(Collection<TopicPartition> partitions) {
-    partitions.forEach(lanes::remove);
+    partitions.stream()
+        .map(lanes::remove)
+        .filter(Objects::nonNull)
+        .forEach(it -> names.note(table, it.saved()));
   }
 
   boolean isUnused() {

@@ -100,9 +100,12 @@ record Upstream(Transformation<?> last) {
    */
   void giveJoinsOldRows() {
     steps(JOIN).filter(it -> !is(it, EQUI_JOIN)).forEach(Upstream::giveOldRows);
-    steps(NORMALIZE)
-        .flatMap(it -> new Upstream(it).readings())
-        .forEach(it -> it.demands().noOldRows = true);
+    // A sink that expects updates as deletes and inserts loses nothing by a few more.
+    if (!deletesToUpdate()) {
+      steps(NORMALIZE)
+          .flatMap(it -> new Upstream(it).readings())
+          .forEach(it -> it.demands().noOldRows = true);
+    }
     for (Reading reading : readings().toList()) {
       if (reading.demands().oldRows && reading.demands().noOldRows) {
         throw new InvalidInputException(

@@ -69,6 +69,28 @@ class PlansTest extends WithSql {
     await(job, () -> rows("o").equals(List.of("5 2 ann")));
   }
 
+  @Test
+  void joinsShareTheirSourceWithAggregates() throws Exception {
+    elsewhere(
+        "CREATE TABLE sums (id BIGINT PRIMARY KEY, kg BIGINT, owner VARCHAR)",
+        "INSERT INTO sums SELECT * FROM o");
+    TableResult job =
+        start(
+            """
+            EXECUTE STATEMENT SET BEGIN
+            INSERT INTO o (id, kg) SELECT s.id, kg FROM s JOIN caps ON s.id = caps.id AND kg < cap;
+            INSERT INTO sums (id, kg) SELECT ABS(id), SUM(kg) FROM s GROUP BY ABS(id);
+            END""");
+    await(job, () -> rows("o").stream().allMatch(it -> it.endsWith(" 1 ann")));
+    Pipeline.write(lake.table("s"), Table::upsert, 1, 99);
+    elsewhere(
+        "UPDATE s SET kg = 98 WHERE id = 2",
+        "DELETE FROM s WHERE id IN (3, 4)",
+        "UPDATE s SET kg = 2 WHERE id = 5");
+    await(job, () -> rows("o").equals(List.of("5 2 ann")));
+    await(job, () -> rows("sums").equals(List.of("1 99 ann", "2 98 ann", "5 2 ann")));
+  }
+
   private static Stream<Arguments> updatingQueries() {
     String sums = "SELECT id, SUM(kg) AS kg FROM scans GROUP BY id";
     String last =

@@ -61,8 +61,8 @@ final class Lookups {
   /** A side with more rows is listed only if its statement would otherwise be refused. */
   private static final int MOST_ROWS = 1 << 24;
 
-  /** The class of SQLSTATE for a value that an expression cannot take. */
-  private static final String DATA_EXCEPTION = "22";
+  /** The SQLSTATEs of a value that an expression cannot take, and of {@code raise_error}. */
+  private static final String BAD_VALUE = "22...|P0001";
 
   private final LakeTable table;
   private final List<String> key;
@@ -204,7 +204,7 @@ final class Lookups {
     } catch (RuntimeException error) {
       // A join may never have worked out the value that fails here, such as a guarded cast.
       if (error instanceof SparkThrowable it
-          && String.valueOf(it.getSqlState()).startsWith(DATA_EXCEPTION)) {
+          && String.valueOf(it.getSqlState()).matches(BAD_VALUE)) {
         return Optional.empty();
       }
       throw error;

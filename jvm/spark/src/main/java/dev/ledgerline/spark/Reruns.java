@@ -2,9 +2,13 @@ package dev.ledgerline.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.hadoop.mapred.FileSplit;
 import org.apache.spark.rdd.CheckpointRDD;
 import org.apache.spark.rdd.EmptyRDD;
+import org.apache.spark.rdd.HadoopPartition;
+import org.apache.spark.rdd.HadoopRDD;
 import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.expressions.BloomFilterMightContain;
@@ -29,6 +33,10 @@ import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 
 /** Tells whether a plan gives the same rows when it is run again. An unknown source may not. */
 final class Reruns {
+  /** Steps that run a program's own code. Unlike a UDF, none can say that its result varies. */
+  private static final Pattern RUNS_CODE =
+      Pattern.compile("(Flat)?Map[A-Z].*|CoGroup|TypedFilter|.*UDTF|ScriptTransformation");
+
   private Reruns() {}
 
   static boolean isRepeatable(LogicalPlan plan) {
@@ -45,7 +53,8 @@ final class Reruns {
   }
 
   private static boolean hasFixedSources(LogicalPlan plan) {
-    return plan.subqueries().forall(Reruns::hasFixedSources)
+    return !RUNS_CODE.matcher(plan.nodeName()).matches()
+        && plan.subqueries().forall(Reruns::hasFixedSources)
         && (plan.children().isEmpty()
             ? isFixed(plan)
             : plan.children().forall(Reruns::hasFixedSources));
@@ -81,6 +90,10 @@ final class Reruns {
           || Stream.of(rows.partitions())
               .flatMap(it -> asJava(((DataSourceRDDPartition) it).inputPartitions()).stream())
               .allMatch(it -> it instanceof Part || it instanceof BlankPart);
+    }
+    if (rows instanceof HadoopRDD) {
+      return Stream.of(rows.partitions())
+          .allMatch(it -> ((HadoopPartition) it).inputSplit().value() instanceof FileSplit);
     }
     return rows instanceof CheckpointRDD
         || rows instanceof ParallelCollectionRDD

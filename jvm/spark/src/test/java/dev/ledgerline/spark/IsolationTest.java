@@ -17,8 +17,10 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SQLContext;
 import org.apache.spark.sql.sources.BaseRelation;
@@ -252,6 +254,34 @@ class IsolationTest extends WithSpark {
     }
     spark.catalog().clearCache();
     assertThat(Fixtures.rows(table)).containsExactly("6 65", "9 90");
+  }
+
+  @Test
+  void aSourceThatRunsItsOwnCodeIsNotReadAgain() {
+    Table table = table("t", Fixtures.KEYED, 6, 60);
+    String keys = folder.resolve("keys").toString();
+    spark.sql("SELECT '6'").write().text(keys);
+    String merge =
+        "MERGE INTO t USING s ON t.id = bigint(s.value) WHEN MATCHED THEN UPDATE SET kg = meanwhile(t.kg + 1)";
+    var lines = spark.createDataset(spark.sparkContext().textFile(keys, 1), Encoders.STRING());
+    lines.createOrReplaceTempView("s");
+    meanwhile(() -> write(table::upsert, 9, 90));
+    sql(merge);
+    lines
+        .mapPartitions((MapPartitionsFunction<String, String>) it -> it, Encoders.STRING())
+        .createOrReplaceTempView("s");
+    meanwhile(() -> write(table::upsert, 9, 91));
+    refuses(merge, "ConflictException");
+    sql(merge);
+    assertThat(Fixtures.rows(table)).containsExactly("6 62", "9 91");
+  }
+
+  @Test
+  void anErrorThatTheJoinNeverRaisedFailsNoStatement() {
+    Table table = table("t", Fixtures.KEYED, 6, 60);
+    sql(
+        "MERGE INTO t USING (SELECT * FROM range(1)) s ON t.kg > 0 OR t.id = if(s.id = 0, raise_error('bad'), 1) WHEN MATCHED THEN DELETE");
+    assertThat(Fixtures.rows(table)).isEmpty();
   }
 
   /** A source that Spark plans as it does one of JDBC. */

@@ -1,11 +1,14 @@
 package dev.ledgerline.spark;
 
 import static dev.ledgerline.Fixtures.expectedToFail;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
+import java.util.List;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.types.DataTypes;
@@ -13,6 +16,42 @@ import org.junit.jupiter.api.Test;
 
 /** Each asserts what should hold, and is expected to fail. Move it to its subject once it holds. */
 class KnownIssuesTest extends WithSpark {
+  private static volatile List<Long> queue;
+
+  @Test
+  void aMergeClaimsTheKeysThatAnRddFetched() {
+    Table table = table("t", Fixtures.KEYED, 6, 60);
+    queue = List.of(6L, 7L);
+    var keys = spark.range(1).javaRDD().flatMap(it -> queue.iterator());
+    spark.createDataset(keys.rdd(), Encoders.LONG()).distinct().createOrReplaceTempView("s");
+    meanwhile(
+        () -> {
+          write(table::upsert, 7, 70);
+          queue = List.of(6L);
+        });
+    String merge =
+        "MERGE INTO t USING s ON t.id = s.value WHEN MATCHED THEN UPDATE SET kg = meanwhile(kg + s.value)";
+    expectedToFail(() -> refuses(merge, "ConflictException"));
+  }
+
+  @Test
+  void aMergeCountsEachRowOfItsSourceOnce() {
+    table("t", Fixtures.KEYED, 6, 60);
+    var seen = spark.sparkContext().longAccumulator();
+    var keys =
+        spark
+            .range(6, 8)
+            .javaRDD()
+            .map(
+                it -> {
+                  seen.add(1);
+                  return it;
+                });
+    spark.createDataset(keys.rdd(), Encoders.LONG()).createOrReplaceTempView("s");
+    sql("MERGE INTO t USING s ON t.id = s.value WHEN MATCHED THEN DELETE");
+    expectedToFail(() -> assertThat(seen.sum()).isEqualTo(2));
+  }
+
   @Test
   void rowsThatWereCollectedUndoNoWrite() {
     Table table = table("t", Fixtures.KEYED, 1, 10);
