@@ -2,9 +2,11 @@ package dev.ledgerline.flink;
 
 import static dev.ledgerline.Fixtures.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ledgerline.Table;
 import java.util.ArrayDeque;
+import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.TableResult;
 import org.apache.flink.types.Row;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,17 @@ class KnownIssuesTest extends WithSql {
     elsewhere("CREATE TABLE wide AS SELECT CAST(100.5 AS DECIMAL(9, 2)) AS cost");
     String known = "SELECT * FROM wide /*+ OPTIONS('scan.follow' = 'false') */ WHERE cost = 100.5";
     expectedToFail(() -> refuses("INSERT INTO t " + known, "price"));
+  }
+
+  @Test
+  void castsInTheConditionsOfJoinsMayOverflow() throws Exception {
+    connect(EnvironmentSettings.inBatchMode());
+    elsewhere(
+        "CREATE TABLE t AS SELECT CAST(1.5 AS DECIMAL(4, 2)) AS price",
+        "CREATE TABLE wide AS SELECT CAST(100.5 AS DECIMAL(9, 2)) AS cost");
+    String join =
+        "INSERT INTO t SELECT price FROM wide JOIN t ON CAST(cost AS DECIMAL(4, 2)) = price";
+    expectedToFail(() -> assertThatCode(() -> run(join)).doesNotThrowAnyException());
   }
 
   @Test
