@@ -20,3 +20,5 @@ At `9bf93ca` the documents took back a part of a promise in sixteen places. Each
 | W14 | [A read of the past could change, go by today's name, or expire after many renames](W14-reads-of-the-past.md) | Fixed, but for readers that may not write and for version numbers |
 | W15 | [Sometimes a call's outcome cannot be learnt](W15-learning-an-outcome.md) | Fixed, within the retention |
 | W16 | [A sink that keeps its place in a snapshot's summary was not exactly-once](W16-sinks-that-keep-their-place-in-a-snapshot.md) | Fixed: such a sink is refused |
+| W17 | [Values that leave Spark cannot be checked](W17-values-that-leave-spark.md) | An open bug, with no known fix |
+| W18 | [A failed change of Connect's offsets can double rows](W18-a-failed-change-of-offsets.md) | An open bug |

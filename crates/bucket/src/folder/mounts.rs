@@ -11,10 +11,9 @@ use crate::address::resolve;
 use crate::is_switched_on;
 
 const ONE_MACHINE: &str = "LEDGERLINE_ONE_MACHINE";
-const NETWORKED: [&str; 15] = [
+const NETWORKED: [&str; 14] = [
     "afs",
     "beegfs",
-    "blobfuse2",
     "cifs",
     "gcsfuse",
     "glusterfs",

@@ -76,17 +76,17 @@ async fn it_is_refused_while_tables_keep_coming_unless_its_own_are_named() {
     let (maker, reader) = (world.process(Via::Direct), world.process(Via::Direct));
     let names = ["a", "z"].map(String::from);
     join_all(names.iter().map(|name| maker.create(name))).await;
-    reader.bucket.script(|_, _| Some(Fault::Stall(Duration::from_millis(150))));
+    reader.bucket.script(|_, _| Some(Fault::Stall(Duration::from_millis(30))));
     tokio::spawn(async move {
         for number in 0..u32::MAX {
-            let (from, to) = (format!("n{number}"), format!("n{}", number + 1));
-            match number {
-                0 => drop(maker.create(&to).await),
-                _ => maker.writer.rename_table(&from, &to).await.unwrap(),
-            }
+            maker.create(&format!("n{number}")).await;
         }
     });
     let all = reader.writer.snapshot_at_barrier(None).await;
-    assert!(matches!(all, Err(ledgerline_format::Error::Unavailable(_))));
+    assert!(
+        matches!(all, Err(ledgerline_format::Error::Unavailable(_))),
+        "{:?}",
+        all.map(|it| it.len())
+    );
     assert_eq!(reader.writer.snapshot_at_barrier(Some(&names)).await.unwrap().len(), 2);
 }

@@ -75,6 +75,8 @@ pub fn cold_reader(world: &World) -> (Process, impl Fn() -> Result<(), String> +
         at_most(3, words.len() as u64, "gets of watchwords")?;
         let (echoes, others): (Vec<_>, Vec<_>) =
             others.iter().partition(|it| it.starts_with(PASSES));
+        // Each may be hedged twice.
+        at_most(2 * 3, echoes.len() as u64, "gets of echoes")?;
         at_most(2, BTreeSet::from_iter(echoes).len() as u64, "echoes")?;
         at_most(4, others.len() as u64, "other requests")
     })
