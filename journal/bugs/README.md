@@ -622,3 +622,14 @@ One that is marked open may be so only in part, and its file says which.
 - [A slow upsert that was redone kept the older row's values](a-redone-upsert-swapped-a-keys-rows.md)
 - [A snapshot at a barrier went by dates beside changes of names](a-barrier-gave-up-in-silence.md)
 - [A process with no uptime made others forget a leap of the clock](a-process-with-no-uptime-undid-a-leap.md)
+- [With `auto.offset.reset=latest`, Connect skipped the records that came while a task was down](connect-started-at-the-end-twice.md)
+- [Connect wrote a record to a table, and again to the next with its name](connect-wrote-again-to-the-next-table.md)
+- [A Flink `REPLACE TABLE` with constants did not wait for all its rows](flink-constants-made-a-query-endless.md)
+- [Flink's `CREATE TABLE IF NOT EXISTS ... AS` appended to a table that existed](flink-create-as-appended.md)
+- [Flink's atomic `CREATE TABLE ... AS` left a table behind if its name was invalid](flink-invalid-name-left-a-table.md)
+- [Behind an aggregate or a rank, a Flink join kept rows that had stopped matching](flink-join-behind-an-aggregate.md)
+- [Flink refused a join whose source also fed an aggregate](flink-join-beside-an-aggregate.md)
+- [A `TRY_CAST` within an expression let Flink save a null for a large number](flink-try-cast-hid-an-overflow.md)
+- [A write from a checkpointed RDD undid other writes](spark-rdd-checkpoint.md)
+- [Spark misjudged which sources can be run again](spark-source-that-runs-code.md)
+- [A Spark statement claimed none of the keys that it could not list](spark-unlisted-keys.md)
