@@ -633,3 +633,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A write from a checkpointed RDD undid other writes](spark-rdd-checkpoint.md)
 - [Spark misjudged which sources can be run again](spark-source-that-runs-code.md)
 - [A Spark statement claimed none of the keys that it could not list](spark-unlisted-keys.md)
+- [A forked process's commit was saved in another store](a-forked-handle-wrote-to-another-store.md)

@@ -7,8 +7,14 @@ use std::os::unix::fs::FileExt;
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 
 /// The options whose values may be secret.
-const SECRET: [&str; 5] =
-    ["--token", "--read-token", "--secret", "--storage-option", "--to-storage-option"];
+const SECRET: [&str; 6] = [
+    "--token",
+    "--read-token",
+    "--secret",
+    "--secret-access-key",
+    "--storage-option",
+    "--to-storage-option",
+];
 /// Where `/proc/self/stat` has `arg_start`, counted from the field after the program's name.
 const ARG_START: usize = 45;
 

@@ -130,9 +130,10 @@ def test_a_connection_string_gives_the_account_and_the_endpoint(cloud, monkeypat
     assert heads and all(head.startswith("/a/b") and "SharedKey a:" in head for head in heads)
 
 
-def test_another_account_s_signature_is_not_sent(cloud, monkeypatch):
+@pytest.mark.parametrize("kind", ["Blob", "Queue"])
+def test_another_account_s_signature_is_not_sent(cloud, monkeypatch, kind):
     url, heads = cloud
-    text = "BlobEndpoint=http://other.blob.localhost:1;SharedAccessSignature=sig=theirs"
+    text = f"{kind}Endpoint=http://other.{kind}.localhost:1;SharedAccessSignature=sig=theirs"
     monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", text)
     options = {"endpoint": url, "allow_http": "true", "account_name": "a"}
     with pytest.raises(ll.LedgerlineError):

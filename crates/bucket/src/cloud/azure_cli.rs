@@ -40,8 +40,10 @@ pub fn add_to(options: &mut Vec<(String, String)>, url: &Url) -> Result<()> {
         )
     };
     let theirs = fields.remove("accountname").or(fields.get("blobendpoint").and_then(in_endpoint));
-    // Other credentials must not go to the endpoint of an unknown account.
-    if theirs.is_none() && has_credentials {
+    // Other credentials must not go to the endpoint of an unknown account, nor a queue's to ours.
+    let is_of_another_service =
+        !fields.contains_key("blobendpoint") && fields.keys().any(|it| it.ends_with("endpoint"));
+    if theirs.is_none() && (has_credentials || is_of_another_service) {
         return Ok(());
     }
     let in_address = url.host_str().and_then(|host| Some(host.split_once('.')?.0));
