@@ -1,13 +1,11 @@
-# A place was lost with an output that was damaged after its drop
+# A place is lost with an output that is damaged after its drop
 
 **Found by** a model's reading of the purge.
 
-**Showed.** Once that output was purged, the subscriber got `ExpiredError`.
+**Showed.** Once that output is purged, the subscriber gets `ExpiredError`.
 
-**Cause.** Only the purge handed places back to their records, and it could no longer read them.
+**Cause.** Only the purge hands places back to their records, and it can no longer read them.
 
-**Fix.** The drop hands them back at once. A place in an output that is damaged before its drop is still lost.
+**Fix.** None: this is open. To hand them back at the drop was tried and undone, since it [skipped rows in silence](undropped-output-skipped-a-lost-batch.md).
 
-**Test.** `test_a_place_outlasts_an_output_that_is_damaged_between_its_drop_and_its_purge`.
-
-**Cost.** The drop of an output writes a record for each table that it follows, and one for each place.
+**Test.** `test_a_place_outlasts_an_output_that_is_damaged_between_its_drop_and_its_purge`, which is expected to fail.

@@ -40,14 +40,7 @@ pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
         Err(Error::Corrupt { key, .. }) if layout::table_of(&key) == Some(table) => false,
         // An earlier call may have died half-way.
         Err(Error::NotFound(_)) => true,
-        has_places => {
-            writer.drop_table(name).await?;
-            if has_places == Ok(true) {
-                // The drop is saved whatever comes of this, and the purge tries again.
-                let _ = Box::pin(hand_back(writer, table)).await;
-            }
-            return Ok(());
-        }
+        _ => return writer.drop_table(name).await,
     };
     let mut pins = crate::pins(logs).await?.into_iter();
     if let Some((pin, _)) = pins.find(|(_, pin)| pin.tables.values().any(|(id, _)| *id == table)) {
@@ -71,27 +64,14 @@ pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
     })
 }
 
-/// Takes subscribers' places out of a dropped table, since damage to it may go unnoticed until its purge.
-async fn hand_back(writer: &Writer, table: TableId) -> Result<()> {
-    let sweep = Sweep::begin(writer, table.into(), Options::default()).await?;
-    let head = writer.logs().settled(&sweep.log).await?;
-    if head.state.table.dropped {
-        sweep.hand_back_places(table, &head).await?;
-    }
-    Ok(())
-}
-
-/// Says whether the table is a subscriber's output.
-///
 /// Fails if a cleaner could not read the table, whatever this process remembers of it. To shut a log
 /// cannot be undone, so damage counts only if it is found again and again.
-async fn check_readable(logs: &Logs, table: TableId) -> Result<bool> {
+async fn check_readable(logs: &Logs, table: TableId) -> Result<()> {
     let look = async || {
         let logs = Logs::new(logs.objects().clone(), Shape::USUAL);
-        let own = &logs.settled_or_stopped(&logs.log(table)).await?.state.table;
-        match own.definition {
-            Some(_) => Ok(!own.followed_tables().is_empty()),
-            None => verify_known(&logs, table).await.map(|()| false),
+        match logs.settled_or_stopped(&logs.log(table)).await?.state.table.definition {
+            Some(_) => Ok(()),
+            None => verify_known(&logs, table).await,
         }
     };
     for pause in PAUSES {

@@ -47,10 +47,15 @@ pub struct Sampler {
 
 impl Sampler {
     /// Takes in the next segment.
-    pub fn add(&mut self, &Segment { position, id, time, by, .. }: &Segment) {
-        let last = self.last.replace((by, time));
-        let rank =
-            last.map_or((true, Duration::MAX), |(other, then)| (other != by, time.since(then)));
+    pub fn add(&mut self, &Segment { position, id, time, by, checked, .. }: &Segment) {
+        let rank = match self.last.replace((by, time)) {
+            None => (true, Duration::MAX),
+            // A repair forks a log with no pause: its segments have their parents' times, and no `checked`.
+            Some((other, then)) if other != by && time == then && checked == 0 => {
+                (true, SHORTEST_ROLLBACK)
+            }
+            Some((other, then)) => (other != by, time.since(then)),
+        };
         self.kept.insert((rank, Sample(position, id, time)));
         if self.kept.len() > MOST_SAMPLES
             && let Some((rank, sample)) = self.kept.pop_first()
@@ -60,7 +65,7 @@ impl Sampler {
         }
     }
 
-    /// The segments at which a rollback may have forked the log, and for which a floor has no room.
+    /// The segments at which a rollback or a repair may have forked the log, if a floor has no room.
     pub fn take_overflow(&mut self) -> Option<SampledFloor> {
         (!self.more.is_empty()).then(|| SampledFloor::Apart(std::mem::take(&mut self.more)))
     }

@@ -143,3 +143,38 @@ def test_a_pin_whose_name_is_lost_must_be_given_up(folder):
     lose(set(folder.glob("lake/log/*/*")) - before)
     assert 'version 1 of table "t"' in give_up(folder)[0]
     assert not repaired(folder)
+
+
+@pytest.mark.parametrize("lost", ["pin", "move", "unpin"])
+def test_the_pins_that_a_later_checkpoint_has_outlast_a_gap_in_the_lake_log(folder, lost):
+    def pinned():
+        lake = ll.open(folder)
+        return {it.name: ids(lake.snapshot(pin=it.name).table("t").scan()) for it in lake.pins()}
+
+    with ll.open(folder) as lake:
+        for name in "tuv":
+            lake.create_table(name, SCHEMA, retention=0).append(rows(1))
+        if lost != "pin":
+            lake.snapshot(["t"]).pin("audit")
+        lake.table("t").overwrite(rows(2))
+        before = set(folder.glob("lake/log/*/*"))
+        if lost != "pin":
+            lake.unpin("audit")
+        if lost != "unpin":
+            lake.snapshot(["t"]).pin("audit")
+        gap = set(folder.glob("lake/log/*/*")) - before
+        lake.table("t").overwrite(rows(3))
+        while not (folder / "lake/hint").exists():
+            with lake.transaction() as transaction:
+                for name in "uv":
+                    transaction.table(name).append(rows(4))
+    lose(gap)
+    expected = {} if lost == "unpin" else {"audit": [2]}
+    assert "keeps the later ones" in repaired(folder)
+    assert pinned() == expected
+    # A reader with no hint replays the fillers.
+    (folder / "lake/hint").unlink()
+    assert pinned() == expected
+    with ll.open(folder) as lake:
+        lake.vacuum()
+    assert pinned() == expected

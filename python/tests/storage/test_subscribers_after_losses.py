@@ -198,15 +198,20 @@ def test_repair_finds_a_place_in_a_dropped_output(folder):
     assert ll.open(folder).table("source").subscribers() == {"copy": 1}
 
 
-def test_a_place_outlasts_an_output_that_is_damaged_between_its_drop_and_its_purge(folder):
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_a_batch_that_an_undropped_output_has_lost_comes_again(folder, is_dropped):
     lake, _, output = begin(folder)
     with lake:
         copy_one(lake, 1)
-        output.configure(retention=0)
-        lake.drop_table("output")
-    segments(folder, output)[0].write_bytes(b"damaged")
-    with ll.open(folder) as lake:
-        wait_until(lambda: lake.vacuum().tables_purged)
-        lake.create_table("output", SCHEMA)
+        kept = len(segments(folder, output))
         copy_one(lake, 2)
-        assert ids(lake.table("output").scan()) == [2]
+        lake.drop_table("output")
+        if not is_dropped:
+            lake.undrop_table("output")
+    lose(segments(folder, output)[kept:])
+    assert not ll.open(folder).repair().unrepaired
+    with ll.open(folder) as lake:
+        if is_dropped:
+            lake.undrop_table("output")
+        copy_one(lake, 3)
+        assert ids(lake.table("output").scan()) == [1, 2, 3]

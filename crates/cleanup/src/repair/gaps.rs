@@ -1,6 +1,6 @@
 //! Joining a log up again over lost segments, so that the commits which followed them are kept.
 //!
-//! Each empty position gets a *filler*. In the lake log it has the verdicts that tables have noted.
+//! Each empty position gets a *filler*. In the lake log it has what tables and later checkpoints know.
 //! In a table's it is empty, and later commits get other versions and row ids, so none may name any.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use ledgerline_bucket::Claim;
 use ledgerline_bucket::Hedging::Normal;
 use ledgerline_format::{
-    Action, Checkpoint, Error, LogId, Position, Record, Result, Ruling, Segment, State, Time,
+    Action, Checkpoint, Error, Hint, LogId, Position, Record, Result, Ruling, Segment, State, Time,
     Verdict, codec, layout,
 };
 use ledgerline_log::{Head, Log, Logs};
@@ -165,6 +165,7 @@ impl Repair {
         let (label, losses) = match id {
             LogId::Lake => {
                 self.recover_verdicts(&gap, &mut fillers).await?;
+                self.recover_catalog(&gap, &mut fillers).await?;
                 ("the lake".to_owned(), self.losses_of_lake(&gap, &fillers))
             }
             LogId::Table(table) => {
@@ -194,7 +195,16 @@ impl Repair {
         self.rewrite_rest(&gap, tag).await?;
         fillers.iter_mut().for_each(|filler| retag(filler, tag));
         fillers[0].parent = gap.before.segment;
-        // The log stays refused until the first is there. A folder would not let the others be claimed.
+        if let (LogId::Lake, Some(checkpoint)) =
+            (id, gap.records().filter_map(|it| gap.as_later_checkpoint(it)).last())
+        {
+            // That checkpoint has all that the lost segments did. The old hint's summary had the old ids.
+            let hint = Hint { checkpoint, floors: gap.log.known_floors().count, pace: 0 };
+            objects
+                .put(&layout::hint(id), codec::encode_padded(&hint, Hint::BYTES), Normal)
+                .await?;
+        }
+        // The gap is found again until the first is there. A folder would not let the others be claimed.
         for filler in fillers.iter().rev() {
             objects
                 .put(&layout::segment(id, filler.position), codec::encode(filler), Normal)

@@ -6,6 +6,7 @@
 //!
 //! A repair is first rehearsed in memory, so one that cannot leave the lake whole changes nothing.
 
+mod catalog;
 mod ends;
 mod floors;
 mod gaps;

@@ -191,6 +191,32 @@ fn a_fork_is_refused_though_a_floor_has_no_room_for_its_sample() {
 }
 
 #[test]
+fn a_repaired_gap_is_refused_however_many_writers_take_turns_after_it() {
+    on_seeds(async |sites| {
+        let table = create(&open(&sites.home), "t", SECOND, true).await;
+        fill(&table, 0..2).await;
+        table.lake().close().await;
+        let segments = keys(&sites.home.memory, &format!("tables/{}/log/", table.id())).await;
+        let last = segments.into_iter().max_by_key(|it| ledgerline_format::layout::segment_at(it));
+        sites.back_up().await.unwrap();
+        let table = open(&sites.home).table("t").await.unwrap();
+        fill(&table, 2..3).await;
+        table.lake().close().await;
+        sites.home.memory.delete(&[last.unwrap()]).await.unwrap();
+        assert!(open(&sites.home).repair(false).await.unwrap().unrepaired.is_empty());
+        for id in 3..200 {
+            let table = open(&sites.home).table("t").await.unwrap();
+            fill(&table, id..id + 1).await;
+            table.lake().close().await;
+        }
+        write_and_trim(&sites.home, 200..210, 2 * DAY).await;
+        let error = sites.back_up().await.unwrap_err();
+        assert!(error.to_string().contains("does not go on"), "{error}");
+        assert_eq!(count(&sites.away, "t").await, 2);
+    });
+}
+
+#[test]
 fn a_stopped_copy_outlasts_the_backup_that_it_came_through() {
     on_each_seed(0..4, |seed| {
         simulate(Box::pin(async move {
