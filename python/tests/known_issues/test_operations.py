@@ -47,3 +47,16 @@ def test_a_place_outlasts_an_output_that_is_damaged_between_its_drop_and_its_pur
         lake.create_table("output", SCHEMA)
         copy_one(lake, 2)
         assert ids(lake.table("output").scan()) == [2]
+
+
+@known("a run checks only the tables that the lake still knows")
+def test_a_backup_gets_back_what_says_that_a_table_was_purged(folder, tmp_path):
+    backup = tmp_path / "backup"
+    with ll.open(folder) as lake:
+        table = lake.create_table("t", SCHEMA, retention=0)
+        lake.backup(backup)
+        lake.drop_table("t")
+        wait_until(lambda: lake.vacuum().tables_purged)
+        lake.backup(backup)
+    shutil.rmtree(backup / f"tables/{table._id:016x}")
+    assert run(folder, "backup", backup).returncode or run(backup, "verify").returncode == 0

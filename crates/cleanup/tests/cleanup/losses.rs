@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_cleanup::{Repaired, repair, repair_giving_up, verify_agreement};
-use ledgerline_format::{Change, Error, LogId, TableId, feature, layout};
+use ledgerline_format::{Action, Change, Error, LogId, NamespaceEdit, TableId, feature, layout};
 use ledgerline_kit::{on_each_seed, simulate};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
@@ -208,4 +208,25 @@ async fn a_repair_of_gaps_that_stops_at_any_write_is_finished_by_the_next() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_of_the_lake_logs_fillers_gives_the_namespaces_of_its_later_checkpoints() {
+    let world = World::new(0);
+    let (me, mut lost) = (world.process(), Vec::new());
+    me.create("t", HOUR, HOUR).await;
+    for (name, is_new) in [("a", true), ("b", true), ("a", false)] {
+        let [from, to] = [!is_new, is_new].map(|exists| exists.then(Default::default));
+        let edit = Action::Namespace(NamespaceEdit { name: name.to_owned(), from, to });
+        me.writer.record(LogId::Lake, edit).await.unwrap().unwrap();
+        let head = me.logs.lake().refresh().await.unwrap();
+        lost.push(layout::segment(LogId::Lake, head.state.position));
+        me.writer.checkpoint(&me.logs.lake(), &head).await.unwrap();
+    }
+    me.writer.close().await;
+    world.bucket.delete(&lost).await.unwrap();
+    assert!(repair(&world.process().writer, false).await.unwrap().unrepaired.is_empty());
+    world.bucket.delete(&[layout::hint(LogId::Lake)]).await.unwrap();
+    let head = world.process().logs.lake().refresh().await.unwrap();
+    assert_eq!(Vec::from_iter(head.state.catalog.namespaces.keys()), ["b"]);
 }
