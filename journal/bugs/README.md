@@ -595,7 +595,7 @@ One that is marked open may be so only in part, and its file says which.
 - [The first groups of a huge series waited for all the rest](groups-of-a-huge-series.md)
 - [An upsert of more keys than memory takes ended the process](huge-upsert-ended-the-process.md)
 - [A panic in a shared task failed every later caller](panic-in-a-shared-task.md)
-- [A place was lost with an output that was damaged after its drop](place-went-with-a-dropped-output.md)
+- [A place is lost with an output that is damaged after its drop](place-went-with-a-dropped-output.md)
 - [A lost delete came back after `repair`, and killed a new row](post-was-taken-again-after-repair.md)
 - [Relays and maintainers grew with the tables that they met](relays-kept-growing.md)
 - [A backup that was made anew shut the only sound copy in the next](remade-backup-shut-a-stopped-copy.md)
@@ -634,3 +634,6 @@ One that is marked open may be so only in part, and its file says which.
 - [Spark misjudged which sources can be run again](spark-source-that-runs-code.md)
 - [A Spark statement claimed none of the keys that it could not list](spark-unlisted-keys.md)
 - [A forked process's commit was saved in another store](a-forked-handle-wrote-to-another-store.md)
+- [A repaired lake overwrote its backup once writers had taken turns](fillers-sample-was-crowded-out.md)
+- [`repair` lost a pin that a later checkpoint had](repair-lost-a-checkpoints-pins.md)
+- [A subscriber skipped a batch that its undropped output had lost](undropped-output-skipped-a-lost-batch.md)

@@ -10,6 +10,8 @@
 
 **Test.** `a_small_object_that_would_fill_memory_is_refused` and `what_packs_very_well_is_padded_so_that_it_can_be_read`.
 
-**Cost.** A tiny object may still unpack to 336 MiB, since earlier releases did not pad a write of 256 MiB. One of theirs is refused if it packs better than 512 to 1 and exceeds that reserve too.
+**Cost.** A tiny object may still unpack to 1 GiB, since earlier releases did not pad. One of theirs is refused only if its chunks pack better than 512 to 1 and exceed that together.
+
+**Tried.** A reserve of 320 MiB, in which each value counted for 32 bytes more. An independent test, run by a model, had `7a2b1bb6` append 1,100 partitions of 1,000 constant columns, and that sound table was taken for damaged.
 
 **Left.** Parquet pages have no such limit, and an object within its allowance may take tens of times more once decoded.

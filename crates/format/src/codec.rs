@@ -209,7 +209,7 @@ fn parse<T: Framed>(body: &[u8]) -> Result<T, DecodeError> {
     if ALLOWANCE.get() == Some(0) {
         return Err(DecodeError::TooLarge);
     }
-    inflation::charge(body)?;
+    inflation::spend(body.len() as u64)?;
     T::from_body(body)
 }
 

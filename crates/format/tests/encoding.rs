@@ -169,16 +169,15 @@ fn a_small_object_that_would_fill_memory_is_refused() {
         inflating(kind, &[&[0x91, 0xdb], &bytes.to_be_bytes()[..]].concat(), bytes)
     };
     let refusal = |object: &[u8]| codec::decode::<Texts>(object).err();
-    assert_eq!(refusal(&text(b'x', 900 << 20)), Some(DecodeError::TooLarge));
+    assert_eq!(refusal(&text(b'x', 1100 << 20)), Some(DecodeError::TooLarge));
 
     let chunks = vec![bytes::Bytes::from(text(b'A', 100 << 20)); 12];
     let body = codec::to_body(&std::collections::BTreeMap::from([("chunks", chunks)]));
     assert_eq!(refusal(&frame(1, b'x', 0, &body)), Some(DecodeError::TooLarge));
 
-    let numbers = inflating(b'y', &[0xdd, 2, 0, 0, 0], 2 << 24);
-    assert_eq!(codec::decode::<Numbers>(&numbers).err(), Some(DecodeError::TooLarge));
-
-    // Earlier releases did not pad even the largest write.
+    // Earlier releases did not pad even the largest write, however many values it had.
+    let numbers = inflating(b'y', &[0xdd, 1, 0, 0, 0], 1 << 24);
+    assert_eq!(codec::decode::<Numbers>(&numbers).unwrap().0.len(), 1 << 24);
     assert_eq!(refusal(&text(b'x', 256 << 20)), None);
 }
 
