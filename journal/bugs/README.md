@@ -637,3 +637,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A repaired lake overwrote its backup once writers had taken turns](fillers-sample-was-crowded-out.md)
 - [`repair` lost a pin that a later checkpoint had](repair-lost-a-checkpoints-pins.md)
 - [A subscriber skipped a batch that its undropped output had lost](undropped-output-skipped-a-lost-batch.md)
+- [A temporal join in Flink lost rows beside another join](flink-old-rows-erased-versions.md)

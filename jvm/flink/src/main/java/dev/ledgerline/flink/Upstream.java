@@ -36,6 +36,7 @@ record Upstream(Transformation<?> last) {
   private static final Pattern LEFT_JOIN = operator("Join(?=\\(joinType=\\[Left)");
   private static final Pattern RIGHT_JOIN = operator("Join(?=\\(joinType=\\[Right)");
   private static final Pattern TEMPORAL_JOIN = operator("TemporalJoin");
+  private static final Pattern VERSIONED_VIEW = operator("Deduplicate(?=\\(.*order=\\[ROWTIME)");
 
   /** A join whose whole condition is that columns are equal. */
   private static final Pattern EQUI_JOIN =
@@ -115,7 +116,8 @@ record Upstream(Transformation<?> last) {
   }
 
   private static void giveOldRows(Transformation<?> step) {
-    if (Operators.giveOldRows(step)) {
+    // A temporal join may share a versioned view, and an old row would erase a version there.
+    if (is(step, VERSIONED_VIEW) || Operators.giveOldRows(step)) {
       return;
     }
     if (is(step, TEMPORAL_JOIN)) {

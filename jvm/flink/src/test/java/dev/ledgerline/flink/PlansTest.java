@@ -91,6 +91,32 @@ class PlansTest extends WithSql {
     await(job, () -> rows("sums").equals(List.of("1 99 ann", "2 98 ann", "5 2 ann")));
   }
 
+  @Test
+  void temporalJoinsKeepTheVersionsOfViewsThatTheyShare() throws Exception {
+    elsewhere("CREATE TABLE priced (id BIGINT PRIMARY KEY, kg BIGINT)");
+    sql.executeSql(
+        """
+        CREATE TEMPORARY TABLE ticks (
+          n BIGINT NOT NULL, id AS n * 0 + 1, ts AS TO_TIMESTAMP_LTZ(n * 4000, 3),
+          WATERMARK FOR ts AS ts - INTERVAL '1' MINUTE)
+        WITH ('connector' = 'datagen', 'scan.parallelism' = '1', 'fields.n.kind' = 'sequence',
+          'fields.n.start' = '1', 'fields.n.end' = '3')""");
+    sql.executeSql(
+        """
+        CREATE TEMPORARY VIEW v AS SELECT id, n AS kg, ts FROM (
+          SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts DESC) AS r FROM ticks)
+        WHERE r = 1""");
+    TableResult job =
+        start(
+            """
+            EXECUTE STATEMENT SET BEGIN
+            INSERT INTO priced SELECT n, kg FROM ticks t
+              JOIN v FOR SYSTEM_TIME AS OF t.ts ON t.id = v.id;
+            INSERT INTO o (id, kg) SELECT v.id, kg FROM v JOIN caps ON v.id = caps.id AND kg < cap;
+            END""");
+    await(job, () -> rows("priced").equals(List.of("1 1", "2 2", "3 3")));
+  }
+
   private static Stream<Arguments> updatingQueries() {
     String sums = "SELECT id, SUM(kg) AS kg FROM scans GROUP BY id";
     String last =
