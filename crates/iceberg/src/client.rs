@@ -19,6 +19,8 @@ const HANDLE_HEADER: &str = "x-ledgerline-handle";
 /// The same two for the token of a query.
 const QUERY: &str = ";ledgerline-query=";
 const QUERY_HEADER: &str = "x-ledgerline-query";
+/// This ends the name of a handle that was held back.
+const HELD_BACK: &str = "-held-back";
 
 /// Each of these is shown a little more than a table's plain metadata.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +69,8 @@ pub struct Client {
 pub struct Handle {
     pub id: u64,
     pub opened: Version,
+    /// Whether the table had a later version, which it was [not shown](crate::whole).
+    pub is_held_back: bool,
 }
 
 impl Client {
@@ -126,8 +130,10 @@ impl Client {
 
 impl Handle {
     fn of(headers: &HeaderMap) -> Option<Self> {
-        let (id, opened) = text(headers, HANDLE_HEADER)?.split_once('-')?;
-        Some(Self { id: id.parse().ok()?, opened: opened.parse().ok()? })
+        let name = text(headers, HANDLE_HEADER)?;
+        let (id, opened) = name.trim_end_matches(HELD_BACK).split_once('-')?;
+        let is_held_back = name.ends_with(HELD_BACK);
+        Some(Self { id: id.parse().ok()?, opened: opened.parse().ok()?, is_held_back })
     }
 
     /// The token of the request that opens it, with its name added, for all its later requests.
@@ -137,7 +143,8 @@ impl Handle {
     pub fn token(self, headers: &HeaderMap) -> Option<String> {
         let query =
             text(headers, QUERY_HEADER).map(|id| format!("{QUERY}{id}")).unwrap_or_default();
-        Some(format!("{}{query}{HANDLE}{}-{}", bearer(headers)?, self.id, self.opened))
+        let mark = if self.is_held_back { HELD_BACK } else { "" };
+        Some(format!("{}{query}{HANDLE}{}-{}{mark}", bearer(headers)?, self.id, self.opened))
     }
 }
 

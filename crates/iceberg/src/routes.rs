@@ -299,7 +299,7 @@ async fn create_table(
     }
     let answer = catalog.create(&name, request, library).await;
     let mut answer = answer.map_err(|failure| failure.about(&name))?;
-    catalog.open_handle(&headers, &mut answer, 0);
+    catalog.open_handle(&headers, &mut answer, 0, false);
     after_write(&catalog, &headers, answer).await
 }
 

@@ -76,7 +76,8 @@ impl Catalog {
         if library == Library::DuckDb {
             backdate(&mut response["metadata"], lake, &[served.only_twin()], None);
         }
-        let handle = opens.then(|| self.open_handle(headers, &mut response, served.version()));
+        let handle =
+            opens.then(|| self.open_handle(headers, &mut response, served.version(), is_held_back));
         self.note_load(client, &response, Occasion { opens, is_latest: when == NOW }).await?;
         if let Some((client, handle)) = opener.zip(handle) {
             let may_be_first = !is_held_back;
@@ -165,8 +166,14 @@ impl Catalog {
     }
 
     /// Gives a Java client the token for all its later requests through this table. Returns the handle's id.
-    pub fn open_handle(&self, headers: &HeaderMap, answer: &mut Value, opened: Version) -> u64 {
-        let handle = Handle { id: self.lake.logs().objects().env().random(), opened };
+    pub fn open_handle(
+        &self,
+        headers: &HeaderMap,
+        answer: &mut Value,
+        opened: Version,
+        is_held_back: bool,
+    ) -> u64 {
+        let handle = Handle { id: self.lake.logs().objects().env().random(), opened, is_held_back };
         if let Some(token) = Client::of(headers).and_then(|_| handle.token(headers)) {
             answer["config"] = json!({ "token": token });
         }

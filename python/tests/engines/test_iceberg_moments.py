@@ -206,6 +206,33 @@ def test_a_long_duckdb_transaction_is_not_taken_for_a_slow_clock(catalog):
     assert found(db, "b") == [0, 1, 7]
 
 
+def test_a_duckdb_query_of_many_tables_is_not_taken_for_a_slow_clock(catalog):
+    """The catalog's own waits for these loads come to more than it allows a clock to lag."""
+    others = [f"t{number}" for number in range(45)]
+    for name in "a", "b", *others:
+        catalog.lake.create_table(name, SCHEMA).append(rows(0))
+        catalog.load(name)
+    db = catalog.duckdb()
+    begin(db)
+    both(catalog.lake, 1)
+    query = " UNION ".join(f"SELECT id FROM lake.default.{name}" for name in [*others, "a", "b"])
+    assert db.execute(query).fetchall() == [(0,)]
+
+
+@pytest.mark.xfail(reason="a slow clock sends the same", raises=duckdb.IOException, strict=True)
+@pytest.mark.parametrize("other", "ab")
+def test_a_long_duckdb_transaction_is_not_refused_beside_another_cursor(catalog, other):
+    for name in "ab":
+        catalog.lake.create_table(name, SCHEMA).append(rows(0))
+    db = catalog.duckdb()
+    begin(db)
+    assert found(db, "a") == [0]
+    both(catalog.lake, 1)
+    time.sleep(5)
+    assert found(db.cursor(), other) == [0, 1]
+    assert found(db, "b") == [0]
+
+
 def test_duckdb_is_told_not_to_stage_a_table_before_anything_is_saved(catalog):
     table, db = catalog.lake.create_table("a", SCHEMA), catalog.duckdb(TOKEN)
     for columns in "(id long)", "AS SELECT 1 AS id":

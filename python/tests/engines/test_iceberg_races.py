@@ -306,6 +306,16 @@ def test_racing_appends_without_a_key_pass_if_they_can_be_no_upserts_of_one_row(
     assert ids(native.scan()) == [1, 1, 1, 2, 2, 2, 2, 3, 3]
 
 
+@pytest.mark.xfail(reason="a native append is not counted as a rival", strict=True)
+def test_an_upsert_conflicts_with_a_native_insert_of_a_missing_row(catalog):
+    catalog.lake.create_table("t", SCHEMA).append(rows(1))
+    late = prepare(catalog, "t", lambda t: t.upsert(rows(7), ["id"]))
+    catalog.lake.sql(
+        "INSERT INTO t SELECT 7, 'bern', 1.0 WHERE NOT EXISTS (SELECT 1 FROM t WHERE id = 7)"
+    )
+    assert send(catalog, late) == 409
+
+
 @pytest.mark.xfail(reason="nothing tells which columns it went by", strict=True)
 def test_two_upserts_by_a_later_column_conflict_though_the_table_has_no_key(catalog):
     native = catalog.lake.create_table("t", SCHEMA)

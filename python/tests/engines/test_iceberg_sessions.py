@@ -69,6 +69,27 @@ def test_an_unnamed_query_of_trinos_is_not_torn_beside_another(catalog):
     assert load(b) in (first, None)
 
 
+@pytest.mark.xfail(reason="a reused frame of both tables sends the same", strict=True)
+def test_a_table_that_spark_scans_and_then_describes_is_in_nobodys_way(catalog):
+    pair, load = Pair(catalog.lake), connect(catalog, SPARK)
+    a, b = pair.names
+    load(a, scans=True)
+    load(a)
+    pair.add()
+    assert load(b) == 2
+
+
+@pytest.mark.xfail(reason="a report does not say which thread scanned", strict=True)
+def test_a_reused_frame_is_not_torn_beside_a_thread_that_scans_its_table(catalog):
+    pair, load = Pair(catalog.lake), connect(catalog, SPARK)
+    a, b = pair.names
+    load(a, scans=True)
+    first = load(a)
+    load(a, scans=True)
+    pair.add()
+    assert load(b) in (first, None)
+
+
 @pytest.mark.xfail(reason="one query sends the same", strict=True)
 def test_four_statements_of_sparks_that_scan_nothing_are_not_taken_for_one_query(catalog):
     pair, load = Pair(catalog.lake), connect(catalog, SPARK)

@@ -69,6 +69,45 @@ def test_a_query_sees_all_of_a_transaction_or_none(spark, catalog, meddler):
     assert whole.counts(spark, pair.names[1:]) == [2]
 
 
+def test_no_write_is_saved_from_a_table_that_was_held_back(spark, catalog):
+    """Two statements that scan nothing look like the two rounds of one query's loads."""
+    merge = """MERGE INTO {} t USING (SELECT 1L id, 'bern' depot, 1D kg) s ON t.id = s.id
+               WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"""
+    for filled in 0, 1:
+        for statement, expected in [
+            ("DELETE FROM {} WHERE id = 1", [0]),
+            ("UPDATE {} SET id = 7 WHERE id = 1", [0, 7]),
+            ("TRUNCATE TABLE {}", []),
+            ("INSERT OVERWRITE {} VALUES (9, 'bern', 1)", [9]),
+            (merge, [0, 1]),
+        ]:
+            pair = whole.Pair(catalog.lake, filled)
+            a, b = (f"lake.default.{name}" for name in pair.names)
+            for name in b, a:
+                spark.sql(f"SELECT * FROM {name} LIMIT 0")
+            while pair.count < 2:
+                pair.add()
+            try:
+                spark.sql(statement.format(b))
+            except EngineError as error:
+                assert "nothing was saved. Run it again" in str(error)
+                assert ids(pair.tables[1].scan()) == [0, 1]
+                spark.sql(statement.format(b))
+            assert ids(pair.tables[1].scan()) == expected, (statement, filled)
+
+
+def test_a_table_that_a_transaction_only_read_stays_readable(spark, catalog):
+    pair = whole.Pair(catalog.lake)
+    a, b = pair.names
+    assert whole.counts(spark, [a]) == [1]
+    with catalog.lake.transaction(isolation="serializable") as transaction:
+        transaction.table(a).scan().to_arrow()
+        transaction.table(b).append(rows(1))
+    assert whole.counts(spark, [b]) == [2]
+    assert whole.counts(spark, [a]) == [1]
+    assert whole.counts(spark, [a, b]) == [1, 2]
+
+
 def test_threads_that_share_a_session_see_no_half_of_a_transaction(spark, catalog):
     pair = whole.Pair(catalog.lake)
     with racing(pair.add):

@@ -6,9 +6,10 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
-use ledgerline::{Error, TableId, TableView, Target, Time, Version};
+use ledgerline::{Error, Table, TableId, TableView, Target, Time, Version};
 
 use crate::Catalog;
+use crate::client::Client;
 use crate::failure::{Failure, Result, invalid};
 use crate::mirror::{Served, twins};
 use crate::session::{Opening, Session};
@@ -76,11 +77,32 @@ impl Catalog {
         }
     }
 
+    /// Whether an opening lacks a change to its table that was saved together with one in `later`.
+    /// True if its table's history is gone.
+    pub(super) async fn is_behind(&self, opening: Opening, later: Opening) -> Result<bool> {
+        match self.first_missed(opening, later.table).await {
+            Err(Failure::Lake(Error::NotFound(_) | Error::Expired(_))) => Ok(true),
+            missed => Ok(missed?.is_some_and(|time| time <= later.time)),
+        }
+    }
+
     /// The time of the first transaction with another table that an opening lacks.
     async fn first_missed(&self, opening: Opening, other: TableId) -> Result<Option<Time>> {
         let table = self.lake.table_by_id(opening.table, &opening.table.to_string());
         let view = twins::without_queue(table.view(Target::Latest).await?).await?;
         first_shared(&view, opening.version, other).await
+    }
+}
+
+/// Refuses a write through a handle that was held back. Spark loads a write's target only once, so
+/// that version may lack what was saved before the statement began.
+pub fn check_not_held_back(table: &Table, client: Option<Client>) -> Result<()> {
+    match client.and_then(|client| client.handle).is_some_and(|handle| handle.is_held_back) {
+        false => Ok(()),
+        true => Err(invalid(format!(
+            "this write might have missed a transaction in {:?}, so nothing was saved. Run it again",
+            table.name()
+        ))),
     }
 }
 

@@ -9,3 +9,5 @@
 
 mod fit;
 mod revoke;
+
+pub use fit::check_not_held_back;

@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use ledgerline::{Error, TableView};
@@ -65,10 +66,22 @@ impl Catalog {
             return Ok(());
         }
         let shared = self.mirrors.last_shared(view).await?;
-        let stale = |session: &Session| {
+        let suspects = |session: &Session| {
             let earlier = session.openings.iter().take_while(|it| it.handle != own.handle);
             let others = earlier.filter(|it| it.table != own.table && !it.is_revoked);
             Vec::from_iter(others.filter(|it| shared.get(&it.table) > Some(&it.time)).copied())
+        };
+        // A commit also names the tables that its transaction only read, so their own logs decide.
+        let versions = suspects(&session).into_iter().unique_by(|it| (it.table, it.version));
+        let checks = versions.map(|it| {
+            self.is_behind(it, own)
+                .map_ok(move |is_behind| is_behind.then_some((it.table, it.version)))
+        });
+        let behind = try_join_all(Vec::from_iter(checks)).await?;
+        let stale = |session: &Session| {
+            let mut stale = suspects(session);
+            stale.retain(|it| behind.contains(&Some((it.table, it.version))));
+            stale
         };
         let objects = self.lake.logs().objects();
         for _ in 0..MOST_WAITS {

@@ -46,6 +46,7 @@ use crate::mirror::metadata::{self, Metadata};
 use crate::mirror::{Served, metadata_of};
 use crate::properties;
 use crate::schema::Schema;
+use crate::whole::check_not_held_back;
 
 /// How often an append is judged afresh, when the log refuses it for keys that it may not share.
 const MOST_REBASES: usize = 4;
@@ -243,6 +244,7 @@ impl Catalog {
         (library, client): Sender,
     ) -> Result<Option<Prepared>> {
         plan::check_handle(wish, client)?;
+        check_not_held_back(now.table(), client)?;
         let shape = Shape::new(definition.as_ref().unwrap_or(now.definition()).clone());
         let folder = Folder { lake: &self.lake, table: now.table().id() };
         let edit = folder.edit(&wish.snapshots).await?;
