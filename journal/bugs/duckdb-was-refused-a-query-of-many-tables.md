@@ -6,8 +6,8 @@
 
 **Cause.** Each load waits 100 ms, so the catalog itself used up the 4 s by which a query may seem to have begun earlier.
 
-**Fix.** Each other table that the client has just loaded adds 0.3 s to that allowance.
+**Fix.** That allowance reaches back through a run of the client's loads of different tables, each within 2 s of the next. A fixed 0.3 s for each load was tried first, but would depend on the machine's speed.
 
 **Test.** `test_a_duckdb_query_of_many_tables_is_not_taken_for_a_slow_clock`.
 
-**Cost.** Just after such loads, a clock may be that much further behind and go unnoticed. A query whose loads are much slower can still be refused.
+**Cost.** Just after such loads, a clock may be behind by as long as they took and go unnoticed. A query with a load of over 2 s can still be refused.

@@ -39,8 +39,8 @@ const MOST_TWINS: usize = 64;
 const SKEW: Duration = Duration::from_secs(4);
 /// Each load waits this long, so that a clock which is only so far ahead is not refused.
 const LEAD_ALLOWED: Duration = Duration::from_millis(100);
-/// What each table that a query has loaded is taken to add to its age, with that wait.
-const USUAL_LOAD: Duration = Duration::from_millis(300);
+/// Loads of different tables that are this close may be one query's.
+const LONGEST_LOAD: Duration = Duration::from_secs(2);
 
 /// A table's latest transactions of several tables, as far as this server has looked.
 #[derive(Clone, Debug, Default)]
@@ -140,7 +140,7 @@ impl Mirrors {
         let since = earlier.openings.iter().rev().take_while(|it| it.table != view.table().id());
         // This query may have begun earlier by as long as its other tables took to load.
         let began = since.clone().unique_by(|it| it.table).fold(asked - SKEW, |began, it| {
-            if it.asked > began { began - USUAL_LOAD } else { began }
+            if it.asked > began { began.min(it.asked - LONGEST_LOAD) } else { began }
         });
         let others =
             since.filter(|it| known.tables.contains_key(&it.table)).unique_by(|it| it.table);
