@@ -41,9 +41,7 @@ impl Relay {
         let objects = self.writer().objects();
         loop {
             self.membership.is_behind.notified().await;
-            // On a full link it would otherwise be too old by the time that it landed.
-            let time = objects.now() + objects.usual_write().saturating_sub(EVERY / 2);
-            let (key, beacon) = (key(&self.me), codec::encode(&Beacon(time)));
+            let (key, beacon) = (key(&self.me), codec::encode(&Beacon(objects.now())));
             let put = timeout(EVERY, objects.put(&key, beacon, Hedging::Prompt));
             let _ = futures::join!(put, sleep(EVERY));
         }

@@ -1,11 +1,12 @@
 //! How a relay finds out that its link is full, and keeps room on it for commits.
 //!
 //! A late ping may be its caller's fault, and a slow get the store's. So a caller tells of a late ping,
-//! and the relay then times requests of its own. If those are slow too, it writes a
-//! [beacon](crate::beacon), so that nobody leaves it, and cuts the bytes that it sends to readers.
-//! A beacon does little harm, and callers' word may come late. So a busy relay also writes one
-//! whenever its own requests are slow.
+//! and the relay then times requests of its own. Distance makes those slow, but only a queue makes them
+//! slower than they have just been. If they are, it cuts the bytes that it sends to readers.
+//! While that can still make room, it writes a [beacon](crate::beacon), so that nobody leaves it.
+//! Otherwise its callers may do better at another relay or in the bucket, and it does not hold them.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -13,13 +14,16 @@ use futures::FutureExt;
 use ledgerline_format::codec;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::pings::stay_awake;
-use crate::{BUSY_RATE, Call, Health, Member, Relay, Relays, Reply};
+use crate::{Call, Health, Member, Relay, Relays, Reply};
 
 /// A ping or a get that takes longer is late.
 const LATE: Duration = Duration::from_millis(150);
+/// A relay's own must also take this much longer than the best of its last [`TIMES`].
+const QUEUE: Duration = Duration::from_millis(100);
+const TIMES: usize = 40;
 /// A caller tells of that no more often than this, and a relay keeps checking for twice as long.
 pub(crate) const TELL_EVERY: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
@@ -31,6 +35,8 @@ const CUT: f64 = 0.7;
 /// Any other gives them this many times more, until they have not been short for [`CALM`].
 const RISE: f64 = 1.04;
 const CALM: Duration = Duration::from_secs(5);
+/// The first cut is deeper by this, to drain the queue that grew until it was found.
+const FIRST_CUT: f64 = 0.5;
 /// In bytes a second.
 const LEAST_RATE: f64 = 256e3;
 /// Readers may be ahead of their rate by this much.
@@ -42,14 +48,32 @@ pub(crate) struct Congestion {
     has_news: Notify,
 }
 
+/// How long the last requests of one kind took, or were waited for.
+#[derive(Debug, Default)]
+struct Times(VecDeque<Duration>);
+
+impl Times {
+    /// Gives up on a request once it is late. One that fails says nothing of the link.
+    async fn is_late(&mut self, succeeds: impl Future<Output = bool>) -> bool {
+        let (began, best) = (Instant::now(), self.0.iter().min().copied());
+        let patience = best.map_or(PATIENCE, |best| LATE.max(best + QUEUE));
+        let outcome = timeout(patience, succeeds).await;
+        if outcome == Ok(true) || outcome.is_err() && best.is_some() {
+            self.0.truncate(TIMES - 1);
+            self.0.push_front(began.elapsed());
+        }
+        // Not every relay can reach its own address.
+        outcome.is_err() && best.is_some()
+    }
+}
+
 #[derive(Debug, Default)]
 struct State {
     told: Option<Instant>,
-    /// How long the last heartbeat's get took, and until when its own requests call for a beacon.
-    last_get: Duration,
-    slow_until: Option<Instant>,
     /// The bytes sent to readers since the last check began.
     sent: usize,
+    /// Their rate in the check before, since a queue shows only after the bytes that made it.
+    had: f64,
     /// When it was last short of CPU.
     starved: Option<Instant>,
     limit: Option<Limit>,
@@ -93,27 +117,28 @@ impl Congestion {
         self.state.lock().told.is_some_and(|at| at.elapsed() < TELL_EVERY * 2)
     }
 
-    fn is_slow(&self) -> bool {
-        self.state.lock().slow_until > Some(Instant::now())
-    }
-
     fn is_over(&self) -> bool {
-        !self.is_in_doubt() && !self.is_slow() && !self.is_limited()
+        !self.is_in_doubt() && self.state.lock().limit.is_none()
     }
 
-    fn is_limited(&self) -> bool {
-        self.state.lock().limit.is_some()
+    /// Whether readers have bytes to give up, in a check that began then.
+    fn can_make_room(&self, began: Instant, seems_full: bool) -> bool {
+        let state = self.state.lock();
+        let take_much = state.sent as f64 > LEAST_RATE * began.elapsed().as_secs_f64();
+        state.limit.as_ref().map_or(seems_full && take_much, |limit| limit.rate > LEAST_RATE)
     }
 
     /// Takes in a check that began then.
     fn adapt(&self, began: Instant, is_full: bool, is_starved: bool) {
         let (now, state) = (Instant::now(), &mut *self.state.lock());
         let had = state.sent as f64 / (now - began).as_secs_f64();
+        let had = had.max(std::mem::replace(&mut state.had, had));
         state.starved = if is_starved { Some(now) } else { state.starved };
         if state.starved.is_some_and(|at| now - at < CALM) {
             state.limit = None;
         } else if is_full && (had > LEAST_RATE || state.limit.is_some()) {
-            let limit = state.limit.get_or_insert(Limit { rate: had, paid: now, needed: now });
+            let limit =
+                state.limit.get_or_insert(Limit { rate: had * FIRST_CUT, paid: now, needed: now });
             (limit.rate, limit.needed) = (LEAST_RATE.max(limit.rate * CUT), now);
         } else if let Some(limit) = &mut state.limit {
             limit.rate *= RISE;
@@ -123,49 +148,44 @@ impl Congestion {
 }
 
 impl Relay {
-    /// A heartbeat's get has taken so long.
-    pub(crate) fn note_get(&self, took: Duration) {
-        let congestion = &self.reads.congestion;
-        let before = std::mem::replace(&mut congestion.state.lock().last_get, took);
-        let is_slow = took.min(before) > LATE || self.writer().objects().congestion().is_some();
-        if is_slow && (self.traffic.rate() >= BUSY_RATE || congestion.is_slow()) {
-            congestion.state.lock().slow_until = Some(Instant::now() + CALM + took.min(before));
-            congestion.has_news.notify_one();
-        }
-    }
-
-    /// Makes no request while pings and its own requests are prompt.
+    /// Makes no request while pings are prompt.
     pub(crate) async fn watch_link(&self) -> Infallible {
         let congestion = &self.reads.congestion;
         loop {
             congestion.has_news.notified().await;
+            let (mut gets, mut pings) = (Times::default(), Times::default());
+            let mut is_first = true;
+            congestion.state.lock().had = 0.0;
             while !congestion.is_over() {
                 let began = Instant::now();
                 congestion.state.lock().sent = 0;
-                let check = async {
-                    let is_full = congestion.is_in_doubt() && self.is_link_slow().await;
-                    if is_full || congestion.is_slow() || congestion.is_limited() {
+                let hold_callers = |seems_full| {
+                    if congestion.can_make_room(began, seems_full) {
                         self.fall_behind();
                     }
+                };
+                let check = async {
+                    let is_full =
+                        congestion.is_in_doubt() && self.is_link_full(&mut gets, &mut pings).await;
+                    hold_callers(is_full);
                     is_full
                 };
-                let (is_full, rest) =
-                    futures::join!(check, stay_awake(CHECK_EVERY).map(|()| began.elapsed()));
+                // The first check has no times to go by, and callers would not wait for the second.
+                let meanwhile = sleep(LATE).map(|()| hold_callers(is_first));
+                let rest = stay_awake(CHECK_EVERY).map(|()| began.elapsed());
+                let (is_full, (), rest) = futures::join!(check, meanwhile, rest);
                 congestion.adapt(began, is_full, rest > CHECK_EVERY + OVERRUN);
+                is_first = false;
             }
         }
     }
 
     /// It tries both ways, since callers may come by another than the one to the bucket.
-    async fn is_link_slow(&self) -> bool {
-        let began = Instant::now();
-        let ping = async {
-            let answer = timeout(PATIENCE, self.relays.network.health(&self.me)).await;
-            // Not every relay can reach its own address.
-            matches!(answer, Ok(Some(_))) && began.elapsed() > LATE
-        };
-        let get = async { self.relays.reaches_bucket(LATE).await.then_some(()).ok_or(()) };
-        futures::try_join!(get, async { if ping.await { Err(()) } else { Ok(()) } }).is_err()
+    async fn is_link_full(&self, gets: &mut Times, pings: &mut Times) -> bool {
+        let get = gets.is_late(self.relays.reaches_bucket(PATIENCE * 2));
+        let ping = pings.is_late(self.relays.network.health(&self.me).map(|it| it.is_some()));
+        let in_time = |is_late: bool| if is_late { Err(()) } else { Ok(()) };
+        futures::try_join!(get.map(in_time), ping.map(in_time)).is_err()
     }
 }
 

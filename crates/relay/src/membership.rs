@@ -201,9 +201,7 @@ impl Relay {
     async fn heartbeat(&self) -> Result<()> {
         let objects = self.writer().objects();
         objects.prepare_to_write().await?;
-        let began = Instant::now();
         let mut listed = self.relays.read_roster().await?;
-        self.note_get(began.elapsed());
         self.check_alone_at_address(&listed).await?;
         if !self.membership.record.lock().note(listed.relays.contains(&self.me)) {
             return Ok(());

@@ -117,11 +117,13 @@ impl Relay {
         puts
     }
 
+    /// A put that succeeds at last does not end a stall, unless gets are too slow for a trial.
     async fn await_good_put(&self, puts: Puts) {
         let objects = self.writer().objects();
-        while objects.doubts().contains(puts) {
+        loop {
             let (rest, choice) = (sleep(REST), objects.env().random());
-            if objects.try_a_put(self.stall_of(puts).after, choice).await == Some(true) {
+            let trial = objects.try_a_put(self.stall_of(puts).after, choice).await;
+            if trial.unwrap_or_else(|| !objects.doubts().contains(puts)) {
                 return;
             }
             rest.await;

@@ -19,6 +19,8 @@ use crate::{Creation, Failure};
 const PATIENCE: Duration = Duration::from_secs(1);
 /// And a put gets so many times as long as is usual, or as the get before it took.
 const MARGIN: u32 = 4;
+/// No longer time counts as usual, or a stall that lasts would pass its own trials.
+const LONGEST_USUAL: Duration = Duration::from_millis(500);
 /// A trial takes one of a log's last few segments, which lie on different shards of the store.
 const LAST_SEGMENTS: u64 = 4;
 const MOST_DOUBTED_TABLES: usize = 64;
@@ -92,7 +94,8 @@ impl Objects {
         self.bucket.check_safe_to_write().ok()?;
         let began = Instant::now();
         let segment = timeout(PATIENCE, self.find_segment(like, choice)).await.ok()?.ok()?;
-        let patience = PATIENCE.max(self.usual_write().max(began.elapsed()) * MARGIN);
+        let usual = self.usual_write().min(LONGEST_USUAL);
+        let patience = PATIENCE.max(usual.max(began.elapsed()) * MARGIN);
         let put = async {
             match (segment, like) {
                 (Some((key, bytes)), _) => self.bucket.create(&key, bytes).await,

@@ -71,3 +71,35 @@ fn readers_who_fill_a_relays_link_neither_crowd_out_commits_nor_go_to_the_bucket
         at_most(60, reads.strayed.load(Relaxed), "reads went to the bucket")
     });
 }
+
+#[test]
+fn readers_of_a_relay_that_is_only_far_away_are_not_rationed() {
+    crate::meets_its_limit_on(1..3, async |seed| {
+        let mix = Mix { writers: 50, tables: 1, width: 1, bytes: 1000 };
+        let load = Load::start(World::new(Profile::S3, seed), &["a"], mix).await;
+        load.offer(50.0, SECOND * 5).await;
+        load.world.wires.delay(SECOND * 9 / 100);
+        if seed % 2 == 0 {
+            load.world.slow_down(SECOND / 5);
+        }
+        let reads = Arc::new(Reads::default());
+        let read = |_| read_as_a_new_process(load.clone(), reads.clone());
+        let commits = load.keeps_up(50.0, SECOND * 15, SECOND * 4);
+        tokio::join!(commits, at_rate(100.0, SECOND * 15, read)).0?;
+        at_most(0, 1500 - reads.answered.load(Relaxed), "reads were refused or held up")
+    });
+}
+
+#[test]
+fn a_relay_whose_link_is_far_too_narrow_does_not_hold_its_writers() {
+    crate::meets_its_limit_on(1..5, async |seed| {
+        let mix = Mix { writers: 4, tables: 4, width: 1, bytes: 4000 };
+        let relays = &["a", "b"][..1 + seed as usize % 2];
+        let load = Load::start(World::new(Profile::S3, seed), relays, mix).await;
+        load.offer(100.0, SECOND * 5).await;
+        load.world.wires.limit("a", 5e4);
+        load.offer(100.0, SECOND * 30).await;
+        let saved = load.rate(SECOND * 20) as u64;
+        at_most(20, 100u64.saturating_sub(saved), "of 100 commits a second were not saved")
+    });
+}

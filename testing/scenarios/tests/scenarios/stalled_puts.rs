@@ -24,6 +24,10 @@ fn of_puts(keys: fn(&str) -> bool, fault: Fault) -> impl Fn(Verb, &str) -> Optio
 
 /// The seed also chooses the fault, whether commits are transactions, and the number of relays.
 async fn is_left_and_says_so(seed: u64, keys: fn(&str) -> bool) -> Result<(), String> {
+    is_left_for(FAULTS[seed as usize % 4], seed, keys).await
+}
+
+async fn is_left_for(fault: Fault, seed: u64, keys: fn(&str) -> bool) -> Result<(), String> {
     let load = Load::start(World::new(Profile::S3, seed), &["a"], mix(seed)).await;
     let world = &load.world;
     if seed / 8 % 2 == 1 {
@@ -35,7 +39,7 @@ async fn is_left_and_says_so(seed: u64, keys: fn(&str) -> bool) -> Result<(), St
     let owner = relays.iter().max_by_key(|it| it.score(load.tables[0].into())).unwrap();
     let (relay, bucket) = (world.wires.relay(&owner.address), world.wires.bucket(&owner.address));
 
-    bucket.script(of_puts(keys, FAULTS[seed as usize % 4]));
+    bucket.script(of_puts(keys, fault));
     load.keeps_up(5.0, SECOND * 10, SECOND * 10).await?;
     load.keeps_up(5.0, SECOND * 40, SECOND * 4).await?;
     if !relay.has_stalled_puts() {
@@ -64,6 +68,14 @@ fn so_is_one_whose_puts_stall_only_for_segments() {
 fn so_is_one_whose_puts_stall_only_for_the_segments_of_tables() {
     let keys = |key: &str| is_segment(key) && key.starts_with("tables/");
     crate::meets_its_limit_on_every_seed(async |seed| is_left_and_says_so(seed, keys).await);
+}
+
+#[test]
+fn a_relay_whose_puts_take_seconds_is_not_taken_back() {
+    crate::meets_its_limit_on_every_seed(async |seed| {
+        let delay = SECOND * [4, 6, 9][seed as usize % 3];
+        is_left_for(Fault::Stall(delay), seed, |_| true).await
+    });
 }
 
 #[test]
