@@ -6,8 +6,8 @@
 
 **Cause.** Slow puts were sent again, up to five times. Nothing bounded the bytes that went to readers. And a late ping passed for a dead relay, since only a lack of CPU brought a beacon.
 
-**Fix.** A handle whose puts are mostly slow sends no copies. A relay that finds its link full writes beacons, and rations its readers' bytes. [The design](../overload.md#a-full-link) has the rest.
+**Fix.** A handle whose puts are mostly slow sends no copies. [Beacons for a full link](narrow-link-held-its-writers.md) and [a ration for readers](far-relay-rationed-its-readers.md) were tried and taken back, so transactions and readers can still swamp a link. [The design](../overload.md#a-full-link) has the rest.
 
-**Test.** `testing/scenarios/tests/scenarios/full_links.rs`.
+**Test.** `testing/scenarios/tests/scenarios/full_links.rs`, where two scenarios are expected to fail.
 
-**Cost.** Puts are hedged less for 20 s after a slow spell. A busy relay that freezes while its store is slow is left up to 2.5 s later. Readers beyond the ration get `UnavailableError`.
+**Cost.** Puts are hedged less for 20 s after a slow spell.

@@ -7,7 +7,6 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::admission::{LONGEST_ABSENCE, Priority};
-use super::congestion::TELL_EVERY;
 use super::pacer::LONGEST_INTERVAL;
 use super::{Health, LONG_QUEUE};
 
@@ -35,8 +34,6 @@ struct Heard {
     pinged: Option<(Instant, Health)>,
     /// When a slow ping ended, and how long it took.
     slowest_ping: Option<(Instant, Duration)>,
-    /// When it was last told of a late ping.
-    told: Option<Instant>,
     /// For each [`Priority`], until when it has asked to be sent no more.
     full_until: [Option<Instant>; 3],
 }
@@ -86,19 +83,6 @@ impl Contact {
         })
     }
 
-    /// Whether to tell it of a late ping now.
-    pub fn is_due_to_be_told(&self) -> bool {
-        let told = &mut self.heard.lock().told;
-        let is_due = told.is_none_or(|at| at.elapsed() >= TELL_EVERY);
-        *told = if is_due { Some(Instant::now()) } else { *told };
-        is_due
-    }
-
-    /// Whether it has no room for such a call, or had none a moment ago.
-    pub fn was_full(&self, priority: Priority) -> bool {
-        self.heard.lock().full_until[priority as usize].is_some_and(|at| at.elapsed() < NEWS_LIFE)
-    }
-
     /// It has refused a call, which is to come back after so long. Returns when that is.
     pub fn note_full(&self, priority: Priority, absence: Duration) -> Instant {
         let come_back = Instant::now() + absence.min(LONGEST_ABSENCE);
@@ -114,8 +98,10 @@ impl Contact {
 
     /// Whether it is well, but has more calls than it has time for.
     pub fn has_queue(&self) -> bool {
-        self.was_full(Priority::Commit)
-            || self.last_ping().is_some_and(|(ended, health)| {
+        let heard = self.heard.lock();
+        let was_full = |until: Instant| until.elapsed() < NEWS_LIFE;
+        heard.full_until[Priority::Commit as usize].is_some_and(was_full)
+            || heard.pinged.is_some_and(|(ended, health)| {
                 health.is_up
                     && health.queue > LONG_QUEUE
                     && ended.elapsed() < health.interval + NEWS_LIFE

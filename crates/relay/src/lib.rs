@@ -11,7 +11,6 @@ mod admission;
 mod beacon;
 mod calls;
 mod closer;
-mod congestion;
 mod contact;
 mod copies;
 mod fallback;
@@ -144,8 +143,6 @@ enum Call {
     Read(Read),
     /// The bucket refuses a maintainer's writes. Such a one can have no pass.
     MaintainerRefused,
-    /// Your answer to my ping is late. It needs no pass.
-    Late,
     /// Which verdicts have these parts got? Relays ask so, for their readers.
     Inquire(Inquiry),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.

@@ -162,7 +162,6 @@ impl Relay {
             never = self.watch_peers() => match never {},
             never = self.keep_beacon() => match never {},
             never = self.watch_own_writes() => match never {},
-            never = self.watch_link() => match never {},
             never = self.greet_peers() => match never {},
             never = self.warm_up() => match never {},
             never = self.check_address() => match never {},

@@ -82,7 +82,7 @@ impl Relays {
         };
         tokio::select! {
             biased;
-            health = self.timed_ping(relay) => {
+            health = self.network.health(relay) => {
                 health.inspect(|health| self.contact(relay).note_ping(*health));
             }
             Some(never) = listen => match never {},

@@ -81,7 +81,7 @@ impl Relays {
         let began = Instant::now();
         let answer = tokio::select! {
             biased;
-            answer = self.timed_ping(relay) => answer,
+            answer = self.network.health(relay) => answer,
             finding = self.outwait_ping(relay, contact) => match finding {
                 Finding::Outdone => None,
                 Finding::Behind => {

@@ -123,9 +123,6 @@ impl Relay {
     #[cfg(feature = "http")]
     pub(crate) fn admit_reader(&self, packed: &[u8]) -> Result<Entry, Box<Reply>> {
         let call = codec::decode_within::<Call>(packed, LARGEST_READERS_CALL as u64);
-        if let Ok((Call::Late, _)) = &call {
-            return Err(self.reads.congestion.note_late_ping().into());
-        }
         if let Ok((Call::Read(read), _)) = &call {
             self.reads.guess_from_memory(read).map_or(Ok(()), Err)?;
         }
@@ -187,7 +184,6 @@ impl Relay {
             Ok((Call::Read(read), _)) => {
                 return self.reads.answer(read).await.unwrap_or_else(encoded_refusal);
             }
-            Ok((Call::Late, _)) => self.reads.congestion.note_late_ping(),
             Ok((Call::MaintainerRefused, _)) => self.refusals.note(),
             _ => Reply::Failed("a reader may only have a time closed, or read".to_owned()),
         })
@@ -227,7 +223,6 @@ impl Relay {
             Call::Submit { log, request, forwarded, .. } => {
                 self.submit(log, request, forwarded, place).await?
             }
-            Call::Late => self.reads.congestion.note_late_ping(),
             Call::MaintainerRefused => self.refusals.note(),
         };
         Ok(codec::encode(&reply))

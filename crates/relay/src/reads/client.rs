@@ -239,8 +239,7 @@ impl Reader {
             && let Some(relay) = self.relays.owner(table.into()).await
         {
             let contact = self.relays.contact(&relay);
-            let is_overloaded = contact.has_queue() || contact.was_full(Priority::Read);
-            let queued = is_overloaded.then(|| Instant::now() + BEHIND_PAUSE);
+            let queued = contact.has_queue().then(|| Instant::now() + BEHIND_PAUSE);
             if let Some(until) = contact.full_until(Priority::Read).or(queued) {
                 return Err(Error::Unavailable(format!(
                     "the table's relay has too many reads; try again in {:.1} s",

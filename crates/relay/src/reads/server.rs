@@ -21,7 +21,6 @@ use super::looks::{Caller, Looks};
 use super::nonces::Nonces;
 use super::verdicts::Inquiries;
 use super::{Findings, Found, LARGEST_RANGE, Nonce, Query, Read};
-use crate::congestion::Congestion;
 use crate::rights::{Control, Lapses, Watchwords};
 use crate::sharing::{Sharing, Until};
 use crate::{Relays, Reply};
@@ -38,7 +37,6 @@ const NAMES_LIFE: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(crate) struct Reads {
     pub forecast: Forecast,
-    pub congestion: Congestion,
     pub(super) logs: Logs,
     pub(super) looks: Looks,
     pub(super) cache: Cache,
@@ -77,7 +75,6 @@ impl Reads {
     pub fn new(logs: Logs, relays: Arc<Relays>) -> Arc<Self> {
         Arc::new(Self {
             forecast: Forecast::new(),
-            congestion: Congestion::default(),
             feeds: Feeds::new(Encloser::new(logs.objects().clone())),
             watchwords: Watchwords::new(logs.objects().clone()),
             lapses: Lapses::new(logs.objects().clone(), Control::Get),
@@ -142,9 +139,7 @@ impl Reads {
         let places = if read.hold().is_some() { &self.feeds.places } else { &self.places };
         let place = is_limited.then(|| places.try_acquire().ok()).flatten();
         let full = || codec::encode(&Reply::Full(self.logs.objects().env().jitter(ABSENCE)));
-        let has_room =
-            || self.congestion.has_room_for_a_read() && !self.has_no_room_to_open(&read.query);
-        if is_limited && (place.is_none() || !has_room()) {
+        if is_limited && (place.is_none() || self.has_no_room_to_open(&read.query)) {
             return Ok(full());
         }
         let caller = if is_limited { Caller::Reader } else { Caller::Writer };
@@ -165,7 +160,7 @@ impl Reads {
             if read.challenge.is_none() { Ok(None) } else { Box::pin(self.echo()).await.map(Some) }
         };
         let (found, echo) = caller.cause().scope(try_join(self.find(read.query), echo)).await?;
-        found.with_echo(echo).inspect(|reply| self.congestion.charge(reply.len()))
+        found.with_echo(echo)
     }
 
     /// The log that a read is about, unless its caller is known to have the right to read that.
