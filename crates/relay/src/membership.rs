@@ -162,7 +162,6 @@ impl Relay {
             never = self.watch_peers() => match never {},
             never = self.keep_beacon() => match never {},
             never = self.watch_own_writes() => match never {},
-            never = self.watch_link() => match never {},
             never = self.greet_peers() => match never {},
             never = self.warm_up() => match never {},
             never = self.check_address() => match never {},
@@ -201,9 +200,7 @@ impl Relay {
     async fn heartbeat(&self) -> Result<()> {
         let objects = self.writer().objects();
         objects.prepare_to_write().await?;
-        let began = Instant::now();
         let mut listed = self.relays.read_roster().await?;
-        self.note_get(began.elapsed());
         self.check_alone_at_address(&listed).await?;
         if !self.membership.record.lock().note(listed.relays.contains(&self.me)) {
             return Ok(());
