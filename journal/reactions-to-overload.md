@@ -41,6 +41,8 @@ At 4 MB a second, a relay saved 120 appends a second with its usual copies. Offe
 
 Beside 300 new readers a second on a link of 1 MB, 775 to 884 of 1,000 commits took over 3 s, and 2,051 to 3,931 reads went to the bucket. Now none does either. About 2,000 of the 6,000 reads are answered, and the rest are refused.
 
+**The ration and the beacons were taken back.** An independent test found that they [refused readers who were only far away](bugs/far-relay-rationed-its-readers.md), and [held writers on a narrow link](bugs/narrow-link-held-its-writers.md).
+
 ## The inbox
 
 With one post at a time and a pause after a slow one, a single table kept its rate, but six tables saved half of theirs: their followers' reads of the boards filled the store. Longer pauses after posts made some runs collapse, since a follower took its own pause for neglect, and raced the leader. Reads now pause too, and no pause counts as neglect.

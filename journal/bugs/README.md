@@ -638,3 +638,9 @@ One that is marked open may be so only in part, and its file says which.
 - [`repair` lost a pin that a later checkpoint had](repair-lost-a-checkpoints-pins.md)
 - [A subscriber skipped a batch that its undropped output had lost](undropped-output-skipped-a-lost-batch.md)
 - [A temporal join in Flink lost rows beside another join](flink-old-rows-erased-versions.md)
+- [DuckDB was refused a query of many tables](duckdb-was-refused-a-query-of-many-tables.md)
+- [A relay that was only far away rationed its readers](far-relay-rationed-its-readers.md)
+- [A relay with a narrow link held writers who would have done well elsewhere](narrow-link-held-its-writers.md)
+- [A relay whose puts took seconds was left, and then taken back](slow-relay-was-taken-back.md)
+- [Spark could no longer read a table that a transaction had only read](spark-lost-a-table-that-a-transaction-only-read.md)
+- [Spark wrote from a version that the catalog had held back](spark-wrote-from-a-held-back-table.md)

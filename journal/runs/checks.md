@@ -21,6 +21,22 @@ Someone who wrote none of the code ran the black-box checks on an optimised buil
 On an earlier build, `check-openings` failed on seed 635615 with "lost a version that was read". The check fetched a history before its last scan, so a compaction could fall between the two.
 Their order was swapped. That cause is inferred, and was not reproduced.
 
+## After the fixes of hangs and collapses
+
+At `abfebcba`, `storm`, `corvid` and `tenfold` (20 s) each ran once on a busy machine, and saved everything. The ration of readers was taken back afterwards.
+
+`corvid` then ran three times at that commit and at `7a2b1bb6` in turn, on a machine that ran nothing else. Every run saved everything. No change was timed by itself.
+
+| | `7a2b1bb6` | `abfebcba` |
+|---|--:|--:|
+| Appends' median, ms | 61, 61, 62 | 71, 70, 70 |
+| Their p99, ms | 165, 166, 167 | 377, 382, 377 |
+| Dollars for a million commits | 9.66, 9.77, 9.61 | 13.61, 13.54, 13.51 |
+| Requests for a read | 2.3 | 5.2 |
+
+`tenfold-lake` ran once at each for 30 s, beside other work that differed between the two. Both saved everything, but appends' median was 10.3 s against 0.36 s, and the rate 1,582 against 2,711 a second.
+Parts are no longer open by default, which is a likely cause. That was not tested.
+
 ## After the fixes of lost data
 
 Each workload ran once at each commit, on 32 cores. Other work kept the machine busy, except during the second `storm`, so the waits say little. `tenfold` ran for 20 s.
