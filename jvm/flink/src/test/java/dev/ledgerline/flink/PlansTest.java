@@ -94,7 +94,7 @@ class PlansTest extends WithSql {
   @Test
   void temporalJoinsKeepTheVersionsOfViewsThatTheyShare() throws Exception {
     // In parallel, the view would drop a version that came late.
-    sql.getConfig().set("table.exec.resource.default-parallelism", "1");
+    sql.getConfig().set("parallelism.default", "1");
     elsewhere("CREATE TABLE priced (id BIGINT PRIMARY KEY, kg BIGINT)");
     sql.executeSql(
         """
