@@ -644,3 +644,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A relay whose puts took seconds was left, and then taken back](slow-relay-was-taken-back.md)
 - [Spark could no longer read a table that a transaction had only read](spark-lost-a-table-that-a-transaction-only-read.md)
 - [Spark wrote from a version that the catalog had held back](spark-wrote-from-a-held-back-table.md)
+- [A child that was forked during the first query hung](a-child-hung-in-its-first-query.md)
