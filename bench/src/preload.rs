@@ -250,8 +250,11 @@ impl Scribe {
                     remove: (first..first + self.spell).collect(),
                     ..Change::default()
                 };
-                self.commit(change, Some(Basis { version: first + self.spell, read: None }))
-                    .await?;
+                self.commit(
+                    change,
+                    Some(Basis { version: first + self.spell, read: None, seen: None }),
+                )
+                .await?;
             }
         }
         Ok(())
@@ -265,7 +268,7 @@ impl Scribe {
         let keys = key_hashes(number * UPSERT_KEYS..(number + 1) * UPSERT_KEYS);
         let keys = Some(Attached::Inline(keys));
         let head = self.table.lake().logs().log(self.table.id()).recent(Duration::MAX).await?;
-        let basis = Basis { version: head.state.table.mark.version, read: None };
+        let basis = Basis { version: head.state.table.mark.version, read: None, seen: None };
         self.commit(Change { operation: Operation::Upsert, keys, ..change }, Some(basis)).await
     }
 

@@ -12,4 +12,4 @@
 
 **Cost.** An update of a table with a key holds about 40 more bytes a row, and an engine's workers send about as many. An append to a partitioned table with a key hashes and sorts its keys. Files are written again only if a key is out of order.
 
-**Left.** One process follows a row for each 256 bytes of its memory: 33 million in 8 GiB. A larger update may still swap them, and so may an append of over two million rows.
+**Left.** One process follows a row for each 256 bytes of its memory: 33 million in 8 GiB. [Larger writes](huge-write-swapped-a-keys-rows.md) have a fix of their own.

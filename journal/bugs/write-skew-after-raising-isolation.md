@@ -6,3 +6,4 @@
 - **Fix.** The premise says that its reads are unchecked. The writer itself checks a table that it only read, just before it commits. See [premises](../premises.md).
 - **Test.** `python/tests/api/test_stale_definitions.py`.
 - **Cost.** One read of the definition for each table that is only read.
+- **Left.** The setting can come between that read and the commit (`a_table_that_becomes_serializable_refuses_an_unchecked_read`, which is expected to fail). Only a part in each table that is read would close that. Every `INSERT ... SELECT` would then be a transaction that holds up its sources' writers, and needs the right to write their logs.

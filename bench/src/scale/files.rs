@@ -174,7 +174,7 @@ impl Keeper {
     }
 
     async fn commit(&self, change: Change) -> Result<()> {
-        let basis = Basis { version: self.table.version().await?, read: None };
+        let basis = Basis { version: self.table.version().await?, read: None, seen: None };
         self.table.commit_change(change, Some(basis)).await?;
         Ok(())
     }

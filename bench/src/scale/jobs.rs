@@ -110,7 +110,7 @@ async fn merge(lake: &Lake, meter: &Meter, keys: u64, basis: Version) -> Result<
         )?;
         let add = staged.files.into_iter().collect();
         let change = Change { operation: Operation::Upsert, add, kill, keys, ..Change::default() };
-        let basis = Basis { version: basis, read: None };
+        let basis = Basis { version: basis, read: None, seen: None };
         Ok(table.commit_change(change, Some(basis)).await?.version)
     };
     timed(meter, commit).await

@@ -168,7 +168,7 @@ async fn take_in(
         }
         Some(view) => {
             // No other write may come first: it could be lost, and the new rows' ids were foreseen.
-            let basis = Basis { version: view.version(), read: Some(Filter::ALL) };
+            let basis = Basis { version: view.version(), read: Some(Filter::ALL), seen: None };
             let change = Change { definition: Some(Arc::new(definition)), ..change };
             view.table().commit_change(change, Some(basis)).await?.version
         }

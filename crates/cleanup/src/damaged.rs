@@ -40,7 +40,11 @@ pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
         Err(Error::Corrupt { key, .. }) if layout::table_of(&key) == Some(table) => false,
         // An earlier call may have died half-way.
         Err(Error::NotFound(_)) => true,
-        _ => return writer.drop_table(name).await,
+        _ => {
+            writer.drop_table(name).await?;
+            Box::pin(crate::subscribers::copy_places(writer, table)).await;
+            return Ok(());
+        }
     };
     let mut pins = crate::pins(logs).await?.into_iter();
     if let Some((pin, _)) = pins.find(|(_, pin)| pin.tables.values().any(|(id, _)| *id == table)) {

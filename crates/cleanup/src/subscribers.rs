@@ -1,18 +1,74 @@
 //! Keeping what named subscribers need: their places, and up to a limit the versions after those (R20).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_commit::explain;
+use ledgerline_commit::{Writer, explain};
 use ledgerline_format::feature::SUBSCRIBERS;
 use ledgerline_format::place::PlaceKey;
-use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
+use ledgerline_format::subscriber::{PlaceAtDrop, Subscriber, SubscriberEdit};
 use ledgerline_format::{Definition, Error, Result, TableId, Version};
 use ledgerline_log::{Head, Output, Place, Standing};
+use tokio::time::timeout;
 
 use crate::sweep::Sweep;
 
 const PLACES_AT_ONCE: usize = 16;
+/// A drop that is saved waits no longer than this for the copies of its places.
+const COPY_WITHIN: Duration = Duration::from_secs(30);
+
+/// Copies the places in a table that has just been dropped to their records, in case its purge cannot
+/// read them. The drop stands whatever becomes of this.
+pub(crate) async fn copy_places(writer: &Writer, output: TableId) {
+    let copy = async {
+        let Output::Dropped(head) = writer.logs().output(Some(output)).await? else {
+            return Ok(());
+        };
+        let sources = head.state.table.followed_tables().into_iter();
+        let copies = Vec::from_iter(sources.map(|it| copy_places_of(writer, it, output, &head)));
+        let copied: Vec<_> = stream::iter(copies).buffered(PLACES_AT_ONCE).collect().await;
+        copied.into_iter().collect::<Result<()>>()
+    };
+    let outcome = timeout(COPY_WITHIN, copy).await;
+    if outcome != Ok(Ok(())) {
+        tracing::warn!(%output, ?outcome, "a dropped table's places are kept only in its own log");
+    }
+}
+
+async fn copy_places_of(
+    writer: &Writer,
+    table: TableId,
+    output: TableId,
+    head: &Arc<Head>,
+) -> Result<()> {
+    let (source, mark) = (writer.logs().unless_gone(table).await?, head.state.table.mark);
+    for place in places_of(table, source, output, head) {
+        let Standing::At(reached) = place.standing() else { continue };
+        // Short of the drop, so that whoever moves the place after an undrop still has to raise it.
+        let seen = mark.version.checked_sub(1).max(place.record.seen);
+        let at_drop = Some(PlaceAtDrop { dropped: mark.time, reached });
+        let edit = place.edit(Some(Subscriber { seen, at_drop, ..place.record }));
+        // If it is refused, a subscriber is at work, and takes the place out of that table itself.
+        writer.record(table.into(), edit.into()).await?.ok();
+    }
+    Ok(())
+}
+
+/// The places that the records of a table, at the head `source`, have in a dropped output.
+fn places_of(
+    table: TableId,
+    source: Option<Arc<Head>>,
+    output: TableId,
+    head: &Arc<Head>,
+) -> Vec<Place> {
+    let records = source.iter().flat_map(|it| &it.state.table.subscribers);
+    let places = records.filter(|(_, it)| it.output == Some(output)).map(|(name, &record)| {
+        let key = PlaceKey { table, name: name.clone(), id: record.id };
+        Place { key, record, output: Output::Dropped(head.clone()) }
+    });
+    places.collect()
+}
 
 impl Sweep<'_> {
     /// The oldest version to retain: that of one retention ago, or an earlier one that is a place.
@@ -88,13 +144,7 @@ impl Sweep<'_> {
                 Err(error) => return Err(error),
             }
         }
-        let source = self.logs.unless_gone(table).await?;
-        let records = source.iter().flat_map(|it| &it.state.table.subscribers);
-        let places = records.filter(|(_, it)| it.output == Some(output)).map(|(name, &record)| {
-            let key = PlaceKey { table, name: name.clone(), id: record.id };
-            Place { key, record, output: Output::Dropped(head.clone()) }
-        });
-        Ok(places.collect())
+        Ok(places_of(table, self.logs.unless_gone(table).await?, output, head))
     }
 
     async fn hand_back(&self, place: &Place) -> Result<bool> {

@@ -37,6 +37,9 @@ impl Writer {
             if !head.state.table.exists() {
                 return Err(explain(&edit.name, Refusal::NoTable));
             }
+            for seen in edit.basis.iter().flat_map(|basis| &basis.seen) {
+                seen.check(&head.state.table).map_err(|refusal| explain(&edit.name, refusal))?;
+            }
             self.catch_up_to(&head, edit).await
         };
         try_join_all(edits.iter_mut().map(validate)).await.map(drop)

@@ -56,6 +56,8 @@ pub struct Backlog {
     pub commits: Vec<Commit>,
     /// The version that it goes up to.
     pub version: Version,
+    /// Whether that is the latest.
+    pub is_whole: bool,
     /// The id of the next row after that version. None if there was no commit.
     pub next_row: Option<RowId>,
     /// About how much work it is, counted in small commits.
@@ -189,7 +191,9 @@ impl Writer {
     ) -> Result<Backlog> {
         let view = self.logs().view(table, Target::Latest).await?;
         let version = view.mark.version.clamp(seen, seen.saturating_add(MOST_COMMITS));
-        let mut backlog = Backlog { commits: Vec::new(), version, next_row: None, weight: 0 };
+        let is_whole = version >= view.mark.version;
+        let mut backlog =
+            Backlog { commits: Vec::new(), version, is_whole, next_row: None, weight: 0 };
         let mut batches = pin!(view.commits_in(seen + 1..=version).await?);
         let mut rows = 0;
         while let Some(mut commits) = batches.try_next().await? {

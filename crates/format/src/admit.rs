@@ -118,6 +118,7 @@ fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
     };
     check_queue(state, change, write.basis.as_ref())?;
     let basis = write.basis.as_ref();
+    await_rename(state, basis)?;
     let suspects = check_write(state, change.map(Arc::as_ref), basis)?;
     if let Some(basis) = basis.filter(|_| !suspects.is_empty()) {
         check_commits(tail, change, basis)?;
@@ -139,6 +140,18 @@ fn await_readers(state: &State, write: &Write) -> Result<(), Obstacle> {
     };
     require(state.time < write.id.stamp + WAIT_FOR_READERS, Refusal::Behind)?;
     Err(Obstacle::Blocked(Some(part)))
+}
+
+/// A rename is a part that changes nothing and has no other table. It may have its verdict already.
+fn await_rename(state: &State, basis: Option<&Basis>) -> Result<(), Obstacle> {
+    if basis.and_then(|it| it.seen.as_ref()).is_none_or(|seen| seen.name.is_none()) {
+        return Ok(());
+    }
+    let rename = state.queue.iter().find(|entry| {
+        matches!(entry.action, Action::Nothing)
+            && entry.part.as_ref().is_some_and(|part| part.tables.len() == 1)
+    });
+    rename.map_or(Ok(()), |entry| Err(Obstacle::Blocked(entry.undecided())))
 }
 
 /// A change by key must not put nulls in place of values that it leaves out (R15).
@@ -196,6 +209,7 @@ pub fn check_write(
         check_change(state, change)?;
     }
     require(basis.is_none() || state.table.exists(), Refusal::NoTable)?;
+    basis.iter().flat_map(|it| &it.seen).try_for_each(|seen| seen.check(&state.table))?;
     let seen = basis.map_or(0, |basis| basis.version);
     let last = basis.map_or(0, |basis| conflict::last_suspect(change, basis, &state.table));
     Ok(seen.saturating_add(1)..=last)

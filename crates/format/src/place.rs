@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
+
 use crate::conflict::Reason;
 use crate::subscriber::WRITER;
 use crate::{Action, Mark, Move, Offsets, Refusal, State, Table, TableId, Time, Version};
@@ -13,7 +15,7 @@ use crate::{Action, Mark, Move, Offsets, Refusal, State, Table, TableId, Time, V
 const ENDED: u64 = u64::MAX;
 
 /// The last commit that a subscriber is done with.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reached {
     /// Its version.
     pub version: Version,

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Change, ColumnId, Definition, Field, Isolation, Operation, Type};
+use crate::conflict::Reason;
+use crate::{Change, ColumnId, Definition, Field, Isolation, Operation, Refusal, Table, Type};
 
 /// What must be true of a definition for a write to mean there what it meant to its writer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +90,34 @@ impl Premise {
             && self.fields_of.is_none_or(has_same_fields)
             && !(self.reads_unchecked && now.isolation == Isolation::Serializable)
             && self.properties.is_none_or(|hash| hash == now.hash_of_properties())
+    }
+}
+
+/// What a serializable transaction of several tables took from one that it read, besides the rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    /// Since this revision no field has been dropped, and no name has passed to another field.
+    pub revision: u32,
+    /// The table still has this name, by which the transaction found it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+}
+
+impl Seen {
+    /// Fails unless it is still true of this table.
+    pub fn check(&self, table: &Table) -> Result<(), Refusal> {
+        let now = table.definition.as_ref().ok_or(Refusal::NoTable)?;
+        let former = now.former_names.iter().filter(|it| it.until > self.revision);
+        let (filled, names_of) = (former.map(|it| it.id).collect(), Some(self.revision));
+        if !(Premise { filled, names_of, ..Premise::default() }).holds_in(now) {
+            return Err(Refusal::Conflict(table.defined_at, Reason::Definition));
+        }
+        match self.name.as_deref().zip(table.name.as_deref()) {
+            Some((then, now)) if then != now => {
+                Err(Refusal::Conflict(table.mark.version, Reason::Definition))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Ending, Features, Filter, Mark, Part, Position, Proposal, Refusal, RequestId, Time,
-    Transaction, TxnId, Verdict, Version,
+    Action, Ending, Features, Filter, Mark, Part, Position, Proposal, Refusal, RequestId, Seen,
+    Time, Transaction, TxnId, Verdict, Version,
 };
 
 /// Any request may be sent any number of times, to any committers.
@@ -124,6 +124,9 @@ pub struct Basis {
     pub version: Version,
     /// The rows that it read, if it is serializable.
     pub read: Option<Filter>,
+    /// What that read took from the table besides its rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen: Option<Box<Seen>>,
 }
 
 /// A part with no known verdict.

@@ -41,12 +41,36 @@ pub struct Subscriber {
     /// The offset that the output must have reached for `version` to count.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follows: Option<Version>,
+    /// If `version` has passed the drop of a field with no batch since: the version before that drop.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub untold: Option<Version>,
+    /// Where its output had the place when that table was last dropped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at_drop: Option<PlaceAtDrop>,
+}
+
+/// A copy of a place, which counts only if its output is gone and this drop was its last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlaceAtDrop {
+    /// The time of the drop.
+    pub dropped: Time,
+    /// The place.
+    pub reached: Reached,
 }
 
 impl Subscriber {
     /// One that has no output.
     pub fn at(id: u64, Reached { version, time }: Reached) -> Self {
-        Self { id, version, time, output: None, seen: None, follows: None }
+        Self {
+            id,
+            version,
+            time,
+            output: None,
+            seen: None,
+            follows: None,
+            untold: None,
+            at_drop: None,
+        }
     }
 
     /// The commit that it names.

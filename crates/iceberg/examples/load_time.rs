@@ -57,7 +57,7 @@ async fn append(table: Table, numbers: std::ops::Range<i64>) -> ledgerline::Resu
 }
 
 async fn delete(table: Table, row: u64) -> ledgerline::Result<()> {
-    let basis = Basis { version: table.version().await?, read: None };
+    let basis = Basis { version: table.version().await?, read: None, seen: None };
     let kill = attach_ids(table.lake().logs().objects(), table.id(), [row].into()).await?;
     let change = Change { operation: Operation::Delete, kill, ..Change::default() };
     table.commit_change(change, Some(basis)).await.map(drop)

@@ -160,7 +160,7 @@ impl TableView {
             let kill = attach_ids(table.lake.logs().objects(), table.id, rows).await?;
             let (operation, resolves) = (Operation::Resolve, Some(version));
             let change = Change { operation, kill, resolves, ..Change::default() };
-            table.commit_change(change, Some(Basis { version, read: None })).await
+            table.commit_change(change, Some(Basis { version, read: None, seen: None })).await
         };
         match commit.await {
             Ok(commit) => Ok(Some(commit.version)),

@@ -171,7 +171,11 @@ impl Restore {
         let is_strict =
             change.definition.is_some() || now.definition().isolation == Isolation::Serializable;
         Ok(Self {
-            basis: Basis { version: now.version(), read: is_strict.then_some(Filter::ALL) },
+            basis: Basis {
+                version: now.version(),
+                read: is_strict.then_some(Filter::ALL),
+                seen: None,
+            },
             change,
             copies: Vec::new(),
             first_appended: RowId::MAX,

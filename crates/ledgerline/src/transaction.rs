@@ -287,10 +287,25 @@ impl Transaction {
     }
 
     pub(crate) async fn commit_tables(&self) -> Result<Vec<(Table, Commit)>> {
-        let members = self.end().await?;
+        let (mut names, mut members) = (self.names.found(), self.end().await?);
+        // With one table it can have seen nothing later, and so is as if it came before the change.
+        if members.len() > 1 {
+            for Member { draft, .. } in &mut members {
+                draft.depend_on_names(names.remove(&draft.table_id()));
+            }
+        }
         let drafts = Vec::from_iter(members.iter().map(|it| &it.draft));
-        Box::pin(together::check_one_snapshot(&self.cut, drafts)).await?;
-        commit_members(members).await
+        let repeats = Vec::from_iter(drafts.iter().filter_map(|it| it.as_repeat()));
+        let result = match Box::pin(together::check_one_snapshot(&self.cut, drafts)).await {
+            Ok(()) => commit_members(members).await,
+            Err(error) => Err(error),
+        };
+        let looks = Vec::from_iter(repeats.iter().map(|it| it.is_late_repeat(&result)));
+        if try_join_all(looks).await?.contains(&true) {
+            draft::commit(repeats).await
+        } else {
+            result
+        }
     }
 
     async fn end(&self) -> Result<Vec<Member>> {

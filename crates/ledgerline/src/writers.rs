@@ -47,10 +47,16 @@ impl Table {
         token: Option<&Token>,
         made: &Result<T>,
     ) -> Result<bool> {
-        let (Some(token), Err(Error::InvalidInput(_) | Error::Expired(_))) = (token, made) else {
-            return Ok(false);
+        let may_be_repeat = match made {
+            Err(Error::InvalidInput(_) | Error::Expired(_) | Error::NotFound(_)) => true,
+            Err(Error::Conflict { reason, .. }) => !reason.is_final(),
+            _ => false,
         };
-        Ok(Box::pin(self.writer(&token.name)).await?.sequence >= Some(token.sequence))
+        let Some(token) = token.filter(|_| may_be_repeat) else { return Ok(false) };
+        match Box::pin(self.writer(&token.name)).await {
+            Err(Error::NotFound(_)) => Ok(false),
+            writer => Ok(writer?.sequence >= Some(token.sequence)),
+        }
     }
 
     /// Shuts out every earlier instance of a named writer.

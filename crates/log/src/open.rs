@@ -2,6 +2,7 @@
 //!
 //! Those used longest ago go first. One that a task still holds is *crowded out*: its idle committer
 //! then ends, and the log goes at a later pruning. To forget a log costs only the reading of it again.
+//! The name of its furthest segment stays, so that a rollback is still noticed.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,7 +12,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use ledgerline_format::codec::body_bytes;
-use ledgerline_format::{Commit, LogId};
+use ledgerline_format::{Bookmark, Commit, LogId};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -34,6 +35,8 @@ const PRUNE_EVERY: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(crate) struct Open {
     logs: BTreeMap<LogId, Entry>,
+    /// The furthest segment that was seen of each log that has been forgotten.
+    forgotten: BTreeMap<LogId, Bookmark>,
     pruned: Instant,
 }
 
@@ -48,7 +51,7 @@ struct Entry {
 
 impl Open {
     pub fn new() -> Self {
-        Self { logs: BTreeMap::new(), pruned: Instant::now() }
+        Self { logs: BTreeMap::new(), forgotten: BTreeMap::new(), pruned: Instant::now() }
     }
 
     /// Counts as a use of the log.
@@ -57,7 +60,11 @@ impl Open {
         if now - self.pruned > PRUNE_EVERY {
             self.prune(now);
         }
-        let new = || Entry { log: new(), used: now, bytes: LEAST_BYTES, is_weighed: false };
+        let new = || {
+            let log = new();
+            log.guard.lock().inherited = self.forgotten.remove(&id);
+            Entry { log, used: now, bytes: LEAST_BYTES, is_weighed: false }
+        };
         let entry = self.logs.entry(id).or_insert_with(new);
         (entry.used, entry.is_weighed) = (now, false);
         entry.log.crowding.is_out.store(false, SeqCst);
@@ -77,8 +84,12 @@ impl Open {
         if self.logs.len() > FEW {
             self.crowd_out(now);
         }
-        self.logs.retain(|_, Entry { log, used, .. }| {
-            Arc::strong_count(log) > 1 || now - *used < IDLE && !log.is_crowded_out()
+        self.logs.retain(|id, Entry { log, used, .. }| {
+            let stays = Arc::strong_count(log) > 1 || now - *used < IDLE && !log.is_crowded_out();
+            if !stays {
+                self.forgotten.extend(log.furthest_seen().map(|seen| (*id, seen)));
+            }
+            stays
         });
     }
 

@@ -28,6 +28,8 @@ pub enum Output {
     Live(Arc<Head>),
     /// Its place must go back to its record before it moves.
     Dropped(Arc<Head>),
+    /// That table has gone without handing the place back, which stood here at its last drop.
+    Left(Reached),
     /// That table can never be read again.
     Gone,
 }
@@ -47,13 +49,16 @@ impl Place {
     fn output_table(&self) -> Option<&Table> {
         match &self.output {
             Output::Live(head) | Output::Dropped(head) => Some(&head.state.table),
-            Output::None | Output::Gone => None,
+            Output::None | Output::Left(_) | Output::Gone => None,
         }
     }
 
     /// What its output alone says.
     pub fn offset(&self) -> Option<Reached> {
-        self.output_table()?.reached(&self.key)
+        match self.output {
+            Output::Left(reached) => Some(reached),
+            _ => self.output_table()?.reached(&self.key),
+        }
     }
 
     /// What its record and its output say together.
@@ -86,7 +91,8 @@ impl Place {
 
     /// Its record, once that has passed commits which change no row.
     pub fn skipped_to(&self, Reached { version, time }: Reached) -> Subscriber {
-        Subscriber { version, time, follows: self.offset().map(|it| it.version), ..self.renewed() }
+        let follows = self.offset().map(|it| it.version);
+        Subscriber { version, time, follows, untold: None, ..self.renewed() }
     }
 
     /// The same, once these moves are saved in its output. It keeps only what the next move needs.
@@ -139,9 +145,23 @@ impl Logs {
             && let Some(record) = self.subscriber(table, name).await?
             && record.id == key.id
         {
-            return Ok(Place { key, record, output: self.output(record.output).await? });
+            return Ok(Place { key, record, output: Box::pin(self.output_or_copy(record)).await? });
         }
         Ok(Place { key, record, output })
+    }
+
+    /// A record's output, or the record's copy of the place if that is gone.
+    async fn output_or_copy(&self, record: Subscriber) -> Result<Output> {
+        let output = self.output(record.output).await?;
+        let (Output::Gone, Some(table), Some(copy)) = (&output, record.output, record.at_drop)
+        else {
+            return Ok(output);
+        };
+        let catalog = &self.lake().refresh().await?.state.catalog;
+        // A damaged table's log is shut before the lake frees its name.
+        let was_last = catalog.last_unnamed(table) == Some(copy.dropped)
+            && catalog.names.values().all(|it| *it != table);
+        Ok(if was_last { Output::Left(copy.reached) } else { output })
     }
 
     /// A place as it was left, with its output's latest version, if nothing that its next move would

@@ -237,8 +237,18 @@ async fn write_alone(
     run: Option<Run>,
     engine: &Engine,
 ) -> Result<Answer> {
-    let transaction = wanted.transaction(lake).await?;
-    let staged = stage(write, wanted, terms, &transaction, run.clone(), engine).await?;
+    let (staged, transaction) = match (wanted.transaction(lake).await, write.target()) {
+        (Ok(within), _) => {
+            (stage(write, wanted, terms, &within, run.clone(), engine).await?, within)
+        }
+        // The source of a repeat may have been dropped since its first run.
+        (Err(error @ Error::NotFound(_)), Some(name)) if terms.token.is_some() => {
+            let within = lake.transaction_of_one_table();
+            Box::pin(terms.target(&within, name).await?.or_repeat(Err(error))).await?;
+            (0, within)
+        }
+        (Err(error), _) => return Err(error),
+    };
     let commits = Vec::from_iter(transaction.commit().await?.into_values());
     let rows = run.map_or(staged, |run| run.rows.load(Ordering::Relaxed));
     let rows = if commits.iter().any(|it| it.replayed) { 0 } else { rows };

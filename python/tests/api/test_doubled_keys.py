@@ -2,6 +2,7 @@
 
 import random
 
+import child
 import ledgerline as ll
 import pyarrow as pa
 import pytest
@@ -73,3 +74,29 @@ def test_an_order_that_would_take_hundreds_of_files_is_refused(lake):
     with pytest.raises(ll.InvalidInputError, match="upsert that key first"):
         table.update({"age": 2})
     assert table.scan(where="age = 1").count() == 300
+
+
+def test_a_write_that_is_too_large_to_follow_keeps_a_keys_rows_in_order(lake):
+    table = lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
+    others = range(2, 2_300_000)
+    table.append({"id": [0, 1, 1, *others, 0], "depot": [2, 2] + [1] * (2 + len(others))})
+    table.upsert({"id": [0, 1], "kg": [5, 5]})
+    assert table.get({"id": [0, 1]}).to_arrow()["depot"].to_pylist() == [1, 1]
+
+
+@pytest.mark.parametrize("is_doubled", [False, True])
+def test_an_update_that_is_too_large_to_follow_is_refused_if_a_key_is_doubled(
+    lake, folder, is_doubled
+):
+    lake.sql("CREATE TABLE big (id INT PRIMARY KEY, kg TINYINT)")
+    lake.table("big").append({"id": [*range(6_000_000), *[0] * is_doubled]})
+    program = """
+        table = ll.open(sys.argv[1]).table("big")
+        resource.setrlimit(resource.RLIMIT_DATA, (256 * 5_500_000,) * 2)
+        try:
+            print(table.update({"kg": 1}).rows_added)
+        except ll.InvalidInputError as error:
+            print(error)
+    """
+    assert ("keep their order" if is_doubled else "6000000") in child.output(program, folder)
+    assert lake.table("big").scan(where="kg = 1").count() == (0 if is_doubled else 6_000_000)

@@ -2,7 +2,7 @@
 
 import ledgerline as ll
 import pytest
-from conftest import ids, rows
+from conftest import SCHEMA, ids, rows
 
 CHANGES = {
     "none": lambda table: None,
@@ -85,3 +85,51 @@ def test_a_batch_that_can_no_longer_be_made_gets_its_first_answer(
     with pytest.raises(ll.InvalidInputError, match="kg"):
         send(3)
     assert (table.version(), table.writer_state("w").sequence) == (last, 2)
+
+
+def test_a_repeat_with_merge_schema_is_not_called_a_conflict(lake, folder, table):
+    table.append(rows(1))
+    other = ll.open(folder).table("shipments")
+    with lake.transaction() as job:
+        for target in job.table("shipments"), other:
+            target.upsert({"id": [1], "fee": [5]}, merge_schema=True, writer="scale", sequence=0)
+        other.drop_column("kg")
+    assert job.commits["shipments"].replayed
+
+
+def test_a_repeat_is_answered_though_its_reads_were_not_one_snapshot(lake, folder, table):
+    sources = [lake.create_table(name, SCHEMA) for name in "ab"]
+
+    def job(sequence, raced):
+        with ll.open(folder).transaction() as transaction:
+            transaction.table("a").scan().count()
+            for source in raced:
+                source.append(rows(9))
+            transaction.table("b").scan().count()
+            transaction.table("shipments").append(rows(5), writer="w", sequence=sequence)
+        return transaction.commits["shipments"]
+
+    first, repeat = job(1, []), job(1, sources)
+    assert (repeat.replayed, repeat.version) == (True, first.version)
+    with pytest.raises(ll.ConflictError):
+        job(2, sources)
+    assert ids(table.scan()) == [5]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO shipments SELECT * FROM staging",
+        "DELETE FROM shipments WHERE id IN (SELECT id FROM staging)",
+        "MERGE INTO shipments t USING staging s ON t.id = s.id WHEN MATCHED THEN DELETE",
+    ],
+)
+def test_a_repeat_is_answered_though_its_source_was_dropped(lake, table, statement):
+    lake.create_table("staging", SCHEMA).append(rows(1))
+    lake.sql(statement, writer="w", sequence=1)
+    lake.drop_table("staging")
+    repeat = lake.sql(statement, writer="w", sequence=1).to_arrow().to_pylist()
+    assert repeat == [{"rows": 0, "version": 1, "replayed": True}]
+    with pytest.raises(ll.NotFoundError):
+        lake.sql(statement, writer="w", sequence=2)
+    assert table.version() == 1

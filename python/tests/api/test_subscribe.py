@@ -170,3 +170,34 @@ def test_values_that_a_restore_brings_back_were_seen_to_go(table, is_polled_betw
     given = subscription.poll(60).to_arrow()
     assert given == table.changes(1, 4).to_arrow()
     assert given["kg"].to_pylist() == [20, None, None, 20]
+
+
+@pytest.mark.parametrize("has_output", [False, True])
+def test_so_they_were_by_a_subscriber_that_is_started_again_in_between(lake, table, has_output):
+    output = lake.create_table("output", SCHEMA)
+
+    def resume():
+        return table.subscribe(0, name="scale", old_rows=True)
+
+    def weigh():
+        changes = resume().poll(60)
+        with lake.transaction() as transaction:
+            if has_output:
+                transaction.table(output).append(rows(1))
+            changes.done(transaction)
+        return changes.to_arrow()["kg"].to_pylist()
+
+    def skip_to(version):
+        subscription = resume()
+        wait_until(lambda: subscription.poll(0.05) or table.subscribers() == {"scale": version})
+
+    table.append({"id": [1], "kg": [20]})
+    assert weigh() == [20]
+    table.drop_column("kg")
+    skip_to(2)
+    table.rename_column("depot", "place")
+    skip_to(3)
+    table.restore(1)
+    assert weigh() == [20, None, None, 20]
+    table.append({"id": [2], "kg": [5]})
+    assert weigh() == [5]

@@ -192,3 +192,69 @@ def test_an_overwrite_is_saved_if_the_other_transaction_names_other_keys(lake, t
         lake, tables, UNCLAIMED["overwrite"], lambda it: it.delete(keys={"id": [9]})
     )
     assert [key for key, _ in found] == [2]
+
+
+def test_a_yield_comes_before_what_followed_the_transaction_that_it_yields_to(lake):
+    for name in "abc":
+        lake.create_table(name, SCHEMA, key=["id"]).append(rows(1))
+    job = lake.transaction(on_conflict="yield")
+    job.table("a").update({"kg": 7})
+    for name in "bc":
+        job.table(name).upsert(rows(1, depot="job"))
+    for names in "ab", "bc":
+        with lake.transaction() as rival:
+            for name in names:
+                rival.table(name).upsert(rows(1, depot=names))
+    job.commit()
+    assert depots(lake.table("b")) == depots(lake.table("c")) == [(1, "bc")]
+
+
+@pytest.mark.parametrize("later, kept", [([1, 2], "later"), ([2], "job"), ([2, 9], "job")])
+def test_it_yields_all_of_a_later_write_of_a_key_that_it_has_yielded(lake, tables, later, kept):
+    read, unread = tables
+    with lake.transaction(on_conflict="yield") as job:
+        job.table(read).update({"kg": 7})
+        job.table(unread).upsert(rows(1, 2, 3, depot="job"))
+        with lake.transaction() as rival:
+            for table in tables:
+                rival.table(table).upsert(rows(1, depot="rome"))
+        unread.upsert({"id": [1], "kg": [4]})
+        unread.upsert(rows(*later, depot="later"))
+    assert depots(unread)[1:3] == [(2, kept), (3, "job")]
+
+
+CLAIMED = {
+    "upsert": lambda table: table.upsert(rows(2)),
+    "upsert since": lambda table: table.upsert(rows(2), since=1),
+    "read and append": lambda table: (table.scan().count(), table.append(rows(2))),
+    "read and upsert": lambda table: (table.scan().count(), table.upsert(rows(2))),
+}
+
+
+@pytest.mark.parametrize("rival", ["delete of a range", "update"])
+@pytest.mark.parametrize("write", CLAIMED)
+def test_claimed_rows_do_not_escape_the_condition_of_a_rival(lake, tables, write, rival):
+    with pytest.raises(ll.ConflictError):
+        yield_beside(lake, tables, CLAIMED[write], REMOVALS[rival])
+    assert depots(tables[1]) == [(1, "oslo")]
+
+
+@pytest.mark.parametrize(
+    "rival",
+    [
+        lambda table: table.upsert(rows(9)),
+        lambda table: table.upsert({"id": [9], "kg": [1]}),
+        lambda table: table.append(rows(9)),
+        lambda table: table.delete(keys={"id": [9]}),
+        lambda table: (table.scan().count(), table.upsert(rows(9))),
+    ],
+)
+@pytest.mark.parametrize("write", CLAIMED)
+def test_they_are_saved_beside_a_rival_that_names_other_keys(lake, tables, write, rival):
+    assert (2, "oslo") in yield_beside(lake, tables, CLAIMED[write], rival)
+
+
+@pytest.mark.parametrize("write", CLAIMED)
+def test_and_beside_the_condition_of_a_write_that_is_no_rival(lake, tables, write):
+    found = yield_beside(lake, tables, CLAIMED[write], lambda _: tables[1].delete("id > 5"))
+    assert (2, "oslo") in found

@@ -4,7 +4,7 @@ import shutil
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, ids, rows, wait_until
+from conftest import SCHEMA, rows, wait_until
 from storage.test_subscribers_after_losses import begin, copy_one, segments
 
 from known_issues import known, run
@@ -32,21 +32,6 @@ def test_a_place_outlasts_an_output_that_is_dropped_as_damaged(folder):
     segments(folder, output)[-1].write_bytes(b"damaged")
     ll.open(folder).drop_table("output")
     assert ll.open(folder).table("source").subscribe(name="copy").poll(0.2) is None
-
-
-@known("only the purge hands places back", ll.ExpiredError)
-def test_a_place_outlasts_an_output_that_is_damaged_between_its_drop_and_its_purge(folder):
-    lake, _, output = begin(folder)
-    with lake:
-        copy_one(lake, 1)
-        output.configure(retention=0)
-        lake.drop_table("output")
-    segments(folder, output)[0].write_bytes(b"damaged")
-    with ll.open(folder) as lake:
-        wait_until(lambda: lake.vacuum().tables_purged)
-        lake.create_table("output", SCHEMA)
-        copy_one(lake, 2)
-        assert ids(lake.table("output").scan()) == [2]
 
 
 @known("a run checks only the tables that the lake still knows")

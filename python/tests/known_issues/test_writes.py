@@ -7,18 +7,7 @@ import ledgerline as ll
 import pytest
 from conftest import SCHEMA, rows
 
-from known_issues import known, values
-
-
-@known("it is refused before its sequence is looked at", ll.ConflictError)
-def test_a_repeat_with_merge_schema_is_not_called_a_conflict(lake, folder, table):
-    table.append(rows(1))
-    other = ll.open(folder).table("shipments")
-    with lake.transaction() as job:
-        for target in job.table("shipments"), other:
-            target.upsert({"id": [1], "fee": [5]}, merge_schema=True, writer="scale", sequence=0)
-        other.drop_column("kg")
-    assert job.commits["shipments"].replayed
+from known_issues import known
 
 
 @known("only the history tells, once the handle commits again", ll.IndeterminateError, strict=False)
@@ -45,27 +34,21 @@ def test_an_append_to_a_purged_table_has_a_known_outcome(uri):
         assert operator.resolve(unknown.value.commit_id) is None
 
 
-@known("an append follows only two million rows")
-def test_a_write_that_is_too_large_to_follow_keeps_a_keys_rows_in_order(lake):
-    table = lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
-    others = range(2, 2_300_000)
-    table.append({"id": [1, 1, *others], "depot": ["rome"] + ["oslo"] * (1 + len(others))})
-    table.upsert({"id": [1], "kg": [5]})
-    assert table.get({"id": [1]}).to_arrow()["depot"].to_pylist() == ["oslo"]
+@known("a batch without the column tells of no value that went")
+def test_a_sum_is_right_after_a_batch_between_the_drop_of_its_column_and_a_restore(table):
+    table.append({"id": [1], "kg": [20]})
+    subscription = table.subscribe(1, old_rows=True)
+    table.drop_column("kg")
+    table.append({"id": [2]})
+    table.restore(1)
+    given = [row for _ in range(2) for row in subscription.poll(60).to_arrow().to_pylist()]
+    signs = {"insert": 1, "update_postimage": 1, "delete": -1, "update_preimage": -1}
+    assert sum(signs[row["_change_type"]] * (row.get("kg") or 0) for row in given) == 0
 
 
-@known("in tables that it has not read, it yields only to transactions that met it where it has")
-def test_a_yield_comes_before_what_followed_the_transaction_that_it_yields_to(lake):
-    for name in "abc":
-        lake.create_table(name, SCHEMA, key=["id"]).append(rows(1))
-    job = lake.transaction(on_conflict="yield")
-    job.table("a").update({"kg": 7})
-    for name in "bc":
-        job.table(name).upsert(rows(1, depot="job"))
-    for names in "ab", "bc":
-        with lake.transaction() as rival:
-            for name in names:
-                rival.table(name).upsert(rows(1, depot=names))
-    with contextlib.suppress(ll.ConflictError):
-        job.commit()
-    assert values(lake.table("b"), "depot") == values(lake.table("c"), "depot")
+@known("nothing tells it that the change came before its write", ll.ConflictError)
+def test_a_transaction_on_an_open_handle_goes_by_the_present_columns(lake, folder, table):
+    table.append(rows(1))
+    ll.open(folder).sql("ALTER TABLE shipments RENAME COLUMN depot TO old, ADD COLUMN depot TEXT")
+    with lake.transaction() as transaction:
+        transaction.table(table).append(rows(2))

@@ -215,3 +215,33 @@ def test_a_batch_that_an_undropped_output_has_lost_comes_again(folder, is_droppe
             lake.undrop_table("output")
         copy_one(lake, 3)
         assert ids(lake.table("output").scan()) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("damaged", [slice(1), slice(None)], ids=["first", "all"])
+def test_a_place_outlasts_an_output_that_is_damaged_between_its_drop_and_its_purge(folder, damaged):
+    lake, _, output = begin(folder)
+    with lake:
+        copy_one(lake, 1)
+        output.configure(retention=0)
+        lake.drop_table("output")
+    for segment in segments(folder, output)[damaged]:
+        segment.write_bytes(b"damaged")
+    with ll.open(folder) as lake:
+        wait_until(lambda: lake.vacuum().tables_purged)
+        assert lake.table("source").subscribers() == {"copy": 1}
+        lake.create_table("output", SCHEMA)
+        copy_one(lake, 2)
+        assert ids(lake.table("output").scan()) == [2]
+
+
+def test_the_place_of_a_drop_that_was_undone_does_not_come_back(folder):
+    lake, _, output = begin(folder)
+    with lake:
+        copy_one(lake, 1)
+        lake.drop_table("output")
+        lake.undrop_table("output")
+        copy_one(lake, 2)
+    segments(folder, output)[-1].write_bytes(b"damaged")
+    ll.open(folder).drop_table("output")
+    with pytest.raises(ll.ExpiredError, match="table that is gone"):
+        ll.open(folder).table("source").subscribe(name="copy")

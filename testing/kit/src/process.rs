@@ -67,7 +67,7 @@ impl Process {
             kill: attach_ids(objects, table, keys.collect()).await.unwrap(),
             ..self.staged(table).await
         };
-        Edit { basis: Some(Basis { version, read: None }), ..edit(table, change) }
+        Edit { basis: Some(Basis { version, read: None, seen: None }), ..edit(table, change) }
     }
 
     pub async fn append(&self, tables: &[TableId]) -> Result<Saved> {

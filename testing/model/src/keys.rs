@@ -256,7 +256,7 @@ impl Keys {
     /// Gives the refusal, if it is not saved.
     fn send(&self, world: &mut World, draft: &Draft) -> Option<Refusal> {
         let id = work::id(0, world.versions.len() as u64, 1);
-        let basis = draft.basis.map(|version| Basis { version, read: None });
+        let basis = draft.basis.map(|version| Basis { version, read: None, seen: None });
         let action = Action::Change(draft.change.clone().into());
         let request = Request::Write(Write {
             id,

@@ -60,9 +60,9 @@ impl Work {
             _ => self.change().map_or(Action::Nothing, |change| Action::Change(change.into())),
         };
         let basis = match self {
-            Self::Read => Some(Basis { version: 0, read: Some(Filter::ALL) }),
+            Self::Read => Some(Basis { version: 0, read: Some(Filter::ALL), seen: None }),
             Self::Delete(_) | Self::Upsert(_) | Self::Compact(_) => {
-                Some(Basis { version: 0, read: None })
+                Some(Basis { version: 0, read: None, seen: None })
             }
             _ => None,
         };

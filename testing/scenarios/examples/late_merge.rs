@@ -57,7 +57,10 @@ async fn preload(me: &Process, table: TableId, segments: Range<u64>) {
                 (Operation::Compact, (compacted..version).collect());
             change.remove.optimize();
             compacted = version;
-            edits[0] = Edit { basis: Some(Basis { version, read: None }), ..edit(table, change) };
+            edits[0] = Edit {
+                basis: Some(Basis { version, read: None, seen: None }),
+                ..edit(table, change)
+            };
         }
         let saved = join_all(edits.into_iter().map(|edit| me.writer.commit(vec![edit]))).await;
         version = saved.into_iter().map(|saved| saved.unwrap().marks[0].version).max().unwrap();

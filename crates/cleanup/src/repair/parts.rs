@@ -135,7 +135,7 @@ impl Repair {
             // It kills its own rows by the ids that they were to get, which a later row may have (R18).
             let read = (change.undone > 0).then_some(Filter::ALL);
             let change = Some(Arc::new(change));
-            let (label, basis) = (self.label(table), Some(Basis { version, read }));
+            let (label, basis) = (self.label(table), Some(Basis { version, read, seen: None }));
             let edit = Edit { table, name: table.to_string(), change, basis };
             match self.writer.commit(vec![edit]).await {
                 Ok(redone) => self.did(format!(

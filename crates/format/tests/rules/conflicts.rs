@@ -66,7 +66,7 @@ fn a_serializable_read_is_refused_only_by_rows_within_it() {
     for (theirs, read, expected) in cases {
         let mut log = Log::table();
         log.commit(theirs);
-        let basis = Basis { version: 0, read: Some(read) };
+        let basis = Basis { version: 0, read: Some(read), seen: None };
         assert_eq!(&log.try_action(Action::Nothing, Some(basis)), expected);
     }
 }

@@ -93,11 +93,18 @@ impl Log {
 
     /// Commits a change that was made from what `version` held.
     pub fn try_from(&mut self, version: Version, change: Change) -> Result<Version, Refusal> {
-        self.try_action(Action::Change(change.into()), Some(Basis { version, read: None }))
+        self.try_action(
+            Action::Change(change.into()),
+            Some(Basis { version, read: None, seen: None }),
+        )
     }
 
     pub fn try_commit(&mut self, change: Change) -> Result<Version, Refusal> {
-        let basis = (!change.is_blind()).then_some(Basis { version: self.version(), read: None });
+        let basis = (!change.is_blind()).then_some(Basis {
+            version: self.version(),
+            read: None,
+            seen: None,
+        });
         self.try_action(Action::Change(change.into()), basis)
     }
 
@@ -141,7 +148,7 @@ pub fn part(txn: TxnId, change: Change) -> Request {
 }
 
 fn write_as(id: RequestId, change: Change, part: Option<Part>) -> Request {
-    let basis = (!change.is_blind()).then_some(Basis { version: 0, read: None });
+    let basis = (!change.is_blind()).then_some(Basis { version: 0, read: None, seen: None });
     Request::Write(Write {
         id,
         action: Action::Change(change.into()),

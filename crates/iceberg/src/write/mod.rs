@@ -276,7 +276,8 @@ impl Catalog {
                 // With no snapshot there was no bait, so this may be an overwrite. Its retry tells.
                 let may_overwrite =
                     library == Library::PyIceberg && wish.parent(folder.table)? == 0;
-                let basis = Basis { version, read: may_overwrite.then_some(Filter::ALL) };
+                let basis =
+                    Basis { version, read: may_overwrite.then_some(Filter::ALL), seen: None };
                 return Prepared::append(now.table(), change, basis, insert, uploads)
                     .await
                     .map(|append| Some(Prepared { doubt, ..append }));

@@ -53,7 +53,7 @@ pub async fn rewrite(
     let taken = Bounds::at_most(MOST_BOUNDS, &bounds);
 
     let is_strict = now.definition().isolation == Isolation::Serializable;
-    let basis = Basis { version, read: is_strict.then_some(Filter::ALL) };
+    let basis = Basis { version, read: is_strict.then_some(Filter::ALL), seen: None };
     let operation = if change.add.is_empty() { Operation::Delete } else { Operation::Merge };
     Ok((Change { operation, kill, keys, claims_taken: true, taken, replaces, ..change }, basis))
 }

@@ -39,7 +39,7 @@ impl Catalog {
                 if let Some((restore, seen)) = self.undone_by(edit, mark.version).await? {
                     edit.change =
                         first.change.as_deref().map(|it| again(it, &format!("@{restore}")));
-                    edit.basis.get_or_insert(Basis { version: seen, read: None });
+                    edit.basis.get_or_insert(Basis { version: seen, read: None, seen: None });
                     is_undone = true;
                 }
             }

@@ -172,7 +172,7 @@ impl<'a> Job<'a> {
             retire: attach_ids(table.lake().logs().objects(), table.id(), dropped).await?,
             ..Change::default()
         };
-        let basis = Basis { version: self.view.version(), read: None };
+        let basis = Basis { version: self.view.version(), read: None, seen: None };
         let commit = table.commit_change(change, Some(basis)).await?;
         let CompactReport { files_removed, bytes_removed, bytes_written, .. } = report;
         tracing::debug!(

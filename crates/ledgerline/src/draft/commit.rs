@@ -236,7 +236,11 @@ impl Draft {
             table: self.table.id,
             name: self.table.name().to_owned(),
             change: change.map(Arc::new),
-            basis: seen.chain(self.filled_at).min().map(|version| Basis { version, read }),
+            basis: seen.chain(self.filled_at).min().map(|version| Basis {
+                version,
+                read,
+                seen: self.seen.clone(),
+            }),
         })
     }
 

@@ -24,7 +24,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_data::Keys;
-use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet, Premise};
+use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet, Premise, Seen};
 use ledgerline_log::View;
 
 pub use commit::{commit, commit_one};
@@ -70,6 +70,8 @@ pub struct Draft {
     together: BTreeSet<TableId>,
     spared: Vec<together::Spared>,
     reads: Reads,
+    /// What else those reads depend on.
+    seen: Option<Box<Seen>>,
     /// None until something is written.
     operation: Option<Operation>,
     token: Option<Token>,
@@ -136,6 +138,7 @@ impl Draft {
             together: BTreeSet::new(),
             spared: Vec::new(),
             reads: Reads::default(),
+            seen: None,
             operation: None,
             token: None,
             note: table.lake.note(),
@@ -177,6 +180,17 @@ impl Draft {
     /// A new draft of the same table, in the same transaction.
     pub fn emptied(&self) -> Self {
         Self::new(&self.table, self.cut.clone(), self.isolation).on_conflict(self.on_conflict)
+    }
+
+    /// If it has a write: one with no rows, and the same writer and sequence.
+    pub fn as_repeat(&self) -> Option<Self> {
+        let (token, operation) = (self.token.clone(), Some(Operation::Append));
+        self.has_written().then(|| Self { token, operation, ..self.emptied() })
+    }
+
+    /// Whether its commit failed on a batch that its writer has got past.
+    pub async fn is_late_repeat<T>(&self, result: &Result<T>) -> Result<bool> {
+        self.table.is_late_repeat(self.token.as_ref(), result).await
     }
 
     /// Whether it has no write, and is bound to no version.

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use ledgerline_commit::Edit;
 use ledgerline_data::evolve::{all_fields, children_mut};
 use ledgerline_data::{Shape, narrowed};
-use ledgerline_format::{ColumnId, Field, Premise, Type};
+use ledgerline_format::{ColumnId, Field, Premise, Seen, Type};
 
 use super::Draft;
 use crate::{Definition, Isolation, Result};
@@ -29,6 +29,12 @@ impl Draft {
         }
         // Keys are judged by their revision, but only by a committer that knows premises.
         (!premise.is_empty() || !self.unread.is_empty()).then(|| Arc::new(premise))
+    }
+
+    /// If it has serializable reads, has it refused once the table loses a field, or this name.
+    pub fn depend_on_names(&mut self, name: Option<String>) {
+        let base = self.base.as_ref().filter(|_| !self.reads.lock().is_empty());
+        self.seen = base.map(|base| Box::new(Seen { revision: base.definition.revision, name }));
     }
 
     /// Has it refused unless the table still has just the fields that it read.

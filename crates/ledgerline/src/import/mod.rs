@@ -176,7 +176,7 @@ async fn add(
         let keys = attach_keys(table.lake.logs().objects(), table.id, keys).await?;
         let change =
             Change { operation: Operation::Import, add: add.into(), keys, ..Change::default() };
-        let basis = Basis { version: view.version(), read: None };
+        let basis = Basis { version: view.version(), read: None, seen: None };
         report.version = table.commit_change(change, Some(basis)).await?.version;
     }
     Ok(report)

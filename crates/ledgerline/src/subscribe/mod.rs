@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::Task;
 use ledgerline_data::evolve::all_fields;
 use ledgerline_format::{Commit, Definition, Mark};
@@ -69,12 +69,13 @@ impl Table {
     /// Follows the table, whatever it is renamed to.
     pub async fn subscribe(&self, options: SubscribeOptions) -> Result<Subscription> {
         let table = self.lake.table_by_id(self.id, self.name());
-        let (start, named) = match options.name {
-            None => (table.start_after(options.after).await?, None),
+        let (start, waiting, named) = match options.name {
+            None => (table.start_after(options.after).await?, Vec::new(), None),
             Some(name) => {
                 let (record, start) = Box::pin(table.resume(&name, options.after)).await?;
                 let named = Named::new(table.clone(), name, record, start.version());
-                (start, Some(Arc::new(named.into())))
+                let (start, waiting) = Box::pin(table.back_to(named.untold(), start)).await?;
+                (start, waiting, Some(Arc::new(named.into())))
             }
         };
         Ok(Subscription {
@@ -86,10 +87,30 @@ impl Table {
             given: start.version(),
             passed: (start.log_view().mark, start.shape().clone()),
             alters: Vec::new(),
-            waiting: VecDeque::new(),
+            waiting: waiting.into(),
             follower: None,
             fetching: None,
         })
+    }
+
+    /// The table at the version `untold`, and the commits from there to a place, which change no row.
+    /// A subscription passes those again, so that a restore's batch can tell of their drops of fields.
+    async fn back_to(
+        &self,
+        untold: Option<Version>,
+        place: TableView,
+    ) -> Result<(TableView, Vec<Commit>)> {
+        let Some(untold) = untold else { return Ok((place, Vec::new())) };
+        let earlier = match self.view(Target::Version(untold)).await {
+            Err(Error::Expired(_) | Error::NotFound(_)) => return Ok((place, Vec::new())),
+            earlier => earlier?,
+        };
+        let versions = untold + 1..=place.version();
+        let commits = async { place.log_view().commits_in(versions).await?.try_concat().await };
+        match commits.await {
+            Err(Error::Expired(_)) => Ok((place, Vec::new())),
+            commits => Ok((earlier, commits?)),
+        }
     }
 
     async fn start_after(&self, after: Option<Version>) -> Result<TableView> {
@@ -152,9 +173,10 @@ impl Subscription {
             && named.version() >= given
         {
             let writer = self.table.lake.writer().clone();
+            let untold = self.alters.first().map(|(_, drop)| drop.mark.version - 1);
             // A record would end a backup, which its reader has not asked for.
             let save = async move {
-                if writer.is_at_backup().await? { Ok(()) } else { named.skip(passed).await }
+                if writer.is_at_backup().await? { Ok(()) } else { named.skip(passed, untold).await }
             };
             self.skipped = passed.version;
             self.skipping = Some(Task::spawn(save));

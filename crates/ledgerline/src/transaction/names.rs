@@ -24,6 +24,8 @@ pub struct Names(Mutex<Lookups>);
 struct Lookups {
     first: Option<String>,
     used: BTreeMap<String, TableId>,
+    /// The name by which each table was found, before the cut or after it.
+    found: BTreeMap<TableId, String>,
     /// Looked up beside the first, in case they are wanted.
     spare: BTreeMap<String, TableId>,
 }
@@ -31,6 +33,12 @@ struct Lookups {
 impl Names {
     /// The table that a name stands for, and whether a lookup has brought its definition too.
     pub async fn find(&self, lake: &Lake, cut: &SharedCut, name: &str) -> Result<(TableId, bool)> {
+        let (table, is_described) = self.holder(lake, cut, name).await?;
+        self.0.lock().found.entry(table).or_insert_with(|| name.to_owned());
+        Ok((table, is_described))
+    }
+
+    async fn holder(&self, lake: &Lake, cut: &SharedCut, name: &str) -> Result<(TableId, bool)> {
         check_name(name)?;
         if let Some(found) = self.0.lock().used.get(name) {
             return Ok((*found, true));
@@ -53,6 +61,11 @@ impl Names {
             return Ok(());
         }
         self.instant(lake, cut.get(lake).await?, None).await.map(drop)
+    }
+
+    /// The tables that were found by name, with those names.
+    pub fn found(&self) -> BTreeMap<TableId, String> {
+        self.0.lock().found.clone()
     }
 
     /// Tells the handle which names went together, for its next transaction.

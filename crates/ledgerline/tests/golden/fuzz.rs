@@ -102,7 +102,7 @@ fn replay(state: &mut State, tail: &mut Tail, segment: &Segment) {
     for record in &segment.records {
         let request = match record.clone() {
             Record::Accepted { id, action, part, .. } => {
-                let basis = Some(Basis { version: 0, read: None });
+                let basis = Some(Basis { version: 0, read: None, seen: None });
                 Request::Write(Write {
                     id,
                     action,

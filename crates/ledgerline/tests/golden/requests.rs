@@ -68,7 +68,7 @@ fn requests(log: LogId, record: Record) -> Vec<Request> {
                 let add = change.add.iter().map(|file| enclosed(table, file)).collect();
                 Arc::make_mut(change).add = add;
             }
-            let (basis, after) = (Some(Basis { version: 0, read: None }), WRITTEN);
+            let (basis, after) = (Some(Basis { version: 0, read: None, seen: None }), WRITTEN);
             let write = Write {
                 id,
                 action: action.clone(),

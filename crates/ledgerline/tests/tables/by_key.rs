@@ -276,7 +276,7 @@ async fn a_resolver_that_wakes_after_another_and_a_compaction_is_refused() {
 
     let full = CompactOptions { effort: Effort::Full, ..CompactOptions::default() };
     assert_eq!(table.compact(full).await.unwrap().rows_dropped, 1);
-    let woken = table.commit_change(frozen, Some(Basis { version, read: None })).await;
+    let woken = table.commit_change(frozen, Some(Basis { version, read: None, seen: None })).await;
     assert!(matches!(woken, Err(Error::Conflict { version: 3, .. })), "{woken:?}");
     assert_eq!(latest(&table).await, [(1, 11), (2, 20)]);
 }
@@ -300,7 +300,7 @@ async fn a_compaction_or_an_overwrite_leaves_a_resolver_its_rows() {
         let before = latest(&table).await;
         let (kill, resolves) = (Some(Attached::Inline(IdSet::from([0]))), Some(version));
         let change = Change { operation: Operation::Resolve, kill, resolves, ..Change::default() };
-        table.commit_change(change, Some(Basis { version, read: None })).await.unwrap();
+        table.commit_change(change, Some(Basis { version, read: None, seen: None })).await.unwrap();
         assert_eq!(latest(&table).await, before);
     }
 }

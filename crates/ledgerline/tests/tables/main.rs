@@ -14,6 +14,7 @@ mod crowds;
 mod deaths;
 mod distributed;
 mod erasure;
+mod forgotten;
 mod import;
 mod index;
 mod keeping_up;
@@ -23,6 +24,7 @@ mod maintain;
 mod merge_schema;
 mod model;
 mod offsets;
+mod overtaken;
 mod redo;
 mod requests;
 mod resolvers;
@@ -146,7 +148,7 @@ async fn rewrite(view: &TableView) -> (Change, Option<Basis>) {
     let add = writer.finish().await.unwrap().into();
     let retire = attach_ids(table.lake().logs().objects(), table.id(), dropped).await.unwrap();
     let change = Change { operation: Operation::Compact, add, remove, retire, ..Change::default() };
-    (change, Some(Basis { version: view.version(), read: None }))
+    (change, Some(Basis { version: view.version(), read: None, seen: None }))
 }
 
 async fn compact(table: &Table) -> Result<Commit> {

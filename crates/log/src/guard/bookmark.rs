@@ -74,6 +74,7 @@ impl Log {
         bookmark: Option<Bookmark>,
     ) -> Result<()> {
         let (trail, end) = (head.trail(), head.end());
+        self.require_inherited(end).await?;
         match bookmark {
             Some(told) => self.lead_through(&trail, told).await?,
             None => self.look_beyond_unmarked(end, head.state.time).await?,

@@ -19,7 +19,9 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{Bookmark, Error, Link, LogId, Position, Receipt, Result, Trail, layout};
+use ledgerline_format::{
+    Bookmark, Error, Floor, Link, LogId, Position, Receipt, Result, Trail, layout,
+};
 use tokio::time::Instant;
 
 pub(crate) use self::beyond::WIDE_LOOKS;
@@ -49,6 +51,8 @@ pub(crate) struct Known {
     looked_beyond: Option<(Instant, u64)>,
     /// None until it has read the log.
     kept: Option<Kept>,
+    /// The furthest segment that it saw before it forgot the log, until it has found that again.
+    pub inherited: Option<Bookmark>,
 }
 
 impl Known {
@@ -153,6 +157,7 @@ impl Log {
             }
         }
         let mut known = self.guard.lock();
+        known.inherited.take_if(|seen| *seen <= last);
         known.kept.get_or_insert(Kept::new(last.position, look.began));
         (known.checked, known.looked) =
             (last.max(known.checked), Some(look.began).max(known.looked));
@@ -242,10 +247,27 @@ impl Log {
     /// Fails if a segment that this process has seen is gone, as when a backup is put in the log's place.
     async fn require_kept(&self, seen: Bookmark) -> Result<()> {
         // A folder has its own way to tell a log that is away, and looks before every claim.
-        if self.objects.bucket().is_folder()
-            || self.has(seen).await?
-            || self.is_trimmed(seen.position).await?
-        {
+        if self.objects.bucket().is_folder() { Ok(()) } else { self.require_there(seen).await }
+    }
+
+    /// What a process must remember of a log that it forgets. Nothing, if the log has been purged.
+    pub(crate) fn furthest_seen(&self) -> Option<Bookmark> {
+        let known = *self.guard.lock();
+        let seen = known.checked.max(known.bookmark).max(known.inherited.unwrap_or_default());
+        (seen.position > 0 && self.known_floors().last != Some(Floor::Gone)).then_some(seen)
+    }
+
+    /// Fails if the log, which was just read to this end, was rolled back while it was forgotten.
+    async fn require_inherited(&self, end: Bookmark) -> Result<()> {
+        let Some(seen) = self.guard.lock().inherited else { return Ok(()) };
+        if seen != end {
+            Box::pin(self.require_there(seen)).await?;
+        }
+        Ok(())
+    }
+
+    async fn require_there(&self, seen: Bookmark) -> Result<()> {
+        if self.has(seen).await? || self.is_trimmed(seen.position).await? {
             return Ok(());
         }
         let problem = "it was there and is gone, so the log was emptied or rolled back: if that was \

@@ -56,7 +56,7 @@ impl Cleanup {
         let version = world.table.state.table.mark.version;
         let has_basis =
             matches!(self.jobs[job], Job::Overwrite | Job::Restore | Job::Prolong { .. });
-        let basis = has_basis.then_some(Basis { version, read: None });
+        let basis = has_basis.then_some(Basis { version, read: None, seen: None });
         let part = self.jobs[job].is_part().then(|| work::part(0, 0));
         let write = Write {
             id: request_id(job, 0),

@@ -89,7 +89,7 @@ async fn a_restore_may_list_more_since_it_cannot_be_made_in_parts() {
     let restore =
         Change { operation: Operation::Restore(2), revive: files.into(), ..Change::default() };
     for (version, change) in [(2, empty), (3, restore)] {
-        let basis = Some(Basis { version, read: None });
+        let basis = Some(Basis { version, read: None, seen: None });
         me.writer.commit(vec![Edit { basis, ..edit(table, change) }]).await.unwrap();
     }
     let view = world.process(Via::Direct).logs.view(table, Target::Latest).await.unwrap();

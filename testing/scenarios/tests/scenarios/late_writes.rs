@@ -19,7 +19,7 @@ const SEVENS: u64 = 3001;
 
 fn removal(table: TableId, operation: Operation, file: u64, version: u64) -> Edit {
     let change = Change { operation, remove: [file].into(), ..Change::default() };
-    Edit { basis: Some(Basis { version, read: None }), ..edit(table, change) }
+    Edit { basis: Some(Basis { version, read: None, seen: None }), ..edit(table, change) }
 }
 
 /// The upsert at version `v` writes key `v`, and every fifth has so many more that they are a file.
@@ -66,7 +66,7 @@ async fn write_sets_find_every_conflict_and_no_other() {
         let read = Some(Filter::equals(1, Value::Int(value)));
         let mut append = edit(table, me.staged(table).await);
         bound(&mut append, 1);
-        Edit { basis: Some(Basis { version, read }), ..append }
+        Edit { basis: Some(Basis { version, read, seen: None }), ..append }
     };
     assert_eq!(lost_to(&me, reader(7, 1).await).await, Some((SEVENS, Reason::ReadChanged)));
 

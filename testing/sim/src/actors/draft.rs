@@ -71,7 +71,7 @@ impl Planned {
             table: intent.table,
             name: intent.table.to_string(),
             change: intent.operation.map(|_| Arc::new(change)),
-            basis: intent.basis.map(|version| Basis { version, read }),
+            basis: intent.basis.map(|version| Basis { version, read, seen: None }),
         }
     }
 }

@@ -129,7 +129,11 @@ impl Client {
         let cut = self.logs.cut().await?;
         for table in tables {
             let view = cut.view(table, Target::Latest).await?;
-            let basis = Basis { version: view.mark.version, read: Some(rows::filter(&EVERY_KEY)) };
+            let basis = Basis {
+                version: view.mark.version,
+                read: Some(rows::filter(&EVERY_KEY)),
+                seen: None,
+            };
             edits.push(Edit { table, name: table.to_string(), change: None, basis: Some(basis) });
             read.tables.push((table, self.see(Ok(view), &read.keys).await));
             sleep(self.world.dice.span(seconds(1))).await;

@@ -224,7 +224,7 @@ pub fn adding(file: DataFile) -> Change {
 }
 
 pub fn edit(table: TableId, change: Change, saw: Option<Version>) -> Edit {
-    let basis = saw.map(|version| Basis { version, read: None });
+    let basis = saw.map(|version| Basis { version, read: None, seen: None });
     Edit { table, name: "t".to_owned(), change: Some(Arc::new(change)), basis }
 }
 

@@ -5,11 +5,11 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join_all};
-use itertools::Itertools;
-use ledgerline_commit::{Redo, Saved};
-use ledgerline_format::{Cause, Change, Filter, IdSet, KeySet, conflict};
+use itertools::{Itertools, izip};
+use ledgerline_commit::{Edit, Redo, Saved};
+use ledgerline_format::{Basis, Cause, Change, Filter, IdSet, KeySet, RequestId, conflict};
 
-use super::others::Rival;
+use super::others::{Followed, Rival, Rivals, come_before, may_have_condition};
 use super::{Revised, Trail};
 use crate::alter::is_out_of_date;
 use crate::draft::Draft;
@@ -17,7 +17,7 @@ use crate::draft::commit::{name_rows_exactly, results};
 use crate::draft::offsets::upgrade_again;
 use crate::draft::since::commit_in_doubt;
 use crate::view::Overlay;
-use crate::{Commit, Error, Reason, Result, Table, TableId, invalid};
+use crate::{Commit, Error, Reason, Result, Table, TableId, Version, invalid};
 
 /// What a transaction does if it has missed a change to a key that it changes too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -116,12 +116,14 @@ pub async fn commit(drafts: Vec<Draft>, refusal: Error) -> Result<Vec<(Table, Co
             first: whole.edit()?.change,
             revised,
             dropped: 0,
-            rivals: Vec::new(),
+            rivals: Rivals::new(),
+            conditional: Vec::new(),
         })
     };
     let tables = try_join_all(Vec::from_iter(yielding.into_iter().map(begin))).await?;
     let writer = tables.first().ok_or(refusal.clone())?.revised.draft.table.lake.writer().clone();
-    let mut work = Yielding { tables, others, sent: Vec::new(), dropped: Vec::new() };
+    let followed = others.iter().map(|_| Followed::default()).collect();
+    let mut work = Yielding { tables, others, followed, sent: Vec::new(), dropped: Vec::new() };
     let saved = writer.redo_after(&mut work, refusal).await?;
     let others = work.sent.iter().zip(work.dropped).filter(|(draft, _)| draft.has_written());
     let dropped =
@@ -143,8 +145,10 @@ struct Giving {
     /// Its change as it was made, by which it conflicts with what it does not yield to.
     first: Option<Arc<Change>>,
     dropped: u64,
-    /// Those that the other tables have yet to hear of.
-    rivals: Vec<Rival>,
+    /// The transactions that it has yielded to here.
+    rivals: Rivals,
+    /// Those that it missed whose conditions its new rows may meet, so that it cannot come before them.
+    conditional: Vec<RequestId>,
 }
 
 impl Giving {
@@ -157,20 +161,47 @@ impl Giving {
             if let Some(dropped) = self.revised.effects.yield_to(&commit.change) {
                 self.dropped += dropped;
                 if reason.is_some() && commit.tables.len() > 1 {
-                    self.rivals.push(Rival { table: table.to_owned(), commit: commit.clone() });
+                    let rival = Rival { table: table.to_owned(), commit: commit.clone() };
+                    self.rivals.insert(commit.request, rival);
                 }
             } else if let Some(reason) = reason {
                 return Err(Error::conflict(table, commit.mark.version, reason));
+            } else if may_have_condition(&commit.change) {
+                self.conditional.push(commit.request);
             }
         }
         self.revised.has_made_up_for(&backlog);
         Ok(backlog.weight)
     }
+
+    /// Fails if its new rows may escape a rival's condition. One that was found in another table may
+    /// have come after the last pass here.
+    async fn check_conditions(&self, rivals: &Rivals) -> Result<()> {
+        let table = self.revised.draft.table.id;
+        let mut elsewhere = rivals.iter().filter(|(id, _)| !self.rivals.contains_key(id));
+        if self.first.as_ref().is_none_or(|it| it.add.is_empty())
+            || !elsewhere.any(|(_, it)| it.commit.tables.contains(&table))
+        {
+            return Ok(());
+        }
+        let later = self.revised.backlog(&may_have_condition).await?.commits;
+        let mut all = self.conditional.iter().chain(later.iter().map(|it| &it.request));
+        all.find_map(|id| rivals.get(id)).map_or(Ok(()), |rival| Err(rival.conflict()))
+    }
+}
+
+/// Has an edit refused by any change of rows after a version. A pass has to see each, in case it follows
+/// a key that was yielded, and also changed one that was not.
+fn watch(edit: &mut Edit, version: Version) {
+    let basis = edit.basis.get_or_insert(Basis { version, read: None, seen: None });
+    (basis.version, basis.read) = (basis.version.min(version), Some(Filter::ALL));
 }
 
 struct Yielding {
     tables: Vec<Giving>,
     others: Vec<Draft>,
+    /// One for each of the others.
+    followed: Vec<Followed>,
     /// The others as they were last sent, and how many keys each had dropped.
     sent: Vec<Draft>,
     dropped: Vec<u64>,
@@ -179,18 +210,30 @@ struct Yielding {
 impl Yielding {
     /// The drafts that a pass brings up to date.
     fn passing(&self) -> impl Iterator<Item = &Draft> {
-        let others = self.others.iter().filter(|it| it.may_fill_again());
+        let others = self.others.iter().filter(|it| it.may_fill_again() || !it.yielded.is_empty());
         self.tables.iter().map(|it| &it.revised.draft).chain(others)
     }
 
     async fn send(&mut self, lock: Option<u64>, is_in_doubt: bool) -> Result<Saved> {
-        let own = Vec::from_iter(self.tables.iter().map(|it| it.revised.edit(lock, |_| {})));
+        let writes_several = self.tables.len() > 1 || self.others.iter().any(Draft::has_written);
+        let own = Vec::from_iter(self.tables.iter().map(|it| {
+            it.revised.edit(lock, move |edit| {
+                if writes_several && it.dropped > 0 {
+                    watch(edit, it.revised.seen);
+                }
+            })
+        }));
         let others = Vec::from_iter(self.others.iter().map(Draft::less_yielded));
         let (own, others) = futures::try_join!(try_join_all(own), try_join_all(others))?;
         (self.sent, self.dropped) = others.into_iter().unzip();
         let mut edits: Vec<_> = self.sent.iter().map(Draft::edit).try_collect()?;
         for change in edits.iter_mut().filter_map(|edit| edit.change.as_mut()) {
             Arc::make_mut(change).lock = lock;
+        }
+        for (edit, draft, followed) in izip!(&mut edits, &self.others, &self.followed) {
+            if !draft.yielded.is_empty() {
+                watch(edit, followed.searched);
+            }
         }
         edits.extend(own);
         let writer = self.tables[0].revised.draft.table.lake.writer();
@@ -233,8 +276,9 @@ impl Redo for Yielding {
         Box::pin(async move {
             let weights =
                 try_join_all(Vec::from_iter(self.tables.iter_mut().map(Giving::pass))).await?;
-            let rivals = Vec::from_iter(self.tables.iter_mut().flat_map(|it| it.rivals.drain(..)));
-            try_join_all(Vec::from_iter(self.others.iter_mut().map(|it| it.come_before(&rivals))))
+            let rivals = self.tables.iter().flat_map(|it| it.rivals.clone()).collect();
+            let rivals = come_before(&mut self.others, &mut self.followed, rivals).await?;
+            try_join_all(Vec::from_iter(self.tables.iter().map(|it| it.check_conditions(&rivals))))
                 .await?;
             let stale = self.others.iter_mut().filter(|it| it.may_fill_again());
             try_join_all(Vec::from_iter(stale.map(Draft::fill_from_latest))).await?;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::stream::{self, StreamExt, TryStreamExt};
+use itertools::concat;
 use ledgerline_data::{Reader, RowOrder, Writer, key_hashes};
 use ledgerline_format::{DataFile, IdSet, KeySet, RowId};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ use crate::{LiveFile, Result, invalid};
 const MOST_LAYERS: usize = 256;
 /// An append is never refused, so it leaves a key's oldest rows in any order if it needs more.
 const MOST_APPENDED_LAYERS: usize = 16;
-/// An append takes bounded memory, so it follows no more rows than this.
+/// An append takes bounded memory, so it closes its files after this many rows and begins others.
 const MOST_APPENDED_ROWS: usize = 2 << 20;
 
 /// A row that is written in place of another.
@@ -51,6 +52,8 @@ pub(super) fn locate(
 pub(crate) struct OrderedWriter {
     writer: Writer,
     followed: Option<(Stager, RowOrder, Vec<Successor>)>,
+    /// The files of the rows that came before the writer's.
+    closed: Vec<DataFile>,
 }
 
 impl OrderedWriter {
@@ -60,12 +63,15 @@ impl OrderedWriter {
         let follows =
             may_repeat && !definition.key.is_empty() && !definition.partition_by.is_empty();
         let followed = follows.then(|| (stager.clone(), writer.follow_order(), Vec::new()));
-        Ok(Self { writer, followed })
+        Ok(Self { writer, followed, closed: Vec::new() })
     }
 
     pub async fn write_shaped(&mut self, rows: &RecordBatch) -> Result<()> {
-        if self.followed.take_if(|(.., all)| all.len() >= MOST_APPENDED_ROWS).is_some() {
-            self.writer.forget_order();
+        if let Some((stager, _, all)) = &self.followed
+            && all.len() >= MOST_APPENDED_ROWS
+        {
+            let next = Self::new(stager, true)?;
+            self.closed = Box::pin(std::mem::replace(self, next).finish()).await?;
         }
         if let Some((stager, _, all)) = &mut self.followed {
             let keys = key_hashes(&stager.shape, rows)?.into_iter().map(KeySet::claim);
@@ -78,11 +84,11 @@ impl OrderedWriter {
     pub async fn finish(self) -> Result<Vec<DataFile>> {
         let files = self.writer.finish().await?;
         let Some((stager, order, mut all)) = self.followed.filter(|_| files.len() > 1) else {
-            return Ok(files);
+            return Ok(concat([self.closed, files]));
         };
         locate(&mut all, order, &files);
         let layers = layers(all, &files, MOST_APPENDED_LAYERS);
-        Box::pin(write_layers(&stager, files, &layers)).await
+        Ok(concat([self.closed, Box::pin(write_layers(&stager, files, &layers)).await?]))
     }
 }
 
@@ -103,6 +109,41 @@ pub(super) async fn keep_order(
     Ok((write_layers(stager, files, &layers).await?, layers))
 }
 
+/// For a write that is too large to keep in order: fails if its files have a key twice. It holds
+/// about `most` keys at a time.
+pub(super) async fn require_no_doubles(
+    stager: &Stager,
+    files: &[DataFile],
+    most: u64,
+) -> Result<()> {
+    let (shape, rows) = (&stager.shape, files.iter().map(|file| file.rows).sum::<u64>());
+    let passes = u128::from(rows.div_ceil(most.max(1)));
+    for pass in 0..passes {
+        let reader = Reader::new(shape, &shape.key_names(), None)?;
+        let (mut batches, mut keys) = (stager.table.read(reader, numbered(files)), Vec::new());
+        while let Some((_, batch)) = batches.try_next().await? {
+            keys.extend(key_hashes(shape, &batch)?.into_iter().filter(|it| it % passes == pass));
+        }
+        keys.sort_unstable();
+        if !keys.is_sorted_by(|a, b| a < b) {
+            return Err(invalid(
+                "a key is in several rows, and this write is too large to keep their order: change \
+                 fewer keys at a time, or upsert such keys first, which leaves each one row",
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Gives each row its place in these files for an id.
+fn numbered(files: &[DataFile]) -> Vec<LiveFile> {
+    let number = |next: &mut u64, file: &DataFile| {
+        let first_row = std::mem::replace(next, *next + file.rows);
+        Some(LiveFile { id: first_row, first_row, file: file.clone() })
+    };
+    files.iter().scan(0, number).collect()
+}
+
 async fn write_layers(
     stager: &Stager,
     files: Vec<DataFile>,
@@ -113,10 +154,7 @@ async fn write_layers(
     }
     let mut pieces = Vec::new();
     for layer in layers.iter().cloned().map(Arc::new) {
-        let mut first_row = 0;
-        for file in &files {
-            let live = LiveFile { id: first_row, first_row, file: file.clone() };
-            first_row += file.rows;
+        for live in numbered(&files) {
             if layer.range_cardinality(live.row_range()) > 0 {
                 pieces.push(rows_of(stager, live, layer.clone()));
             }

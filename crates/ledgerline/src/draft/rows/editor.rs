@@ -9,7 +9,7 @@ use ledgerline_data::{RowOrder, Writer, batch_bounds, key_hashes, slices};
 use ledgerline_format::{Cause, DataFile, IdSet, KeySet, RowId};
 
 use super::Removals;
-use super::doubled::{Successor, keep_order, locate};
+use super::doubled::{Successor, keep_order, locate, require_no_doubles};
 use super::unique::Rekeying;
 use crate::draft::Draft;
 use crate::stage::Stager;
@@ -32,6 +32,7 @@ pub struct Editor {
     /// Their places are those in which they came. None if the table has no key, or they are too many.
     successors: Option<Vec<Successor>>,
     most_successors: u64,
+    has_too_many_successors: bool,
     edited: Edited,
 }
 
@@ -68,6 +69,7 @@ impl Editor {
             most_causes: 0,
             successors: (!view.definition().key.is_empty()).then(Vec::new),
             most_successors: Allowance::now().limit() / MEMORY_PER_SUCCESSOR,
+            has_too_many_successors: false,
             edited,
         })
     }
@@ -135,7 +137,9 @@ impl Editor {
         replaced: Option<&Int64Array>,
         added: &RecordBatch,
     ) -> Result<()> {
-        self.successors.take_if(|_| replaced.is_none() || self.written >= self.most_successors);
+        self.successors.take_if(|_| replaced.is_none());
+        let too_many = self.successors.take_if(|_| self.written >= self.most_successors);
+        self.has_too_many_successors |= too_many.is_some();
         let Some((successors, replaced)) = self.successors.as_mut().zip(replaced) else {
             return Ok(());
         };
@@ -175,6 +179,10 @@ impl Editor {
 
     pub async fn finish(self) -> Result<Edited> {
         let (files, mut edited) = (self.writer.finish().await?, self.edited);
+        if self.has_too_many_successors {
+            // A key's hash takes under a quarter of what it takes to keep a row in order.
+            Box::pin(require_no_doubles(&self.stager, &files, 4 * self.most_successors)).await?;
+        }
         if edited.causes.is_none() && self.successors.is_none() {
             return Ok(Edited { files, ..edited });
         }

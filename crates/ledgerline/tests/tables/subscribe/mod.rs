@@ -2,7 +2,7 @@
 
 mod failures;
 mod named;
-mod places;
+pub mod places;
 mod relayed;
 mod twins;
 

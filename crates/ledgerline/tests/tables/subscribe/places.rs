@@ -238,7 +238,16 @@ async fn a_place_that_names_only_a_version_goes_on() {
     let ((table, a, _), lake) = (tables(&world).await, world.lake());
     table.append(rows(&[(0, 0)])).await.unwrap();
     let (output, time, seen, follows) = (Some(a.id()), None, None, None);
-    let to = Some(Subscriber { id: 7, version: 0, time, output, seen, follows });
+    let to = Some(Subscriber {
+        id: 7,
+        version: 0,
+        time,
+        output,
+        seen,
+        follows,
+        untold: None,
+        at_drop: None,
+    });
     let edit = Box::new(SubscriberEdit::new("billing".to_owned(), None, to));
     lake.writer().record(table.id().into(), Action::Subscriber(edit)).await.unwrap().unwrap();
     let source = format!("{}/billing/0000000000000007", table.id());

@@ -1,0 +1,88 @@
+//! Transactions that others overtake in the middle of their commits.
+
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline::{Error, OnConflict, Reason, Transaction};
+use ledgerline_bucket::testing::{Fault, Verb};
+use ledgerline_format::{LogId, layout};
+use tokio::time::Instant;
+
+use super::subscribe::places::{PAUSE, during, paused_at};
+use super::*;
+
+async fn read_a_and_write_b(lake: &Lake, isolation: Isolation) -> Transaction {
+    let transaction = lake.transaction(isolation);
+    pairs(&transaction.table("a").await.unwrap().scan(None, None).await.unwrap()).await;
+    transaction.table("b").await.unwrap().append(rows(&[(1, 1)])).await.unwrap();
+    transaction
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rename_refuses_a_serializable_read() {
+    let world = World::new(1);
+    let (a, b) = (world.table("a", &[&[(1, 1)]]).await, world.table("b", &[]).await);
+    let slow = read_a_and_write_b(&paused_at(&world, &a), Isolation::Serializable).await;
+    let rename = async { a.lake().writer().rename_table("a", "z").await.unwrap() };
+    let result = during(slow.commit(), rename).await;
+    assert!(matches!(result, Err(Error::Conflict { reason: Reason::Definition, .. })));
+    assert_eq!(latest(&b).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_table_that_becomes_serializable_refuses_an_unchecked_read() {
+    let world = World::new(2);
+    let (a, b) = (world.table("a", &[&[(1, 1)]]).await, world.table("b", &[]).await);
+    let slow = read_a_and_write_b(&paused_at(&world, &b), Isolation::WriteSerializable).await;
+    let raise = async {
+        let isolation = Some(Isolation::Serializable);
+        a.configure(None, None, isolation, [].into()).await.unwrap();
+        a.append(rows(&[(2, 2)])).await.unwrap();
+    };
+    during(slow.commit(), raise).await.expect_err("a known issue");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_yield_takes_no_half_of_a_write_that_comes_after_its_last_pass() {
+    for yielded in ["a", "b"] {
+        let world = World::new(3);
+        let mut tables = Vec::new();
+        for name in ["a", "b", "c"] {
+            tables.push(world.table(name, &[&[(1, 0)]]).await);
+        }
+        let upsert = async |names: [&str; 2], kg| {
+            let rival = world.lake().transaction(Isolation::default());
+            for name in names {
+                rival.table(name).await.unwrap().upsert(rows(&[(1, kg)])).await.unwrap();
+            }
+            rival.commit().await.unwrap();
+        };
+        let (slow, c) = (paused_after_its_verdict(&world), &tables[2]);
+        let job = slow.transaction_with(Isolation::default(), OnConflict::Yield).unwrap();
+        job.table("a").await.unwrap().update(set("kg", "7"), None).await.unwrap();
+        for name in ["b", "c"] {
+            job.table(name).await.unwrap().upsert(rows(&[(1, 7)])).await.unwrap();
+        }
+        upsert(["a", "b"], 8).await;
+        let commits = during(job.commit(), upsert([yielded, "c"], 9)).await.unwrap();
+        assert_eq!((latest(c).await, commits["c"].version), (vec![(1, 9)], 3));
+    }
+}
+
+/// A process whose claims in tables are held up once it has aborted its first attempt.
+fn paused_after_its_verdict(world: &World) -> Lake {
+    let bucket = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
+    let (until, claims) = (Instant::now() + PAUSE, AtomicU8::new(0));
+    bucket.script(move |verb, key| {
+        let (log, _) = layout::segment_at(key).filter(|_| verb == Verb::Create)?;
+        if log == LogId::Lake {
+            claims.fetch_max(1, Relaxed);
+            return None;
+        }
+        // The two tables that have its parts are told of the abort first.
+        let is_due = claims.load(Relaxed) > 0 && claims.fetch_add(1, Relaxed) > 2;
+        until.checked_duration_since(Instant::now()).filter(|_| is_due).map(Fault::Stall)
+    });
+    Lake::new(bucket, world.env.clone(), Options { hedge: false, ..Options::default() })
+}
