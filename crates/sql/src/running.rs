@@ -8,8 +8,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, Schema};
@@ -31,6 +30,7 @@ use futures::future::poll_fn;
 use futures::{FutureExt, StreamExt, stream};
 use ledgerline_data::memory::Allowance;
 use ledgerline_expr::language::unwound;
+use tokio::sync::watch;
 
 use crate::named;
 use crate::recursive::sifted;
@@ -39,10 +39,14 @@ use crate::stack::with_room;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
+/// How long a statement that ran out of memory waits for its other tasks to give theirs back.
+const LONGEST_END: Duration = Duration::from_secs(10);
+
 /// Each batch is computed by a task of its own, which leaves the caller free to give up.
 pub fn run(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-    let (schema, reader) = (plan.schema(), Reader(Stop::default()));
-    let plan = named::subqueries_in_turn(plan)?.transform_up(|node| reader.0.watch(node))?.data;
+    let (schema, reader) = (plan.schema(), Reader(watch::Sender::new(false)));
+    let stop = Stop(reader.0.subscribe());
+    let plan = named::subqueries_in_turn(plan)?.transform_up(|node| stop.watch(node))?.data;
     let next = |(mut rows, reader): (SendableRecordBatchStream, Reader)| async move {
         let task = SpawnedTask::spawn(async move {
             let batch = poll_fn(|context| with_room(|| rows.poll_next_unpin(context))).await;
@@ -52,6 +56,11 @@ pub fn run(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBatchS
         let joined = task.join_unwind().await;
         let next: Result<_> =
             joined.map_err(|error| DataFusionError::ExecutionJoin(error.into()))?;
+        if let Err(DataFusionError::ResourcesExhausted(_)) =
+            next.as_ref().map_err(DataFusionError::find_root)
+        {
+            reader.end().await;
+        }
         Ok(next?.map(|(batch, rows)| (batch, (rows, reader))))
     };
     let rows = stream::try_unfold((execute_stream(plan, context)?, reader), next);
@@ -70,20 +79,28 @@ pub async fn aside<T: Send + 'static>(
 }
 
 /// Stops the work when it is dropped.
-struct Reader(Stop);
+struct Reader(watch::Sender<bool>);
 
-impl Drop for Reader {
-    fn drop(&mut self) {
-        self.0.0.store(true, Relaxed);
+impl Reader {
+    /// Waits for the work to stop, so that the next statement finds its memory free.
+    async fn end(&self) {
+        self.0.send_replace(true);
+        let _ = tokio::time::timeout(LONGEST_END, self.0.closed()).await;
     }
 }
 
-#[derive(Clone, Debug, Default)]
-struct Stop(Arc<AtomicBool>);
+impl Drop for Reader {
+    fn drop(&mut self) {
+        self.0.send_replace(true);
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Stop(watch::Receiver<bool>);
 
 impl Stop {
     fn check(&self) -> Result<()> {
-        if self.0.load(Relaxed) { exec_err!("the statement was stopped") } else { Ok(()) }
+        if *self.0.borrow() { exec_err!("the statement was stopped") } else { Ok(()) }
     }
 
     fn watch(&self, mut node: Plan) -> Result<Transformed<Plan>> {

@@ -103,6 +103,17 @@ def test_statements_go_on_after_one_was_refused():
     assert lines[1:] == ["2005"]
 
 
+@pytest.mark.parametrize("room", [540, 560, 580, 780, 820, 860, 1320, 1350, 1380])
+def test_an_aggregate_that_doubles_its_buffers_is_refused_in_time_and_frees_them(room):
+    long, short = (
+        f"SELECT length({it}) FROM {NOTES}" for it in ("string_agg(note, '')", "max(note)")
+    )
+    program = f"allow({room}); [*map(answer, sys.argv[1:])]"
+    *refusals, last = output(program, long, long, long, short).splitlines()
+    assert ["more memory" in it for it in refusals] == [True] * 3
+    assert last == "2005"
+
+
 def test_a_sort_spills():
     program = f"""
         allow({ROOM + 400})

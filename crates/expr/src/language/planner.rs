@@ -41,6 +41,8 @@ use super::{arithmetic, depth, json, lists, uuids};
 /// Functions, rules and settings, without any table. A process that uses no SQL never makes it.
 pub fn session() -> &'static SessionState {
     static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
+        // Every plan needs this static value. A fork waits for the session, and so for it too.
+        DFSchema::empty_ref();
         let mut config = SessionConfig::new();
         let options = config.options_mut();
         options.sql_parser.enable_ident_normalization = false;

@@ -14,6 +14,8 @@ use ledgerline_data::memory::{Allowance, STEP_BYTES};
 
 static HELD: AtomicUsize = AtomicUsize::new(0);
 static SPILLERS: AtomicUsize = AtomicUsize::new(0);
+/// The part of [`HELD`] that may double with the next batch.
+static DOUBLING: AtomicUsize = AtomicUsize::new(0);
 
 /// Where a statement reserves memory and spills.
 pub fn runtime(memory: Allowance) -> Result<Arc<RuntimeEnv>> {
@@ -28,6 +30,12 @@ pub fn runtime(memory: Allowance) -> Result<Arc<RuntimeEnv>> {
 struct Pool {
     memory: Allowance,
     size: usize,
+}
+
+/// An aggregate with no groups doubles its buffers first and asks afterwards, in all its threads at
+/// once. So it needs room for the doubling that is still to come.
+fn doubles(reservation: &MemoryReservation) -> bool {
+    reservation.consumer().name().starts_with("AggregateStream")
 }
 
 impl fmt::Display for Pool {
@@ -49,12 +57,14 @@ impl MemoryPool for Pool {
         SPILLERS.fetch_sub(consumer.can_spill().into(), Relaxed);
     }
 
-    fn grow(&self, _: &MemoryReservation, more: usize) {
+    fn grow(&self, reservation: &MemoryReservation, more: usize) {
         HELD.fetch_add(more, Relaxed);
+        DOUBLING.fetch_add(if doubles(reservation) { more } else { 0 }, Relaxed);
     }
 
-    fn shrink(&self, _: &MemoryReservation, less: usize) {
+    fn shrink(&self, reservation: &MemoryReservation, less: usize) {
         HELD.fetch_sub(less, Relaxed);
+        DOUBLING.fetch_sub(if doubles(reservation) { less } else { 0 }, Relaxed);
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
@@ -69,9 +79,9 @@ impl MemoryPool for Pool {
         }
         // The program around us takes memory too. To spill its rows, an operator may copy them.
         if wanted / step > held / step {
-            self.memory
-                .check(if may_spill { wanted } else { more.max(step) } as u64)
-                .map_err(ledgerline_expr::exhausted)?;
+            let next = if doubles(reservation) { DOUBLING.load(Relaxed) } else { 0 };
+            let needed = if may_spill { wanted } else { more.max(step).saturating_add(next) };
+            self.memory.check(needed as u64).map_err(ledgerline_expr::exhausted)?;
         }
         self.grow(reservation, more);
         Ok(())
