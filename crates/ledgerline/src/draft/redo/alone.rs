@@ -41,7 +41,7 @@ pub async fn commit(
             error => error,
         })
     };
-    // A last run is judged as a transaction is, but a merge may take every column that its source has.
+    // A last run may miss a new column, unless it is a merge, which may take all that its source has.
     if !run.is_last || draft.operation == Some(Operation::Merge) {
         draft.depend_on_all_fields();
     }
@@ -76,8 +76,7 @@ pub async fn commit(
     let why = match result {
         Ok(saved) => return Ok(work.results(saved).await),
         Err(Error::Conflict { not_redone: Some(why), .. })
-            if (why != NotRedone::Rewritten || run.is_last)
-                && (why != NotRedone::Overtaken || is_shared) =>
+            if why != NotRedone::Rewritten && (why != NotRedone::Overtaken || is_shared) =>
         {
             why
         }
