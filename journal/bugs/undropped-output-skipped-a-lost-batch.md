@@ -10,4 +10,4 @@
 
 **Test.** `test_a_batch_that_an_undropped_output_has_lost_comes_again`.
 
-**Cost.** [A place is lost with an output that is damaged after its drop](place-went-with-a-dropped-output.md) is open again. That bug gives an error.
+**Cost.** An output that is damaged after its drop needs [a copy of the place](place-went-with-a-dropped-output.md).

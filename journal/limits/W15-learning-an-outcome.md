@@ -12,3 +12,5 @@ commit that was ever made, kept for ever: at 300 a second, over nine thousand mi
 A named writer's last batch is remembered for good, so a job that needs no horizon has a way.
 
 `testing/scenarios/tests/scenarios/outcomes.rs` runs both sides of the horizon.
+
+**A retention that is shorter than the grace** ends the answers before the grace does, once the same handle has committed again (`test_resolve_answers_for_the_grace_period`). A log remembers only each client's last request. To remember all for the grace would put a million outcomes an hour in the state of a table with 300 commits a second. To keep the segments instead would keep erased values past the retention.

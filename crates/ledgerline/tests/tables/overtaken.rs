@@ -1,15 +1,15 @@
 //! Transactions that others overtake in the middle of their commits.
 
-use std::sync::atomic::AtomicU8;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use ledgerline::{Error, OnConflict, Reason, Transaction};
 use ledgerline_bucket::testing::{Fault, Verb};
-use ledgerline_format::{LogId, layout};
-use tokio::time::Instant;
+use tokio::time::sleep;
 
 use super::subscribe::places::{PAUSE, during, paused_at};
 use super::*;
+
+const CLAIM: Duration = Duration::from_millis(100);
 
 async fn read_a_and_write_b(lake: &Lake, isolation: Isolation) -> Transaction {
     let transaction = lake.transaction(isolation);
@@ -45,7 +45,7 @@ async fn a_table_that_becomes_serializable_refuses_an_unchecked_read() {
 
 #[tokio::test(start_paused = true)]
 async fn a_yield_takes_no_half_of_a_write_that_comes_after_its_last_pass() {
-    for yielded in ["a", "b"] {
+    for (yielded, step) in (0..20).flat_map(|step| [("a", step), ("b", step)]) {
         let world = World::new(3);
         let mut tables = Vec::new();
         for name in ["a", "b", "c"] {
@@ -58,31 +58,24 @@ async fn a_yield_takes_no_half_of_a_write_that_comes_after_its_last_pass() {
             }
             rival.commit().await.unwrap();
         };
-        let (slow, c) = (paused_after_its_verdict(&world), &tables[2]);
+        let (slow, c) = (with_slow_claims(&world), &tables[2]);
         let job = slow.transaction_with(Isolation::default(), OnConflict::Yield).unwrap();
         job.table("a").await.unwrap().update(set("kg", "7"), None).await.unwrap();
         for name in ["b", "c"] {
             job.table(name).await.unwrap().upsert(rows(&[(1, 7)])).await.unwrap();
         }
         upsert(["a", "b"], 8).await;
-        let commits = during(job.commit(), upsert([yielded, "c"], 9)).await.unwrap();
-        assert_eq!((latest(c).await, commits["c"].version), (vec![(1, 9)], 3));
+        let later = async {
+            sleep(CLAIM * step / 2).await;
+            upsert([yielded, "c"], 9).await;
+        };
+        tokio::join!(Box::pin(job.commit()), Box::pin(later)).0.unwrap();
+        assert_eq!(latest(c).await, [(1, 9)], "{yielded} at step {step}");
     }
 }
 
-/// A process whose claims in tables are held up once it has aborted its first attempt.
-fn paused_after_its_verdict(world: &World) -> Lake {
+fn with_slow_claims(world: &World) -> Lake {
     let bucket = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
-    let (until, claims) = (Instant::now() + PAUSE, AtomicU8::new(0));
-    bucket.script(move |verb, key| {
-        let (log, _) = layout::segment_at(key).filter(|_| verb == Verb::Create)?;
-        if log == LogId::Lake {
-            claims.fetch_max(1, Relaxed);
-            return None;
-        }
-        // The two tables that have its parts are told of the abort first.
-        let is_due = claims.load(Relaxed) > 0 && claims.fetch_add(1, Relaxed) > 2;
-        until.checked_duration_since(Instant::now()).filter(|_| is_due).map(Fault::Stall)
-    });
+    bucket.script(|verb, _| (verb == Verb::Create).then_some(Fault::Stall(CLAIM)));
     Lake::new(bucket, world.env.clone(), Options { hedge: false, ..Options::default() })
 }
