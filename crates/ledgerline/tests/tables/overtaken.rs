@@ -6,7 +6,7 @@ use ledgerline::{Error, OnConflict, Reason, Transaction};
 use ledgerline_bucket::testing::{Fault, Verb};
 use tokio::time::sleep;
 
-use super::subscribe::places::{PAUSE, during, paused_at};
+use super::subscribe::places::{during, paused_at};
 use super::*;
 
 const CLAIM: Duration = Duration::from_millis(100);

@@ -150,6 +150,7 @@ impl Followed {
             None if change.claims_taken && change.replaces.is_none() => {
                 change.keys.as_ref().and_then(|it| it.get()).is_some_and(has_any)
             }
+            None if change.replaces.is_some() && may_touch_unclaimed(change, &self.first) => true,
             None => conflict::check(Some(&self.first), None, change) != Ok(None),
         };
         let may_add_one = || may_touch_unclaimed(&self.first, change);
