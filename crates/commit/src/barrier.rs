@@ -13,7 +13,7 @@ use ledgerline_format::{Error, Result, TableId};
 use ledgerline_log::{Target, View};
 
 use crate::commit::MOST_TABLES;
-use crate::{Edit, Writer};
+use crate::{Edit, Sent, Writer};
 
 const MOST_TRIES: usize = 10;
 
@@ -69,7 +69,15 @@ impl Writer {
         }
         let edits = tables.iter().map(|(table, name)| Edit::blind(*table, name, None)).collect();
         // An inspection keeps the parts from being open, so that no later commit gets ahead of one.
-        let marks = self.commit_if(edits, &|| ok(()).boxed()).await?.marks;
+        // It changes nothing, so nobody is given its id, which would seem to be that of a pin.
+        let marks = match Sent::default().watch(self.commit_if(edits, &|| ok(()).boxed())).await {
+            Err(Error::CommitUnknown(_)) => {
+                let why =
+                    "the snapshot's barrier got no answer, and nothing has changed: try again";
+                return Err(Error::Unavailable(why.to_owned()));
+            }
+            saved => saved?.marks,
+        };
         let views = tables.keys().zip(marks).map(async |(&table, mark)| {
             Ok((table, self.logs().view(table, Target::Version(mark.version)).await?))
         });

@@ -165,6 +165,7 @@ impl Follower {
             if let Some(remote) = self.poller.logs.remote()
                 && let Some(commits) = remote.commits(self.table, self.after).await
             {
+                commits.last().inspect(|last| self.poller.logs.observed().note(last.mark.time));
                 return Ok(commits);
             }
             let head = self.poller.head_after(version).await.map_err(explain)?;

@@ -55,3 +55,26 @@ def test_other_changes_do_not_refuse_it(lake, folder, change, written):
 def test_a_handle_follows_its_table_through_a_rename(lake, folder):
     read_across(lake, folder, "ALTER TABLE a RENAME TO z", "b", by_handle=True)
     assert ids(lake.table("b").scan()) == [5]
+
+
+@pytest.mark.parametrize(("rival", "expected"), [(7, [1, 7]), (9, None)])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "UPDATE a SET id = 7 WHERE id = 1",
+        "MERGE INTO a USING (VALUES (7, 1)) s(id, g) ON a.id = s.id AND a.g = 1"
+        " WHEN NOT MATCHED THEN INSERT *",
+    ],
+)
+def test_a_key_that_it_found_absent_has_been_read(lake, folder, sql, rival, expected):
+    lake.sql("CREATE TABLE a (id INT PRIMARY KEY, g INT); INSERT INTO a VALUES (1, 1)")
+    transaction = lake.transaction("serializable")
+    transaction.sql(sql)
+    ll.open(folder).table("a").append({"id": [rival], "g": [2]})
+    if expected:
+        with pytest.raises(ll.ConflictError):
+            transaction.commit()
+        assert ids(lake.table("a").scan()) == expected
+    else:
+        transaction.commit()
+        assert ids(lake.table("a").scan())[-2:] == [7, 9]

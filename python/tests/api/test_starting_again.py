@@ -1,4 +1,4 @@
-"""A statement that changes of columns keep overtaking is right at its own version, or refused."""
+"""A statement that others overtake is right at its own version, or refused."""
 
 import itertools
 import threading
@@ -41,3 +41,29 @@ def test_a_delete_beside_new_columns_leaves_no_row_that_matches(lake, folder, wa
             stop.set()
     widening.result()
     delete()
+
+
+@pytest.mark.parametrize("source_moves", [False, True])
+@pytest.mark.parametrize("write", ["append", "upsert"])
+def test_a_statement_is_redone_after_a_transaction_that_only_read_its_source(
+    uri, proxy, write, source_moves
+):
+    other = ll.open(uri)
+    other.sql("CREATE TABLE a (id INT PRIMARY KEY); INSERT INTO a VALUES (1)")
+    other.sql("CREATE TABLE s AS SELECT * FROM (VALUES (1), (2)) z(id)")
+    rivals, turn = [other.transaction("serializable")], threading.Lock()
+
+    def overtake(method, path, forward):
+        with turn:
+            if method == "PUT" and "/log/" in path and rivals:
+                with rivals.pop() as rival:
+                    rival.table("s").scan().count()
+                    getattr(rival.table("a"), write)({"id": [2 if write == "append" else 1]})
+                if source_moves:
+                    other.table("s").append({"id": [3]})
+        return forward()
+
+    lake = ll.open(uri, storage_options=proxy(overtake), hedge=False)
+    lake.sql("DELETE FROM a WHERE id IN (SELECT id FROM s)")
+    assert not rivals
+    assert other.table("a").scan().count() == 0

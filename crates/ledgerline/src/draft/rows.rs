@@ -297,7 +297,7 @@ impl Draft {
         named: Named,
     ) -> Result<Option<Arc<Keys>>> {
         let view = self.view().await?;
-        let written = OptionFuture::from(keys.map(|keys| Box::pin(keys.finish(&view))));
+        let written = OptionFuture::from(keys.map(|keys| Box::pin(keys.finish(&view, operation))));
         let written = written.await.transpose()?.map(Arc::new);
         if self.alone.is_some()
             && (inserted > 0 || self.alone.iter().any(|it| it.statement.is_err()))

@@ -90,3 +90,39 @@ async fn it_is_refused_while_tables_keep_coming_unless_its_own_are_named() {
     );
     assert_eq!(reader.writer.snapshot_at_barrier(Some(&names)).await.unwrap().len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_barrier_that_gets_no_answer_leaves_no_id_to_resolve() {
+    let world = World::new(Profile::S3, 1);
+    let (writer, reader) = (world.process(Via::Direct), world.process(Via::Direct));
+    let (a, _) = (writer.create("a").await, writer.create("z").await);
+    tokio::spawn(async move { while writer.append(&[a]).await.is_ok() {} });
+    let is_cut_off = std::sync::atomic::AtomicBool::new(false);
+    reader.bucket.script(move |verb, key| {
+        let is_verdict = verb == Verb::Create && key.starts_with("lake/log/");
+        Some(match is_cut_off.fetch_or(is_verdict, std::sync::atomic::Ordering::Relaxed) {
+            true => Fault::Error,
+            false if is_verdict => Fault::LostReply,
+            false => Fault::Stall(Duration::from_millis(100)),
+        })
+    });
+    let sent = ledgerline_commit::Sent::default();
+    let error = sent.watch(reader.writer.snapshot_at_barrier(None)).await.err().unwrap();
+    assert!(
+        matches!(&error, ledgerline_format::Error::Unavailable(why) if why.contains("barrier")),
+        "{error}"
+    );
+    assert!(sent.inspect(<[_]>::is_empty));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_needs_no_barrier_to_write_after_what_a_relay_gave_it() {
+    let world = World::new(Profile::S3, 1);
+    let _relay = world.start_relay("relay").await;
+    let (maker, follower) = (world.process(Via::Direct), world.process(Via::Relay));
+    let table = maker.create("a").await;
+    let start = follower.logs.view(table, ledgerline_log::Target::Latest).await.unwrap().mark;
+    let saved = world.process(Via::Relay).append(&[table]).await.unwrap();
+    assert_eq!(follower.logs.follow(table, start).next().await.unwrap().len(), 1);
+    assert!(follower.logs.observed().newest() >= saved.marks[0].time);
+}

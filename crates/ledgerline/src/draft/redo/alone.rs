@@ -8,7 +8,7 @@ use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
-use ledgerline_commit::{Edit, Redo, Saved};
+use ledgerline_commit::{Backlog, Edit, Redo, Saved};
 use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
 use ledgerline_format::{Attached, Cause, KeySet, Missed, Reach, feature};
 
@@ -221,7 +221,8 @@ impl Revised {
         let (base, extent) = (self.base.clone(), statement.extent());
         let (shape, reach) = (base.shape(), reach_of(extent, &base));
         let backlog = self.backlog(&|change| reach.minds(change)).await?;
-        let missed = Missed::of(&backlog.commits, reach);
+        let sources = self.sources_changed_by(&backlog, reach.sources).await?;
+        let missed = Missed::of(&backlog.commits, Reach { sources: &sources, ..reach });
         let missed = missed.map_err(|(commit, why)| self.stop(commit.mark.version, why))?;
         let operation = self.draft.operation.ok_or_else(never_begun)?;
         let mut editor =
@@ -281,6 +282,27 @@ impl Revised {
         self.effects.extend(&killed, taken, &causes);
         self.has_made_up_for(&backlog);
         Ok(backlog.weight)
+    }
+
+    /// A transaction also names the tables that it has only read. In the others it has a commit of its time.
+    async fn sources_changed_by(&self, missed: &Backlog, all: &[TableId]) -> Result<Vec<TableId>> {
+        let (logs, mut changed) = (self.base.table().lake.logs(), Vec::new());
+        for &source in all {
+            let mut latest = None;
+            for commit in missed.commits.iter().filter(|it| it.tables.contains(&source)) {
+                let time = commit.mark.time;
+                if latest.is_none() {
+                    latest = Some(logs.view(source, Target::Latest).await?.mark.time);
+                }
+                if Some(time) <= latest
+                    && logs.view(source, Target::AsOf(time)).await?.mark.time == time
+                {
+                    changed.push(source);
+                    break;
+                }
+            }
+        }
+        Ok(changed)
     }
 
     /// Puts all the rows that a version has of some keys in the place of the new rows of those keys.

@@ -467,7 +467,7 @@ impl Draft {
         if tally.named > 0 {
             self.kill(tally.removals(&view, &read).await?);
         }
-        require_absent(&self.view().await?, &gained).await?;
+        require_absent(&self.view().await?, &gained, operation).await?;
         tally.written.iter().for_each(|keys| self.keys.extend(keys.claims().as_slice()));
         self.keys.extend(&tally.sought);
         self.keys.sort();

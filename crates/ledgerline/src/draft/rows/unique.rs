@@ -11,7 +11,7 @@ use itertools::{EitherOrBoth, Itertools};
 use ledgerline_data::{KeyCollector, Keys, Reader, Shape, key_hashes, key_text};
 
 use crate::draft::Draft;
-use crate::{Error, Result, TableView, Version, invalid};
+use crate::{Error, Operation, Result, TableView, Version, invalid};
 
 impl Draft {
     /// Guards the keys that an insert has claimed, as with `since`, so that an append of one refuses it.
@@ -53,9 +53,9 @@ impl Rekeying {
 
     /// The keys written. Fails if the write adds a row to a key that then has several.
     /// So keys may be swapped, and rows that appends have given one key may still be changed.
-    pub async fn finish(mut self, view: &TableView) -> Result<Keys> {
+    pub async fn finish(mut self, view: &TableView, how: Operation) -> Result<Keys> {
         let (new, keys) = (self.gained(view.shape())?, self.collector.distinct());
-        require_absent(view, &Arc::new(Keys::new(new, keys.filter().clone()))).await?;
+        require_absent(view, &Arc::new(Keys::new(new, keys.filter().clone())), how).await?;
         Ok(keys)
     }
 
@@ -88,10 +88,17 @@ pub(super) fn gained(shape: &Shape, written: &mut [u128], taken: &mut [u128]) ->
     Ok(new)
 }
 
-/// Only a key that is found counts as read. Claims guard the others, and more exactly than bounds.
-pub(super) async fn require_absent(view: &TableView, keys: &Arc<Keys>) -> Result<()> {
+/// To look for keys is to read them, since an append claims none. But an insert guards those that
+/// it does not find, and more exactly than bounds would.
+pub(super) async fn require_absent(
+    view: &TableView,
+    keys: &Arc<Keys>,
+    how: Operation,
+) -> Result<()> {
     if keys.hashes().is_empty() {
         return Ok(());
+    } else if how != Operation::Append {
+        view.note_read(keys.filter());
     }
     let (shape, view) = (view.shape(), view.narrowed(keys.hashes(), keys.filter()).await?);
     let reader = Reader::new(shape, &shape.key_names(), None)?.with_keys(keys.clone());
