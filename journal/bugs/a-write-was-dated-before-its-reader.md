@@ -10,4 +10,4 @@
 
 **Test.** `testing/scenarios/tests/scenarios/read_parts.rs`.
 
-**Cost.** Beside serializable readers that always overlap, each such write takes a second and a transaction longer, and a writer of an earlier release may time out.
+**Cost.** Such a write waits for the readers that are ahead of it. An independent test of the core, run by a model, showed that readers which always overlap cut upserts from 33 a second to 4, and failed writers with a short timeout or narrow rights. So a committer holds back the readers that began after a waiting write. Beside readers with other committers, as with no relay, the write can still take a second and a transaction longer.

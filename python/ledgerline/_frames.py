@@ -51,19 +51,21 @@ def lazy_frame(scan: Scan) -> polars.LazyFrame:
 
 
 def relation(scan: Scan, connection: duckdb.DuckDBPyConnection) -> duckdb.DuckDBPyRelation:
-    """DuckDB leaves its filters on a bare column to pyarrow, which orders NaN and -0.0 otherwise.
-    It applies those on an expression itself, so each column with floats is made one."""
+    """DuckDB leaves its filters on a bare column to pyarrow, which is wrong for some types.
+    It applies those on an expression itself, so each such column is made one."""
     rows = connection.from_arrow(Dataset(scan))
-    floats = [_has_floats(field.type) for field in scan.schema]
-    if not any(floats):
+    shielded = [_is_misfiltered(field.type) for field in scan.schema]
+    if not any(shielded):
         return rows
-    columns = zip(map(_pushdown.quote, rows.columns), floats, strict=True)
+    columns = zip(map(_pushdown.quote, rows.columns), shielded, strict=True)
     return rows.project(", ".join(f"[{c}][1] AS {c}" if has else c for c, has in columns))
 
 
-def _has_floats(kind: pyarrow.DataType) -> bool:
+def _is_misfiltered(kind: pyarrow.DataType) -> bool:
+    """pyarrow orders NaN and -0.0 otherwise, and is given times cut to microseconds."""
     children = (kind.field(at).type for at in range(kind.num_fields))
-    return pyarrow.types.is_floating(kind) or any(map(_has_floats, children))
+    is_fine = not pyarrow.types.is_floating(kind) and getattr(kind, "unit", None) != "ns"
+    return not is_fine or any(map(_is_misfiltered, children))
 
 
 class Dataset(pyarrow.dataset.Dataset):  # type: ignore[misc]

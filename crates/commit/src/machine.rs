@@ -75,7 +75,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_format::{
     Admission, Answer, Catalog, Change, Commit, Error, FileName, Lane, Position, Record, Request,
-    Segment, State, Time, TxnId, Undecided, Verdict, admit,
+    Segment, State, Time, TxnId, Undecided, Verdict, Write, admit,
 };
 use ledgerline_log::{Floors, Head};
 
@@ -393,14 +393,32 @@ impl Machine {
     /// Gives a record to each of these requests that can have one, and returns those.
     fn admit_into(&mut self, next: &mut NextSegment, numbers: &[Number]) -> Vec<Number> {
         let (mut admitted, mut load) = (Vec::new(), Load::default());
-        for &number in numbers {
+        // Readers that overlap would keep a lone write waiting, so those that began later wait with it.
+        let stamp_if =
+            |number: &Number, is: fn(&Write) -> bool| match &**self.requests.get(number)? {
+                Request::Write(write) if is(write) => Some(write.id.stamp),
+                _ => None,
+            };
+        let oldest = numbers.iter().filter_map(|it| stamp_if(it, Write::awaits_readers)).min();
+        let is_later_reader =
+            |it: &Number| oldest.is_some() && oldest < stamp_if(it, Write::only_reads);
+        let (later_readers, others): (Vec<_>, Vec<_>) =
+            numbers.iter().copied().partition(is_later_reader);
+        let mut awaited = None;
+        for number in others.into_iter().chain(later_readers) {
             let Some(request) = self.requests.get(&number) else { continue };
             let state = &next.head.state;
             let packed = self.packed.get(&number).filter(|(pack, _)| state.may_name_pack(*pack));
             let has_files = request.change().is_some_and(|it| it.enclosed().next().is_some());
             let has_room =
                 !has_files || packed.is_some() || next.carried_bytes < MOST_CARRIED_BYTES;
-            match admit(state, &next.head.tail, request) {
+            let admission = match admit(state, &next.head.tail, request) {
+                Admission::Append(_) if awaited.is_some() && is_later_reader(&number) => {
+                    Admission::Blocked(awaited)
+                }
+                admission => admission,
+            };
+            match admission {
                 Admission::Append(mut record) if has_room && load.take(&record) => {
                     admitted.push(number);
                     next.place_files(&mut record, packed.copied());
@@ -409,6 +427,7 @@ impl Machine {
                 }
                 Admission::Append(_) | Admission::Logged | Admission::Blocked(None) => {}
                 Admission::Blocked(Some(part)) => {
+                    awaited = stamp_if(&number, Write::awaits_readers).map(|_| part).or(awaited);
                     self.actions.push_back(Action::Blocked(number, part));
                 }
                 Admission::Fetch(changes) => self.actions.push_back(Action::Fetch(number, changes)),

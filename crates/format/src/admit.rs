@@ -20,8 +20,8 @@ pub const CLOCK_LEAD: Duration = Duration::from_secs(60);
 /// this. A write that needs more is refused: it would keep this table's history until that time came.
 pub const ORDER_LEAD: Duration = Duration::from_hours(1);
 
-/// Transactions that read a table may overlap for ever. A commit that has waited for them so long
-/// is refused, and comes again as a transaction.
+/// Transactions that read a table through other committers may overlap for ever. A commit that has
+/// waited for them so long is refused, and comes again as a transaction.
 const WAIT_FOR_READERS: Duration = Duration::from_secs(1);
 
 /// What to do with a request.
@@ -124,8 +124,7 @@ fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
         check_commits(tail, change, basis)?;
     }
     change.map_or(Ok(()), |change| check_left_out(state, change))?;
-    let is_dated_here = write.part.is_none() && change.is_some_and(|it| !it.operation.keeps_rows());
-    if is_dated_here { await_readers(state, write) } else { Ok(()) }
+    if write.awaits_readers() { await_readers(state, write) } else { Ok(()) }
 }
 
 /// A transaction that only read this table leaves no date in it. So a commit that queued behind its

@@ -97,6 +97,18 @@ pub struct Write {
 }
 
 impl Write {
+    /// Whether it changes rows by itself, and so waits for transactions that have read its table (R8).
+    pub fn awaits_readers(&self) -> bool {
+        self.part.is_none()
+            && matches!(&self.action, Action::Change(it) if !it.operation.keeps_rows())
+    }
+
+    /// Whether it is such a transaction's part.
+    pub fn only_reads(&self) -> bool {
+        matches!(self.action, Action::Nothing)
+            && self.part.as_ref().is_some_and(|part| part.tables.len() > 1)
+    }
+
     /// A write by this release that depends on nothing and belongs to no transaction.
     pub fn new(id: RequestId, action: Action) -> Self {
         Self {

@@ -151,3 +151,14 @@ def test_duckdb_filters_floats_as_in_a_table_of_its_own():
         for condition in "x > 5", "s.y >= 5", "x IN (0, 1, 77, 99)", "x = 'nan'", "x < 'nan'":
             found = (it.filter(condition).project("id").fetchall() for it in (ours, own))
             assert next(found) == next(found), condition
+
+
+@pytest.mark.parametrize("kind", [pa.timestamp("ns"), pa.time64("ns")])
+def test_duckdb_joins_on_nanoseconds(lake, kind):
+    times = pa.table({"t": pa.array([n * 1_000_000_007 for n in range(1, 101)], kind)})
+    with duckdb.connect() as connection:
+        for name, data in ("a", times), ("b", times.take([3, 20, 50, 70, 90])):
+            table = lake.create_table(name, data.schema)
+            table.append(data)
+            table.scan().to_duckdb(connection).create_view(name)
+        assert connection.sql("SELECT count(*) FROM a JOIN b USING (t)").fetchall() == [(5,)]

@@ -67,3 +67,16 @@ def test_a_statement_is_redone_after_a_transaction_that_only_read_its_source(
     lake.sql("DELETE FROM a WHERE id IN (SELECT id FROM s)")
     assert not rivals
     assert other.table("a").scan().count() == 0
+
+
+def test_a_conflict_is_not_taken_for_that_of_a_namesake(lake):
+    create = "CREATE TABLE p (id INT PRIMARY KEY, v INT, w INT); INSERT INTO p VALUES (1, 1, 1)"
+    lake.sql(create)
+    old = lake.table("p")
+    lake.sql(f"ALTER TABLE p RENAME TO q; {create}")
+    transaction = lake.transaction()
+    transaction.table(old).update({"v": "v + 1"})
+    transaction.table("p").upsert({"id": [1], "w": [5]})
+    lake.sql("UPDATE q SET v = 7")
+    with pytest.raises(ll.ConflictError):
+        transaction.commit()

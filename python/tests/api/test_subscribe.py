@@ -201,3 +201,11 @@ def test_so_they_were_by_a_subscriber_that_is_started_again_in_between(lake, tab
     assert weigh() == [20, None, None, 20]
     table.append({"id": [2], "kg": [5]})
     assert weigh() == [5]
+
+
+def test_a_drop_is_told_of_though_its_statement_adds_a_column(lake, table):
+    table.append({"id": [1], "kg": [20]})
+    subscription = table.subscribe(old_rows=True)
+    lake.sql(f"ALTER TABLE {table.name} DROP COLUMN kg, ADD COLUMN z INT")
+    table.restore(1)
+    assert subscription.poll(60).to_arrow()["kg"].to_pylist() == [20, None, None, 20]

@@ -241,7 +241,10 @@ impl Tries {
 
     /// Whether reading the latest values would answer this refusal.
     pub fn can_answer(drafts: &[Draft], error: &Error) -> bool {
-        drafts.iter().any(|it| it.has_unmet_condition(error) || it.has_stale_values(error))
+        // A conflict names its table, and after a rename two may have been opened by one name.
+        let is_meant = |it: &&Draft| matches!(error, Error::Conflict { table, .. } if table == it.table.name());
+        let can_answer = |it: &Draft| it.has_unmet_condition(error) || it.has_stale_values(error);
+        drafts.iter().any(can_answer) && drafts.iter().filter(is_meant).all(can_answer)
     }
 
     /// Reads them, unless the next try is to do so itself. Says how that is made.

@@ -5,14 +5,14 @@ mod named;
 mod names;
 mod output;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::Task;
 use ledgerline_data::evolve::all_fields;
-use ledgerline_format::{Commit, Definition, Mark};
+use ledgerline_format::{ColumnId, Commit, Definition, Mark};
 use ledgerline_log::{Follower, purged_under_follower};
 use tokio::sync::Mutex;
 
@@ -116,6 +116,10 @@ impl Table {
     async fn start_after(&self, after: Option<Version>) -> Result<TableView> {
         self.view(after.map_or(Target::Latest, Target::Version)).await
     }
+}
+
+fn field_ids(definition: &Definition) -> BTreeSet<ColumnId> {
+    all_fields(&definition.fields).iter().map(|field| field.id).collect()
 }
 
 impl Subscription {
@@ -242,8 +246,7 @@ impl Subscription {
                 self.named.clone().map(|named| Done { named, skipped, through: last.mark });
             self.given = last.mark.version;
         } else if let Some(next) = &last.change.definition
-            && (!self.alters.is_empty()
-                || all_fields(&next.fields).len() < all_fields(&before.fields).len())
+            && (!self.alters.is_empty() || !field_ids(before).is_subset(&field_ids(next)))
         {
             self.alters.push((before.clone(), last.clone()));
         }

@@ -33,6 +33,32 @@ async fn transact(me: &Process, read: TableId, written: TableId) -> (u64, Time) 
 }
 
 #[test]
+fn readers_that_always_overlap_let_a_commit_in_by_itself() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, read, written) = lake(seed).await;
+        world.script(|_, _| None);
+        for _ in 0..12 {
+            let me = world.process(Via::Auto);
+            tokio::spawn(async move {
+                loop {
+                    transact(&me, read, written).await;
+                }
+            });
+            sleep(Duration::from_millis(130)).await;
+        }
+        let (me, mut times) = (world.process(Via::Auto), Vec::new());
+        for _ in 0..11 {
+            let began = Instant::now();
+            me.append(&[read]).await.unwrap();
+            times.push(began.elapsed().as_millis() as u64);
+        }
+        times.sort_unstable();
+        // One that waits for a second has to come again as a transaction.
+        at_most(900, times[5], "ms")
+    });
+}
+
+#[test]
 fn a_commit_is_dated_after_the_transactions_that_read_before_it_and_never_starves() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, read, written) = lake(seed).await;
