@@ -36,8 +36,11 @@ async fn transact(me: &Process, read: TableId, written: TableId) -> (u64, Time) 
 fn readers_that_always_overlap_let_a_commit_in_by_itself() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, read, written) = lake(seed).await;
-        world.script(|_, _| None);
-        for _ in 0..12 {
+        world.script(move |verb, key| {
+            let is_slow = verb == Verb::Create && key.contains(&format!("{written}/log/"));
+            is_slow.then_some(Fault::Stall(Duration::from_millis(100)))
+        });
+        for _ in 0..24 {
             let me = world.process(Via::Auto);
             tokio::spawn(async move {
                 loop {
