@@ -8,6 +8,6 @@
 
 **Fix.** A replica that knows only its founders, with no change of members in its log, is dropped as soon as the shard's voters differ at all. A follower takes messages and copies only from a node that its log or its map calls a voter. A leader changes no members while its map shows newer ones.
 
-**Test.** `a_second_stores_log_does_not_pass_once_the_shard_is_back_on_another_founder` forces that order.
+**Test.** `a_shard_does_not_go_back_to_a_founder_that_is_of_a_second_store` forces that order.
 
 **Cost.** A founder that has missed both the adding and the promotion of a node gets a whole copy. A follower that has missed a promotion hears the new voter only after gossip has told of it.

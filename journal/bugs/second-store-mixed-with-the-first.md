@@ -10,4 +10,4 @@ without it, so nothing rests on it. Until gossip has told it where the shard is,
 
 **Test.** `a_second_stores_log_does_not_pass_for_the_real_one`.
 
-**Cost.** A founder that has missed two moves of a shard gets a whole copy, where the log might have done. A second store that was itself given later nodes is not recognised.
+**Cost.** A founder that has missed two moves of a shard gets a whole copy, where the log might have done. A second store that was itself given later nodes is told only by [its identity](../store-identity.md).

@@ -43,23 +43,28 @@ pub async fn broadcast(node: &Node) {
 /// Leaves both nodes with the same map, and returns how many bytes the other has room for.
 /// A slow disk has room for none.
 pub async fn exchange(node: &Node, other: NodeId) -> Option<u64> {
-    let call =
-        async |request| timeout(PATIENCE, node.peers.call(other, request)).await.ok().flatten();
-    let digest = node.map().digest();
-    let Response::Hello(Greeting { room, sync_time, map }) =
-        call(Request::Hello { digest }).await?
-    else {
-        return None;
-    };
+    let Greeting { room, sync_time, map, .. } = greet(node, other).await?;
     if let Some(theirs) = map {
         node.change_map(|own| own.merge(*theirs));
         let merged = Box::new(node.map().clone());
-        call(Request::Merge(merged)).await?;
+        call(node, other, Request::Merge(merged)).await?;
     }
     node.has_gossiped.store(true, Relaxed);
     Some(if pace::is_slow(sync_time.unwrap_or_default(), node.sync_time()) { 0 } else { room })
 }
 
-fn others(node: &Node) -> Vec<NodeId> {
+pub async fn greet(node: &Node, other: NodeId) -> Option<Greeting> {
+    let digest = node.map().digest();
+    match call(node, other, Request::Hello { digest }).await? {
+        Response::Hello(greeting) => Some(greeting),
+        _ => None,
+    }
+}
+
+async fn call(node: &Node, other: NodeId, request: Request) -> Option<Response> {
+    timeout(PATIENCE, node.peers.call(other, request)).await.ok().flatten()
+}
+
+pub fn others(node: &Node) -> Vec<NodeId> {
     node.map().addresses.keys().copied().filter(|other| *other != node.id).collect()
 }

@@ -20,6 +20,7 @@ mod entry_files;
 mod error;
 mod founding;
 mod gossip;
+mod identity;
 mod keys;
 mod keyspace;
 mod logs;
@@ -34,6 +35,7 @@ mod s3;
 mod sabotage;
 mod server;
 mod shard;
+mod staged;
 mod tls;
 
 use tracing_subscriber::filter::{EnvFilter, filter_fn};

@@ -82,6 +82,10 @@ impl Map {
         self.moved.get(&shard).cloned().unwrap_or_else(|| self.founding.members(shard))
     }
 
+    pub fn has_moves(&self) -> bool {
+        !self.moved.is_empty()
+    }
+
     pub fn shards_on(&self, node: NodeId) -> Vec<ShardId> {
         (0..self.founding.shards).filter(|shard| self.members(*shard).contains(node)).collect()
     }

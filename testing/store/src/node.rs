@@ -1,5 +1,6 @@
 //! The state that a node's tasks and threads share, and its answers to other nodes.
 
+use std::collections::HashSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -14,13 +15,14 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::cloud::{Counters, Throttle};
 use crate::codec::encode_about;
 use crate::disk::Disk;
+use crate::identity::Identity;
 use crate::map::{Map, Members, NodeId, ShardId};
 use crate::peer::{Dialer, Greeting, Peers, Request, Response};
 use crate::repeats::{PutSummary, RecentPuts};
 use crate::replica::{self, Refusal, Replicas, Stance, copy::Arrivals, pace::Pace};
 use crate::router::Routes;
 use crate::s3::{Contests, Entrant};
-use crate::shard::{self, Answer, Command, Novelty, Outcome, Proposal, Query, Ticket};
+use crate::shard::{self, Answer, Command, Id, Novelty, Outcome, Proposal, Query, Ticket};
 use crate::{Error, Result};
 
 const PROPOSED_BYTES: u64 = 48 << 20;
@@ -41,6 +43,8 @@ pub struct Node {
     /// Its empty replicas may vote.
     pub accepts_loss: bool,
     pub arrivals: Arrivals,
+    /// The bodies that clients are sending to this node, and of which it has staged a chunk.
+    pub receiving: Mutex<HashSet<Id>>,
     pub pace: Mutex<Pace>,
     contests: Contests,
     recent_puts: RecentPuts,
@@ -79,6 +83,7 @@ impl Node {
             has_gossiped: false.into(),
             accepts_loss,
             arrivals: Arrivals::default(),
+            receiving: Mutex::default(),
             pace: Mutex::default(),
             contests: Contests::default(),
             recent_puts: RecentPuts::default(),
@@ -136,6 +141,7 @@ impl Node {
                     room: self.room(),
                     sync_time: Some(self.sync_time()),
                     map,
+                    receiving: Some(self.receiving.lock().iter().copied().collect()),
                 })
             }
             Request::Merge(map) => {
@@ -227,6 +233,10 @@ impl Node {
         }
     }
 
+    pub fn identity(&self) -> &Identity {
+        &self.peers.dialer.identity
+    }
+
     /// Holds a lock: keep it for one statement.
     pub fn map(&self) -> watch::Ref<'_, Map> {
         self.map.borrow()
@@ -253,6 +263,9 @@ impl Node {
     pub fn save_map(&self) -> Result<()> {
         let _one_at_a_time = self.saving_map.lock();
         let map = self.map().clone();
+        if map.has_moves() {
+            self.identity().settle()?;
+        }
         self.disk.save_map(&map)
     }
 
@@ -263,6 +276,7 @@ impl Node {
         let expected = self.map().shards_on(self.id);
         let Some(reports) = self.replicas.reports().await else { return false };
         informed
+            && !self.identity().is_contested()
             && !self.stopping.is_cancelled()
             && reports.iter().all(|report| report.serving)
             && expected.iter().all(|shard| reports.iter().any(|report| report.shard == *shard))

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::map::Map;
+use crate::shard::Id;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "AnyGreeting")]
@@ -15,12 +16,14 @@ pub struct Greeting {
     pub sync_time: Option<Duration>,
     /// It comes along if the digests differ.
     pub map: Option<Box<Map>>,
+    /// The bodies whose chunks it is staging. Earlier releases do not say.
+    pub receiving: Option<Vec<Id>>,
 }
 
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum AnyGreeting {
-    Named { room: u64, sync_time: Duration, map: Option<Box<Map>> },
+    Named { room: u64, sync_time: Duration, map: Option<Box<Map>>, receiving: Option<Vec<Id>> },
     InOrder(u64, Duration, Option<Box<Map>>),
     FirstRelease(u64, Option<Box<Map>>),
 }
@@ -28,11 +31,15 @@ enum AnyGreeting {
 impl From<AnyGreeting> for Greeting {
     fn from(greeting: AnyGreeting) -> Self {
         match greeting {
-            AnyGreeting::Named { room, sync_time, map }
-            | AnyGreeting::InOrder(room, sync_time, map) => {
-                Self { room, sync_time: Some(sync_time), map }
+            AnyGreeting::Named { room, sync_time, map, receiving } => {
+                Self { room, sync_time: Some(sync_time), map, receiving }
             }
-            AnyGreeting::FirstRelease(room, map) => Self { room, sync_time: None, map },
+            AnyGreeting::InOrder(room, sync_time, map) => {
+                Self { room, sync_time: Some(sync_time), map, receiving: None }
+            }
+            AnyGreeting::FirstRelease(room, map) => {
+                Self { room, sync_time: None, map, receiving: None }
+            }
         }
     }
 }

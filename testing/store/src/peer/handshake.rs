@@ -1,6 +1,8 @@
-//! Opening a connection between nodes. Each end proves that it holds the cluster's secret.
+//! Opening a connection between nodes. Each end proves that it holds the cluster's secret, and
+//! says which store it belongs to.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use hmac::{Hmac, KeyInit, Mac};
@@ -11,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::codec::encode;
+use crate::identity::{Identity, StoreId};
 use crate::map::{Founding, NodeId};
 use crate::tls::Tls;
 
@@ -21,9 +24,13 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 type Nonce = [u8; 16];
+/// Starts the nonce of a node that will name its store. An earlier release sees only random bytes.
+const NAMES_STORE: &[u8] = b"store1";
 
 #[derive(Clone)]
 pub struct Dialer {
+    pub own: NodeId,
+    pub identity: Arc<Identity>,
     pub secret: String,
     /// Signed too, so that nodes which would shard keys differently never talk.
     pub founding: Founding,
@@ -31,18 +38,23 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    pub async fn dial(&self, node: NodeId, address: &str) -> io::Result<Box<dyn Stream>> {
+    /// A connection may be used only for as long as the node keeps the id that was agreed on it.
+    pub async fn dial(
+        &self,
+        node: NodeId,
+        address: &str,
+    ) -> io::Result<(Box<dyn Stream>, StoreId)> {
         let mut stream = timeout(PATIENCE, self.connect(address)).await??;
-        timeout(3 * PATIENCE, async {
+        let agreed = timeout(3 * PATIENCE, async {
             upgrade(&mut stream, address).await?;
             self.prove(&mut stream, node, true).await
         })
         .await??;
-        Ok(stream)
+        Ok((stream, agreed))
     }
 
-    pub async fn accept(&self, stream: &mut impl Stream, own: NodeId) -> io::Result<()> {
-        timeout(3 * PATIENCE, self.prove(stream, own, false)).await?
+    pub async fn accept(&self, stream: &mut impl Stream) -> io::Result<StoreId> {
+        timeout(3 * PATIENCE, self.prove(stream, self.own, false)).await?
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
@@ -62,14 +74,40 @@ impl Dialer {
         stream: &mut impl Stream,
         callee: NodeId,
         calling: bool,
-    ) -> io::Result<()> {
-        let ours: Nonce = rand::random();
+    ) -> io::Result<StoreId> {
+        let mut ours: Nonce = rand::random();
+        ours[..NAMES_STORE.len()].copy_from_slice(NAMES_STORE);
         let theirs = swap(stream, ours).await?;
         let proof = swap(stream, self.sign(callee, calling, [ours, theirs])?).await?;
         if bool::from(proof.ct_eq(&self.sign(callee, !calling, [theirs, ours])?)) {
-            return Ok(());
+            return self.compare_stores(stream, theirs.starts_with(NAMES_STORE), calling).await;
         }
         let why = "the peer has another secret, number or cluster shape";
+        Err(io::Error::new(ErrorKind::PermissionDenied, why))
+    }
+
+    async fn compare_stores(
+        &self,
+        stream: &mut impl Stream,
+        names_store: bool,
+        calling: bool,
+    ) -> io::Result<StoreId> {
+        let (ours, mut theirs, mut peer) = (self.identity.get(), StoreId::EARLIER_RELEASE, 0);
+        if names_store {
+            theirs = StoreId::from_bytes(swap(stream, ours.to_bytes()).await?);
+            peer = NodeId::from_be_bytes(swap(stream, self.own.to_be_bytes()).await?);
+        }
+        if let Some(agreed) = ours.agree(theirs) {
+            return self.identity.hear(theirs).map(|()| agreed).map_err(io::Error::other);
+        }
+        if !calling {
+            tracing::error!(peer, "a node of another store takes this address for its own");
+            self.identity.note_rival(peer);
+        }
+        let why = match names_store {
+            true => "the peer is of another store: empty the folders of the one that is not wanted",
+            false => "the peer is of another store, or its release is older than this store",
+        };
         Err(io::Error::new(ErrorKind::PermissionDenied, why))
     }
 

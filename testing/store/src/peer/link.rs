@@ -17,6 +17,7 @@ use tokio_util::codec::length_delimited::Builder;
 
 use super::{Dialer, Frame, Lane, Request, Response, Stream};
 use crate::codec::decode_shared;
+use crate::identity::StoreId;
 use crate::map::NodeId;
 use crate::node::Node;
 
@@ -55,13 +56,17 @@ impl Link {
             while let Some(first) = queue.recv().await {
                 shared.backlog.fetch_sub(first.len(), Relaxed);
                 let ended = async {
-                    let mut stream = dialer.dial(node, &address).await?;
+                    let (mut stream, agreed) = dialer.dial(node, &address).await?;
                     if lane == Lane::Calls {
                         shared
                             .is_first_release
                             .store(is_first_release(&mut stream).await?, Relaxed);
                     }
-                    shared.converse(stream, first, &mut queue).await
+                    tokio::select! {
+                        biased;
+                        () = dialer.identity.departs_from(agreed) => Ok(()),
+                        ended = shared.converse(stream, first, &mut queue) => ended,
+                    }
                 };
                 match ended.await {
                     Err(error) if error.kind() == ErrorKind::PermissionDenied => {
@@ -153,7 +158,7 @@ fn parse(frame: BytesMut) -> io::Result<Frame> {
 }
 
 /// The called end, once the caller has proved itself. Returns when the connection ends.
-pub async fn serve(node: Arc<Node>, stream: impl Stream) -> io::Result<()> {
+pub async fn serve(node: Arc<Node>, stream: impl Stream, agreed: StoreId) -> io::Result<()> {
     let (input, output) = tokio::io::split(stream);
     let (replies, mut queue) = mpsc::unbounded_channel();
     let requests = read_frames(input, |frame| match frame {
@@ -173,9 +178,16 @@ pub async fn serve(node: Arc<Node>, stream: impl Stream) -> io::Result<()> {
         }
         Frame::Reply(..) => {}
     });
+    let conversation = async {
+        tokio::select! {
+            ended = requests => ended,
+            ended = write_frames(output, None, &mut queue, drop) => ended,
+        }
+    };
     tokio::select! {
-        ended = requests => ended,
-        ended = write_frames(output, None, &mut queue, drop) => ended,
+        biased;
+        () = node.identity().departs_from(agreed) => Ok(()),
+        ended = conversation => ended,
     }
 }
 

@@ -10,6 +10,7 @@ use raft::{GetEntriesContext, RawNode, SnapshotStatus, StateRole};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::damage::Damage;
 use super::driver::Outbox;
 use super::log::{Log, Mark, snapshot_of};
 use super::pace;
@@ -39,7 +40,7 @@ pub struct Member {
     /// Unknown until the others have answered, and until then the replica is silent.
     pub(super) floor: Option<Floor>,
     asking: Option<(AbortOnDropHandle<()>, oneshot::Receiver<Floor>)>,
-    pub(super) damaged: bool,
+    pub(super) damage: Option<Damage>,
     pub(super) heard: HashMap<NodeId, (Instant, Fitness)>,
     /// When it started, or last changed role or members.
     pub(super) since: Instant,
@@ -89,7 +90,7 @@ impl Member {
             raft,
             floor: sabotage::is_on(sabotage::NO_CATCH_UP).then(Floor::default),
             asking: None,
-            damaged: false,
+            damage: None,
             heard: HashMap::new(),
             since: Instant::now(),
             proposals: BTreeMap::new(),
@@ -182,8 +183,13 @@ impl Member {
     fn ask_for_floor(&mut self, contact: Option<NodeId>) {
         let (found, floor) = oneshot::channel();
         let finding = find_floor(self.node.clone(), self.shard, self.last(), contact);
+        let node = self.node.clone();
         let task = self.node.spawn(async move {
-            found.send(finding.await).ok();
+            let floor = finding.await;
+            match node.identity().settle() {
+                Ok(()) => drop(found.send(floor)),
+                Err(error) => node.fail(error),
+            }
         });
         self.asking = Some((task, floor));
     }
@@ -213,9 +219,8 @@ impl Member {
                 tracing::info!(shard = self.shard, fitness = ?self.fitness(), "handing over");
                 self.raft.transfer_leader(heir.node);
             }
-        } else if self.damaged {
-            self.raft.request_snapshot().ok();
         }
+        self.mend_damage();
     }
 
     pub fn take(&mut self, input: Input, outbox: &mut Outbox) -> Result<()> {
@@ -268,11 +273,11 @@ impl Member {
                 self.raft.mut_store().compact_through(through, &mut outbox.write.batch)?;
             }
             Input::Steer { members_index, step } => self.steer(members_index, step),
-            Input::Damaged(generation) if Some(generation) == generation_now => {
-                self.damaged = true;
+            Input::Damaged { generation, is_corrupt } if Some(generation) == generation_now => {
+                self.note_damage(is_corrupt);
                 self.mend();
             }
-            Input::Compact { .. } | Input::Damaged(_) => {}
+            Input::Compact { .. } | Input::Damaged { .. } => {}
         }
         Ok(())
     }
@@ -384,14 +389,14 @@ impl Member {
             members: self.node.map().members(self.shard),
             changing,
             committed: log.committed.max(self.floor.unwrap_or_default().committed),
-            damaged: self.damaged,
+            damaged: self.damage.is_some(),
         })
     }
 
     pub fn report(&self) -> Report {
         let members = self.raft.store().members.clone();
         let leaving = !self.node.map().members(self.shard).contains(self.node.id);
-        let whole = self.leader().is_some() && !self.is_behind() && !self.damaged;
+        let whole = self.leader().is_some() && !self.is_behind() && self.damage.is_none();
         Report {
             shard: self.shard,
             term: self.raft.raft.term,
@@ -444,7 +449,7 @@ impl Member {
     }
 
     pub fn fitness(&self) -> Fitness {
-        let unfit = self.damaged || self.is_behind() || self.node.stopping.is_cancelled();
+        let unfit = self.damage.is_some() || self.is_behind() || self.node.stopping.is_cancelled();
         Fitness {
             disk_full: self.node.is_disk_full(),
             unfit,

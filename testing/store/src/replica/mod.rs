@@ -6,6 +6,7 @@
 
 mod applier;
 pub mod copy;
+mod damage;
 mod driver;
 pub mod janitor;
 mod log;
@@ -128,7 +129,10 @@ enum Input {
         members_index: u64,
         step: Step,
     },
-    Damaged(Generation),
+    Damaged {
+        generation: Generation,
+        is_corrupt: bool,
+    },
 }
 
 /// A shard as last applied here, and the keyspace that it is in.
@@ -228,7 +232,7 @@ impl Replicas {
         // The engine panics on some garbled files.
         let answer = catch_unwind(AssertUnwindSafe(|| current.answer(query)));
         let failed = |error: &Error| {
-            // Only a copy ends the state of damage, and a lone disk that failed once may work again.
+            // A lone disk that failed once may work for the next read.
             let can_be_replaced = current.applied.members.voters.len() > 1;
             if error.is_corruption() || can_be_replaced && !error.is_shortage() {
                 self.damaged(shard, current.generation, error);
@@ -239,10 +243,10 @@ impl Replicas {
         answer.unwrap_or(Err(Error::Corrupt)).inspect_err(failed).ok()
     }
 
-    /// Has the replica replaced by a fresh copy from another.
+    /// Has the replica replaced by a fresh copy from another, unless its disk recovers first.
     pub fn damaged(&self, shard: ShardId, generation: Generation, error: &Error) {
         tracing::error!(shard, %error, "the replica cannot be read");
-        self.tell(shard, Input::Damaged(generation));
+        self.tell(shard, Input::Damaged { generation, is_corrupt: error.is_corruption() });
     }
 
     async fn ask<T>(

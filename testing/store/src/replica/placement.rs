@@ -143,7 +143,7 @@ pub async fn run(node: Arc<Node>, dead_after: Duration) {
 }
 
 /// A copy that filled its new disk would be given up or moved on, and then be made again.
-fn room_needed(node: &Node, shard: ShardId) -> u64 {
+pub(super) fn room_needed(node: &Node, shard: ShardId) -> u64 {
     node.replicas.view(shard).map_or(0, |view| {
         let objects = view.applied.stored_bytes.saturating_sub(view.applied.deleted_bytes);
         // Its keys take room, and as much again is kept for merging them.

@@ -112,7 +112,7 @@ impl Member {
             log.members = machine.applied().members.clone();
             log.restart(Mark::of(machine.applied()), Some(generation), &mut write.batch)?;
             self.node.learn(shard, &log.members);
-            self.damaged = false;
+            self.damage = None;
             outbox.applier.open(shard, generation, machine);
             tracing::info!(shard, "installed a copy");
         }

@@ -154,6 +154,7 @@ impl Staging {
         let (node, shard) = (self.node.clone(), self.shard);
         let command =
             Command::Stage { blob: self.blob, number: self.sent, chunk: Chunk::new(bytes) };
+        self.node.receiving.lock().insert(self.blob);
         self.sent += 1;
         self.writes.spawn(async move { check(node.write(shard, command).await.map_err(unknown)?) });
         Ok(())
@@ -185,6 +186,7 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
+        self.node.receiving.lock().remove(&self.blob);
         if self.sent == 0 {
             return;
         }

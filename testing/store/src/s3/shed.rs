@@ -15,6 +15,10 @@ pub fn turn_away(node: &Node, request: &Request<s3s::Body>) -> Option<Response<s
         let why = "This store takes no uploads from forms.";
         return Some(refusal(StatusCode::NOT_IMPLEMENTED, "NotImplemented", why));
     }
+    if node.identity().is_contested() {
+        let why = "Two stores claim this address. Stop the one that is not wanted.";
+        return Some(refusal(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable", why));
+    }
     let path = percent_decode_str(request.uri().path().trim_start_matches('/')).decode_utf8_lossy();
     let names_key = path.split_once('/').is_some_and(|(_, key)| !key.is_empty());
     let (verb, backlog) = match *request.method() {

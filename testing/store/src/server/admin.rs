@@ -88,7 +88,8 @@ async fn counters(State(node): Shared) -> Json<Counts> {
 async fn status(State(node): Shared) -> Json<Value> {
     let replicas = node.replicas.reports().await;
     let nodes = node.map().addresses.clone();
-    Json(json!({ "id": node.id, "pid": std::process::id(), "nodes": nodes, "replicas": replicas }))
+    let (pid, store) = (std::process::id(), format!("{:016x}", node.identity().get().number));
+    Json(json!({ "id": node.id, "pid": pid, "store": store, "nodes": nodes, "replicas": replicas }))
 }
 
 /// Prometheus's text format.

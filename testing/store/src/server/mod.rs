@@ -21,13 +21,14 @@ pub use self::caller::Caller;
 pub use self::unread::BodyCopy;
 use crate::cloud::{Cloud, CloudChange, Throttle};
 use crate::disk::{self, Disk};
+use crate::identity::Identity;
 use crate::keys::KeyFlags;
 use crate::map::{Founding, Map, NodeId, REPLICAS};
 use crate::node::Node;
 use crate::peer::Dialer;
 use crate::replica::{janitor, placement};
 use crate::tls::TlsFlags;
-use crate::{Error, Result, founding, gossip};
+use crate::{Error, Result, founding, gossip, staged};
 
 /// The flags of `store serve`.
 #[derive(Clone, clap::Args)]
@@ -137,7 +138,14 @@ impl Serve {
         let own_secret = self.dir.join("secret");
         let secret = self.keys.secret(self.peers.is_empty().then_some(&own_secret))?;
         let (keys, map) = (self.keys.keys(&secret), self.map()?);
-        let dialer = Dialer { secret, founding: map.founding, tls: self.tls.load()? };
+        let identity = Identity::open(&self.dir)?.into();
+        let dialer = Dialer {
+            own: self.id,
+            identity,
+            secret,
+            founding: map.founding,
+            tls: self.tls.load()?,
+        };
         if !founding::is_used(&self.dir) && !founding::is_due(&self.dir) {
             if map.addresses.len() == 1 {
                 return Err(Error::NotFounded(self.dir.clone()));
@@ -165,6 +173,7 @@ impl Serve {
         janitor::start(&node, *self.tuning.scrub_every)?;
         tokio::spawn(gossip::run(node.clone()));
         tokio::spawn(placement::run(node.clone(), *self.tuning.dead_after));
+        tokio::spawn(staged::run(node.clone(), *self.tuning.dead_after));
         tokio::spawn(Throttle::run(node.clone()));
         let reserve_mib = self.tuning.reserve_mib;
         node.spawn_thread("space", move |node| space::watch(node, reserve_mib))?;

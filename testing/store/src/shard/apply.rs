@@ -17,7 +17,7 @@ use crate::map::Members;
 use crate::{Error, Result};
 
 /// An upload that is unfinished after a day is removed.
-const UPLOAD_LIFETIME_MS: Millis = 24 * 3600 * 1000;
+pub(super) const UPLOAD_LIFETIME_MS: Millis = 24 * 3600 * 1000;
 /// S3's minimum for every part but the last.
 const SMALLEST_PART_BYTES: u64 = 5 << 20;
 const SWEEP_BATCH: usize = 10_000;
@@ -54,7 +54,7 @@ struct Part {
 
 /// What to remove when a deadline passes.
 #[derive(Serialize, Deserialize)]
-enum Leftover {
+pub(super) enum Leftover {
     Staged(Id),
     Upload(Id),
     Lingering { key: String, deleted: Millis },

@@ -30,7 +30,7 @@ pub fn now() -> Millis {
 }
 
 /// Names a blob or an upload. It starts with the time, so that new chunks sort together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Id(pub Millis, pub u64);
 
 impl Id {

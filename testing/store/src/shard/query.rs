@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::apply::{Leftover, UPLOAD_LIFETIME_MS};
 use super::{Applied, CHUNK_BYTES, Chunk, Id, Millis, Object, keys};
 use crate::codec::{decode, decode_shared, encode_about};
 use crate::entry_files::{self, Extent};
@@ -178,6 +179,19 @@ impl View {
     pub fn needs_sweep(&self, now: Millis) -> bool {
         let due = keys::DEADLINES.to_vec()..keys::deadline(now, &[]);
         self.snapshot.range(due).next().is_some()
+    }
+
+    /// The bodies that have chunks here, and are no part of an object or an upload yet.
+    pub fn staged(&self) -> Result<Vec<Id>> {
+        // This passes over the many deleted objects that linger. What is due as soon is left to the sweep.
+        let first = keys::deadline(super::now() + UPLOAD_LIFETIME_MS / 12, &[]);
+        let mut staged = Vec::new();
+        for item in self.snapshot.range(first..keys::deadline(Millis::MAX, &[])) {
+            if let Leftover::Staged(blob) = decode(&item?.1)? {
+                staged.push(blob);
+            }
+        }
+        Ok(staged)
     }
 
     /// Every stored pair, checked, about a chunk's worth at a time.

@@ -205,6 +205,49 @@ async fn bad_sectors_on_the_leader_leave_every_object_readable() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
+async fn passing_read_errors_on_full_disks_cost_no_replica_and_stop_no_delete() {
+    let mut cluster = Cluster::up("--shards 1 --scrub-every 1s").await;
+    let (client, aside) = (cluster.client(3), cluster.dir.path().join("aside"));
+    Objects(0..8, 200_000).write(&client).await;
+    for node in 1..=3 {
+        eventually("a flush", async || {
+            let is_whole = cluster.gauge(node, "object_bytes").await == 1_600_000;
+            let replica = &cluster.replicas(node).await[0];
+            is_whole && replica["first_index"].as_u64() > replica["last_index"].as_u64()
+        })
+        .await;
+    }
+    cluster.kill(&[1, 2, 3]).await;
+    for node in 1..=3 {
+        let edit = |words: &mut Vec<String>| {
+            words.push(format!("--reserve-mib={}", u32::MAX));
+        };
+        cluster.start(node, edit).await;
+    }
+    cluster.run("up").await;
+    let kept = &noise(7, 200_000)[..64];
+    let mut files = [1, 2].map(|node| value_files(&cluster.folder(node))).concat();
+    files.retain(|file| fs::read(file).is_ok_and(|it| it.windows(64).any(|it| it == kept)));
+    for (number, file) in files.iter().enumerate() {
+        fs::hard_link(file, aside.with_extension(number.to_string())).unwrap();
+        make_unreadable(file);
+    }
+    for node in [1, 2] {
+        eventually("the fault", async || cluster.log(node).contains("cannot be read")).await;
+    }
+    Objects(0..2, 0).delete(&client).await;
+    for (number, file) in files.iter().enumerate() {
+        fs::rename(aside.with_extension(number.to_string()), file).unwrap();
+    }
+    for node in [1, 2] {
+        eventually("health", async || cluster.replicas(node).await[0]["serving"] == true).await;
+    }
+    cluster.kill(&[3]).await;
+    Objects(2..8, 200_000).verify(&cluster.client(1)).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
 async fn a_map_on_a_bad_sector_is_learned_again() {
     let cluster = Cluster::up("--shards 1").await;
     create(&cluster.client(1), "key", "saved").await.unwrap();

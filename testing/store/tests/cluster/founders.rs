@@ -207,43 +207,108 @@ async fn found_a_second_store() -> Cluster {
     eventually("another", async || knows(4).await && knows(5).await).await;
     cluster.kill(&[1]).await;
     (4..=5).for_each(|node| cluster.signal(node, Signal::STOP));
+    found_again(&mut cluster).await;
+    cluster
+}
+
+async fn found_again(cluster: &mut Cluster) {
     for node in 1..=3 {
-        fs::remove_dir_all(cluster.folder(node)).unwrap();
+        fs::remove_dir_all(cluster.folder(node)).ok();
         assert!(store("found", &cluster.folder(node)).status.success());
         cluster.start(node, forget_later_nodes).await;
     }
     let client = cluster.client(1);
     eventually("a second store", async || get(&client, "key").await.is_ok()).await;
     Objects(0..100, 1).write(&client).await;
-    cluster
 }
 
-async fn assert_real_store_prevails(cluster: &Cluster) {
+/// Neither store takes anything from the other, the second stops answering for the first, and the
+/// first serves everywhere once the second's folders are emptied.
+async fn assert_real_store_prevails(cluster: &mut Cluster, real: &[usize]) {
+    real.iter().for_each(|node| cluster.signal(*node, Signal::CONT));
+    eventually("a refusal", async || cluster.ask("GET", "key", &[], "").await == 503).await;
+    // Longer than a replica stays after it is told that its shard has moved.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    let is_real = |it: &Value| it["last_index"].as_u64() < Some(100);
+    for client in real.iter().map(|node| cluster.client(*node)) {
+        eventually("the key", async || get(&client, "key").await.map(Option::unwrap).is_ok()).await;
+        assert_eq!(get(&client, &Objects::key(0)).await.unwrap(), None);
+    }
+    assert!(!cluster.replicas(1).await.iter().all(is_real), "the second store's data is gone");
+
+    cluster.kill(&[1, 2, 3]).await;
+    for node in 1..=3 {
+        fs::remove_dir_all(cluster.folder(node)).unwrap();
+        cluster.start(node, |_| {}).await;
+    }
     let client = cluster.client(1);
     eventually("the real store", async || matches!(get(&client, "key").await, Ok(Some(_)))).await;
-    let is_real = |it: &Value| it["last_index"].as_u64() < Some(100);
     eventually("no other log", async || cluster.replicas(1).await.iter().all(is_real)).await;
 }
 
 #[tokio::test]
 async fn a_second_stores_log_does_not_pass_for_the_real_one() {
-    let cluster = found_a_second_store().await;
-    (4..=5).for_each(|node| cluster.signal(node, Signal::CONT));
-    assert_real_store_prevails(&cluster).await;
+    assert_real_store_prevails(&mut found_a_second_store().await, &[4, 5]).await;
 }
 
 #[tokio::test]
-async fn a_second_stores_log_does_not_pass_once_the_shard_is_back_on_another_founder() {
-    let cluster = found_a_second_store().await;
+async fn a_shard_does_not_go_back_to_a_founder_that_is_of_a_second_store() {
+    let mut cluster = found_a_second_store().await;
     cluster.signal(1, Signal::STOP);
+    let refusals = || (cluster.log(4) + &cluster.log(5)).matches("cannot take a replica").count();
+    let before = refusals();
     (4..=5).for_each(|node| cluster.signal(node, Signal::CONT));
-    let is_back = |it: &Value| {
-        let members = ["voters", "learners"].map(|role| it["members"][role].as_array().unwrap());
-        members.into_iter().flatten().any(|node| *node == 2 || *node == 3)
-    };
-    eventually("the way back", async || cluster.replicas(4).await.iter().any(is_back)).await;
+    eventually("a try", async || refusals() > before).await;
+    assert_eq!(cluster.replicas(4).await[0]["members"]["voters"], json!([1, 4, 5]));
     cluster.signal(1, Signal::CONT);
-    assert_real_store_prevails(&cluster).await;
+    assert_real_store_prevails(&mut cluster, &[4, 5]).await;
+}
+
+#[tokio::test]
+async fn a_second_store_that_has_moved_its_shard_takes_no_replica_from_the_real_one() {
+    let mut cluster = Cluster::up("--nodes 3 --shards 1 --dead-after 2s").await;
+    cluster.info = cluster.run("add --nodes 4").await;
+    cluster.kill(&[7]).await;
+    fs::remove_dir_all(cluster.folder(7)).unwrap();
+    lose_first_holders(&cluster).await;
+    found_again(&mut cluster).await;
+    cluster.start(7, forget_later_nodes).await;
+    cluster.kill(&[3]).await;
+    eventually("a move", async || cluster.has_voters(&[1, 2, 7]).await).await;
+    cluster.kill(&[7]).await;
+    cluster.start(3, forget_later_nodes).await;
+    assert_real_store_prevails(&mut cluster, &[4, 5, 6]).await;
+}
+
+#[tokio::test]
+async fn a_replacement_that_was_founded_by_mistake_joins_the_store() {
+    let cluster = Cluster::up("--shards 1").await;
+    create(&cluster.client(1), "key", "saved").await.unwrap();
+    for node in 1..=3 {
+        cluster.kill(&[node]).await;
+        fs::remove_dir_all(cluster.folder(node)).unwrap();
+        assert!(store("found", &cluster.folder(node)).status.success());
+        cluster.run("up").await;
+    }
+    assert_eq!(get(&cluster.client(1), "key").await.unwrap().unwrap(), "saved");
+}
+
+#[tokio::test]
+async fn one_disk_of_an_earlier_store_neither_joins_nor_stops_the_present_one() {
+    let mut cluster = Cluster::up("--shards 1").await;
+    Objects(100..300, 1).write(&cluster.client(1)).await;
+    cluster.kill(&[1, 2, 3]).await;
+    let earlier = cluster.dir.path().join("earlier");
+    copy_folder(&cluster.folder(3), &earlier);
+    found_again(&mut cluster).await;
+    cluster.run("up").await;
+    cluster.kill(&[3]).await;
+    fs::remove_dir_all(cluster.folder(3)).unwrap();
+    fs::rename(earlier, cluster.folder(3)).unwrap();
+    cluster.start(3, |_| {}).await;
+    eventually("a complaint", async || cluster.log(1).contains("another store")).await;
+    Objects(0..100, 1).verify(&cluster.client(1)).await;
+    assert_not_forgotten(&cluster.client(3), &Objects::key(0)).await;
 }
 
 #[tokio::test]

@@ -47,3 +47,39 @@ async fn a_put_that_breaks_off_in_a_long_outage_keeps_no_space() {
     cluster.run("up").await;
     assert_nothing_stays(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_put_whose_node_is_restarted_keeps_no_space() {
+    let cluster = Cluster::up("--shards 1 --dead-after 1h").await;
+    let _stream = stage(&cluster).await;
+    cluster.kill(&[1]).await;
+    cluster.run("up").await;
+    assert_nothing_stays(&cluster).await;
+    eventually("the others", async || cluster.gauge(2, "object_bytes").await == 0).await;
+}
+
+#[tokio::test]
+async fn a_put_whose_node_dies_keeps_no_space() {
+    let cluster = Cluster::up("--shards 1 --dead-after 2s").await;
+    let _stream = stage(&cluster).await;
+    eventually("a chunk", async || cluster.gauge(2, "object_bytes").await > 0).await;
+    cluster.kill(&[1]).await;
+    eventually("the space", async || cluster.gauge(2, "object_bytes").await == 0).await;
+}
+
+#[tokio::test]
+async fn a_slow_put_keeps_its_chunks() {
+    let cluster = Cluster::up("--shards 3").await;
+    let mut streams = Vec::new();
+    for key in (0..6).map(|number| format!("key-{number}")) {
+        let mut stream = cluster.connect(1).await;
+        let head = cluster.head("PUT", &key, &[], STAGED_BYTES + 1);
+        stream.write_all(&[head.as_bytes(), &noise(0, STAGED_BYTES)].concat()).await.unwrap();
+        streams.push(stream);
+    }
+    // Long enough for every leader to ask about them.
+    tokio::time::sleep(Duration::from_secs(13)).await;
+    for stream in streams {
+        assert_eq!(finish(stream, b".").await, 200);
+    }
+}
