@@ -16,7 +16,7 @@ Its logs are off while it runs, as the finest hold whole replies. Two of its hab
 `AWS_ENDPOINT_URL`, and it refuses a metadata service that does not echo the token's lifetime. Both are undone.
 
 Renewal has a thread and not a task, since handles on different runtimes share it. With static keys none of this runs.
-Google's and Azure's tokens are still renewed by `object_store`.
+Google's and Azure's tokens are still renewed by `object_store`, but for those of `az`.
 
 ## Object Lock
 

@@ -10,12 +10,12 @@ A relay cannot tell its own trouble from the store's, and 503 is what a store sa
 
 | Choice | Why |
 |---|---|
-| A trial for segments puts an existing segment again, if absent | A fault may go by the key or by the condition. A new object among the segments would be met by cleanup, backups and older releases |
-| It takes one of the last four, and a round has six trials | One dead shard of the store stalls a log for everyone |
+| A trial for segments puts an empty object beside them, if absent | A fault may go by the key or by the condition. Cleanup and backups pass over a key that is no position's. To put an existing segment again [brought back erased values](bugs/a-trial-put-brought-back-a-segment.md) |
+| It takes one of 15 keys, and a round has six trials | One dead shard of the store stalls a log for everyone |
 | A caller whose trial passes asks again after 1.2 s | At the end of a fault that struck everyone, callers recovered before the relay did. Writers raced it on 13 seeds of 24, and with this on 5 |
 | The relay is well as soon as a trial passes, and gives its overdue puts 6 s | That took the 5 to none |
 
-A segment of 256 KiB or more is not put again, and a probe takes its place. So a fault that strikes only large puts, or only packs, is not found.
+A fault that strikes only packs, or only puts of over 1 MiB, is not found.
 
 ## A coordinator's turns
 

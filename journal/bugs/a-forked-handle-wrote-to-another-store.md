@@ -6,8 +6,8 @@
 
 **Cause.** A child opens its handles anew, by the variables of that moment.
 
-**Fix.** It is refused if those that choose the store have changed.
+**Fix.** It goes by [the variables of the first opening](later-credentials-reached-a-handle.md).
 
 **Test.** `python/tests/storage/test_forked_handles.py`.
 
-**Cost.** Such a program must give its endpoint as an option.
+**Cost.** A child that wants other variables must open the lake itself.

@@ -26,15 +26,6 @@ from ._table import Table
 from ._transaction import Transaction
 from .errors import InvalidInputError
 
-_CHOOSE_STORE = {
-    "s3": ("AWS_ENDPOINT", "AWS_PROFILE", "AWS_CONFIG_FILE"),
-    "az": (
-        "AZURE_ENDPOINT",
-        "AZURE_STORAGE_ENDPOINT",
-        "AZURE_STORAGE_ACCOUNT",
-        "AZURE_STORAGE_CONNECTION_STRING",
-    ),
-}
 _PATIENCE_AT_CLOSE = timedelta(seconds=3)
 _lakes: weakref.WeakSet[Lake] = weakref.WeakSet()
 
@@ -103,10 +94,9 @@ class Lake:
 
     def __init__(self, uri: str, create: bool | None, *options: Any) -> None:
         self._create, self._options = create, options
-        self._opened = os.getpid(), _native.Lake(uri, create, *options)
+        self._opened = os.getpid(), _native.Lake(None, uri, create, *options)
         self.uri = self._opened[1].uri()
         """Where it lies, with a trailing slash."""
-        self._variables = self._variables_of_store()
         _lakes.add(self)
 
     def create_table(
@@ -347,7 +337,7 @@ class Lake:
         """
         given, *rest = self._options
         options = given if storage_options is None else _as_text(storage_options)
-        place = _native.Lake(os.path.expanduser(uri), False, options, *rest)
+        place = _native.Lake(None, os.path.expanduser(uri), False, options, *rest)
         rates = requests_per_second, bytes_per_second
         report = json.loads(self._handle.backup(place, *rates, leave_outside))
         return BackupReport(**report | {"time": _convert.time(report["time"])})
@@ -396,21 +386,8 @@ class Lake:
     @property
     def _handle(self) -> _native.Lake:
         if self._opened[0] != os.getpid():
-            if self._variables != self._variables_of_store():
-                raise InvalidInputError(
-                    "the variables that choose this lake's store have changed since it was opened: "
-                    "open it again in this process, or give its endpoint in storage_options"
-                )
-            self._opened = os.getpid(), _native.Lake(*self._to_reopen())
+            self._opened = os.getpid(), _native.Lake(self._opened[1], *self._to_reopen())
         return self._opened[1]
-
-    def _variables_of_store(self) -> dict[str, str]:
-        """Those by which a forked process, which opens the lake anew, could reach another store."""
-        is_given = any("endpoint" in name.lower() for name in self._options[0])
-        choose = _CHOOSE_STORE.get("" if is_given else self.uri.partition("://")[0])
-        return {
-            name: value for name, value in os.environ.items() if choose and name.startswith(choose)
-        }
 
     def _to_reopen(self) -> tuple[Any, ...]:
         if self.uri.startswith("memory://"):

@@ -40,6 +40,7 @@ def end_reads() -> None: ...
 class Lake:
     def __new__(
         cls,
+        parent: Lake | None,
         uri: str,
         create: bool | None,
         storage_options: dict[str, str],

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline::{
-    BackupOptions, ImportOptions, Options, TableId, TableOptions, Time, VacuumOptions,
+    BackupOptions, ImportOptions, Options, Surroundings, TableId, TableOptions, Time, VacuumOptions,
 };
 use ledgerline_adopt::{AdoptOptions, adopt};
 use ledgerline_cli::Progress;
@@ -24,6 +24,8 @@ use crate::write::Writer;
 pub struct Lake {
     lake: Local<ledgerline::Lake>,
     threads: &'static Threads,
+    /// A forked process opens the lake again by these.
+    surroundings: Surroundings,
 }
 
 #[pymethods]
@@ -32,6 +34,7 @@ impl Lake {
     #[allow(clippy::too_many_arguments, reason = "they are Python's keywords")]
     fn new(
         py: Python<'_>,
+        parent: Option<&Self>,
         uri: &str,
         create: Option<bool>,
         storage_options: BTreeMap<String, String>,
@@ -50,12 +53,14 @@ impl Lake {
             Options { create, storage_options, allow_imports, via, timeout, hedge, ..defaults };
         let size = |text: Option<&str>| text.map(ledgerline::parse_size).transpose().map_err(raise);
         (options.cache, options.memory_limit) = (size(cache)?, size(memory_limit)?);
+        let surroundings = parent.map_or_else(Surroundings::now, |it| it.surroundings.clone());
+        options.surroundings = Some(surroundings.clone());
         let threads = Threads::get(py)?;
         let _entered = threads.runtime.enter();
         // With the GIL held, as it is during a fork, so that a child finds nothing locked.
         options.share_with_handles_on(uri);
         let lake = run(py, async { ledgerline::Lake::open(uri, options) })?;
-        Ok(Self { lake: Local::new(lake), threads })
+        Ok(Self { lake: Local::new(lake), threads, surroundings })
     }
 
     fn ready(&self, py: Python<'_>) -> PyResult<()> {

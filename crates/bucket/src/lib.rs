@@ -23,6 +23,7 @@ mod places;
 mod progress;
 mod race;
 mod shared;
+mod surroundings;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -43,8 +44,9 @@ pub use leaps::Uptime;
 pub use limiter::{CacheShare, ReadLimiter};
 pub use memory::Memory;
 pub use objects::{Claim, Doubts, Hedging, Objects, Policy, Puts};
-pub use open::{is_switched_on, open, refuse_credentials};
+pub use open::{is_switched_on, open, open_in, refuse_credentials};
 pub use pace::Pace;
+pub use surroundings::Surroundings;
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
 ///

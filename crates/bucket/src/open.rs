@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_format::{Error, Result};
 
 use crate::address::Place;
-use crate::{Bucket, Env, Folder, Memory, is_plain_key};
+use crate::{Bucket, Env, Folder, Memory, Surroundings, is_plain_key};
 
 /// The bucket at `uri`: `s3://`, `gs://`, `az://`, `file://`, `memory://`, or a folder's path.
 ///
@@ -14,6 +14,15 @@ use crate::{Bucket, Env, Folder, Memory, is_plain_key};
 /// of the environment's. An S3 endpoint may be a comma-separated list.
 /// Each `memory://` is a new, empty bucket.
 pub fn open<K: AsRef<str>, V: AsRef<str>>(
+    uri: &str,
+    storage_options: impl IntoIterator<Item = (K, V)>,
+) -> Result<Arc<dyn Bucket>> {
+    open_in(&Surroundings::now(), uri, storage_options)
+}
+
+/// The same as [`open`], by the variables of an earlier moment.
+pub fn open_in<K: AsRef<str>, V: AsRef<str>>(
+    surroundings: &Surroundings,
     uri: &str,
     storage_options: impl IntoIterator<Item = (K, V)>,
 ) -> Result<Arc<dyn Bucket>> {
@@ -34,7 +43,7 @@ pub fn open<K: AsRef<str>, V: AsRef<str>>(
                 return Err(not_a_lake(uri, "its path has an empty name, or a control character"));
             }
             let root = if path.is_empty() { String::new() } else { format!("{folder}/") };
-            cloud(&bucket, root, &options)
+            cloud(&bucket, root, &options, surroundings)
         }
     }
 }
@@ -70,7 +79,12 @@ fn misplaced_credentials() -> Error {
 use crate::cloud::open as cloud;
 
 #[cfg(not(feature = "cloud"))]
-fn cloud(url: &url::Url, _: String, _: &[(String, String)]) -> Result<Arc<dyn Bucket>> {
+fn cloud(
+    url: &url::Url,
+    _: String,
+    _: &[(String, String)],
+    _: &Surroundings,
+) -> Result<Arc<dyn Bucket>> {
     Err(Error::Unsupported(format!("build with the `cloud` feature to open {}://", url.scheme())))
 }
 

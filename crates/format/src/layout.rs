@@ -60,6 +60,11 @@ pub fn segment(log: LogId, position: Position) -> String {
     format!("{}/log/{:x}/{position:020}", home(log), position % SHARDS)
 }
 
+/// An empty object beside a log's segments, whose puts fare as theirs do. No segment has its key.
+pub fn trial(log: LogId, choice: u64) -> String {
+    format!("{}/log/{:x}/{:020}", home(log), 1 + choice % (SHARDS - 1), 0)
+}
+
 /// Whether a key is that of a segment.
 pub fn is_segment(key: &str) -> bool {
     let mut parts = key.rsplit('/');

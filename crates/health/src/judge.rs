@@ -47,6 +47,11 @@ impl Heard {
         !self.report.is_stopped && self.age < SILENCE
     }
 
+    /// Whether a server that starts now would be taken for its companion, and not its replacement.
+    pub fn has_just_started(&self) -> bool {
+        self.is_running() && self.since_start() < 2 * TOGETHER
+    }
+
     fn since_start(&self) -> Duration {
         self.age.saturating_add(self.report.uptime)
     }
@@ -66,12 +71,14 @@ impl Heard {
     /// Whether it may have been started in place of one that is silent.
     fn succeeds(&self, silent: &Self) -> bool {
         let is_namesake = self.report.name == silent.report.name;
+        let found_it_dead = self.report.found_dead.contains(&silent.report.id);
+        let apart = silent.since_start().saturating_sub(self.since_start());
         // Dates are rounded to a second.
         let is_later = self.since_start() <= silent.age + Duration::from_secs(1);
         self.report.work.role() == silent.report.work.role()
             && is_later
             && (self.age < silent.age || self.report.is_stopped)
-            && (is_namesake || silent.since_start().saturating_sub(self.since_start()) > TOGETHER)
+            && (is_namesake || found_it_dead || apart > TOGETHER)
     }
 }
 
@@ -96,6 +103,18 @@ impl State {
             };
         }
         states
+    }
+
+    /// Whether another server would pass for replaced without this report, now or once all are silent.
+    pub(crate) fn holds_a_successor(heard: &[Heard], index: usize) -> bool {
+        [Duration::ZERO, SILENCE].into_iter().any(|later| {
+            let aged = |it: &Heard| Heard { age: it.age.saturating_add(later), ..it.clone() };
+            let mut heard = Vec::from_iter(heard.iter().map(aged));
+            let mut states = Self::of_each(&heard);
+            states.remove(index);
+            heard.remove(index);
+            states != Self::of_each(&heard)
+        })
     }
 }
 

@@ -38,6 +38,9 @@ pub struct Report {
     pub work: Work,
     /// The tables that are most likely to fall behind.
     pub busiest: Vec<TableId>,
+    /// The servers that had started just before it, and that no longer answered when it started.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub found_dead: Vec<u64>,
 }
 
 codec::kinds!(b'h' => Report);

@@ -23,6 +23,8 @@ pub struct Reporter {
     name: String,
     started: Instant,
     slot: Option<usize>,
+    /// See [`Report::found_dead`].
+    pub found_dead: Vec<u64>,
     /// The last report that it tried to write, and when it was last at that.
     last: Option<(Report, Instant)>,
 }
@@ -31,7 +33,15 @@ impl Reporter {
     /// Makes no request.
     pub fn new(objects: Objects, name: String) -> Self {
         let id = objects.env().random();
-        Self { objects, id, name, started: Instant::now(), slot: None, last: None }
+        Self {
+            objects,
+            id,
+            name,
+            started: Instant::now(),
+            slot: None,
+            found_dead: Vec::new(),
+            last: None,
+        }
     }
 
     /// The id in its reports.
@@ -42,7 +52,8 @@ impl Reporter {
     /// Writes a report, or logs why it could not. Read-only credentials give [`Error::Denied`].
     pub async fn report(&mut self, work: Work, busiest: Vec<TableId>) -> Result<()> {
         let (id, name, uptime) = (self.id, self.name.clone(), self.started.elapsed());
-        let report = Report { id, name, uptime, is_stopped: false, work, busiest };
+        let found_dead = self.found_dead.clone();
+        let report = Report { id, name, uptime, is_stopped: false, work, busiest, found_dead };
         self.last = Some((report.clone(), Instant::now()));
         let written = self.write(&report).await;
         self.last = Some((report, Instant::now()));
@@ -97,8 +108,9 @@ impl Reporter {
         };
         // A report may be all that shows another's server to have been replaced.
         let proves_nothing = |index: &usize| !heard.iter().any(|it| heard[*index].excuses(it));
-        let free = Vec::from_iter((0..slots.len()).filter(is_free).filter(proves_nothing));
+        let mut free = Vec::from_iter((0..slots.len()).filter(is_free).filter(proves_nothing));
         let choice = self.objects.env().random().checked_rem(free.len() as u64)?;
-        Some(slots[free[choice as usize]])
+        free.rotate_left(choice as usize);
+        free.into_iter().find(|it| !State::holds_a_successor(&heard, *it)).map(|it| slots[it])
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arrow::datatypes::Schema;
 use ledgerline_bucket::{
-    Bucket, Env, Objects, Policy, ReadLimiter, first_mount_of, is_switched_on,
+    Bucket, Env, Objects, Policy, ReadLimiter, Surroundings, first_mount_of, is_switched_on,
 };
 use ledgerline_commit::Writer;
 use ledgerline_data::{Cache, Folder, Source, cache, define};
@@ -34,6 +34,8 @@ pub struct Options {
     pub create: bool,
     /// Credentials and endpoints, as `object_store` names them. The environment fills in the rest.
     pub storage_options: BTreeMap<String, String>,
+    /// That environment. By default it is the process's as the handle is opened.
+    pub surroundings: Option<Surroundings>,
     /// The folders or prefixes in which imported files may be read. By default those are whatever
     /// its writers can read in the lake's own bucket, or for a lake in a folder on this machine,
     /// and whatever this handle imports.
@@ -76,6 +78,7 @@ impl Default for Options {
         Self {
             create: is_switched_on("LEDGERLINE_CREATE"),
             storage_options: BTreeMap::new(),
+            surroundings: None,
             allow_imports: None,
             via: Via::default(),
             timeout: commit.timeout,
@@ -181,7 +184,8 @@ impl Lake {
     /// Where there is no lake, its calls fail with [`Error::NoLake`] and write nothing. With
     /// [`Options::create`] the first of them starts one. [`Self::ready`] is such a call.
     pub fn open(uri: &str, mut options: Options) -> Result<Self> {
-        let bucket = ledgerline_bucket::open(uri, &options.storage_options)?;
+        let surroundings = options.surroundings.get_or_insert_with(Surroundings::now);
+        let bucket = ledgerline_bucket::open_in(surroundings, uri, &options.storage_options)?;
         let mut objects = Objects::new(bucket, Env::system(), options.policy());
         options.share_with_handles_on(uri);
         if objects.bucket().is_remote() {
@@ -220,7 +224,8 @@ impl Lake {
         let timeout = timeout.min(LONGEST_TIMEOUT);
         let author =
             Author::new(&options.user.unwrap_or_default(), &options.host.unwrap_or_default());
-        let outside = Outside::new(options.allow_imports, options.storage_options);
+        let surroundings = options.surroundings.unwrap_or_else(Surroundings::now);
+        let outside = Outside::new(options.allow_imports, options.storage_options, surroundings);
         let indexes = Indexes::new(objects.clone(), options.index_sizes);
         let router = Router::new(objects.clone(), via, network);
         let options =

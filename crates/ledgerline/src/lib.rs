@@ -81,6 +81,7 @@ pub use history::HistoryEntry;
 pub use import::{ImportOptions, ImportReport, sources};
 pub use input::Rows;
 pub use lake::{Lake, Options};
+pub use ledgerline_bucket::Surroundings;
 pub use ledgerline_cleanup::{
     Options as VacuumOptions, Repaired, Report as VacuumReport, Verified,
 };

@@ -77,8 +77,12 @@ impl Known {
 
 impl Relays {
     pub fn new(objects: Objects, network: Arc<dyn Network>, me: Option<Member>) -> Arc<Self> {
+        let trials = Trials::new(objects.clone());
+        if me.is_some() {
+            trials.note_write();
+        }
         Arc::new(Self {
-            trials: Trials::new(objects.clone()),
+            trials,
             lapses: Lapses::new(objects.clone(), Control::Put),
             objects,
             network,

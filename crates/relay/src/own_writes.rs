@@ -50,7 +50,8 @@ impl Stalls {
 
     /// A stall that is not one table's alone, and so makes the whole relay unwell.
     pub fn general(&self) -> Option<Stall> {
-        self.stalled.lock().range(..=LAKE).next().map(|(_, stall)| *stall)
+        let stalled = self.stalled.lock();
+        stalled.iter().find(|(puts, stall)| **puts <= LAKE || stall.bytes > 0).map(|it| *it.1)
     }
 
     /// Waits for a stall of one of these logs, while the relay is well otherwise.
@@ -100,11 +101,16 @@ impl Relay {
         let is_held_up = || puts != Puts::Plain && objects.doubts().is_overdue(puts);
         if self.have_stalled(puts).await {
             tracing::error!(?puts, "the relay cannot write to the bucket, though it can read");
-            stalls.set(puts, Some(self.stall_of(puts)));
-            self.await_good_put(puts).await;
+            let mut stall = self.stall_of(puts);
+            let (small, choice) = (Stall { bytes: 0, ..stall }, objects.env().random());
+            if stall.bytes > 0 && small.try_a_put(objects, choice).await != Some(true) {
+                stall = small;
+            }
+            stalls.set(puts, Some(stall));
+            self.await_good_put(puts, stall).await;
             let recovered = Instant::now();
             while is_held_up() {
-                stalls.set(puts, (recovered.elapsed() > LAST_CHANCE).then(|| self.stall_of(puts)));
+                stalls.set(puts, (recovered.elapsed() > LAST_CHANCE).then_some(stall));
                 sleep(BETWEEN_TRIALS).await;
             }
             stalls.set(puts, None);
@@ -118,11 +124,11 @@ impl Relay {
     }
 
     /// A put that succeeds at last does not end a stall, unless gets are too slow for a trial.
-    async fn await_good_put(&self, puts: Puts) {
+    async fn await_good_put(&self, puts: Puts, stall: Stall) {
         let objects = self.writer().objects();
         loop {
             let (rest, choice) = (sleep(REST), objects.env().random());
-            let trial = objects.try_a_put(self.stall_of(puts).after, choice).await;
+            let trial = stall.try_a_put(objects, choice).await;
             if trial.unwrap_or_else(|| !objects.doubts().contains(puts)) {
                 return;
             }
@@ -150,7 +156,7 @@ impl Relay {
             if has_passed() {
                 return Some(true);
             }
-            objects.try_a_put(stall.after, first + u64::from(number)).await
+            stall.try_a_put(objects, first + u64::from(number)).await
         }));
         let mut failures = 0;
         while let Some(trial) = trials.next().await {
@@ -163,8 +169,9 @@ impl Relay {
     }
 
     fn stall_of(&self, puts: Puts) -> Stall {
-        let Puts::Segments(log) = puts else { return Stall { after: None } };
+        let Puts::Segments(log) = puts else { return Stall { after: None, bytes: 0 } };
         let head = self.writer().logs().log(log).cached();
-        Stall { after: Some((log, head.map_or(0, |head| head.state.position))) }
+        let bytes = self.writer().objects().doubts().trial_bytes(puts);
+        Stall { after: Some((log, head.map_or(0, |head| head.state.position))), bytes }
     }
 }

@@ -254,6 +254,7 @@ impl Router {
     /// going to the bucket allows it.
     async fn ask(&self, log: LogId, call: &Call, delivery: &Delivery) -> Result<Asked> {
         let Some(relays) = &self.relays else { return Ok(Asked::Nobody) };
+        relays.trials.note_write();
         let (began, mut backoff) = (Instant::now(), FIRST_BACKOFF);
         let (written, mut refused, mut proofs) = (call.written_logs(), None, 1);
         loop {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -28,6 +29,16 @@ const GRACE_AFTER_FAILURE: Duration = Duration::from_secs(10);
 pub struct Stall {
     /// Those of the segments of this log after this position, or else plain ones.
     pub(crate) after: Option<(LogId, Position)>,
+    /// How large they are, if smaller ones may pass.
+    #[serde(default)]
+    pub(crate) bytes: usize,
+}
+
+impl Stall {
+    /// See [`Objects::try_a_put`].
+    pub(crate) async fn try_a_put(self, objects: &Objects, choice: u64) -> Option<bool> {
+        objects.try_a_put(self.after.map(|(log, _)| (log, self.bytes)), choice).await
+    }
 }
 
 /// What to do about a stall that a relay has just told of.
@@ -50,17 +61,26 @@ struct Outcome {
 #[derive(Debug)]
 pub(crate) struct Trials {
     objects: Objects,
+    is_writer: AtomicBool,
     last: Arc<Mutex<BTreeMap<Option<LogId>, Outcome>>>,
     under_way: Sharing<Option<LogId>, Outcome>,
 }
 
 impl Trials {
     pub fn new(objects: Objects) -> Self {
-        Self { objects, last: Arc::default(), under_way: Sharing::new(1) }
+        Self { objects, is_writer: false.into(), last: Arc::default(), under_way: Sharing::new(1) }
+    }
+
+    /// Until this is called it makes no trial: a reader needs no put of the relay's, and makes none.
+    pub fn note_write(&self) {
+        self.is_writer.store(true, Relaxed);
     }
 
     /// Goes by whether this process can make the puts that the relay cannot.
     pub async fn advise(&self, stall: Stall) -> Advice {
+        if !self.is_writer.load(Relaxed) {
+            return Advice::Stay;
+        }
         match self.outcome(stall).await.and_then(|outcome| outcome.leave_from) {
             None => Advice::Stay,
             Some(time) if Instant::now() < time => Advice::AskAgain(time),
@@ -68,8 +88,9 @@ impl Trials {
         }
     }
 
-    async fn outcome(&self, Stall { after }: Stall) -> Option<Outcome> {
-        let (log, objects, last) = (after.map(|it| it.0), self.objects.clone(), self.last.clone());
+    async fn outcome(&self, stall: Stall) -> Option<Outcome> {
+        let (log, objects, last) =
+            (stall.after.map(|it| it.0), self.objects.clone(), self.last.clone());
         last.lock().retain(|_, outcome| outcome.at.elapsed() < REMEMBERED_FOR);
         let before = last.lock().get(&log).copied();
         if before.is_some_and(|outcome| outcome.at.elapsed() < BELIEVED_FOR) {
@@ -77,7 +98,8 @@ impl Trials {
         }
         let trials = async move {
             let first = objects.env().random() >> 1;
-            let puts = join_all((first..first + PUTS).map(|it| objects.try_a_put(after, it))).await;
+            let puts =
+                join_all((first..first + PUTS).map(|it| stall.try_a_put(&objects, it))).await;
             let at = Instant::now();
             let leave_from = puts.iter().all(|put| *put == Some(true)).then(|| match before {
                 Some(before) => before.leave_from.unwrap_or(at + GRACE_AFTER_FAILURE),

@@ -67,6 +67,29 @@ def test_a_small_lake_with_no_servers_is_well_and_a_wrong_address_is_an_error(
     assert status(folder.parent / "mistyped").returncode == 6
 
 
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_a_relay_that_dies_at_once_is_dead_unless_the_next_started_after_that(
+    folder, table, is_replaced
+):
+    def reported():
+        return len(list(folder.glob("lake/reports/[0-9]")))
+
+    with Server("--lake", folder, "relay") as first:
+        wait_until(reported)
+        if is_replaced:
+            first.process.kill()
+            first.process.wait()
+        with Server("--lake", folder, "relay"):
+            wait_until(lambda: reported() == 2)
+            if not is_replaced:
+                # Dates count only to a second, so it reports once more.
+                slot, later = folder / "lake/reports/0", time.time() + 2
+                wait_until(lambda: slot.stat().st_mtime > later)
+                first.process.kill()
+            wait_until(lambda: running(folder) == ["relay"])
+            assert ("relay_dead" not in causes(folder)) == is_replaced
+
+
 def test_a_dead_maintainer_shows_everywhere_but_at_the_relay(folder, table):
     with Server("--lake", folder, "console") as console, Server("--lake", folder, "relay") as relay:
         with Server("--lake", folder, "maintain") as maintainer:

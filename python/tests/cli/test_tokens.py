@@ -50,6 +50,16 @@ def test_a_pipe_is_told_only_of_a_private_file_with_the_token(name):
     assert not file.exists()
 
 
+@pytest.mark.parametrize("name", GUARDED)
+def test_a_server_with_no_temporary_folder_starts_and_stays_guarded(name, monkeypatch, tmp_path):
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "missing"))
+    with Server(name) as server:
+        printed = json.loads(server.process.stdout.readline())
+        assert printed["token"] is printed["token_file"] is None
+        assert status(server.url + GUARDED[name]) == 401
+    assert "TMPDIR" in "".join(server.log)
+
+
 def test_only_the_printed_token_drops_a_table(lake):
     with Server("iceberg") as server:
         refused = requests.delete(f"{server.url}/v1/namespaces/default/tables/shipments")

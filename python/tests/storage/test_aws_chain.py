@@ -417,3 +417,62 @@ def test_a_directory_buckets_name_must_give_its_zone(aws):
     # Opening sends nothing.
     with pytest.raises(ll.InvalidInputError, match="Zone"):
         ll.open("s3://b--x-s3/lake", create=False)
+
+
+@pytest.mark.parametrize(
+    ("kind", "signer"), [("EcsContainer", "container-1"), ("Ec2InstanceMetadata", "instance-1")]
+)
+def test_a_source_profile_may_have_only_a_credential_source(aws, kind, signer):
+    aws.offer("container")
+    base = f"[profile b]\ncredential_source = {kind}"
+    aws.write("config", f"[default]\nrole_arn = {ROLE}\nsource_profile = b\n{base}")
+    assert aws.key_of(aws.open()) == "assumed-1"
+    assert re.findall(r"Credential=([^/]*)/\S*/sts/", "".join(aws.calls)) == [signer]
+
+
+def test_a_profile_with_single_sign_on_may_be_its_own_source(aws):
+    aws.offer("sso")
+    config = (aws.home / ".aws/config").read_text()
+    role = f"[default]\nrole_arn = {ROLE}\nsource_profile = default"
+    aws.write("config", config.replace("[default]", role))
+    assert aws.key_of(aws.open()) == "assumed-1" and "Credential=sso-1/" in "".join(aws.calls)
+
+
+@pytest.mark.parametrize("expiry", [4102444800, 4102444800.5, 4102444800000])
+def test_a_credential_process_may_print_its_expiry_as_a_number(aws, expiry):
+    aws.offer("process")
+    keys = {"Version": 1.0, "AccessKeyId": "p", "SecretAccessKey": SECRET, "Expiration": expiry}
+    aws.write("k", json.dumps(keys))
+    assert aws.key_of(aws.open()) == "p"
+
+
+def test_an_indented_line_is_no_part_of_the_region(aws):
+    aws.offer("environment")
+    aws.write("config", "[default]\nregion = eu-west-2\n output = json\n")
+    assert aws.key_of(aws.open()) and aws.signed[-1][1] == "eu-west-2"
+
+
+def test_sessions_have_the_names_that_aws_gives_them(aws):
+    base = f"[profile b]\nrole_arn = {ROLE}\nweb_identity_token_file = {aws.write('token', 'x')}"
+    aws.write("config", f"[default]\nrole_arn = {ROLE}\nsource_profile = b\n{base}")
+    assert aws.key_of(aws.open()) == "assumed-1"
+    names = re.findall(r"RoleSessionName=([a-z-]+)-\d{13}", "".join(aws.calls))
+    assert names == ["web-identity-token-profile", "assume-role-from-profile"]
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+@pytest.mark.parametrize("source", ["environment", "file", "process", "web"])
+def test_a_forked_child_keeps_the_credentials_of_the_opening(aws, source):
+    aws.offer(source)
+    lake = aws.open()
+    aws.patch.setenv("AWS_ACCESS_KEY_ID", "later")
+    aws.patch.setenv("AWS_SECRET_ACCESS_KEY", "later")
+
+    def read():
+        with pytest.raises(ll.NotFoundError):
+            lake.tables()
+
+    child = multiprocessing.get_context("fork").Process(target=read)
+    child.start()
+    child.join()
+    assert child.exitcode == 0 and {key for key, *_ in aws.signed} == {f"{source}-1"}

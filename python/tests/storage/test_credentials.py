@@ -7,7 +7,6 @@ import threading
 
 import ledgerline as ll
 import pytest
-from known_issues import known
 
 KEYS = {"access_key_id": "given", "secret_access_key": "secret"}
 
@@ -141,7 +140,20 @@ def test_another_account_s_signature_is_not_sent(cloud, monkeypatch, kind):
     assert heads and "theirs" not in "".join(heads)
 
 
-@known("object_store runs `az` in the environment of the moment")
+@pytest.mark.parametrize(
+    ("endpoint", "is_ours"),
+    [("{}/other", False), ("http://127.0.0.1:1", False), ("{}/a/", True), ("{}/", True)],
+)
+def test_a_signature_goes_only_to_its_own_endpoint(cloud, monkeypatch, endpoint, is_ours):
+    url, heads = cloud
+    text = f"BlobEndpoint={endpoint.format(url)};SharedAccessSignature=sig=inherited"
+    monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", text)
+    options = {"endpoint": url, "allow_http": "true", "account_name": "a"}
+    with pytest.raises(ll.LedgerlineError):
+        ll.open("az://b/lake", options, create=False, timeout=2).tables()
+    assert heads and ("inherited" in "".join(heads)) == is_ours
+
+
 def test_the_azure_cli_has_the_variables_of_the_opening(cloud, monkeypatch, tmp_path):
     url, heads = cloud
     expiry = "2099-01-01 00:00:00.000000"

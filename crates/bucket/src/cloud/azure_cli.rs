@@ -7,13 +7,14 @@ use object_store::azure::AzureConfigKey as Azure;
 use url::Url;
 
 use super::settings::{Key, invalid, settings};
+use crate::Surroundings;
 use crate::open::switch;
 
 const CONNECTION_STRING: &str = "AZURE_STORAGE_CONNECTION_STRING";
 
 /// Adds what they say to the options, unless another setting says it or they are another account's.
-pub fn add_to(options: &mut Vec<(String, String)>, url: &Url) -> Result<()> {
-    let mut settings = settings::<Azure>(options)?;
+pub fn add_to(options: &mut Vec<(String, String)>, url: &Url, then: &Surroundings) -> Result<()> {
+    let mut settings = settings::<Azure>(options, then)?;
     settings.retain(|(_, value)| !value.is_empty() && switch(value) != Some(false));
     let get = |key| settings.iter().rfind(|(its, _)| *its == key).map(|(_, value)| value.as_str());
     let is_given = |key: &Azure| options.iter().any(|(it, _)| it.parse().ok() == Some(*key));
@@ -23,27 +24,17 @@ pub fn add_to(options: &mut Vec<(String, String)>, url: &Url) -> Result<()> {
     let has_credentials = (settings.iter())
         .any(|(key, _)| key.is_credential() && chooses(key) || Azure::CHOICES.contains(key));
 
-    let mut fields = match fields() {
+    let mut fields = match fields(then) {
         Err(_) if has_credentials => return Ok(()),
         fields => fields?,
     };
-    let in_endpoint = |endpoint: &String| {
-        Some(
-            Url::parse(endpoint)
-                .ok()?
-                .host_str()?
-                .split_once(".blob.")?
-                .0
-                .split('.')
-                .next()?
-                .to_owned(),
-        )
-    };
-    let theirs = fields.remove("accountname").or(fields.get("blobendpoint").and_then(in_endpoint));
+    let theirs = fields.remove("accountname").or_else(|| account_in(fields.get("blobendpoint")?));
     // Other credentials must not go to the endpoint of an unknown account, nor a queue's to ours.
     let is_of_another_service =
         !fields.contains_key("blobendpoint") && fields.keys().any(|it| it.ends_with("endpoint"));
-    if theirs.is_none() && (has_credentials || is_of_another_service) {
+    let is_elsewhere = (fields.get("blobendpoint").zip(get(Azure::Endpoint)))
+        .is_some_and(|(theirs, ours)| theirs.trim_end_matches('/') != ours.trim_end_matches('/'));
+    if theirs.is_none() && (has_credentials || is_of_another_service || is_elsewhere) {
         return Ok(());
     }
     let in_address = url.host_str().and_then(|host| Some(host.split_once('.')?.0));
@@ -74,7 +65,7 @@ pub fn add_to(options: &mut Vec<(String, String)>, url: &Url) -> Result<()> {
         _ if has_credentials => {}
         (Some(key), _) => add("account_key", key),
         (None, Some(signature)) => add("sas_token", signature),
-        (None, None) if variable(CONNECTION_STRING).is_some() => {
+        (None, None) if then.variable(CONNECTION_STRING).is_some() => {
             return Err(invalid(format!(
                 "{CONNECTION_STRING} has neither an AccountKey nor a SharedAccessSignature"
             )));
@@ -84,11 +75,22 @@ pub fn add_to(options: &mut Vec<(String, String)>, url: &Url) -> Result<()> {
     Ok(())
 }
 
+/// Azure has the account in the host, and an emulator in the path. A custom domain names none.
+fn account_in(endpoint: &str) -> Option<String> {
+    let url = Url::parse(endpoint).ok()?;
+    let account = match url.domain() {
+        Some(host) if host.contains(".blob.") => host.split('.').next(),
+        _ => url.path_segments()?.rfind(|name| !name.is_empty()),
+    };
+    account.map(str::to_owned)
+}
+
 /// Those of the connection string, or else the same from single variables. Names are in lower case.
-fn fields() -> Result<BTreeMap<String, String>> {
-    let Some(text) = variable(CONNECTION_STRING) else {
+fn fields(then: &Surroundings) -> Result<BTreeMap<String, String>> {
+    let Some(text) = then.variable(CONNECTION_STRING) else {
         let names = [("accountname", "AZURE_STORAGE_ACCOUNT"), ("accountkey", "AZURE_STORAGE_KEY")];
-        let read = |(field, name): (&str, _)| Some((field.to_owned(), variable(name)?));
+        let read =
+            |(field, name): (&str, _)| Some((field.to_owned(), then.variable(name)?.to_owned()));
         return Ok(names.into_iter().filter_map(read).collect());
     };
     let field = |part: &str| {
@@ -97,8 +99,4 @@ fn fields() -> Result<BTreeMap<String, String>> {
         Ok((name.trim().to_lowercase(), value.trim().to_owned()))
     };
     text.split(';').filter(|part| !part.trim().is_empty()).map(field).collect()
-}
-
-fn variable(name: &str) -> Option<String> {
-    std::env::var(name).ok().filter(|value| !value.is_empty())
 }

@@ -11,6 +11,7 @@ use object_store::{ClientConfigKey, ClientOptions, RetryConfig};
 use parking_lot::Mutex;
 use url::Url;
 
+use super::azure_login::AzureLogin;
 use super::checksums::Checksums;
 use super::heard::{Heard, Listening};
 use super::listing::is_directory_bucket;
@@ -19,6 +20,7 @@ use super::s3::S3;
 use super::settings::{Key, invalid, parse, settings};
 use super::transport::Connector;
 use super::{Client, Store, azure_cli, credentials};
+use crate::Surroundings;
 use crate::open::{not_a_lake, refuse_credentials, switch};
 
 /// As good as none. A request is given up for its silence, and never for its length.
@@ -41,6 +43,7 @@ impl HttpConnector for Connecting {
 pub fn build(
     url: &Url,
     options: &mut Vec<(String, String)>,
+    then: &Surroundings,
     heard: &Heard,
     pool: &Arc<Pool>,
 ) -> Result<Vec<Client>> {
@@ -48,9 +51,9 @@ pub fn build(
     let only = |store| Ok(vec![Client { store, s3: None, checksums: Checksums::new(|| None) }]);
     match url.scheme() {
         _ if !url.has_host() => Err(not_a_lake(url.as_str(), "it names no bucket")),
-        "s3" | "s3a" => s3(url, options, &http),
-        "gs" => only(google(url, options, &http)?),
-        "az" | "abfs" | "abfss" => only(azure(url, options, &http)?),
+        "s3" | "s3a" => s3(url, options, then, &http),
+        "gs" => only(google(url, options, then, &http)?),
+        "az" | "abfs" | "abfss" => only(azure(url, options, then, &http)?),
         _ => Err(not_a_lake(url.as_str(), "use s3://, gs://, az://, memory:// or a folder")),
     }
 }
@@ -70,8 +73,13 @@ macro_rules! configured {
     }};
 }
 
-fn s3(url: &Url, options: &mut Vec<(String, String)>, http: &Connecting) -> Result<Vec<Client>> {
-    let (mut settings, fetched) = credentials::with_settings(options)?;
+fn s3(
+    url: &Url,
+    options: &mut Vec<(String, String)>,
+    then: &Surroundings,
+    http: &Connecting,
+) -> Result<Vec<Client>> {
+    let (mut settings, fetched) = credentials::with_settings(options, then)?;
     let leads_there = |(key, value): &(S3Key, String)| {
         matches!(key, S3Key::Endpoint | S3Key::S3Endpoint | S3Key::S3Express) && !value.is_empty()
     };
@@ -164,8 +172,13 @@ fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Build
     }
 }
 
-fn google(url: &Url, options: &[(String, String)], http: &Connecting) -> Result<Box<dyn Store>> {
-    let settings = settings::<GoogleConfigKey>(options)?;
+fn google(
+    url: &Url,
+    options: &[(String, String)],
+    then: &Surroundings,
+    http: &Connecting,
+) -> Result<Box<dyn Store>> {
+    let settings = settings::<GoogleConfigKey>(options, then)?;
     let builder = configured!(GoogleCloudStorageBuilder, GoogleConfigKey, url, settings, http);
     Ok(Box::new(builder.build().map_err(invalid)?))
 }
@@ -173,10 +186,14 @@ fn google(url: &Url, options: &[(String, String)], http: &Connecting) -> Result<
 fn azure(
     url: &Url,
     options: &mut Vec<(String, String)>,
+    then: &Surroundings,
     http: &Connecting,
 ) -> Result<Box<dyn Store>> {
-    azure_cli::add_to(options, url)?;
-    let settings = settings::<AzureConfigKey>(options)?;
-    let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, settings, http);
+    azure_cli::add_to(options, url, then)?;
+    let settings = settings::<AzureConfigKey>(options, then)?;
+    let mut builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, settings, http);
+    if let Some(login) = AzureLogin::if_chosen(&settings, then) {
+        builder = builder.with_credentials(Arc::new(login));
+    }
     Ok(Box::new(builder.build().map_err(invalid)?))
 }

@@ -9,7 +9,7 @@ use url::Url;
 
 use super::triage::{failure, is_not_implemented};
 use super::{Cloud, raw_keys, settings, time};
-use crate::{Failure, ListStep, Listed, is_plain_key};
+use crate::{Failure, ListStep, Listed, Surroundings, is_plain_key};
 
 /// How a store lists. A handle never changes its mind, or a listing under way could skip keys.
 #[derive(Clone, Copy, PartialEq)]
@@ -28,12 +28,16 @@ pub fn is_directory_bucket(url: &Url) -> bool {
 
 impl Order {
     /// Empty if only a listing can tell.
-    pub fn of(url: &Url, options: &[(String, String)]) -> Result<OnceLock<Self>> {
+    pub fn of(
+        url: &Url,
+        options: &[(String, String)],
+        then: &Surroundings,
+    ) -> Result<OnceLock<Self>> {
         Ok(match url.scheme() {
             "s3" | "s3a" if is_directory_bucket(url) => Self::Unsorted.into(),
             "s3" | "s3a" => OnceLock::new(),
             "gs" => Self::Resumable.into(),
-            _ if settings::may_be_azurite(options)? => Self::FromTheStart.into(),
+            _ if settings::may_be_azurite(options, then)? => Self::FromTheStart.into(),
             _ => Self::Resumable.into(),
         })
     }

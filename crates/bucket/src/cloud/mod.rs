@@ -1,6 +1,7 @@
 //! S3, Google Cloud Storage and Azure, through `object_store` with its own retries turned off.
 
 mod azure_cli;
+mod azure_login;
 mod bodies;
 mod checksums;
 mod clients;
@@ -35,7 +36,9 @@ use object_store::{
 };
 use url::Url;
 
-use crate::{Bucket, Creation, Env, Failure, ListStep, Listed, Object, Undeleted, is_plain_key};
+use crate::{
+    Bucket, Creation, Env, Failure, ListStep, Listed, Object, Surroundings, Undeleted, is_plain_key,
+};
 use checksums::Checksums;
 use endpoints::Endpoints;
 use heard::Heard;
@@ -55,12 +58,13 @@ pub fn open(
     url: &Url,
     root: String,
     options: &[(String, String)],
+    then: &Surroundings,
 ) -> ledgerline_format::Result<Arc<dyn Bucket>> {
     let (mut options, heard, pool) = (options.to_vec(), Heard::default(), Pool::new());
     let trusts_minio = minio::take_trust(&mut options)?;
-    let clients = clients::build(url, &mut options, &heard, &pool)?;
+    let clients = clients::build(url, &mut options, then, &heard, &pool)?;
     let endpoints = Endpoints::new(clients, Env::system().random());
-    let order = Order::of(url, &options)?;
+    let order = Order::of(url, &options, then)?;
     Ok(Arc::new(Cloud { root, endpoints, pool, heard, trusts_minio, order }))
 }
 

@@ -7,6 +7,8 @@ use object_store::aws::AmazonS3ConfigKey as S3;
 use object_store::azure::AzureConfigKey as Azure;
 use object_store::gcp::GoogleConfigKey as Google;
 
+use crate::Surroundings;
+
 /// The name of one of a provider's settings.
 pub trait Key: FromStr + AsRef<str> + PartialEq + 'static {
     /// The sets of keys that make whole credentials.
@@ -81,7 +83,10 @@ impl Key for Azure {
 }
 
 /// The environment's settings, and after them the caller's.
-pub fn settings<K: Key>(options: &[(String, String)]) -> Result<Vec<(K, String)>> {
+pub fn settings<K: Key>(
+    options: &[(String, String)],
+    then: &Surroundings,
+) -> Result<Vec<(K, String)>> {
     let mut given = parse::<K>(options)?;
     // An empty one, as from a template, must not hide the environment's.
     given.retain(|(key, value)| !key.is_credential() || !value.is_empty());
@@ -89,29 +94,29 @@ pub fn settings<K: Key>(options: &[(String, String)]) -> Result<Vec<(K, String)>
     let credentials = given.iter().filter(|(key, value)| key.is_credential() && is_set(value));
     let credentials = Vec::from_iter(credentials.map(|(key, _)| key));
     check_whole(&credentials)?;
-    let inherited = std::env::vars_os().filter_map(|(name, value)| {
+    let inherited = then.variables.iter().filter_map(|(name, value)| {
         let key: K = name.to_str().filter(|it| K::reads(it))?.to_ascii_lowercase().parse().ok()?;
         let is_rival = key.is_credential() || K::CHOICES.contains(&key);
-        (credentials.is_empty() || !is_rival).then_some((key, value.into_string().ok()?))
+        (credentials.is_empty() || !is_rival).then_some((key, value.to_str()?.to_owned()))
     });
     let mut settings = Vec::from_iter(inherited);
     settings.extend(given);
     for (_, file) in settings.iter_mut().filter(|(key, _)| K::TOKEN_FILES.contains(key)) {
-        if let Ok(path) = std::path::absolute(&file) {
-            *file = path.to_string_lossy().into_owned();
+        if !file.is_empty() {
+            *file = then.directory.join(&file).to_string_lossy().into_owned();
         }
     }
     Ok(settings)
 }
 
 /// Whether this is Azure's emulator by its own setting, or by an endpoint that cannot be Azure's.
-pub fn may_be_azurite(options: &[(String, String)]) -> Result<bool> {
+pub fn may_be_azurite(options: &[(String, String)], then: &Surroundings) -> Result<bool> {
     let says_so = |(key, value): &(Azure, String)| match key {
         Azure::UseEmulator => crate::open::switch(value) == Some(true),
         Azure::Endpoint => value.starts_with("http://") || value.contains("/devstoreaccount"),
         _ => false,
     };
-    Ok(settings(options)?.iter().any(says_so))
+    Ok(settings(options, then)?.iter().any(says_so))
 }
 
 /// With only a part of some credentials, `object_store` would silently use the machine's role.

@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_format::{LogId, Position, layout};
+use ledgerline_format::{LogId, layout};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use super::planning::SMALL_BYTES;
 use super::{Objects, Plan};
-use crate::{Creation, Failure};
+use crate::Failure;
 
 /// The least time that a trial gives each of its requests.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -21,8 +20,11 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const MARGIN: u32 = 4;
 /// No longer time counts as usual, or a stall that lasts would pass its own trials.
 const LONGEST_USUAL: Duration = Duration::from_millis(500);
-/// A trial takes one of a log's last few segments, which lie on different shards of the store.
-const LAST_SEGMENTS: u64 = 4;
+/// Trials are as large as a put once that has been in doubt for so long, up to this size.
+const SIZE_MATTERS_AFTER: Duration = Duration::from_secs(3);
+const LARGEST_TRIAL_BYTES: usize = 1 << 20;
+/// Such a trial gets this much longer, so that a link which is only full passes it.
+const PATIENCE_WITH_BYTES: Duration = Duration::from_secs(3);
 const MOST_DOUBTED_TABLES: usize = 64;
 
 /// The puts that a fault may strike apart from the others.
@@ -37,29 +39,53 @@ pub enum Puts {
 /// The puts of which one was overdue or has failed, and none has succeeded since.
 #[derive(Debug, Default)]
 pub struct Doubts {
-    /// Each overdue put holds a clone of the value.
-    doubted: Mutex<BTreeMap<Puts, Arc<()>>>,
+    doubted: Mutex<BTreeMap<Puts, Doubt>>,
     has_grown: Notify,
+}
+
+#[derive(Debug, Default)]
+struct Doubt {
+    /// Each overdue put holds a clone.
+    overdue: Arc<()>,
+    /// The size of such a put and when it was noted, unless one as large has succeeded since.
+    unmatched: Option<(usize, Instant)>,
 }
 
 impl Doubts {
     /// Casts doubt on these puts.
     pub fn add(&self, puts: Puts) {
-        self.hold(puts);
+        self.hold(puts, 0);
     }
 
-    fn hold(&self, puts: Puts) -> Option<Arc<()>> {
+    fn hold(&self, puts: Puts, bytes: usize) -> Option<Arc<()>> {
         let mut doubted = self.doubted.lock();
         if matches!(puts, Puts::Segments(LogId::Table(_))) && doubted.len() >= MOST_DOUBTED_TABLES {
-            return doubted.get(&puts).cloned();
+            return doubted.get(&puts).map(|doubt| doubt.overdue.clone());
         }
         self.has_grown.notify_one();
-        Some(doubted.entry(puts).or_default().clone())
+        let doubt = doubted.entry(puts).or_default();
+        if bytes > 0 && puts != Puts::Plain {
+            doubt.unmatched.get_or_insert((bytes.min(LARGEST_TRIAL_BYTES), Instant::now()));
+        }
+        Some(doubt.overdue.clone())
     }
 
     /// Ends the doubt.
     pub fn remove(&self, puts: Puts) {
         self.doubted.lock().remove(&puts);
+    }
+
+    fn note_success(&self, puts: Puts, bytes: usize) {
+        self.remove(puts);
+        for doubt in self.doubted.lock().values_mut() {
+            doubt.unmatched.take_if(|(size, _)| *size <= bytes);
+        }
+    }
+
+    /// How large a trial of these puts should be, in case only large ones stall.
+    pub fn trial_bytes(&self, puts: Puts) -> usize {
+        let unmatched = self.doubted.lock().get(&puts).and_then(|doubt| doubt.unmatched);
+        unmatched.filter(|(_, since)| since.elapsed() > SIZE_MATTERS_AFTER).map_or(0, |it| it.0)
     }
 
     /// Whether these puts are in doubt.
@@ -69,7 +95,7 @@ impl Doubts {
 
     /// Whether one of them is overdue, and still under way.
     pub fn is_overdue(&self, puts: Puts) -> bool {
-        self.doubted.lock().get(&puts).is_some_and(|held| Arc::strong_count(held) > 1)
+        self.doubted.lock().get(&puts).is_some_and(|doubt| Arc::strong_count(&doubt.overdue) > 1)
     }
 
     /// All that are in doubt, once any has been added.
@@ -88,43 +114,26 @@ impl Objects {
     /// Whether one try of a put that changes nothing succeeds in good time. None if a get does not
     /// either. `choice` picks the store's shard.
     ///
-    /// Given a log and a confirmed position, it puts if absent a segment that it has just read, with
-    /// the same bytes. At worst that lands after a trim, as a paused committer's late copy may.
-    pub async fn try_a_put(&self, like: Option<(LogId, Position)>, choice: u64) -> Option<bool> {
+    /// Given a log, it puts if absent an empty object beside its segments, and then so many zeros.
+    /// A trial may land at any later time, so it must hold nothing of the lake's.
+    pub async fn try_a_put(&self, like: Option<(LogId, usize)>, choice: u64) -> Option<bool> {
         self.bucket.check_safe_to_write().ok()?;
         let began = Instant::now();
-        let segment = timeout(PATIENCE, self.find_segment(like, choice)).await.ok()?.ok()?;
+        let key = like.map_or_else(|| layout::probe(choice), |(log, _)| layout::trial(log, choice));
+        timeout(PATIENCE, self.bucket.get(&key, None)).await.ok()?.ok()?;
         let usual = self.usual_write().min(LONGEST_USUAL);
         let patience = PATIENCE.max(usual.max(began.elapsed()) * MARGIN);
-        let put = async {
-            match (segment, like) {
-                (Some((key, bytes)), _) => self.bucket.create(&key, bytes).await,
-                (None, Some(_)) => self.bucket.create(&layout::probe(choice), Bytes::new()).await,
-                (None, None) => {
-                    let put = self.bucket.put(&layout::clock_probe(choice), Bytes::new()).await;
-                    put.map(|()| Creation::Created)
-                }
-            }
+        let Some((_, bytes)) = like else {
+            let key = layout::clock_probe(choice);
+            let put = timeout(patience, self.bucket.put(&key, Bytes::new())).await;
+            return Some(matches!(put, Ok(Ok(()))));
         };
-        Some(matches!(
-            timeout(patience, put).await,
-            Ok(Ok(Creation::Created | Creation::Contested))
-        ))
-    }
-
-    /// The key and the bytes of a small segment at or just before a position. Makes a get in any case.
-    async fn find_segment(
-        &self,
-        near: Option<(LogId, Position)>,
-        choice: u64,
-    ) -> Result<Option<(String, Bytes)>, Failure> {
-        let Some((log, last)) = near else {
-            return self.bucket.get(&layout::probe(choice), None).await.map(|_| None);
+        let passes = async |bytes: usize, patience| {
+            let zeros = vec![0; bytes.min(LARGEST_TRIAL_BYTES)].into();
+            matches!(timeout(patience, self.bucket.create(&key, zeros)).await, Ok(Ok(_)))
         };
-        let key = layout::segment(log, last - choice % last.clamp(1, LAST_SEGMENTS));
-        let found = self.bucket.get(&key, Some(0..SMALL_BYTES)).await?;
-        let is_whole = |bytes: &Bytes| (bytes.len() as u64) < SMALL_BYTES;
-        Ok(found.map(|it| it.bytes).filter(is_whole).map(|bytes| (key, bytes)))
+        let is_small_well = passes(0, patience).await;
+        Some(is_small_well && (bytes == 0 || passes(bytes, patience + PATIENCE_WITH_BYTES).await))
     }
 
     pub(super) async fn race_to_write<T, F>(
@@ -150,14 +159,14 @@ impl Objects {
         let result = match timeout(stuck, &mut race).await {
             Ok(result) => result,
             Err(_) => {
-                let _overdue = self.doubts.hold(puts());
+                let _overdue = self.doubts.hold(puts(), bytes);
                 race.await
             }
         };
         if result.is_err() {
-            self.doubts.add(puts());
+            self.doubts.hold(puts(), bytes);
         } else if !self.doubts.doubted.lock().is_empty() {
-            self.doubts.remove(puts());
+            self.doubts.note_success(puts(), bytes);
         }
         result
     }

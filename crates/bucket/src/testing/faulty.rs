@@ -108,6 +108,7 @@ pub struct Faulty {
     env: Env,
     faults: Mutex<Faults>,
     script: Mutex<Option<Script>>,
+    if_large: Mutex<Option<(usize, Fault)>>,
     counts: Mutex<Counts>,
     /// What was deleted through this wrapper while listings were behind, and when.
     ghosts: Mutex<BTreeMap<String, (Listed, Time)>>,
@@ -121,6 +122,7 @@ impl Faulty {
             env,
             faults: Mutex::new(faults),
             script: Mutex::default(),
+            if_large: Mutex::default(),
             counts: Mutex::default(),
             ghosts: Mutex::default(),
         })
@@ -137,6 +139,11 @@ impl Faulty {
         *self.script.lock() = Some(Box::new(script));
     }
 
+    /// Gives a fault to every put of over so many bytes.
+    pub fn fail_large_puts(&self, over: Option<(usize, Fault)>) {
+        *self.if_large.lock() = over;
+    }
+
     /// The requests since the last call.
     pub fn take_counts(&self) -> Counts {
         std::mem::take(&mut self.counts.lock())
@@ -144,7 +151,8 @@ impl Faulty {
 
     fn admit(&self, verb: Verb, key: &str, bytes: usize) -> Option<Fault> {
         let scripted = self.script.lock().as_mut().and_then(|script| script(verb, key));
-        let fault = scripted.or_else(|| self.draw(verb));
+        let by_size = self.if_large.lock().filter(|(over, _)| bytes > *over).map(|it| it.1);
+        let fault = scripted.or(by_size).or_else(|| self.draw(verb));
         let counts = &mut *self.counts.lock();
         *match verb {
             Verb::Get => &mut counts.gets,

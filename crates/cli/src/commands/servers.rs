@@ -39,11 +39,16 @@ fn announce(
 ) -> Result<Option<NamedTempFile>> {
     match token {
         Some(token) if !make_private(io::stdout())? => {
-            let mut file = NamedTempFile::with_prefix("ledgerline-token-")?;
-            file.write_all(token.as_bytes())?;
-            let path = file.path().display().to_string();
-            let value = json!({ "url": url, "token": null, "token_file": path });
-            context.print(value, format!("{url}\ntoken_file={path}")).map(|()| Some(file))
+            let file = NamedTempFile::with_prefix("ledgerline-token-")
+                .and_then(|mut file| file.write_all(token.as_bytes()).map(|()| file))
+                .inspect_err(|error| {
+                    tracing::warn!(%error, "nobody can learn the token: give one, or set TMPDIR");
+                })
+                .ok();
+            let path = file.as_ref().map(|file| file.path().display().to_string());
+            let text = path.as_ref().map_or(url.into(), |path| format!("{url}\ntoken_file={path}"));
+            context.print(json!({ "url": url, "token": null, "token_file": path }), text)?;
+            Ok(file)
         }
         _ => context.print(json!({ "url": url, "token": token }), text).map(|()| None),
     }

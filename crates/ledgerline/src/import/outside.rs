@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_bucket::Objects;
+use ledgerline_bucket::{Objects, Surroundings};
 use ledgerline_data::Source;
 use parking_lot::Mutex;
 
@@ -19,19 +19,30 @@ pub struct Outside {
     /// The files and folders that this process was asked to import, with no slash at the end.
     trusted: Mutex<BTreeSet<String>>,
     storage_options: BTreeMap<String, String>,
+    surroundings: Surroundings,
     /// By their roots.
     buckets: Mutex<BTreeMap<String, Objects>>,
 }
 
 impl Outside {
-    pub fn new(allowed: Option<Vec<String>>, storage_options: BTreeMap<String, String>) -> Self {
+    pub fn new(
+        allowed: Option<Vec<String>>,
+        storage_options: BTreeMap<String, String>,
+        surroundings: Surroundings,
+    ) -> Self {
         let prefix = |place: &String| {
             let place = absolute(place).unwrap_or_else(|_| place.clone());
             format!("{}/", place.trim_end_matches('/'))
         };
         let allowed = allowed
             .map(|places| places.iter().filter(|place| !place.is_empty()).map(prefix).collect());
-        Self { allowed, trusted: Mutex::default(), storage_options, buckets: Mutex::default() }
+        Self {
+            allowed,
+            trusted: Mutex::default(),
+            storage_options,
+            surroundings,
+            buckets: Mutex::default(),
+        }
     }
 
     /// Notes a place that the caller has named, and no writer. It does not widen a list.
@@ -87,7 +98,8 @@ impl Outside {
         let (root, key) = uri.split_at(path + slash + 1);
         let mut buckets = self.buckets.lock();
         if !buckets.contains_key(root) {
-            let bucket = ledgerline_bucket::open(root, &self.storage_options)?;
+            let bucket =
+                ledgerline_bucket::open_in(&self.surroundings, root, &self.storage_options)?;
             let objects = Objects::new(bucket, lake.env().clone(), lake.policy());
             buckets.insert(root.to_owned(), objects);
         }
@@ -114,7 +126,8 @@ mod tests {
 
     #[test]
     fn only_what_lies_under_an_allowed_place_is_allowed() {
-        let outside = Outside::new(Some(vec!["s3://b/old".to_owned()]), BTreeMap::new());
+        let outside =
+            Outside::new(Some(vec!["s3://b/old".to_owned()]), BTreeMap::new(), Surroundings::now());
         assert!(outside.allows("s3://b/old/day=1/a.parquet", true, ""));
         for uri in ["s3://b/older/a", "s3://b/old/../a", "s3://c/old/a", "/etc/passwd", ""] {
             assert!(!outside.allows(uri, true, ""), "{uri}");

@@ -38,3 +38,40 @@ async fn a_lone_server_is_dead_until_it_is_replaced() {
         assert_eq!(deaths(&objects).await, 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_replacement_never_comes_to_stand_for_two_dead_servers() {
+    for seed in 0..16 {
+        let (objects, relay) = (bucket(seed), || Work::Relay(Default::default()));
+        let [mut first, mut second] =
+            [start(&objects, relay()).await, start(&objects, relay()).await];
+        sleep(Duration::from_secs(10)).await;
+        first.report(relay(), Vec::new()).await.unwrap();
+        // For odd seeds it still passes for running when the other's slot could be taken.
+        sleep(Duration::from_secs(seed % 2 * 30)).await;
+        second.report(relay(), Vec::new()).await.unwrap();
+        sleep(Duration::from_secs(40 - seed % 2 * 30)).await;
+        start(&objects, relay()).await.stop().await;
+        for _ in 0..3 {
+            sleep(Duration::from_secs(5)).await;
+            start(&objects, Work::Maintainer(Default::default())).await.stop().await;
+        }
+        sleep(Duration::from_secs(40)).await;
+        assert_eq!(deaths(&objects).await, 1, "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_that_keep_crashing_use_their_slots_again() {
+    let (objects, relay) = (bucket(0), || Work::Relay(Default::default()));
+    for _ in 0..150 {
+        let mut pair = [start(&objects, relay()).await, start(&objects, relay()).await];
+        sleep(Duration::from_secs(50)).await;
+        for reporter in &mut pair {
+            reporter.report(relay(), Vec::new()).await.unwrap();
+        }
+        sleep(Duration::from_secs(10)).await;
+    }
+    let slots = reports(&objects).await.unwrap().len();
+    assert!(slots < 50, "{slots}");
+}

@@ -3,14 +3,17 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::join_all;
 use ledgerline_format::LogId;
-use ledgerline_health::{Load, Problem, REPORT_EVERY, Reporter, Work};
+use ledgerline_health::{Heard, Load, Problem, REPORT_EVERY, Reporter, Role, Work, reports};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Relay;
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(25);
+const CONNECT_WITHIN: Duration = Duration::from_secs(1);
 
 /// What it measured between its last reports, the newer span last.
 #[derive(Debug, Default)]
@@ -36,6 +39,7 @@ impl Vitals {
 
     /// Run this as a task on the threads that commit.
     pub async fn keep_reporting(&self, relay: &Relay, reporter: &mut Reporter) -> Infallible {
+        reporter.found_dead = find_dead(relay).await;
         // One that cannot start says why, and exits.
         while !relay.is_listed() {
             sleep(SAMPLE_EVERY).await;
@@ -53,6 +57,19 @@ impl Vitals {
             *spans = [spans[1], newest];
         }
     }
+}
+
+/// The relays that have only just started, and no longer listen. Their reports cannot show that yet.
+async fn find_dead(relay: &Relay) -> Vec<u64> {
+    let mut heard = reports(relay.writer().objects()).await.unwrap_or_default();
+    heard.retain(|it| it.report.work.role() == Role::Relay && it.has_just_started());
+    let id_if_dead = async |Heard { report, .. }| {
+        let url = reqwest::Url::parse(&report.name).ok()?;
+        let address = format!("{}:{}", url.host_str()?, url.port_or_known_default()?);
+        let connection = timeout(CONNECT_WITHIN, TcpStream::connect(address)).await;
+        (!matches!(connection, Ok(Ok(_)))).then_some(report.id)
+    };
+    join_all(heard.into_iter().map(id_if_dead)).await.into_iter().flatten().collect()
 }
 
 /// Sleeps in short steps until the next report. Whatever those overrun was a wait for a processor.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
-use ledgerline_bucket::testing::Profile;
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Error, Filter, Location, TableId, Version};
 use ledgerline_kit::{Process, World, edit};
 use ledgerline_log::Target;
@@ -199,4 +199,22 @@ async fn a_relay_that_has_met_a_direct_writer_coordinates_its_transactions() {
     sleep(SECOND * 90).await;
     loner.append(&tables).await.unwrap();
     assert_eq!(relay.router().inbox().stats().coordinated.load(Relaxed), 1, "it led for ever");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn the_right_to_write_the_lakes_inbox_commits_to_no_table() {
+    let crowd = Crowd::start().await;
+    crowd.watch(SECOND * 5).await;
+    for _ in 0..10 {
+        let (me, mut edits) = (crowd.world.process(Via::Inbox), Vec::new());
+        for &table in &crowd.tables[..2] {
+            edits.push(edit(table, me.staged(table).await));
+        }
+        me.bucket.script(|verb, key| {
+            let is_allowed = key.starts_with("lake/inbox/") || key.starts_with("lake/probes/");
+            (verb != Verb::Get && !is_allowed).then_some(Fault::Rejected)
+        });
+        assert!(me.writer.commit(edits).await.is_err(), "a known issue");
+    }
 }

@@ -1,12 +1,15 @@
 //! Puts that hang or fail while gets succeed: those of one relay, or everyone's.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
-use ledgerline_format::layout::is_segment;
+use ledgerline_format::layout::{is_segment, segment_at};
 use ledgerline_kit::World;
+use ledgerline_log::Target;
 use ledgerline_relay::{Via, roster};
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
 use crate::at_most;
 use crate::load::{Load, Mix, SECOND};
@@ -97,5 +100,56 @@ fn a_store_that_is_as_bad_for_everyone_sends_nobody_to_the_bucket() {
         load.offer(5.0, SECOND * 10).await;
         load.keeps_up(5.0, SECOND * 2, SECOND).await?;
         at_most(0, load.strays(), "writers raced the relays")
+    });
+}
+
+#[test]
+fn a_relay_whose_puts_stall_only_when_large_is_left_and_says_so() {
+    crate::meets_its_limit_on_every_seed(async |seed| {
+        let mix = Mix { bytes: 20_000, ..mix(seed) };
+        let load = Load::start(World::new(Profile::S3, seed), &["a"], mix).await;
+        let (relay, bucket) = (load.world.wires.relay("a"), load.world.wires.bucket("a"));
+        bucket.fail_large_puts(Some((10_000, FAULTS[seed as usize % 3])));
+        load.keeps_up(2.0, SECOND * 20, SECOND * 25).await?;
+        load.keeps_up(2.0, SECOND * 40, SECOND * 4).await?;
+        if !relay.has_stalled_puts() {
+            return Err("it calls itself healthy".to_owned());
+        }
+        bucket.fail_large_puts(None);
+        sleep(SECOND * 35).await;
+        assert!(relay.is_ready() && !relay.has_stalled_puts(), "seed {seed}");
+        Ok(())
+    });
+}
+
+/// Such a put could land after a trim, and bring back erased values.
+#[test]
+fn no_trial_puts_a_segment_again_and_a_reader_makes_none() {
+    crate::meets_its_limit_on_every_seed(async |seed| {
+        let load = Load::start(World::new(Profile::S3, seed), &["a"], mix(0)).await;
+        let (world, table) = (&load.world, load.tables[0]);
+        load.keeps_up(5.0, SECOND * 4, SECOND * 4).await?;
+        let reader = world.process(Via::Auto);
+        let last =
+            world.process(Via::Direct).logs.log(table).refresh().await.unwrap().state.position;
+        let repeats = Arc::new(Mutex::new(0));
+        let (counted, stall) = (repeats.clone(), of_puts(|_| true, FAULTS[seed as usize % 4]));
+        world.wires.bucket("a").script(move |verb, key| {
+            let is_old = segment_at(key).is_some_and(|it| it.0 == table.into() && it.1 < last);
+            *counted.lock() += u64::from(verb == Verb::Create && is_old);
+            // Slow gets make the reader ping.
+            stall(verb, key).or(Some(Fault::Stall(SECOND / 3)))
+        });
+        let reads = async {
+            for _ in 0..60 {
+                let read = timeout(SECOND * 5, reader.logs.view(table, Target::Latest));
+                read.await.expect("a read hung").unwrap();
+                sleep(SECOND).await;
+            }
+        };
+        tokio::join!(load.offer(2.0, SECOND * 20), reads);
+        let counts = reader.bucket.take_counts();
+        at_most(0, counts.puts + counts.creates, "puts were a reader's")?;
+        at_most(0, *repeats.lock(), "segments were put again")
     });
 }

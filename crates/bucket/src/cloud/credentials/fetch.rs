@@ -16,6 +16,7 @@ use aws_config::{Region, imds};
 use aws_credential_types::Credentials;
 use aws_credential_types::provider::ProvideCredentials;
 use aws_credential_types::provider::error::CredentialsError;
+use aws_runtime::env_config::file::{EnvConfigFileKind, EnvConfigFiles};
 use aws_smithy_runtime_api::client::http::{
     HttpConnector, HttpConnectorFuture, SharedHttpConnector, http_client_fn,
 };
@@ -97,10 +98,17 @@ async fn ask(origin: &Origin, source: &Source, may_pass: Arc<AtomicBool>) -> Fal
             return Ok(Credentials::new(id, secret, token, None, "profile"));
         }
         Source::Process(line) => return process::run(&line, surroundings).await,
-        Source::Sso { profile, .. } => {
+        Source::Sso { session, start_url, region, account, role } => {
+            // The profile itself may also name a role, which the library would go on to assume.
+            let section = session.map(|it| format!("sso_session = {it}\n[sso-session {it}]\n"));
+            let text = format!(
+                "[default]\nsso_account_id = {account}\nsso_role_name = {role}\n{}\
+                 sso_start_url = {start_url}\nsso_region = {region}\n",
+                section.unwrap_or_default()
+            );
+            let files = EnvConfigFiles::builder().with_contents(EnvConfigFileKind::Config, text);
             let provider = ProfileFileCredentialsProvider::builder().configure(&config);
-            let files = surroundings.profile_files();
-            Box::new(provider.profile_files(files).profile_name(profile).build())
+            Box::new(provider.profile_files(files.build()).profile_name("default").build())
         }
         Source::Assumed { role, external_id, base } => {
             let base = Box::pin(ask(&origin, &base, may_pass)).await?;
@@ -171,7 +179,7 @@ impl Http {
         match source {
             Source::WebIdentity { .. } => *request.uri_mut() = services.sts(region).parse()?,
             Source::Sso { region, .. } => {
-                let unknown = "a profile with single sign-on cannot be the source of its own role";
+                let unknown = "single sign-on has no such call";
                 let (endpoint, path) = services.sso(request.uri().path(), region).ok_or(unknown)?;
                 let query = request.uri().query().map(|it| format!("?{it}")).unwrap_or_default();
                 let endpoint = endpoint.trim_end_matches('/');

@@ -6,7 +6,6 @@ mod process;
 mod profiles;
 mod renewal;
 mod services;
-mod surroundings;
 
 use std::sync::{Arc, Weak};
 
@@ -16,11 +15,11 @@ use object_store::aws::{AmazonS3ConfigKey as S3Key, AwsCredentialProvider};
 use parking_lot::Mutex;
 
 use super::settings::{Key, invalid, settings};
+use crate::Surroundings;
 use crate::open::switch;
 use profiles::Profiles;
 use renewal::Renewed;
 use services::Services;
-use surroundings::Surroundings;
 
 const REGION: &str = "us-east-1";
 
@@ -41,8 +40,11 @@ enum Source {
     },
     Process(String),
     Sso {
-        profile: String,
+        session: Option<String>,
+        start_url: String,
         region: String,
+        account: String,
+        role: String,
     },
     Assumed {
         role: Role,
@@ -89,9 +91,10 @@ type Settings = Vec<(S3Key, String)>;
 /// Takes `profile` from among the options, and adds the profile's region and endpoint to them.
 pub fn with_settings(
     options: &mut Vec<(String, String)>,
+    then: &Surroundings,
 ) -> Result<(Settings, Option<AwsCredentialProvider>)> {
     let named = options.extract_if(.., |(key, _)| key == "profile" || key == "aws_profile").last();
-    let (so_far, mut surroundings) = (settings(options)?, Surroundings::now());
+    let (so_far, mut surroundings) = (settings(options, then)?, then.clone());
     let name = named.as_ref().map(|(_, name)| name.as_str());
     let name = name.or(surroundings.variable("AWS_PROFILE")).filter(|name| !name.is_empty());
     let name = name.unwrap_or("default").to_owned();
@@ -112,7 +115,7 @@ pub fn with_settings(
 
     let mut add = |key: &str, value: &str| options.push((key.to_owned(), value.to_owned()));
     let mut region = get(&so_far, S3Key::Region).or(get(&so_far, S3Key::DefaultRegion));
-    if let (None, Some(its)) = (&region, profiles.and_then(|it| it.get("region"))) {
+    if let (None, Some(its)) = (&region, profiles.and_then(Profiles::region)) {
         add("region", region.insert(its.to_owned()));
     }
     if let Some(its) = profiles.and_then(Profiles::endpoint_of_store).filter(|_| !has_endpoint) {
@@ -128,7 +131,7 @@ pub fn with_settings(
             profiles.map_or_else(|| Source::instance(&surroundings, None), Profiles::instance);
         without_profile(&so_far, is_given, instance)?
     };
-    let Some(source) = source else { return Ok((settings(options)?, None)) };
+    let Some(source) = source else { return Ok((settings(options, then)?, None)) };
 
     let services = Services::new(get(&so_far, S3Key::StsEndpoint), &surroundings, profiles);
     if !matches!(source, Source::Profile(_)) {
@@ -141,7 +144,7 @@ pub fn with_settings(
     let (region, process) = (region.unwrap_or(REGION.to_owned()), std::process::id());
     let origin =
         Origin { source, region, services, client: client.collect(), surroundings, process };
-    Ok((settings(options)?, Some(shared(origin))))
+    Ok((settings(options, then)?, Some(shared(origin))))
 }
 
 fn get(settings: &Settings, key: S3Key) -> Option<String> {

@@ -1,21 +1,19 @@
 //! Runs a profile's `credential_process` with the variables and the directory of a handle's opening.
 
 use std::process::Stdio;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use aws_credential_types::Credentials;
 use chrono::DateTime;
 use serde_json::{Map, Value};
 use tokio::process::Command;
 
-use super::surroundings::Surroundings;
+use crate::Surroundings;
 use crate::cloud::transport::Fallible;
 
 pub async fn run(line: &str, surroundings: &Surroundings) -> Fallible<Credentials> {
-    let Surroundings { variables, directory, .. } = surroundings;
-    let mut command = Command::new("sh");
-    command.args(["-c", line]).env_clear().envs(variables).stdin(Stdio::inherit());
-    // A program may outlive the temporary directory in which it opened the lake.
-    command.current_dir(if directory.is_dir() { directory.as_path() } else { "/".as_ref() });
+    let mut command = Command::from(surroundings.command("sh"));
+    command.args(["-c", line]).stdin(Stdio::inherit());
     let output = command.kill_on_drop(true).output().await?;
     if !output.status.success() {
         let said = String::from_utf8_lossy(&output.stderr);
@@ -28,7 +26,7 @@ pub async fn run(line: &str, surroundings: &Surroundings) -> Fallible<Credential
             .find(|(its, _)| its.eq_ignore_ascii_case(key))
             .map_or(&Value::Null, |it| it.1)
     };
-    if *field("Version") != 1 {
+    if field("Version").as_f64() != Some(1.0) {
         return Err("its credential_process printed no JSON with \"Version\": 1".into());
     }
     let text = |key: &str| match field(key) {
@@ -37,8 +35,20 @@ pub async fn run(line: &str, surroundings: &Surroundings) -> Fallible<Credential
         _ => Err(format!("its credential_process printed a {key} that is not a string")),
     };
     let needed = |key| text(key)?.ok_or(format!("its credential_process printed no {key}"));
-    let expiry = text("Expiration")?.as_deref().map(DateTime::parse_from_rfc3339).transpose();
-    let expiry = expiry.map_err(|why| format!("its Expiration cannot be read: {why}"))?;
+    let expiry = expiry(field("Expiration"))?;
     let (id, secret) = (needed("AccessKeyId")?, needed("SecretAccessKey")?);
-    Ok(Credentials::new(id, secret, text("SessionToken")?, expiry.map(Into::into), "process"))
+    Ok(Credentials::new(id, secret, text("SessionToken")?, expiry, "process"))
+}
+
+/// A number counts from 1970: in seconds, or in milliseconds if that would be millennia away.
+fn expiry(printed: &Value) -> Fallible<Option<SystemTime>> {
+    let time = match printed {
+        Value::Null => return Ok(None),
+        Value::String(text) => DateTime::parse_from_rfc3339(text).ok().map(Into::into),
+        number => number.as_f64().and_then(|count| {
+            let seconds = if count > 1e11 { count / 1000.0 } else { count };
+            UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(seconds).ok()?)
+        }),
+    };
+    Ok(Some(time.ok_or("its credential_process printed an Expiration that cannot be read")?))
 }

@@ -2,13 +2,17 @@
 //!
 //! The library can follow a profile by itself, but only by the environment of the moment.
 
+use std::ffi::OsStr;
+use std::path::Path;
+
 use aws_config::profile::{self, ProfileSet};
+use aws_runtime::env_config::file::{EnvConfigFileKind as Kind, EnvConfigFiles};
 use aws_runtime::env_config::property::PropertiesKey;
 
-use super::surroundings::Surroundings;
 use super::{Role, Source, fetch};
 use crate::cloud::transport::Fallible;
 use crate::open::switch;
+use crate::{Env, Surroundings};
 
 /// A profile with any of these means to give credentials.
 const CREDENTIALS: [&str; 8] = [
@@ -31,7 +35,7 @@ pub struct Profiles<'a> {
 impl<'a> Profiles<'a> {
     /// Chooses the profile of this name, which must exist unless it is the default one.
     pub async fn load(surroundings: &'a Surroundings, name: &str) -> Fallible<Self> {
-        let ((disk, variables), files) = (Default::default(), surroundings.profile_files());
+        let ((disk, variables), files) = (Default::default(), files(surroundings));
         let all = profile::load(&disk, &variables, &files, Some(name.to_owned().into())).await;
         let all = all.map_err(|error| {
             format!("AWS's profiles cannot be read: {}", fetch::with_causes(&error))
@@ -44,6 +48,11 @@ impl<'a> Profiles<'a> {
 
     pub fn get(&self, key: &str) -> Option<&str> {
         self.all.get(key).filter(|value| !value.is_empty())
+    }
+
+    /// An indented line after it counts as more of its value.
+    pub fn region(&self) -> Option<&str> {
+        self.get("region")?.lines().next().filter(|it| !it.is_empty() && !it.contains(' '))
     }
 
     pub fn has_credentials(&self) -> bool {
@@ -87,8 +96,17 @@ impl<'a> Profiles<'a> {
         }
         // A profile that is its own source gives its other credentials to its role.
         let arn = get("role_arn").filter(|_| users.last() != Some(&name));
-        let role = arn.map(|arn| Role { arn, session: get("role_session_name") });
-        match (role, get("web_identity_token_file")) {
+        let token_file = get("web_identity_token_file");
+        // A role's trust policy may go by the names that AWS's library gives.
+        let kind = token_file.as_ref().map_or("assume-role-from", |_| "web-identity-token");
+        let usual = || format!("{kind}-profile-{}", Env::system().now().0 / 1000);
+        let session = Some(get("role_session_name").unwrap_or_else(usual));
+        if let (None, Some(kind)) = (&arn, get("credential_source"))
+            && !users.is_empty()
+        {
+            return self.credential_source(&kind);
+        }
+        match (arn.map(|arn| Role { arn, session }), token_file) {
             (Some(role), Some(token_file)) => Ok(Source::WebIdentity { token_file, role }),
             (None, Some(_)) => Err("web_identity_token_file needs role_arn beside it".into()),
             (Some(_), None) if users.contains(&name) => {
@@ -103,10 +121,15 @@ impl<'a> Profiles<'a> {
                 Ok(Source::Assumed { role, external_id: get("external_id"), base: base.into() })
             }
             _ if get("sso_session").or(get("sso_start_url")).is_some() => {
-                let session = get("sso_session").and_then(|it| self.all.sso_session(&it));
-                let region = session.and_then(|it| it.get("sso_region"));
-                let region = region.or(profile.get("sso_region")).ok_or("it has no sso_region")?;
-                Ok(Source::Sso { profile: name.to_owned(), region: region.to_owned() })
+                let session = get("sso_session");
+                let section = session.as_ref().and_then(|it| self.all.sso_session(it));
+                let needed = |key| {
+                    let shared = section.and_then(|it| it.get(key)).map(str::to_owned);
+                    shared.or(get(key)).ok_or(format!("it has no {key}"))
+                };
+                let (start_url, region) = (needed("sso_start_url")?, needed("sso_region")?);
+                let (account, role) = (needed("sso_account_id")?, needed("sso_role_name")?);
+                Ok(Source::Sso { session, start_url, region, account, role })
             }
             _ if get("login_session").is_some() => {
                 Err("a profile made by `aws login` is not supported".into())
@@ -131,4 +154,19 @@ fn keys(get: impl Fn(&str) -> Option<String>) -> Fallible<Source> {
     let needed = |key| get(key).ok_or(format!("{key} is missing"));
     let (id, secret) = (needed("aws_access_key_id")?, needed("aws_secret_access_key")?);
     Ok(Source::Keys { id, secret, token: get("aws_session_token") })
+}
+
+/// What they hold now. As in AWS's own tools, one that cannot be read counts as empty.
+fn files(then: &Surroundings) -> EnvConfigFiles {
+    let text = |variable: &str, usual| {
+        let path = then.variables.get(OsStr::new(variable)).map_or(Path::new(usual), Path::new);
+        let path = path.strip_prefix("~").map_or(path.to_owned(), |rest| then.home.join(rest));
+        let bytes = std::fs::read(then.directory.join(path)).unwrap_or_default();
+        String::from_utf8_lossy(&bytes).into_owned()
+    };
+    let credentials = text("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials");
+    EnvConfigFiles::builder()
+        .with_contents(Kind::Config, text("AWS_CONFIG_FILE", "~/.aws/config"))
+        .with_contents(Kind::Credentials, credentials)
+        .build()
 }

@@ -4,7 +4,7 @@
 //! `endpoint_url`. Here those name only a store.
 
 use super::profiles::Profiles;
-use super::surroundings::Surroundings;
+use crate::Surroundings;
 
 /// The domains of the regions that are not under `amazonaws.com`, by the start of their names.
 const PARTITIONS: [(&str, &str); 6] = [
@@ -58,7 +58,8 @@ mod tests {
     #[test]
     fn a_stores_endpoint_is_no_token_service() {
         let mut then = Surroundings::now();
-        then.variables = [("AWS_ENDPOINT_URL".into(), "http://127.0.0.1:1".into())].into();
+        then.variables =
+            std::sync::Arc::new([("AWS_ENDPOINT_URL".into(), "http://127.0.0.1:1".into())].into());
         let services = Services::new(None, &then, None);
         assert_eq!(services.sts("cn-north-1"), "https://sts.cn-north-1.amazonaws.com.cn");
         let (sso, _) = services.sso("/store/federation/credentials", "eu-west-1").unwrap();
