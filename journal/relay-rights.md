@@ -18,7 +18,18 @@ Relays prove their rights to each other as writers do. To trust the roster inste
 
 The pass stays, to decide who may make a relay hold a large call. It grants no commit.
 
+## The lake log's inbox
+
+Its leader coordinates whole transactions with its own credentials, so a post needs permits too.
+
+| Option | Trouble |
+|---|---|
+| A permit that a writer uses for many posts | Anyone who reads one post can name the same permit, unless posts are signed |
+| A permit named by the transaction's id | Another transaction can be posted under that id |
+| **A permit named by the hash of the post** | A put and a get for each table of each post |
+
 ## What is left
 
-The lake log's inbox takes whole transactions, and its leader coordinates them with its own credentials. So the right to write `lake/inbox/` is still a right to commit to any table.
-A post has no key pair for a permit to name. A proof for each request would cost a put for each table of each transaction, and was not tried.
+Changes of names and verdicts are posted without a permit, and the board lies in the same folder. So the right to write `lake/inbox/` is still a right to the lake log.
+A permit for those was not built: a writer of an earlier release cannot be told to keep such a request, and has no other way past a relay that holds the log.
+`the_right_to_write_the_lakes_inbox_is_no_right_to_its_log` is expected to fail.

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use crate::board::SHOWN_FOR;
 use crate::lanes::{Lanes, Letter, Slot};
 use crate::leader::DOORBELL;
+use crate::permits::Permits;
 use crate::ring::{Aim, Look, Sighting};
 
 /// A leader that lives is seldom silent for this many writes.
@@ -257,12 +258,15 @@ impl Follower {
         let (numbers, requests): (Vec<_>, _) =
             sent.map(|(number, it)| (*number, Request::clone(&it.waiter.request))).unzip();
         let (now, write_time) = (Instant::now(), write_time(&self.objects));
+        let post = Post { id: self.objects.env().random(), requests };
+        let bytes = codec::encode(&post);
         let letter = Letter {
             objects: self.objects.clone(),
             log: self.log,
             width: self.board.polled_lanes,
             lanes: self.lanes.clone(),
-            bytes: codec::encode(&Post { id: self.objects.env().random(), requests }),
+            permits: Permits::of(&post, &bytes),
+            bytes,
         };
         if self.requests.values().all(|pending| pending.posted.is_none()) {
             // No answer can come sooner.

@@ -8,6 +8,7 @@ use ledgerline_bucket::{Claim, Hedging, Objects};
 use ledgerline_format::{Lane, LogId, Result, layout};
 
 use crate::leader::{DOORBELL, NARROWEST};
+use crate::permits::Permits;
 
 /// How many lanes are tried at once, and how far past its cursor each is followed.
 const CANDIDATES: usize = 2;
@@ -37,12 +38,14 @@ pub(crate) struct Letter {
     pub width: Lane,
     pub lanes: Lanes,
     pub bytes: Bytes,
+    pub permits: Permits,
 }
 
 impl Letter {
     /// Puts it in a free slot. None if it found none, and then a writer does best to read the board
     /// again: the inbox may have widened.
     pub async fn post(&self) -> Result<Option<Slot>> {
+        self.permits.put(&self.objects).await;
         let first =
             if self.width == 0 { self.walk(DOORBELL).await } else { self.find_free().await }?;
         if let Some(slot) = self.put(first).await? {

@@ -21,6 +21,7 @@ mod board;
 mod follower;
 mod lanes;
 mod leader;
+mod permits;
 mod ring;
 mod station;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_bucket::Hedging;
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::{
     Committer, Delivery, Orders, Reply, Setback, Stance, Waiter, Worker, Writer, write_time,
 };
@@ -23,6 +23,7 @@ use crate::board::{Issue, Publisher, SHOWN_FOR};
 use crate::follower::{Errand, Follower};
 use crate::lanes::Slot;
 use crate::leader::{Leader, NARROWEST, STORM_WIDTH};
+use crate::permits::Permits;
 use crate::ring::{self, Sighting};
 use crate::{Shared, Use};
 
@@ -40,6 +41,8 @@ const SERVER_STAYS: Duration = Duration::from_secs(60);
 const GUEST_STAYS: Duration = Duration::from_secs(5);
 /// A process that is closing goes on coordinating for this long. Their writers finish the rest.
 const LAST_CHANCE: Duration = Duration::from_secs(2);
+/// Permits that have served are deleted so many at a time. A full sweep takes the rest.
+const SPENT_PERMITS: usize = 200;
 
 pub(crate) struct Station {
     writer: Writer,
@@ -53,6 +56,7 @@ pub(crate) struct Station {
     guests: Vec<(Question, Instant, Reply)>,
     /// The transactions that it has taken from posts.
     coordinating: BTreeSet<RequestId>,
+    spent_permits: Vec<String>,
     /// Whether its process had yet to win a position or post anywhere when it began.
     is_process_new: bool,
     work: FuturesUnordered<BoxFuture<'static, Done>>,
@@ -63,7 +67,9 @@ enum Done {
     Post(Vec<u64>, Option<Slot>),
     ReadBoard(Instant, Result<Sighting>),
     /// A damaged post has no requests.
-    Poll(Slot, Result<Option<Post>>),
+    Poll(Slot, Result<Option<(Post, Permits)>>),
+    /// The transactions of one post, and whether its permits exist.
+    Check(Vec<Transaction>, Permits, bool),
     Coordination(RequestId, Option<Ending>),
     /// True if it was to the fixed key.
     WriteBoard(bool),
@@ -145,6 +151,7 @@ impl Station {
             publisher: Publisher::default(),
             guests: Vec::new(),
             coordinating: BTreeSet::new(),
+            spent_permits: Vec::new(),
             is_process_new: deeds == 0,
             work: FuturesUnordered::new(),
         }
@@ -159,6 +166,7 @@ impl Station {
             Done::Post(numbers, slot) => self.follower.posted(&numbers, slot),
             Done::ReadBoard(began, board) => self.board_was_read(began, board),
             Done::Poll(slot, post) => self.polled(slot, post),
+            Done::Check(txns, permits, exist) => self.checked(txns, permits, exist),
             Done::Coordination(id, ending) => {
                 self.coordinating.remove(&id);
                 if self.leader.is_on() {
@@ -401,8 +409,8 @@ impl Station {
             let objects = self.writer.objects().clone();
             let key = layout::inbox_slot(self.log, lane, slot);
             self.start(async move {
-                let post = match objects.read::<Post>(&key, Hedging::Idle).await {
-                    Err(Error::Corrupt { .. }) => Ok(Some(Post::default())),
+                let post = match read_post(&objects, &key).await {
+                    Err(Error::Corrupt { .. }) => Ok(Some(Default::default())),
                     Err(Error::Unavailable(_)) => Ok(None),
                     post => post,
                 };
@@ -411,25 +419,34 @@ impl Station {
         }
     }
 
-    fn polled(&mut self, slot: Slot, post: Result<Option<Post>>) {
+    fn polled(&mut self, slot: Slot, post: Result<Option<(Post, Permits)>>) {
         self.leader.polled(slot.0);
         // A refusal takes so long to confirm that the polls would never all be back, to show a lull.
         let Ok(post) = post else { return self.stop_leading() };
         // While it is winning the log back, its last segment is not the tip.
         let leads = self.committer.wrote_tip() || self.leader.is_on();
-        let is_wanted = |_: &Post| leads && !self.writer.is_closing() && !self.is_following();
-        let (Some(post), Some(tip)) = (post.filter(is_wanted), self.committer.machine().tip())
+        let is_wanted = |_: &_| leads && !self.writer.is_closing() && !self.is_following();
+        let (Some((post, permits)), Some(tip)) =
+            (post.filter(is_wanted), self.committer.machine().tip())
         else {
             return;
         };
         self.shared.stats.taken.fetch_add(1, Relaxed);
         let slots = self.leader.took(slot, &tip.state);
         self.poll(slots);
+        let mut txns = Vec::new();
         for request in post.requests {
             match request {
-                Request::Coordinate(txn) => self.coordinate(txn),
+                Request::Coordinate(txn) => txns.push(txn),
                 request => self.host(request),
             }
+        }
+        if !txns.is_empty() && self.log == LogId::Lake {
+            let objects = self.writer.objects().clone();
+            self.start(async move {
+                let exist = permits.exist(&objects).await;
+                Done::Check(txns, permits, exist)
+            });
         }
         // The lane's cursor has moved, which is worth a segment in itself.
         self.committer.tactics_mut().try_again();
@@ -452,6 +469,23 @@ impl Station {
         });
     }
 
+    /// A transaction that is handed back is coordinated by its writer, with that writer's own rights.
+    fn checked(&mut self, txns: Vec<Transaction>, permits: Permits, exist: bool) {
+        for txn in txns {
+            if exist && txn.naming.is_none() {
+                self.coordinate(txn);
+            } else if !self.coordinating.contains(&txn.id) {
+                self.finish(Done::Coordination(txn.id, None));
+            }
+        }
+        self.spent_permits.extend(permits.0.into_iter().filter(|_| exist));
+        if self.spent_permits.len() >= SPENT_PERMITS {
+            let objects = self.writer.objects().low_priority();
+            let keys = std::mem::take(&mut self.spent_permits);
+            tokio::spawn(async move { objects.delete(&keys).await });
+        }
+    }
+
     /// The work goes on even if this process stops leading, or the parts would be left undecided.
     fn coordinate(&mut self, txn: Transaction) {
         let (writer, id) = (self.writer.clone(), txn.id);
@@ -468,6 +502,13 @@ impl Station {
             Done::Coordination(id, ending)
         });
     }
+}
+
+async fn read_post(objects: &Objects, key: &str) -> Result<Option<(Post, Permits)>> {
+    let Some(object) = objects.get(key, None, Hedging::Idle).await? else { return Ok(None) };
+    let post = codec::decode(&object.bytes).map_err(|error| Error::undecodable(key, &error))?;
+    let permits = Permits::of(&post, &object.bytes);
+    Ok(Some((post, permits)))
 }
 
 #[cfg(test)]

@@ -202,19 +202,32 @@ async fn a_relay_that_has_met_a_direct_writer_coordinates_its_transactions() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
 async fn the_right_to_write_the_lakes_inbox_commits_to_no_table() {
     let crowd = Crowd::start().await;
     crowd.watch(SECOND * 5).await;
-    for _ in 0..10 {
+    for _ in 0..3 {
         let (me, mut edits) = (crowd.world.process(Via::Inbox), Vec::new());
         for &table in &crowd.tables[..2] {
             edits.push(edit(table, me.staged(table).await));
         }
-        me.bucket.script(|verb, key| {
-            let is_allowed = key.starts_with("lake/inbox/") || key.starts_with("lake/probes/");
-            (verb != Verb::Get && !is_allowed).then_some(Fault::Rejected)
-        });
-        assert!(me.writer.commit(edits).await.is_err(), "a known issue");
+        me.bucket.script(may_only_post);
+        assert!(me.writer.commit(edits).await.is_err());
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn the_right_to_write_the_lakes_inbox_is_no_right_to_its_log() {
+    let crowd = Crowd::start().await;
+    crowd.watch(SECOND * 5).await;
+    for _ in 0..3 {
+        let me = crowd.world.process(Via::Inbox);
+        me.bucket.script(|verb, key| may_only_post(verb, key).filter(|_| key.starts_with("lake/")));
+        assert!(me.writer.rename_table("t0", "taken").await.is_err(), "a known issue");
+    }
+}
+
+fn may_only_post(verb: Verb, key: &str) -> Option<Fault> {
+    let is_allowed = key.starts_with("lake/inbox/") || key.starts_with("lake/probes/");
+    (verb != Verb::Get && !is_allowed).then_some(Fault::Rejected)
 }

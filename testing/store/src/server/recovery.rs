@@ -19,11 +19,14 @@ use crate::{Error, Result, disk};
 const MARKER: &str = "suspect";
 /// With less than this free, a failed write is put down to a full disk.
 const ROOM_TO_START_BYTES: u64 = 16 << 20;
+/// A folder is not given up for reads that fail for less than this.
+const PASSING_FAULT: Duration = Duration::from_secs(5);
 
 /// Returns only if the error is one that a restart cannot cure.
 pub async fn restart(folder: &Path, error: Error) -> Result<()> {
     let is_storage = matches!(error, Error::Objects(_) | Error::Log(_));
     let is_io = is_storage || matches!(error, Error::Io(_));
+    let data = folder.join("data");
     let is_full = || Ok::<_, Error>(disk::space(folder)?.0 < ROOM_TO_START_BYTES);
     if is_full()? {
         tracing::error!(%error, "the disk is full; waiting for room");
@@ -31,9 +34,17 @@ pub async fn restart(folder: &Path, error: Error) -> Result<()> {
         while is_full()? {
             sleep(Duration::from_millis(200)).await;
         }
-    } else if error.is_corruption() || is_io && has_bad_sector(&folder.join("data")) {
+    } else if error.is_corruption() {
         tracing::error!(%error, "the data folder is damaged");
         std::fs::write(folder.join(MARKER), error.to_string())?;
+    } else if is_io && has_bad_sector(&data) {
+        tracing::error!(%error, "the data folder cannot be read");
+        sleep(PASSING_FAULT).await;
+        // What is set aside keeps its room, so on a full disk it is better to wait for the fault to pass.
+        if disk::space(folder)?.0 > bytes_under(&data) / 4 * 5 && has_bad_sector(&data) {
+            tracing::error!(%error, "the data folder is damaged");
+            std::fs::write(folder.join(MARKER), error.to_string())?;
+        }
     } else if is_storage {
         tracing::error!(%error, "the disk failed; trying again");
         sleep(Duration::from_secs(1)).await;
@@ -44,6 +55,13 @@ pub async fn restart(folder: &Path, error: Error) -> Result<()> {
     let mut words = std::env::args_os();
     let mut again = std::process::Command::new(std::env::current_exe()?);
     Err(again.arg0(words.next().unwrap_or_default()).args(words).exec().into())
+}
+
+fn bytes_under(path: &Path) -> u64 {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.map_while(Result::ok).map(|it| bytes_under(&it.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len()),
+    }
 }
 
 /// Whether the disk refuses to read some file or folder. No restart would cure that.

@@ -176,6 +176,32 @@ async fn a_folder_with_a_bad_sector_is_copied_afresh() {
     .await;
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_unreadable_folder_with_no_room_for_a_copy_waits_for_the_fault_to_pass() {
+    let mut cluster = Cluster::up("--shards 1").await;
+    create(&cluster.client(1), "key", "saved").await.unwrap();
+    cluster.kill(&[1]).await;
+    let (folder, aside) = (cluster.folder(1), cluster.dir.path().join("aside"));
+    let room = rustix::fs::statvfs(&folder).map(|it| it.f_blocks * it.f_frsize).unwrap();
+    fs::File::create(folder.join("data/sparse")).unwrap().set_len(room).unwrap();
+    let mut files = files_under(&folder.join("data/objects")).into_iter();
+    let file = files.find(|file| file.ends_with("current")).unwrap();
+    fs::hard_link(&file, &aside).unwrap();
+    make_unreadable(&file);
+    cluster.spawn(1, |_| {});
+    eventually("a second try", async || {
+        assert!(!folder.join("damaged").exists());
+        cluster.log(1).matches("folder cannot be read").count() > 1
+    })
+    .await;
+    fs::rename(aside, file).unwrap();
+    let health = format!("{}/health", cluster.endpoint(1));
+    eventually("health", async || reqwest::get(&health).await.is_ok_and(|it| it.status() == 200))
+        .await;
+    assert!(!folder.join("damaged").exists());
+}
+
 /// A read near the file's start then fails as one of a bad sector does.
 #[cfg(target_os = "linux")]
 fn make_unreadable(file: &Path) {
