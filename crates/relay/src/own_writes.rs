@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::join;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_bucket::Puts;
 use ledgerline_format::LogId;
@@ -99,13 +100,8 @@ impl Relay {
         let (objects, stalls) = (self.writer().objects(), &self.stalls);
         // A log takes no other segment while the put of one still hangs.
         let is_held_up = || puts != Puts::Plain && objects.doubts().is_overdue(puts);
-        if self.have_stalled(puts).await {
+        if let Some(stall) = self.find_stall(puts).await {
             tracing::error!(?puts, "the relay cannot write to the bucket, though it can read");
-            let mut stall = self.stall_of(puts);
-            let (small, choice) = (Stall { bytes: 0, ..stall }, objects.env().random());
-            if stall.bytes > 0 && small.try_a_put(objects, choice).await != Some(true) {
-                stall = small;
-            }
             stalls.set(puts, Some(stall));
             self.await_good_put(puts, stall).await;
             let recovered = Instant::now();
@@ -136,19 +132,30 @@ impl Relay {
         }
     }
 
-    async fn have_stalled(&self, puts: Puts) -> bool {
+    /// It has a size only if a small put passes.
+    async fn find_stall(&self, puts: Puts) -> Option<Stall> {
+        let (objects, stall) = (self.writer().objects(), self.stall_of(puts));
+        let small = Stall { bytes: 0, ..stall };
+        let size_matters = async {
+            stall.bytes > 0 && small.try_a_put(objects, objects.env().random()).await == Some(true)
+        };
+        let (has_stalled, size_matters) = join(self.have_stalled(puts, stall), size_matters).await;
+        has_stalled.then_some(if size_matters { stall } else { small })
+    }
+
+    async fn have_stalled(&self, puts: Puts, stall: Stall) -> bool {
         if puts <= LAKE {
-            return self.fails_a_round(puts).await;
+            return self.fails_a_round(puts, stall).await;
         }
         // The lake log shows whether all segments have stalled. It is judged a round sooner, since
         // callers then go to the next relay, and not to the bucket.
         self.writer().objects().doubts().add(LAKE);
         let _turn = self.stalls.turns.acquire().await;
-        self.fails_a_round(puts).await && self.fails_a_round(puts).await
+        self.fails_a_round(puts, stall).await && self.fails_a_round(puts, stall).await
     }
 
-    async fn fails_a_round(&self, puts: Puts) -> bool {
-        let (objects, stall) = (self.writer().objects(), self.stall_of(puts));
+    async fn fails_a_round(&self, puts: Puts, stall: Stall) -> bool {
+        let objects = self.writer().objects();
         let (first, has_passed) =
             (objects.env().random() >> 1, || !objects.doubts().contains(puts));
         let mut trials = FuturesUnordered::from_iter((0..TRIALS).map(|number| async move {

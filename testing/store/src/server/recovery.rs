@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rustix::io::Errno;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -26,8 +27,12 @@ const PASSING_FAULT: Duration = Duration::from_secs(5);
 pub async fn restart(folder: &Path, error: Error) -> Result<()> {
     let is_storage = matches!(error, Error::Objects(_) | Error::Log(_));
     let is_io = is_storage || matches!(error, Error::Io(_));
+    let is_refused_by_disk =
+        matches!(&error, Error::Io(error) if Errno::from_io_error(error) == Some(Errno::IO));
     let data = folder.join("data");
     let is_full = || Ok::<_, Error>(disk::space(folder)?.0 < ROOM_TO_START_BYTES);
+    // What is set aside keeps its room, so without this it is better to wait for the fault to pass.
+    let has_room_for_copy = || Ok::<_, Error>(disk::space(folder)?.0 > bytes_under(&data) / 4 * 5);
     if is_full()? {
         tracing::error!(%error, "the disk is full; waiting for room");
         Ballast::new(folder).give_up();
@@ -37,15 +42,14 @@ pub async fn restart(folder: &Path, error: Error) -> Result<()> {
     } else if error.is_corruption() {
         tracing::error!(%error, "the data folder is damaged");
         std::fs::write(folder.join(MARKER), error.to_string())?;
-    } else if is_io && has_bad_sector(&data) {
+    } else if is_io && has_room_for_copy()? && has_bad_sector(&data) {
         tracing::error!(%error, "the data folder cannot be read");
         sleep(PASSING_FAULT).await;
-        // What is set aside keeps its room, so on a full disk it is better to wait for the fault to pass.
-        if disk::space(folder)?.0 > bytes_under(&data) / 4 * 5 && has_bad_sector(&data) {
+        if has_bad_sector(&data) {
             tracing::error!(%error, "the data folder is damaged");
             std::fs::write(folder.join(MARKER), error.to_string())?;
         }
-    } else if is_storage {
+    } else if is_storage || is_refused_by_disk || is_io && has_bad_sector(&data) {
         tracing::error!(%error, "the disk failed; trying again");
         sleep(Duration::from_secs(1)).await;
     } else {

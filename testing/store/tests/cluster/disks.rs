@@ -192,7 +192,7 @@ async fn an_unreadable_folder_with_no_room_for_a_copy_waits_for_the_fault_to_pas
     cluster.spawn(1, |_| {});
     eventually("a second try", async || {
         assert!(!folder.join("damaged").exists());
-        cluster.log(1).matches("folder cannot be read").count() > 1
+        cluster.log(1).matches("trying again").count() > 1
     })
     .await;
     fs::rename(aside, file).unwrap();
