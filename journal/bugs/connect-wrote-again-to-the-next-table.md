@@ -6,8 +6,8 @@
 
 **Cause.** A failed commit takes every partition back to the group's offset, and the new table had no offsets by which to skip the record.
 
-**Fix.** A task remembers how far each name's last table had got. A task that starts after the rotation does not know that, so a crash just before one can still double records.
+**Fix.** A task remembers how far each name's last table had got. A task that starts after the rotation finds that table [by the group's metadata](../connects-consumer-group.md).
 
-**Test.** `TaskTest.recordsThatComeAgainAreNotWrittenToTheNextTable`. The test beside it has the crash, and is expected to fail.
+**Test.** `TaskTest.recordsThatComeAgainAreNotWrittenToTheNextTable`. `OffsetsTest.theNextTableGetsSavedRecordsOnlyIfAsked` has the crash.
 
 **Cost.** One more look-up in a map for each record.

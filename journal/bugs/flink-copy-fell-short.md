@@ -1,11 +1,13 @@
-# A Flink job's copy once stayed short after failovers
+# A Flink job with unaligned checkpoints lost a split's rows
 
-**Open.** The cause is not known, nor whether rows were lost or the job had stopped.
+**Found by** `SourceFaultsTest.tasksAndManagersFail`, once in about 170 runs on a very busy machine.
 
-**Found by** `SourceFaultsTest.tasksAndManagersFail`, with unaligned checkpoints, on a machine with about four times as many busy threads as cores.
+**Showed.** After failovers, a table's copy lacked rows for good.
 
-**Showed.** After six failures, the last a lost JobManager, the keyed table's changes had all arrived. The copy of the other table still lacked rows two minutes later.
+**Cause.** Flink 2.1 gives a source's task the start of an unaligned checkpoint as urgent mail, so that can overtake a split which was delivered before it. The split is then in neither the enumerator's state nor the reader's, and a restore from that checkpoint never reads it.
 
-**Tried.** The same case passed 168 more runs, 120 of them under a like load. Reading the enumerator, the reader and the sink's operators showed no cause. The test had timed out once before, while its machine was out of memory.
+**Fix.** `CheckpointOrder` raises the running job's timeout of alignment from zero to a millisecond. Such a checkpoint waits for its turn, and becomes unaligned later. To have readers confirm their splits would not do, since any last message can be overtaken too.
 
-**Test.** That test now names the missing rows and the job's state when it fails. Its limits are unchanged.
+**Test.** `SourceFaultsTest.noUnalignedCheckpointOvertakesTheSplitsOfBusyTasks` holds a task up while both come. Without the fix, it loses a whole append.
+
+**Cost.** A barrier waits for a source's mail, and up to a millisecond for alignment. The fix uses two private fields of Flink's, and a job fails without them. Rows that an earlier release lost stay lost.

@@ -6,8 +6,8 @@
 
 **Cause.** That fix had the shared deduplication give old rows, each of which erased a version.
 
-**Fix.** A deduplication by event time is left alone. So a join behind one can again keep a row that stops matching.
+**Fix.** Such an old row [has the time of its new one](flink-join-behind-a-versioned-view.md).
 
 **Test.** `PlansTest.temporalJoinsKeepTheVersionsOfViewsThatTheyShare`.
 
-**Cost.** That older bug is open again.
+**Cost.** See that file.

@@ -12,4 +12,4 @@
 
 **Cost.** Two true appends that begin with the same new values now conflict. In debug builds on a busy machine, over three alternate runs, an append by PyIceberg went from 0.19-0.25 s to 0.31-0.42 s. Sixteen threads took 17-19 s for 64 appends, against 10-12 s, and a native append beside them took 0.43-0.52 s at the median, against 0.15-0.16 s. Its worst was 3.8 s until a server let only two commits to a table hold a place at once, and is now 1.5 s. `ledgerline.blind-appends` spares a table all of this.
 
-**Left.** PyIceberg's or DuckDB's upserts by a later column, whose rows differ in an earlier one, are still both saved, and so is such a merge of Spark's whose report was lost. `test_two_upserts_by_a_later_column_conflict_though_the_table_has_no_key` is expected to fail. To take any set of columns for a key would refuse two appends of one row each that share only a new day.
+**Left.** [Upserts by a later column](upserts-by-a-later-column-doubled-a-row.md) have a rule of their own, which misses some.

@@ -279,6 +279,9 @@ pub struct Change {
     /// Its committer's word that it is a change by key which depends on nothing and leaves no column out.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub overrules: bool,
+    /// Its committer's word that it is an append whose writer had read the table. No rule depends on it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_read: bool,
     /// In a request: the lock under which it was finished, and which it need not wait for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lock: Option<u64>,

@@ -77,7 +77,8 @@ impl Change {
     /// What the log holds of it, once its conditions have been met.
     pub(crate) fn accepted(self: &Arc<Self>, table: &Table, has_basis: bool) -> Arc<Self> {
         let has_conditions = self.guard.is_some() || self.is_row_by_row || self.lock.is_some();
-        if self.by_key.is_none() && self.premise.is_none() && !has_conditions {
+        let has_read = has_basis && self.operation == Operation::Append;
+        if self.by_key.is_none() && self.premise.is_none() && !has_conditions && !has_read {
             return self.clone();
         }
         let mut left_out = self.left_out.iter().zip(&table.definition);
@@ -85,7 +86,7 @@ impl Change {
         let overrules = self.by_key.is_some() && is_whole && !has_basis;
         let keys = self.keys.clone().filter(|_| self.left_out.is_none());
         let (left_out, guard, copied, lock, is_row_by_row) = Default::default();
-        let rest = Self { premise: None, ..Self::clone(self) };
+        let rest = Self { premise: None, has_read, ..Self::clone(self) };
         Arc::new(Self { left_out, guard, copied, lock, is_row_by_row, overrules, keys, ..rest })
     }
 

@@ -306,7 +306,19 @@ def test_racing_appends_without_a_key_pass_if_they_can_be_no_upserts_of_one_row(
     assert ids(native.scan()) == [1, 1, 1, 2, 2, 2, 2, 3, 3]
 
 
-@pytest.mark.xfail(reason="a native append is not counted as a rival", strict=True)
+@pytest.mark.parametrize("isolation", [None, "serializable"])
+@pytest.mark.parametrize("reads", [True, False])
+def test_a_transactions_append_refuses_an_upsert_only_if_it_had_read(catalog, isolation, reads):
+    catalog.lake.create_table("t", SCHEMA).append(rows(1))
+    late = prepare(catalog, "t", lambda t: t.upsert(rows(7), ["id"]))
+    catalog.lake.sql("INSERT INTO t (id) VALUES (7)")
+    with catalog.lake.transaction(*filter(None, [isolation])) as transaction:
+        if reads:
+            transaction.table("t").scan().to_arrow()
+        transaction.table("t").append(rows(7))
+    assert send(catalog, late) == (409 if reads else 204)
+
+
 def test_an_upsert_conflicts_with_a_native_insert_of_a_missing_row(catalog):
     catalog.lake.create_table("t", SCHEMA).append(rows(1))
     late = prepare(catalog, "t", lambda t: t.upsert(rows(7), ["id"]))
@@ -316,7 +328,54 @@ def test_an_upsert_conflicts_with_a_native_insert_of_a_missing_row(catalog):
     assert send(catalog, late) == 409
 
 
-@pytest.mark.xfail(reason="nothing tells which columns it went by", strict=True)
+def race(catalog, old, first, second, by=None):
+    """Two engines' writes of rows that are spelt as words, with a letter for each column."""
+
+    def write(words):
+        new = pa.Table.from_pylist([dict(zip("xyz", word, strict=True)) for word in words.split()])
+        return lambda table: table.upsert(new, list(by)) if by else table.append(new)
+
+    native = catalog.lake.create_table("t", pa.schema(dict.fromkeys("xyz", pa.string())))
+    native.append({"x": ["gone"]})
+    native.delete("true")
+    if old:
+        write(old)(catalog.load("t"))
+    late = prepare(catalog, "t", write(second))
+    write(first)(catalog.load("t"))
+    return send(catalog, late)
+
+
+@pytest.mark.parametrize(
+    ("old", "first", "second", "by"),
+    [
+        ("1aa 2ab", "3ac", "4bc", "z"),
+        ("", "1aa 2ab", "3bb 4bc", "z"),
+        ("1aa 2ab 3ba", "4bb 5ca", "6bb 7bc", "yz"),
+        pytest.param(
+            "", "1aa", "2ba", "z", marks=pytest.mark.xfail(reason="appends do so too", strict=True)
+        ),
+    ],
+)
+def test_upserts_conflict_by_the_columns_that_tell_rows_apart(catalog, old, first, second, by):
+    assert race(catalog, old, first, second, by) == 409
+
+
+@pytest.mark.parametrize(
+    ("old", "first", "second"),
+    [
+        ("1aa 2ab", "3bc", "4bd"),
+        ("1aa", "2bb 3bc", "4bd"),
+        ("1aa", "2bb", "3bc 4bd"),
+        ("1aa 2aa", "3bb", "4bb"),
+        ("1aa 2bb", "3cc", "4dd"),
+        ("1aa 2bb", "3cc", "4aa"),
+        ("", "1aa", "2aa"),
+    ],
+)
+def test_racing_appends_may_share_values_that_are_no_key(catalog, old, first, second):
+    assert race(catalog, old, first, second) == 204
+
+
 def test_two_upserts_by_a_later_column_conflict_though_the_table_has_no_key(catalog):
     native = catalog.lake.create_table("t", SCHEMA)
     native.append(rows(1))

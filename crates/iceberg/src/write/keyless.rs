@@ -1,21 +1,20 @@
 //! An engine's new rows in a table with no key, which may be those of an upsert that found none.
 //!
 //! No key tells the log that two of those are of one row. So the catalog looks at what each has
-//! missed. A native append or a stream's batch read nothing, and may as well have come after it.
+//! missed. A plain native append or a stream's batch read nothing, and may as well have come after it.
 
 use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use arrow::row::{RowConverter, SortField};
 use futures::TryStreamExt;
 use ledgerline::{
     Error, LiveFile, Operation, Plan, Reason, Result, Table, TableView, Target, Version,
 };
 use ledgerline_data::Reader;
 use ledgerline_format::{Bounds, Change, DataFile, Filter};
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::likely_keys;
 use super::rewrite::MOST_BOUNDS;
 use crate::failure::Failure;
 
@@ -27,7 +26,7 @@ pub enum Evidence {
     /// Its statement scanned the table, so any new row may be one that it looked for.
     Scanned,
     /// Only its new rows. Their key is taken to be as many of the first columns as tell them apart,
-    /// from each other and from the rows that it saw.
+    /// from each other and from the rows that it saw, or else any of the [`likely_keys`].
     Rows(Vec<DataFile>),
 }
 
@@ -67,7 +66,11 @@ impl Doubt {
         let may_double = match &self.evidence {
             _ if self.has_failed.load(Relaxed) => true,
             Evidence::Scanned => rivals.is_none_or(|files| !files.is_empty()),
-            Evidence::Rows(own) => self.shares_a_key(&view, own, rivals).await?,
+            Evidence::Rows(own) => {
+                let theirs = Plan { files: rivals.clone().unwrap_or_default(), ..Plan::default() };
+                self.shares_a_key(&view, own, rivals).await?
+                    || likely_keys::is_shared(&view, plan_of(own), theirs).await?
+            }
         };
         if may_double {
             self.has_failed.store(true, Relaxed);
@@ -107,8 +110,7 @@ impl Doubt {
         if theirs.files.is_empty() {
             return Ok(false);
         }
-        let own = own.iter().map(|file| LiveFile { id: 0, first_row: 0, file: file.clone() });
-        let own = Plan { files: own.collect(), ..Plan::default() };
+        let own = plan_of(own);
         for width in 1..=names.len() {
             let key = &names[..width];
             let (mut keys, mut shared, mut is_unique) = (HashSet::new(), HashSet::new(), true);
@@ -132,6 +134,11 @@ impl Doubt {
     }
 }
 
+fn plan_of(own: &[DataFile]) -> Plan {
+    let files = own.iter().map(|file| LiveFile { id: 0, first_row: 0, file: file.clone() });
+    Plan { files: files.collect(), ..Plan::default() }
+}
+
 /// The files that were added after a version by writes which may have read. None after a restore,
 /// when any row may be new.
 async fn rivals(view: &TableView, after: Version) -> Result<Option<Vec<LiveFile>>> {
@@ -150,9 +157,10 @@ async fn rivals(view: &TableView, after: Version) -> Result<Option<Vec<LiveFile>
     Ok(Some(files))
 }
 
-/// Whether an append is an engine's, and no batch of a stream.
+/// Whether an append's writer had read the table, or is an engine but no stream.
 fn may_be_an_upsert(append: &Change) -> bool {
-    append.token.is_none() && append.idempotency_key.is_some() && !append.spent.is_empty()
+    append.has_read
+        || append.token.is_none() && append.idempotency_key.is_some() && !append.spent.is_empty()
 }
 
 async fn each_hash(
@@ -163,11 +171,7 @@ async fn each_hash(
 ) -> Result<()> {
     let mut batches = view.read(Reader::new(view.shape(), columns, None)?, plan);
     while let Some(batch) = batches.try_next().await? {
-        let fields = batch.columns().iter().map(|it| SortField::new(it.data_type().clone()));
-        let rows = RowConverter::new(fields.collect())
-            .and_then(|converter| converter.convert_columns(batch.columns()))
-            .map_err(|error| Error::Unsupported(error.to_string()))?;
-        rows.iter().for_each(|row| take(xxh3_64(row.data())));
+        likely_keys::hashes(batch.columns())?.into_iter().for_each(&mut take);
     }
     Ok(())
 }

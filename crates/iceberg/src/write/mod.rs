@@ -7,6 +7,7 @@ mod files;
 mod insert;
 mod intent;
 mod keyless;
+mod likely_keys;
 mod nulls;
 mod plan;
 pub mod protocol;

@@ -68,6 +68,11 @@ public final class Lake implements AutoCloseable {
     return new Table(this, call("table").with("name", name).run().asLong(), name);
   }
 
+  /** The table with this id, whatever its name is now. The name is for errors. Makes no request. */
+  public Table table(long id, String name) {
+    return new Table(this, id, requireNonNull(name, "name"));
+  }
+
   /** The names of all the tables. */
   public List<String> tables() {
     return Values.list(call("tables").run(), JsonNode::asText);

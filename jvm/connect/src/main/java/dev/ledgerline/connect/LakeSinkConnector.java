@@ -1,11 +1,7 @@
 package dev.ledgerline.connect;
 
 import dev.ledgerline.Lake;
-import dev.ledgerline.Move;
-import dev.ledgerline.Table;
-import dev.ledgerline.Transaction;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,7 +49,8 @@ public final class LakeSinkConnector extends SinkConnector {
   }
 
   /**
-   * Has the tables forget these partitions, so that the consumer group alone says where to go on.
+   * Has the tables set these partitions aside, so that the consumer group alone says where to go
+   * on. Connect may yet fail to change the group, and the next task then takes them back.
    *
    * <p>For a reset, Connect names only the partitions that the group has, each with null. So no
    * partition stands for all. If it names some, a user may have meant only those, and the others
@@ -66,7 +63,7 @@ public final class LakeSinkConnector extends SinkConnector {
     UnaryOperator<Place> alter =
         place -> {
           if (offsets.containsKey(place.partition())) {
-            return Place.none(place.partition());
+            return place.setAside();
           } else if (mayBeReset && config.reads(place.partition().topic())) {
             return offsets.isEmpty() ? Place.none(place.partition()) : place.perhapsReset();
           }
@@ -74,23 +71,12 @@ public final class LakeSinkConnector extends SinkConnector {
         };
     List<String> named = offsets.keySet().stream().map(it -> config.table(it.topic())).toList();
     try (Lake lake = config.open()) {
+      var places = new Places(lake, config.writer());
       lake.tables().stream()
           .filter(name -> named.contains(name) || config.mayWrite(name))
-          .forEach(name -> move(lake, lake.table(name), config.writer(), alter));
+          .map(lake::table)
+          .forEach(table -> places.move(table, places.of(table).values(), alter));
     }
     return true;
-  }
-
-  private static void move(Lake lake, Table table, String writer, UnaryOperator<Place> alter) {
-    var moves = new HashMap<String, Move>();
-    Place.allOf(table.offsets(writer))
-        .values()
-        .forEach(it -> moves.putAll(it.movesTo(alter.apply(it))));
-    if (!moves.isEmpty()) {
-      try (Transaction transaction = lake.transaction()) {
-        transaction.join(table).moveOffsets(writer, moves);
-        transaction.commit();
-      }
-    }
   }
 }

@@ -47,7 +47,7 @@ public final class LakeSinkTask extends SinkTask {
   private SinkConfig config;
   private Worker worker;
   private Positions positions;
-  private Starts starts;
+  private Group group;
   private BadRecords badRecords;
   private Lake lake;
   private TableNames names;
@@ -59,11 +59,11 @@ public final class LakeSinkTask extends SinkTask {
     config = new SinkConfig(given);
     worker = new Worker(context);
     positions = new Positions(worker);
-    starts = new Starts(worker, config);
     config.refuseAutoCommit(worker.consumerSettings());
     badRecords = new BadRecords(context.errantRecordReporter(), config.toleratesBadRecords());
     lake = config.open();
     names = new TableNames(lake);
+    group = new Group(lake, worker, names, config);
   }
 
   @Override
@@ -72,25 +72,31 @@ public final class LakeSinkTask extends SinkTask {
       throw new ConnectException("a commit failed: " + failure.getMessage(), failure);
     }
     positions.requireSameTopics();
-    if (!starts.save()) {
-      records.forEach(it -> behind.add(Place.partitionOf(it)));
-    }
+    behind.addAll(group.unread());
+    group.read();
     tables.values().forEach(TableBuffer::doubtColumns);
     try {
       records.stream().filter(it -> !behind.contains(Place.partitionOf(it))).forEach(this::take);
-    } catch (UnavailableException | TableBuffer.ReadAgainException error) {
+    } catch (UnavailableException
+        | CommitUnknownException
+        | ConflictException
+        | TableBuffer.ReadAgainException error) {
       LOG.warn("These records will be read again", error);
+      records.forEach(it -> behind.add(Place.partitionOf(it)));
+    }
+    if (!group.save()) {
       records.forEach(it -> behind.add(Place.partitionOf(it)));
     }
     askForCommit();
   }
 
   private void take(SinkRecord record) {
-    tables
-        .computeIfAbsent(
+    TableBuffer buffer =
+        tables.computeIfAbsent(
             config.table(record.topic()),
-            name -> new TableBuffer(lake, names, name, config, badRecords))
-        .add(record, worker.topicId(record.originalTopic()));
+            name -> new TableBuffer(lake, names, name, config, badRecords));
+    buffer.add(record, worker.topicId(record.originalTopic()));
+    group.expect(buffer.table(), Place.partitionOf(record), record.originalKafkaOffset());
   }
 
   private void askForCommit() {
@@ -112,13 +118,15 @@ public final class LakeSinkTask extends SinkTask {
   public Map<TopicPartition, OffsetAndMetadata> preCommit(
       Map<TopicPartition, OffsetAndMetadata> current) {
     dueNanos = null;
+    behind.addAll(group.unread());
     if (!Collections.disjoint(behind, current.keySet())) {
       forget(current.keySet());
       throw new ConnectException("records were dropped while their table was out of reach");
     }
     try {
       tables.values().forEach(table -> table.commit(current.keySet()));
-      return positions.forGroup(current);
+      return group.pass(
+          positions.forGroup(current), tables.values().stream().map(TableBuffer::table).toList());
     } catch (RuntimeException error) {
       forget(current.keySet());
       boolean mayPass =
@@ -134,13 +142,13 @@ public final class LakeSinkTask extends SinkTask {
   @Override
   public void open(Collection<TopicPartition> partitions) {
     positions.open(partitions);
-    starts.open(partitions);
+    group.open(partitions);
   }
 
   @Override
   public void close(Collection<TopicPartition> partitions) {
     positions.close(partitions);
-    starts.close(partitions);
+    group.close(partitions);
     forget(partitions);
   }
 

@@ -2,10 +2,13 @@ package dev.ledgerline.connect;
 
 import dev.ledgerline.Move;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -19,6 +22,8 @@ import org.apache.kafka.connect.sink.SinkRecord;
  *   <li>{@code gps-0/time/ID} is the latest time of any record, or 0 if none had one. Its name has
  *       the topic's id, or ends at {@code time} if that was not known.
  *   <li>{@code gps-0/reset} is there while a reset may have been meant for this partition too.
+ *   <li>{@code gps-0/start/ID} is where the connector started by time, until a record is saved.
+ *   <li>{@code gps-0/was} and the like hold all those after a change of offsets, which may fail.
  * </ul>
  *
  * @param held those offsets, by what follows the partition in their names
@@ -34,6 +39,8 @@ record Place(TopicPartition partition, Map<String, Long> held) {
   private static final String NEXT = "";
   private static final String TIME = "/time";
   private static final String RESET = "/reset";
+  private static final String START = "/start";
+  private static final String WAS = "/was";
 
   /** Where a record came from, whatever transforms have made of it. */
   static TopicPartition partitionOf(SinkRecord record) {
@@ -75,6 +82,48 @@ record Place(TopicPartition partition, Map<String, Long> held) {
     return ids.findAny().orElse(null);
   }
 
+  /**
+   * Where these places say to go on in a partition of the topic with this id, which may be null.
+   */
+  static OptionalLong resume(List<Place> all, TopicPartition partition, String id) {
+    List<Place> own = all.stream().filter(it -> it.partition.equals(partition)).toList();
+    OptionalLong next =
+        own.stream().filter(it -> it.next() > 0 && it.isOf(id)).mapToLong(Place::next).min();
+    Stream<Long> starts = own.stream().map(it -> it.held.get(withId(START, id)));
+    return next.isPresent() ? next : starts.filter(Objects::nonNull).mapToLong(it -> it).max();
+  }
+
+  private static String withId(String name, String id) {
+    return id == null ? name : name + "/" + id;
+  }
+
+  /** With a start, unless it says where to go on already. */
+  Place startedAt(long offset, String id) {
+    String start = withId(START, id);
+    return next() > 0 || held.containsKey(start)
+        ? this
+        : new Place(partition, Map.of(start, offset));
+  }
+
+  /** A place that has passed no record, and from which this one can be taken back. */
+  Place setAside() {
+    var aside = new HashMap<String, Long>();
+    held.forEach((name, value) -> aside.put(WAS + name, value));
+    return isSetAside() ? this : new Place(partition, aside);
+  }
+
+  boolean isSetAside() {
+    return held.keySet().stream().anyMatch(it -> it.startsWith(WAS));
+  }
+
+  Place takenBack() {
+    return new Place(
+        partition,
+        held.keySet().stream()
+            .filter(it -> it.startsWith(WAS))
+            .collect(Collectors.toMap(it -> it.substring(WAS.length()), held::get)));
+  }
+
   Place perhapsReset() {
     var marked = new HashMap<>(held);
     marked.put(RESET, 1L);
@@ -83,10 +132,14 @@ record Place(TopicPartition partition, Map<String, Long> held) {
 
   /** Fails if the topic that has this id, which may be null, is not the one that the table has. */
   void requireTopic(String id) {
-    String own = topicId();
-    if (next() > 0 && own != null && id != null && !own.equals(id)) {
-      throw madeAgain("the topic's id was " + own + " and is now " + id);
+    if (next() > 0 && !isOf(id)) {
+      throw madeAgain("the topic's id was " + topicId() + " and is now " + id);
     }
+  }
+
+  private boolean isOf(String id) {
+    String own = topicId();
+    return own == null || id == null || own.equals(id);
   }
 
   /** Whether the table has passed this record's offset. It fails if that may have been reset. */
@@ -124,7 +177,7 @@ record Place(TopicPartition partition, Map<String, Long> held) {
 
   Place after(SinkRecord record, String id) {
     String known = id == null ? topicId() : id;
-    String time = known == null ? TIME : TIME + "/" + known;
+    String time = withId(TIME, known);
     long newest = Math.max(newest(), record.timestamp() == null ? 0 : record.timestamp());
     return new Place(partition, Map.of(NEXT, record.originalKafkaOffset() + 1, time, newest));
   }

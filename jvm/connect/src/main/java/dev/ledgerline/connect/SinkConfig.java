@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -16,6 +17,7 @@ import org.apache.kafka.connect.sink.SinkTask;
 /** A connector's options. Those of {@link LakeOptions} begin with {@code lake.} too. */
 final class SinkConfig extends AbstractConfig {
   private static final String OVERRIDE = "consumer.override.";
+  private static final String BY_DURATION = "by_duration:";
   private static final String PREFIX = "lake.";
   private static final String URI = "lake.uri";
   private static final String TABLE = "lake.table";
@@ -86,6 +88,11 @@ final class SinkConfig extends AbstractConfig {
         : getString(TABLE).equals(table);
   }
 
+  /** Whether a record's table is known only once the transforms have had it. */
+  boolean mayRoute() {
+    return getString(TABLE) == null && hasTransforms();
+  }
+
   boolean hasTransforms() {
     return !setting("transforms").isEmpty();
   }
@@ -99,10 +106,13 @@ final class SinkConfig extends AbstractConfig {
     }
   }
 
-  /** Whether a partition that the group lacks starts where the time of its assignment says. */
-  boolean startsByTime(Map<String, Object> ofWorker) {
+  /** How far back a new partition starts, if that goes by the time of its assignment. */
+  Optional<Duration> ageOfFirstRecords(Map<String, Object> ofWorker) {
     String reset = ofConsumer(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, ofWorker);
-    return reset.equals("latest") || reset.startsWith("by_duration");
+    if (reset.startsWith(BY_DURATION)) {
+      return Optional.of(Duration.parse(reset.substring(BY_DURATION.length())));
+    }
+    return reset.equals("latest") ? Optional.of(Duration.ZERO) : Optional.empty();
   }
 
   private String ofConsumer(String name, Map<String, Object> ofWorker) {

@@ -1,61 +1,114 @@
 package dev.ledgerline.connect;
 
+import dev.ledgerline.InvalidInputException;
+import dev.ledgerline.Lake;
+import dev.ledgerline.NotFoundException;
+import dev.ledgerline.Table;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.clients.consumer.CommitFailedException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RebalanceInProgressException;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.WakeupException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Tells the consumer group where a task starts a partition that the group lacks. Connect commits
- * nothing until it has passed a record, so with {@code auto.offset.reset=latest}, a task that
- * stopped before that would start again further on.
+ * Where a task starts a partition that its consumer group lacks. With {@code auto.offset.reset} set
+ * to {@code latest} or {@code by_duration}, only the connector's first start may go by the time, or
+ * a later one would skip records. So the tables say how far it had got, or where it first started.
  */
 final class Starts {
-  private static final Logger LOG = LoggerFactory.getLogger(Starts.class);
+  private final Lake lake;
+  private final Worker worker;
+  private final SinkConfig config;
+  private final Places places;
 
-  private final Optional<Consumer<?, ?>> consumer;
-  private final Map<TopicPartition, OffsetAndMetadata> unsaved = new HashMap<>();
+  /** How old the first records may be. It is empty if the consumer does not start by time. */
+  private final Optional<Duration> age;
 
-  Starts(Worker worker, SinkConfig config) {
-    consumer = worker.consumer().filter(it -> config.startsByTime(worker.consumerSettings()));
-  }
+  /** The table that is known to have each partition's start, or a later offset. */
+  private final Map<TopicPartition, Table> keepers = new HashMap<>();
 
-  void open(Collection<TopicPartition> partitions) {
-    consumer.ifPresent(
-        own -> partitions.forEach(it -> unsaved.put(it, new OffsetAndMetadata(own.position(it)))));
-    save();
-  }
-
-  void close(Collection<TopicPartition> partitions) {
-    partitions.forEach(unsaved::remove);
-  }
-
-  /** Tells whether the group now has an offset for each partition. */
-  boolean save() {
-    if (unsaved.isEmpty()) {
-      return true;
+  Starts(Lake lake, Worker worker, SinkConfig config) {
+    this.lake = lake;
+    this.worker = worker;
+    this.config = config;
+    places = new Places(lake, config.writer());
+    age = config.ageOfFirstRecords(worker.consumerSettings());
+    if (goByTime()) {
+      // By duration, the consumer would take no position until a record came.
+      worker.resetToEarliest();
     }
-    Consumer<?, ?> own = consumer.orElseThrow();
+  }
+
+  boolean goByTime() {
+    return age.isPresent();
+  }
+
+  Map<TopicPartition, Long> find(Consumer<?, ?> consumer, Set<TopicPartition> partitions) {
+    if (age.isEmpty() || partitions.isEmpty()) {
+      return partitions.stream().collect(Collectors.toMap(it -> it, consumer::position));
+    }
+    var starts = new HashMap<>(consumer.endOffsets(partitions));
+    if (!age.get().isZero()) {
+      long since = Math.max(0, System.currentTimeMillis() - age.get().toMillis());
+      var first =
+          consumer.offsetsForTimes(
+              partitions.stream().collect(Collectors.toMap(it -> it, it -> since)));
+      starts.replaceAll((it, end) -> first.get(it) == null ? end : first.get(it).offset());
+    }
+    List<Place> held =
+        lake.tables().parallelStream()
+            .filter(config::mayWrite)
+            .flatMap(name -> table(name).stream())
+            .flatMap(table -> places.ofAny(table).values().stream())
+            .toList();
+    starts.replaceAll((it, at) -> Place.resume(held, it, worker.topicId(it.topic())).orElse(at));
+    return starts;
+  }
+
+  /**
+   * Has a table keep the group's offset in each partition of which it has had no record.
+   *
+   * @param used the tables that the task writes. Any of them will do if transforms choose the table
+   */
+  void keep(Map<TopicPartition, Long> offsets, Collection<Table> used) {
+    if (age.isEmpty()) {
+      return;
+    }
+    for (Table table : used) {
+      keepers.values().removeIf(it -> it.name().equals(table.name()) && it.id() != table.id());
+    }
+    offsets.keySet().stream()
+        .filter(it -> !keepers.containsKey(it))
+        .collect(Collectors.groupingBy(it -> config.table(it.topic())))
+        .forEach(
+            (name, partitions) ->
+                (config.mayRoute() ? used.stream().map(Table::name) : Stream.of(name))
+                    .flatMap(it -> table(it).stream())
+                    .findFirst()
+                    .ifPresent(table -> keepIn(table, partitions, offsets)));
+  }
+
+  private void keepIn(
+      Table table, List<TopicPartition> partitions, Map<TopicPartition, Long> offsets) {
+    Map<TopicPartition, Place> held = places.of(table);
+    places.move(
+        table,
+        partitions.stream().map(it -> held.getOrDefault(it, Place.none(it))).toList(),
+        it -> it.startedAt(offsets.get(it.partition()), worker.topicId(it.partition().topic())));
+    partitions.forEach(it -> keepers.put(it, table));
+  }
+
+  private Optional<Table> table(String name) {
     try {
-      var held = own.committed(Set.copyOf(unsaved.keySet()));
-      unsaved.keySet().removeIf(it -> held.get(it) != null);
-      own.commitSync(Map.copyOf(unsaved));
-      unsaved.clear();
-    } catch (WakeupException meantForConnect) {
-      own.wakeup();
-    } catch (RetriableException | RebalanceInProgressException | CommitFailedException error) {
-      LOG.warn("The group has yet to be told where {} start", unsaved.keySet(), error);
+      return Optional.of(lake.table(name));
+    } catch (NotFoundException | InvalidInputException absent) {
+      return Optional.empty();
     }
-    return unsaved.isEmpty();
   }
 }

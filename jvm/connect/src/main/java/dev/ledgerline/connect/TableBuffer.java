@@ -59,6 +59,10 @@ final class TableBuffer {
     use(table.destination());
   }
 
+  Table table() {
+    return table;
+  }
+
   /** Lets the next record that does not fit have the table's columns read again. */
   void doubtColumns() {
     areColumnsFresh = false;
@@ -88,7 +92,14 @@ final class TableBuffer {
     places.values().stream()
         .filter(it -> it.partition().topic().equals(partition.topic()))
         .forEach(it -> it.requireTopic(topicId));
-    return new Lane(places.getOrDefault(partition, Place.none(partition)), badRecords);
+    Place none = Place.none(partition);
+    Place place = places.getOrDefault(partition, none);
+    if (place.isSetAside()) {
+      // Once the group names this table again, the change of offsets would seem to have failed.
+      new Places(lake, writer).move(table, List.of(place), it -> none);
+      place = none;
+    }
+    return new Lane(place, badRecords);
   }
 
   private boolean fits(SinkRecord record) {

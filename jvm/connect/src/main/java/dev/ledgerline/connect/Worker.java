@@ -2,10 +2,12 @@ package dev.ledgerline.connect;
 
 import java.lang.reflect.Field;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
@@ -38,6 +40,23 @@ final class Worker {
   /** The task's consumer, which only the task's thread may use. */
   Optional<Consumer<?, ?>> consumer() {
     return read(Consumer.class, context, "consumer").map(it -> (Consumer<?, ?>) it);
+  }
+
+  /** Has Connect go on from these offsets, before it next polls. */
+  void seek(Map<TopicPartition, Long> offsets) {
+    context.offset(offsets);
+  }
+
+  /** Has the consumer go to a partition's first record whenever it has no valid position. */
+  void resetToEarliest() {
+    Optional<Object> state = read(Object.class, context, "consumer", "delegate", "subscriptions");
+    try {
+      Field strategy = state.orElseThrow().getClass().getDeclaredField("defaultResetStrategy");
+      strategy.setAccessible(true);
+      strategy.set(state.get(), strategy.getType().getField("EARLIEST").get(null));
+    } catch (ReflectiveOperationException | NoSuchElementException absent) {
+      LOG.warn("On this worker, set auto.offset.reset to earliest, or records may be skipped");
+    }
   }
 
   /** What the worker sets for all its consumers. */

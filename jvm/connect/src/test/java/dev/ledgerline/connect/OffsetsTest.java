@@ -14,6 +14,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Topics, consumer groups and tables that change under a connector. */
@@ -189,13 +190,108 @@ class OffsetsTest extends WithWorker {
     assertThat(ids(name)).isEqualTo("2 3");
   }
 
+  private OffsetAndMetadata committed(String topic) throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
+    return offsets.get().get(new TopicPartition(topic, 0));
+  }
+
+  /** Leaves the group as a crash would have, if its last commit had been of this offset. */
+  private void loseCommitsOfGroup(long offset) throws Exception {
+    var last = new OffsetAndMetadata(offset, committed(name).metadata());
+    var behind = Map.of(new TopicPartition(name, 0), last);
+    insist(() -> admin.alterConsumerGroupOffsets(group, behind).all().get());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"latest, true", "by_duration:PT1H, true", "by_duration:PT1H, false"})
+  void onlyTheFirstStartGoesByTime(String reset, boolean losesGroup) throws Exception {
+    long old = now - Duration.ofHours(2).toMillis();
+    produce(name, old, null, "{\"id\": 1}");
+    produce(other, old, null, "{\"id\": 7}");
+    connect(Map.of("topics", name + "," + other, "consumer.override.auto.offset.reset", reset));
+    Fixtures.await("the starts", () -> committed(name) != null && committed(other) != null);
+    send(name, 2);
+    drain();
+    stop();
+    produce(name, old, null, "{\"id\": 3}");
+    produce(other, old, null, "{\"id\": 8}");
+    if (losesGroup) {
+      insist(() -> admin.deleteConsumerGroups(List.of(group)).all().get());
+    }
+    resume();
+    assertThat(List.of(ids(name), ids(other))).containsExactly("2 3", "8");
+    assertThat(lake.table(other).offsets("connect/" + name)).hasSize(2);
+  }
+
+  @Test
+  void routedRecordsResumeWithoutTheirGroup() throws Exception {
+    long old = now - Duration.ofHours(2).toMillis();
+    lake.dropTable(name);
+    produce(name, old, null, "{\"id\": 1}");
+    send(name, 2);
+    connect(
+        Map.of(
+            "consumer.override.auto.offset.reset", "by_duration:PT1H",
+            "transforms", "route",
+            "transforms.route.type", "org.apache.kafka.connect.transforms.RegexRouter",
+            "transforms.route.regex", ".+",
+            "transforms.route.replacement", other));
+    drain();
+    stop();
+    produce(name, old, null, "{\"id\": 3}");
+    insist(() -> admin.deleteConsumerGroups(List.of(group)).all().get());
+    resume();
+    assertThat(ids(other)).isEqualTo("2 3");
+  }
+
+  @Test
+  void resetsStartAtTheEndAgain() throws Exception {
+    connect(Map.of("consumer.override.auto.offset.reset", "latest"));
+    Fixtures.await("the start", () -> committed(name) != null);
+    send(name, 1);
+    drain();
+    stop();
+    send(name, 2);
+    rest("DELETE", "offsets", null);
+    resume();
+    send(name, 3);
+    drain();
+    assertThat(ids(name)).isEqualTo("1 3");
+  }
+
+  @Test
+  void groupsNameTablesBeforeThoseGetRecords() throws Exception {
+    send(name, 1);
+    connect(Map.of("lake.commit.interval.ms", "600000"));
+    Fixtures.await("the group's first commit", () -> committed(name) != null);
+    assertThat(GroupOffset.holders(committed(name)))
+        .containsExactly(new GroupOffset.Holder(lake.table(name).id(), name));
+    assertThat(ids(name)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"crash, 4", "set, 1 2 3 4", "delete, 1 2 3 4"})
+  void theNextTableGetsSavedRecordsOnlyIfAsked(String how, String expected) throws Exception {
+    connectBoth();
+    stop();
+    lake.renameTable(name, "archive");
+    lake.createTable(name, Fixtures.PAIRS);
+    switch (how) {
+      case "crash" -> loseCommitsOfGroup(0);
+      case "set" -> setOffset(name, 0L);
+      default -> insist(() -> admin.deleteConsumerGroups(List.of(group)).all().get());
+    }
+    send(name, 4);
+    resume();
+    assertThat(List.of(ids("archive"), ids(name))).containsExactly("1 2 3", expected);
+  }
+
   @Test
   void changesOfOffsetsThatFailDoubleNoRows() throws Exception {
     connectBoth();
     stop();
     // The group is behind the table, as after a crash, and has a member that stops any change.
-    var behind = Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(2));
-    insist(() -> admin.alterConsumerGroupOffsets(group, behind).all().get());
+    loseCommitsOfGroup(2);
     try (var member = consumer()) {
       member.subscribe(List.of(name));
       Fixtures.await("a member", () -> !member.poll(Duration.ofMillis(100)).isEmpty());
@@ -203,7 +299,7 @@ class OffsetsTest extends WithWorker {
     }
     send(name, 4);
     resume();
-    Fixtures.expectedToFail(() -> assertThat(ids(name)).isEqualTo("1 2 3 4"));
+    assertThat(ids(name)).isEqualTo("1 2 3 4");
   }
 
   private void makeAgainWhilePaused(String... topics) throws Exception {

@@ -468,17 +468,6 @@ class TaskTest {
 
   @Test
   void recordsThatComeAgainAreNotWrittenToTheNextTable() {
-    assertThat(rowsOfNextTable(false)).containsExactly("2 0");
-  }
-
-  @Test
-  void recordsThatComeToAnotherTaskAreNotWrittenToTheNextTable() {
-    List<String> rows = rowsOfNextTable(true);
-    Fixtures.expectedToFail(() -> assertThat(rows).containsExactly("2 0"));
-  }
-
-  /** A table has records that the group has not passed, and then gives its name to another. */
-  private List<String> rowsOfNextTable(boolean restarts) {
     lake.createTable("t", Fixtures.PAIRS);
     LakeSinkTask first = task(false);
     first.put(events(FIRST, 0, 2));
@@ -487,11 +476,10 @@ class TaskTest {
     lake.renameTable("t", "archive");
     final Table next = lake.createTable("t", Fixtures.PAIRS);
     assertThatThrownBy(() -> commit(first, FIRST)).hasMessageContaining("another table");
-    LakeSinkTask second = restarts ? task(false) : first;
-    second.put(events(FIRST, 0, 3));
-    commit(second, FIRST);
+    first.put(events(FIRST, 0, 3));
+    commit(first, FIRST);
     assertThat(Fixtures.rows(lake.table("archive"))).containsExactly("0 0", "1 0");
-    return Fixtures.rows(next);
+    assertThat(Fixtures.rows(next)).containsExactly("2 0");
   }
 
   @Test

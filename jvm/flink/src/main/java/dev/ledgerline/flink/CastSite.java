@@ -18,20 +18,31 @@ record CastSite(String variable, String type, String rest) {
   private static final String TRY = "TRY_CAST(";
   private static final Pattern OUTPUT = Pattern.compile("\\bout\\.set\\w+\\((\\d+)");
 
-  /** Whether its result goes into a row, and not just into a condition or a function. */
+  /**
+   * Whether its result goes into a row, perhaps through other casts, and not just into a condition
+   * or a function.
+   */
   boolean isStored() {
+    return reachesRow(true);
+  }
+
+  private boolean reachesRow(boolean mayBeCast) {
     String value = "\\b" + Pattern.quote(variable) + "\\b";
     String stores = "\\.(?:set|write|put)\\w*\\([^;]*" + value + "|] = " + value;
+    String copy = "(?:\\([\\w.]+\\) ?)?" + value + ";";
+    String cast = "[^;=]*DecimalDataUtils\\.(?:castTo\\w+|doubleValue)\\(" + value;
     return Pattern.compile(stores).matcher(rest).find()
-        || Pattern.compile("\\s([\\w$]+) = (?:\\([\\w.]+\\) ?)?" + value + ";")
+        || Pattern.compile("\\s([\\w$]+) = (?:" + copy + (mayBeCast ? "|" + cast : "") + ")")
             .matcher(rest)
             .results()
-            .anyMatch(it -> new CastSite(it.group(1), type, rest.substring(it.end())).isStored());
+            .map(it -> new CastSite(it.group(1), type, rest.substring(it.end())))
+            .anyMatch(it -> it.reachesRow(mayBeCast));
   }
 
   /**
    * Whether its field is selected with a TRY_CAST to its type, and with no CAST to that type
-   * outside one. The code of the two casts is alike.
+   * outside one. If its result is cast again, the inner casts count. The code of the two casts is
+   * alike.
    *
    * @param plan the operator's description
    * @param fields the names of the operator's output
@@ -46,10 +57,12 @@ record CastSite(String variable, String type, String rest) {
     Matcher token = Pattern.compile("'[^']*'|select=\\[|\\b(TRY_)?CAST\\(|[(),\\]]").matcher(plan);
     var open = new ArrayDeque<MatchResult>();
     var outermost = new ArrayList<MatchResult>();
+    var inner = new ArrayList<MatchResult>();
     while (token.find()) {
       switch (token.group()) {
         case "select=[" -> {
           open.clear();
+          inner.clear();
           outermost.clear();
         }
         case "(", "CAST(", TRY -> open.push(token.toMatchResult());
@@ -59,15 +72,18 @@ record CastSite(String variable, String type, String rest) {
           if (call != null
               && !call.group().equals("(")
               && plan.substring(as, token.start()).contains(type)) {
-            outermost.removeIf(inner -> inner.start() > call.start());
+            outermost.stream().filter(it -> it.start() > call.start()).forEach(inner::add);
+            outermost.removeAll(inner);
             outermost.add(call);
           }
         }
         case ",", "]" -> {
           if (open.isEmpty()) {
-            if (plan.startsWith(alias, token.start() - alias.length()) && areTried(outermost)) {
+            if (plan.startsWith(alias, token.start() - alias.length())
+                && areTried(inner.isEmpty() || reachesRow(false) ? outermost : inner)) {
               return true;
             }
+            inner.clear();
             outermost.clear();
           }
         }

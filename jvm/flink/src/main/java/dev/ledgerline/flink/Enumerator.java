@@ -50,6 +50,7 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
   @Override
   public void start() {
     reading.requireTable(table);
+    CheckpointOrder.keep(context);
     lake = reading.target().open();
     advance();
   }

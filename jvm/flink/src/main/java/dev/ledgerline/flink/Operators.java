@@ -3,12 +3,14 @@ package dev.ledgerline.flink;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.flink.api.common.functions.FilterFunction;
 import org.apache.flink.api.dag.Transformation;
-import org.apache.flink.streaming.api.operators.AbstractUdfStreamOperator;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
+import org.apache.flink.streaming.api.operators.UserFunctionProvider;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
+import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.operators.bundle.KeyedMapBundleOperator;
 import org.apache.flink.table.runtime.operators.bundle.trigger.CountBundleTrigger;
 import org.apache.flink.table.runtime.operators.misc.DropUpdateBeforeFunction;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 
 /** Changes to operators that Flink's planner has made, for which it has no setting or interface. */
 final class Operators {
@@ -29,7 +31,7 @@ final class Operators {
     Object function = function(factory.getOperator());
     if (function instanceof DropUpdateBeforeFunction || function == KEEP_ALL) {
       write(factory.getOperator(), "userFunction", KEEP_ALL);
-    } else if (FieldUtils.getField(function.getClass(), GIVES_OLD_ROWS, true) != null) {
+    } else if (decidesOldRows(function)) {
       write(function, GIVES_OLD_ROWS, true);
     } else {
       return false;
@@ -37,8 +39,28 @@ final class Operators {
     return true;
   }
 
+  /** The same for a deduplication by event time, which becomes a {@link VersionedView}. */
+  @SuppressWarnings("unchecked")
+  static void giveOldVersions(Transformation<?> step) {
+    var single = (OneInputTransformation<?, RowData>) step;
+    var planned = (SimpleOperatorFactory<RowData>) single.getOperatorFactory();
+    Object function = function(planned.getOperator());
+    if (decidesOldRows(function) && !(boolean) read(function, GIVES_OLD_ROWS)) {
+      write(function, GIVES_OLD_ROWS, true);
+      var type = ((InternalTypeInfo<RowData>) single.getOutputType()).toRowType();
+      write(
+          step,
+          "operatorFactory",
+          new VersionedView(planned, type, (int) read(function, "rowtimeIndex")));
+    }
+  }
+
+  private static boolean decidesOldRows(Object function) {
+    return FieldUtils.getField(function.getClass(), GIVES_OLD_ROWS, true) != null;
+  }
+
   private static Object function(Object operator) {
-    if (operator instanceof AbstractUdfStreamOperator<?, ?> single) {
+    if (operator instanceof UserFunctionProvider<?> single) {
       return single.getUserFunction();
     }
     return operator instanceof KeyedMapBundleOperator ? read(operator, "function") : operator;

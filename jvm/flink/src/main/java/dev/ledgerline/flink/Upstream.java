@@ -116,8 +116,10 @@ record Upstream(Transformation<?> last) {
   }
 
   private static void giveOldRows(Transformation<?> step) {
-    // A temporal join may share a versioned view, and an old row would erase a version there.
-    if (is(step, VERSIONED_VIEW) || Operators.giveOldRows(step)) {
+    if (is(step, VERSIONED_VIEW)) {
+      Operators.giveOldVersions(step);
+      return;
+    } else if (Operators.giveOldRows(step)) {
       return;
     }
     if (is(step, TEMPORAL_JOIN)) {

@@ -6,6 +6,7 @@ import org.apache.flink.table.api.EnvironmentSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DecimalsTest extends WithSql {
@@ -28,6 +29,9 @@ class DecimalsTest extends WithSql {
         "SELECT a.id, a.cost + b.cost + c.cost FROM wide AS a JOIN wide AS b ON a.id = b.id"
             + " JOIN wide AS c ON a.id = c.id",
         "SELECT id, CASE WHEN id > 0 THEN cost ELSE 1 END FROM wide",
+        "SELECT id, CASE WHEN id = 1 THEN CAST(cost AS DECIMAL(4, 2)) ELSE 0 END FROM wide",
+        "SELECT id, CASE WHEN id = 1 THEN CAST(cost AS DECIMAL(4, 2)) END FROM wide",
+        "SELECT id, CASE WHEN id > 1 THEN 1e0 ELSE CAST(cost AS DECIMAL(4, 2)) END FROM wide",
         "SELECT id, TRY_CAST(cost AS DOUBLE) FROM wide",
         "SELECT id, TRY_CAST(id AS DECIMAL(4, 2)) * cost FROM wide",
         "SELECT id, COALESCE(TRY_CAST(cost AS DECIMAL(4, 2)), cost) FROM wide",
@@ -67,6 +71,22 @@ class DecimalsTest extends WithSql {
     assertThat(rows("narrow"))
         .containsExactly(
             "1 null", "2 12.34", "3 null", "4 99.99", "5 12.34", "6 99.99", "8 12.34", "9 null");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CASE WHEN id = 1 THEN TRY_CAST(cost AS DECIMAL(4, 2)) ELSE 0 END | null",
+        "CASE WHEN cost < 99 THEN CAST(cost AS DECIMAL(4, 2)) ELSE 0 END | 0.00",
+        "CASE WHEN CAST(cost AS DECIMAL(4, 2)) IS NULL THEN 0 ELSE CAST(cost AS DECIMAL(4, 2)) END | 0.00",
+        "IF(cost < 99, CAST(cost AS DECIMAL(4, 2)), 0) | 0.00",
+        "COALESCE(CAST(cost AS DECIMAL(4, 2)), 0) | 0.00",
+        "COALESCE(TRY_CAST(cost AS DECIMAL(4, 2)), 0) | 0.00"
+      })
+  void casesMayHandleTheirOwnOverflows(String price, String saved) throws Exception {
+    run("INSERT INTO narrow SELECT id, " + price + " FROM wide");
+    assertThat(rows("narrow")).contains("1 " + saved);
   }
 
   @Test

@@ -3,11 +3,15 @@ package dev.ledgerline.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.TableResult;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,6 +154,67 @@ class PlansTest extends WithSql {
     elsewhere("INSERT INTO scans VALUES (1, 99), (2, 99), (3, 99), (4, 99), (5, 2)");
     String kept = query.contains("SUM") ? "5 3 ann" : "5 2 ann";
     await(job, () -> rows("o").equals(List.of(kept)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("updatingQueries")
+  void resultsLeaveJoinsWithAsynchronousState(String query, String join, boolean batches)
+      throws Exception {
+    sql.getConfig().set("table.exec.async-state.enabled", "true");
+    resultsThatStopMatchingLeaveJoins(query, join, batches);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void versionsThatStopMatchingLeaveJoins(boolean batches, String isAsynchronous) throws Exception {
+    if (batches) {
+      useMiniBatches();
+    }
+    sql.getConfig().set("table.exec.async-state.enabled", isAsynchronous);
+    assertThat(joinVersions("kg < cap")).containsExactly("1 3");
+  }
+
+  @Test
+  void versionsWhoseTimeStopsMatchingLeaveJoins() throws Exception {
+    List<String> rows =
+        joinVersions("CAST(ts AS TIMESTAMP_LTZ(3)) < TO_TIMESTAMP_LTZ(cap * 4000, 3)");
+    Fixtures.expectedToFail(() -> assertThat(rows).containsExactly("1 3"));
+  }
+
+  /** Key 1 has the versions 1 and 3. Key 2 has 2, and then 60. */
+  private List<String> joinVersions(String condition) throws Exception {
+    sql.getConfig().set("parallelism.default", "1");
+    elsewhere(
+        "CREATE TABLE scans (id BIGINT NOT NULL, kg BIGINT NOT NULL)",
+        "CREATE TABLE joined (id BIGINT PRIMARY KEY, kg BIGINT)",
+        "INSERT INTO scans VALUES (1, 1), (2, 2)");
+    var env =
+        StreamExecutionEnvironment.createLocalEnvironment(1, sql.getConfig().getConfiguration());
+    var streams = StreamTableEnvironment.create(env);
+    streams.executeSql(
+        "CREATE CATALOG lake WITH ('type' = 'ledgerline', 'uri' = '%s')"
+            .formatted(folder.resolve("lake")));
+    streams.useCatalog("lake");
+    streams.createTemporaryView(
+        "timed",
+        LakeSource.from(folder.resolve("lake").toString(), "scans").follow().read(env),
+        Schema.newBuilder()
+            .columnByExpression("ts", "TO_TIMESTAMP_LTZ(kg * 4000, 3)")
+            .watermark("ts", "ts")
+            .build());
+    sql.getCatalog("lake").orElseThrow().close();
+    sql = streams;
+    TableResult job =
+        start(
+            """
+            INSERT INTO joined SELECT v.id, kg FROM (
+              SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts DESC) AS r FROM timed) v
+            JOIN caps ON v.id = caps.id AND r = 1 AND %s"""
+                .formatted(condition));
+    await(job, () -> rows("joined").size() == 2);
+    elsewhere("INSERT INTO scans VALUES (2, 60)", "INSERT INTO scans VALUES (1, 3)");
+    await(job, () -> rows("joined").contains("1 3"));
+    return rows("joined");
   }
 
   @Test

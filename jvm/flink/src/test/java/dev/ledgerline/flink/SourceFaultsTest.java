@@ -12,11 +12,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.JobStatus;
+import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.functions.RichMapFunction;
+import org.apache.flink.api.common.state.CheckpointListener;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.CheckpointingOptions;
@@ -174,6 +179,68 @@ class SourceFaultsTest extends WithCluster {
     }
     writeMore();
     finish(job);
+  }
+
+  /** Holds up its task's mail from the end of a checkpoint until it is let go. */
+  private static final class Busy implements MapFunction<RowData, RowData>, CheckpointListener {
+    private static final long serialVersionUID = 1L;
+    private static final ReentrantLock GATE = new ReentrantLock();
+
+    @Override
+    public RowData map(RowData row) {
+      Pipeline.appended(0);
+      return row;
+    }
+
+    @Override
+    public void notifyCheckpointComplete(long checkpoint) throws InterruptedException {
+      GATE.lockInterruptibly();
+      GATE.unlock();
+    }
+  }
+
+  private void checkpointUntil(JobID job, Callable<Boolean> condition) throws Exception {
+    await(
+        job,
+        () -> {
+          if (condition.call()) {
+            return true;
+          }
+          cluster.triggerCheckpoint(job).exceptionally(whileRestarting -> null).get();
+          return false;
+        });
+  }
+
+  @Test
+  void noUnalignedCheckpointOvertakesTheSplitsOfBusyTasks() throws Exception {
+    configuration.set(CheckpointingOptions.ENABLE_UNALIGNED, true);
+    configuration.set(CheckpointingOptions.CHECKPOINTING_INTERVAL, Duration.ofDays(10_000));
+    var env = new StreamExecutionEnvironment(configuration).setParallelism(1);
+    DataStream<RowData> read = LakeSource.from(place.toString(), "events").follow().read(env);
+    LakeSink.into(place.toString(), "events_copy")
+        .write(read.map(new Busy(), read.getType()), Pipeline.TYPE);
+    JobID job = submit(env.getStreamGraph().getJobGraph(), null);
+    append();
+    checkpointUntil(job, () -> rows("events_copy").size() == ROWS);
+    Future<String> overtaking;
+    Busy.GATE.lock();
+    try {
+      cluster.triggerCheckpoint(job).get();
+      await(job, Busy.GATE::hasQueuedThreads);
+      // Nothing shows when mail has come. On a slower machine, the test only proves less.
+      append();
+      Thread.sleep(3000);
+      overtaking = cluster.triggerCheckpoint(job);
+      Thread.sleep(1000);
+    } finally {
+      Busy.GATE.unlock();
+    }
+    overtaking.get();
+    Pipeline.FAILURES.set(1);
+    Pipeline.write(lake.table("events"), Table::append, -1, -1);
+    await(job, () -> Pipeline.FAILURES.get() <= 0);
+    checkpointUntil(job, () -> rows("events_copy").contains("-1 -1"));
+    assertThat(rows("events_copy")).isEqualTo(rows("events"));
   }
 
   @Test

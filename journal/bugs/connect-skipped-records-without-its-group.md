@@ -1,0 +1,15 @@
+# Connect started by time again when its consumer group had no offset
+
+**Found by** an independent test of the connectors, run by a model.
+
+**Showed.** With `auto.offset.reset=latest`, a connector was stopped and its group deleted. It skipped the records that came meanwhile. With `by_duration`, it did so in any partition that had no recent record.
+
+**Cause.** Only the group held the start. And by duration, Kafka's consumer takes no position until a record comes, so there was no start to commit.
+
+**Fix.** The consumer resets to the earliest record, and `Starts` finds the start: from the tables' offsets, or else from a start that a table keeps, or else by time.
+
+**Test.** `OffsetsTest.onlyTheFirstStartGoesByTime` and `routedRecordsResumeWithoutTheirGroup`.
+
+**Cost.** With those two settings, a table gets one commit with no rows for a task's new partitions. If transforms choose tables, a start with no group reads the offsets of every table in the lake.
+
+**Left.** If the group is gone and no table that the connector writes has a start, it looks new. So it is if its table was replaced while it was stopped, or if transforms choose tables and its task had written to none.
