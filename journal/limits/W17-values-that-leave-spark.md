@@ -11,4 +11,17 @@ The first should be refused and the second saved, and nothing that sees only the
 | Check it against the newest | A `count()` between the read and the write hides the loss, and a notebook's writes are still refused for having looked |
 | Recognise collected rows by identity or by value | It misses every value that the program has worked on, which is the usual reason to collect one |
 
-The rules were weighed by reasoning. A frame, a cache, an RDD and their checkpoints stay within Spark, and are checked. Spark's `KnownIssuesTest` shows the two cases that are not.
+Those rules were weighed by reasoning. A narrower one was built. A scan that was planned under `collect`, `head`, `tail` or `toLocalIterator`, and not under `show` or a count, was kept as an input of the table's next write.
+
+| Case | Outcome |
+|---|---|
+| Collected rows or a broadcast value are written back over another's write | Rightly refused |
+| `show()`, another's write, and an overwrite with new data | Rightly saved |
+| The same with `first()` | Falsely refused |
+| A second `first()` between the read and the write | The other's write is lost |
+| `UPDATE t SET kg = 11`, where 11 came from a collected 10 | Lost, since the statement has a fresh scan of its own |
+| A collected aggregate | Not noticed |
+
+It refused programs that work today, and still could not promise anything, so it was taken out.
+
+A frame, a cache, an RDD and their checkpoints stay within Spark, and are checked. Spark's `KnownIssuesTest` shows the two cases that are not.

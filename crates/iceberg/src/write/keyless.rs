@@ -65,10 +65,11 @@ impl Doubt {
         };
         let may_double = match &self.evidence {
             _ if self.has_failed.load(Relaxed) => true,
-            Evidence::Scanned => rivals.is_none_or(|files| !files.is_empty()),
+            Evidence::Scanned => rivals.is_none_or(|it| !it.files.is_empty()),
             Evidence::Rows(own) => {
-                let theirs = Plan { files: rivals.clone().unwrap_or_default(), ..Plan::default() };
-                self.shares_a_key(&view, own, rivals).await?
+                let (files, of_upserts) = rivals.map(|it| (it.files, it.of_upserts)).unzip();
+                let theirs = Plan { files: of_upserts.unwrap_or_default(), ..Plan::default() };
+                self.shares_a_key(&view, own, files).await?
                     || likely_keys::is_shared(&view, plan_of(own), theirs).await?
             }
         };
@@ -139,10 +140,17 @@ fn plan_of(own: &[DataFile]) -> Plan {
     Plan { files: files.collect(), ..Plan::default() }
 }
 
-/// The files that were added after a version by writes which may have read. None after a restore,
-/// when any row may be new.
-async fn rivals(view: &TableView, after: Version) -> Result<Option<Vec<LiveFile>>> {
-    let mut files = Vec::new();
+/// The files that were added by writes which may have read.
+#[derive(Default)]
+struct Rivals {
+    files: Vec<LiveFile>,
+    /// All but those of overwrites that took no row away. An upsert that finds no row appends.
+    of_upserts: Vec<LiveFile>,
+}
+
+/// Those after a version. None after a restore, when any row may be new.
+async fn rivals(view: &TableView, after: Version) -> Result<Option<Rivals>> {
+    let mut rivals = Rivals::default();
     let mut batches = pin!(view.log_view().commits_after(after).await?);
     while let Some(commits) = batches.try_next().await? {
         for commit in commits {
@@ -150,11 +158,17 @@ async fn rivals(view: &TableView, after: Version) -> Result<Option<Vec<LiveFile>
                 Operation::Restore(_) => return Ok(None),
                 Operation::Compact | Operation::Resolve | Operation::Import => {}
                 Operation::Append if !may_be_an_upsert(&commit.change) => {}
-                _ => files.extend(commit.added()),
+                Operation::Overwrite if commit.change.taken.is_empty() => {
+                    rivals.files.extend(commit.added())
+                }
+                _ => {
+                    rivals.files.extend(commit.added());
+                    rivals.of_upserts.extend(commit.added());
+                }
             }
         }
     }
-    Ok(Some(files))
+    Ok(Some(rivals))
 }
 
 /// Whether an append's writer had read the table, or is an engine but no stream.

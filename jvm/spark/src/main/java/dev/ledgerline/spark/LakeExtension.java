@@ -11,6 +11,7 @@ import java.util.Set;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import org.apache.spark.sql.catalyst.analysis.EliminateSubqueryAliases;
+import org.apache.spark.sql.catalyst.analysis.EliminateView;
 import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier;
 import org.apache.spark.sql.catalyst.analysis.ResolvedTable;
 import org.apache.spark.sql.catalyst.expressions.Alias;
@@ -84,7 +85,8 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
         // Spark runs it as a truncation, which is given no options.
         Usage.TRUNCATION.check(target.options());
         if (delete.condition().equals(Literal.TrueLiteral())
-            && EliminateSubqueryAliases.apply(delete.table()) instanceof DataSourceV2Relation
+            && EliminateView.apply(EliminateSubqueryAliases.apply(delete.table()))
+                instanceof DataSourceV2Relation
             && target.catalog().getOrElse(() -> null) instanceof LakeCatalog catalog) {
           // As a delete, it would fail once a cache had taken its table's place.
           return new TruncateTable(ResolvedTable.create(catalog, target.identifier().get(), table));

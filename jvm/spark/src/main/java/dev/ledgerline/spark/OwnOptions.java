@@ -6,12 +6,15 @@ import dev.ledgerline.InvalidInputException;
 import java.util.HashMap;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.analysis.AnalysisContext;
+import org.apache.spark.sql.catalyst.analysis.RelationTimeTravel;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.plans.logical.InsertIntoStatement;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.MergeIntoTable;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.streaming.StreamingRelationV2;
+import org.apache.spark.sql.execution.command.ExplainCommand;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.Option;
@@ -46,9 +49,25 @@ final class OwnOptions extends Rule<LogicalPlan> {
       checkInsertInto(insert.table());
     } else if (node instanceof V2WriteCommand write) {
       checkView((LogicalPlan) write.table());
+    } else if (node instanceof RelationTimeTravel past
+        && past.relation() instanceof UnresolvedRelation read
+        && isInLake(read)) {
+      Usage.PAST_READ.check(read.options());
+    } else if (node instanceof ExplainCommand explain
+        && explain.logicalPlan().exists(this::evolvesTable)) {
+      throw new InvalidInputException(
+          "Spark would add the columns as it explained this: leave out WITH SCHEMA EVOLUTION");
     }
     checkView(node);
     return node instanceof UnresolvedRelation it && needsOwn(it) ? resolve(it) : node;
+  }
+
+  private boolean evolvesTable(LogicalPlan node) {
+    return node instanceof MergeIntoTable merge
+        && merge.withSchemaEvolution()
+        && merge
+            .targetTable()
+            .exists(it -> it instanceof UnresolvedRelation name && isInLake(name));
   }
 
   /** Spark drops the options that a temporary view is given. */
@@ -97,6 +116,11 @@ final class OwnOptions extends Rule<LogicalPlan> {
         || read.options().containsKey(UnresolvedRelation.REQUIRED_WRITE_PRIVILEGES())) {
       return false;
     }
+    return isInLake(read);
+  }
+
+  private boolean isInLake(UnresolvedRelation table) {
+    var name = table.multipartIdentifier();
     var names = session.sessionState().analyzer().getRelationResolution();
     return names.lookupTempView(name).isEmpty()
         && names.CatalogAndIdentifier()

@@ -12,6 +12,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 /** The options that each use of a table takes. Any other is refused, unless it changes no row. */
 enum Usage {
   READ("a read", ""),
+  PAST_READ("a read with AS OF", ""),
   VIEW("a temporary view", ""),
   STREAM("a stream", "startingVersion maxBytesPerTrigger skipChangeCommits"),
   CHANGES("a read of changes", "startingVersion endingVersion oldRows"),
@@ -93,7 +94,7 @@ enum Usage {
 
   private void checkSetting(String name, String value) {
     Set<String> foreign =
-        Set.of(READ, VIEW, STREAM, CHANGES, CHANGE_STREAM).contains(this)
+        Set.of(READ, PAST_READ, VIEW, STREAM, CHANGES, CHANGE_STREAM).contains(this)
             ? FOREIGN_READ_SETTINGS
             : FOREIGN_WRITE_SETTINGS;
     boolean isOurs =

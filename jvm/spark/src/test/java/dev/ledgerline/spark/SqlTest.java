@@ -253,4 +253,29 @@ class SqlTest extends WithSpark {
     }
     assertThat(last).isEqualTo(Examples.blocks("spark.md", "text").get(0).lines().toList());
   }
+
+  @Test
+  void aViewOfACachedTableCanBeEmptied() {
+    final Table table = table("t", Fixtures.KEYED, 1, 10, 2, 20);
+    sql("CACHE TABLE t");
+    spark.table("t").where("id = 1").createOrReplaceTempView("some");
+    assertThatThrownBy(() -> sql("DELETE FROM some"));
+    assertThat(Fixtures.rows(table)).hasSize(2);
+    spark.table("t").createOrReplaceTempView("whole");
+    sql("DELETE FROM whole");
+    assertThat(Fixtures.rows(table)).isEmpty();
+    assertThat(sql("TABLE t")).isEmpty();
+  }
+
+  @Test
+  void explainingAMergeAddsNoColumn() {
+    final Table table = table("t", Fixtures.KEYED, 1, 10);
+    String merge =
+        "MERGE %s INTO t USING (SELECT 2L id, 20L kg, 'a' more) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *";
+    sql("EXPLAIN " + merge.formatted(""));
+    refuses("EXPLAIN " + merge.formatted("WITH SCHEMA EVOLUTION"), "would add the columns");
+    assertThat(table.version()).isOne();
+    sql(merge.formatted("WITH SCHEMA EVOLUTION"));
+    assertThat(Fixtures.rows(table)).containsExactly("1 10 null", "2 20 a");
+  }
 }

@@ -141,4 +141,14 @@ class UsageTest extends WithSpark {
     spark.sql("SELECT 5L AS id, 50L AS kg").writeTo("v").append();
     assertThat(Fixtures.rows(table)).containsExactly("1 10", "2 20", "3 30", "4 40", "5 50");
   }
+
+  @Test
+  void eachReadOfOneVersionHasItsOptionsChecked() {
+    table("twice", Fixtures.KEYED, 1, 10);
+    String query =
+        "SELECT * FROM twice VERSION AS OF 1 UNION ALL SELECT * FROM twice VERSION AS OF 1 WITH (%s)";
+    refuses(query.formatted("branch = 'b'"), "cannot honour the option branch");
+    refuses(query.formatted("'snapshot-id' = '0'"), "snapshot-id");
+    assertThat(sql(query.formatted("'split-size' = '9'"))).containsExactly("1 10", "1 10");
+  }
 }
