@@ -158,7 +158,7 @@ async fn rivals(view: &TableView, after: Version) -> Result<Option<Rivals>> {
                 Operation::Restore(_) => return Ok(None),
                 Operation::Compact | Operation::Resolve | Operation::Import => {}
                 Operation::Append if !may_be_an_upsert(&commit.change) => {}
-                Operation::Overwrite if commit.change.taken.is_empty() => {
+                _ if commit.change.replaces.is_some() && commit.change.taken.is_empty() => {
                     rivals.files.extend(commit.added())
                 }
                 _ => {
