@@ -30,7 +30,8 @@ record CastSite(String variable, String type, String rest) {
     String value = "\\b" + Pattern.quote(variable) + "\\b";
     String stores = "\\.(?:set|write|put)\\w*\\([^;]*" + value + "|] = " + value;
     String copy = "(?:\\([\\w.]+\\) ?)?" + value + ";";
-    String cast = "[^;=]*DecimalDataUtils\\.(?:castTo\\w+|doubleValue)\\(" + value;
+    String cast =
+        "[^;=]*DecimalDataUtils\\.(?:cast\\w+|doubleValue)\\((?:\\(\\(\\w+\\)\\()?" + value;
     return Pattern.compile(stores).matcher(rest).find()
         || Pattern.compile("\\s([\\w$]+) = (?:" + copy + (mayBeCast ? "|" + cast : "") + ")")
             .matcher(rest)
