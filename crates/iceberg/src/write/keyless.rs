@@ -69,8 +69,10 @@ impl Doubt {
             Evidence::Rows(own) => {
                 let (files, of_upserts) = rivals.map(|it| (it.files, it.of_upserts)).unzip();
                 let theirs = Plan { files: of_upserts.unwrap_or_default(), ..Plan::default() };
+                // The first rows of a new table all look like keys.
+                let is_first_row = self.seen == 0 && own.iter().map(|it| it.rows).sum::<u64>() == 1;
                 self.shares_a_key(&view, own, files).await?
-                    || likely_keys::is_shared(&view, plan_of(own), theirs).await?
+                    || !is_first_row && likely_keys::is_shared(&view, plan_of(own), theirs).await?
             }
         };
         if may_double {
