@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Left.** Each nested `IN` still about doubles planning, but that ends: 16 levels took 10 s in a debug build on a busy machine, and 17 are refused (`test_nested_subqueries_are_answered_or_refused`).
+
+A `DISTINCT` of an expression ends early under a bare `LIMIT`. Sorted by that expression it reads the whole series, as DuckDB 1.5 does, which had not ended after 8 s.

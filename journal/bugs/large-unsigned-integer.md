@@ -6,7 +6,7 @@
 
 **Cause.** pyarrow takes Python's integers for signed ones.
 
-**Fix.** After an overflow, a column of such integers is made unsigned. Nested ones still need an Arrow array.
+**Fix.** After an overflow, a column of such integers is made unsigned. [So are nested ones](python-values-that-were-refused.md).
 
 **Test.** `test_a_list_of_rows_may_hold_any_unsigned_integer`.
 

@@ -8,10 +8,10 @@
 |---|---|
 | reads the outer row in the `ON` of an outer join, in a side that may be null, in a union, or under a window other than by `=` | Write a join |
 | is an aggregate with a condition on the outer row alone, as in `(SELECT count(*) FROM a WHERE c.z > 7)` | Put that condition in a `CASE` around it |
-| stands for one value and is no aggregate, or has [groups that may be several](subquery-repeated-the-outer-row.md), even where the rows make them one | Use `max` or `any_value` |
-| has a `LIMIT` after it has met the outer row, as for the latest row of a key | Compare with `max`, or use `first_value(x ORDER BY ...)` |
+| stands for one value, and meets the outer row other than by `=`, or has [groups that may be several](subquery-repeated-the-outer-row.md), even where the rows make them one | Write a join |
+| has a `LIMIT` after it has met the outer row, other than `LIMIT 1` for one value | Join, and number the rows |
 | reads a query two levels around it | Write a join |
-| stands for one value in `ON`, in the `ORDER BY` of `DISTINCT` or `GROUP BY ALL`, in `GROUP BY` or within an aggregate | Select it in a subquery first |
+| stands for one value in `ON`, in the `ORDER BY` of `DISTINCT` or `GROUP BY ALL`, or in an aggregate with grouping sets | Select it in a subquery first |
 | [draws or numbers its rows](subquery-ran-twice.md) after it has met the outer row, under `ANY` or `ALL`, other than `= ANY` and `<> ALL` | Write a join |
 | has [a total among its groups](subquery-lost-its-total.md), as `ROLLUP` does | Join to a grouped subquery |
 | joins groups or `DISTINCT` rows that meet the outer row other than by `column = ...`, or filters them by another subquery | Write a join |
@@ -29,7 +29,7 @@ In a merge's `WHEN NOT MATCHED`, a bare name that both sides have is ambiguous, 
 So are a few [stacked queries](../reviews/stacked-queries.md): a sorted `UNION ALL` whose sides have equal or constant columns, which fails DataFusion's check of its own plan;
 the minus of a `rank` or an `ntile`, which are unsigned (cast them); and `unnest` in a result that selects a column and gives its name to another.
 
-So are two aggregates or windows that differ only in brackets, as `sum((a + b) * 2)` beside `sum(a + b * 2)`, and `bool_and` or `bool_or` over a frame whose start moves.
+So are two aggregates or windows that differ only in brackets, as `sum((a + b) * 2)` beside `sum(a + b * 2)`.
 A struct that is made and cast in a result can be cast before the query's `WHERE`, and so fail at a value in a row that is left out. Use `TRY_CAST`.
 
 So are [some uses of nested values](../reviews/nested-values.md), which DataFusion has no rule for (`test_nested_nulls.py`): `m[k]` with a column as the key (use `map_extract`),
@@ -41,4 +41,6 @@ One whose first term selects a correlated `count` fails with "field nullability 
 **Cause.** DataFusion runs a correlated subquery only as a join, and can make one only of some shapes.
 
 **Tried.** Rewrites for single shapes: an inner join's `ON` is now made a filter, and columns that are equated with the outer row pass through groups.
+A subquery that stands for one value is made an aggregate, which takes its first row under `LIMIT 1`, and otherwise fails at a second. One in `GROUP BY` or within an aggregate is computed first. `bool_and` and `bool_or` follow a moving frame as sums of floats do. `test_what_datafusion_cannot_plan_is_answered_as_in_duckdb` shows these.
+The minus of a rank is refused by the planner before any rule of ours sees it.
 The rest needs a general way to join a subquery to the outer rows' distinct values, which was not tried.

@@ -9,7 +9,8 @@ from __future__ import annotations
 import numbers
 import re
 import sys
-from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping, Sequence, Sized, ValuesView
 from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
@@ -137,7 +138,7 @@ def _to_arrow(rows: Any) -> Any:
 
     if is_a(rows, "pandas", "DataFrame"):
         keeps_index = _is_index_data(rows)
-        table, rows = _with_uuids(lambda it: pa.Table.from_pandas(it, None, keeps_index), rows)
+        table, rows = _with_uuids(lambda it: _of_frame(it, keeps_index), rows)
         levels = map(rows.index.get_level_values, range(rows.index.nlevels))
         return _checked(table, [*(values for _, values in rows.items()), *levels])
     if isinstance(rows, Mapping):
@@ -149,11 +150,7 @@ def _to_arrow(rows: Any) -> Any:
                 )
         _check_order(rows)
         given = {name: _column(name, values) for name, values in rows.items()}
-        try:
-            table, given = _with_uuids(pa.table, given)
-        except OverflowError:
-            given = {name: _unsigned_if_needed(values) for name, values in given.items()}
-            table, given = _with_uuids(pa.table, given)
+        table, given = _with_uuids(_of_columns, given)
         return _checked(table, given.values())
     if is_row_list(rows):
         columns = dict.fromkeys(name for row in rows for name in row)
@@ -167,7 +164,7 @@ def _check_order(columns: Mapping[str, Any]) -> None:
     """Values are paired into rows by position, so the columns must agree on an order."""
     indexes = {name: it.index for name, it in columns.items() if is_a(it, "pandas", "Series")}
     for (one, index), (other, others) in pairwise(indexes.items()):
-        if not index.equals(others):
+        if not index.equals(others) and not index.astype(object).equals(others.astype(object)):
             raise InvalidInputError(
                 f"the Series {one!r} and {other!r} have different indexes: make a DataFrame to "
                 "pair them by index, or pass their `.array` to pair them by position"
@@ -177,15 +174,36 @@ def _check_order(columns: Mapping[str, Any]) -> None:
             raise InvalidInputError(f"the column {name!r} is a set, which has no order")
 
 
-def _unsigned_if_needed(values: Any) -> Any:
-    """pyarrow takes Python's integers for signed ones."""
+def _of_columns(columns: Mapping[str, Any]) -> Any:
     import pyarrow as pa
 
-    if not isinstance(values, Sized):
-        raise InvalidInputError("an integer is too large for int64: give the columns as lists")
-    if not isinstance(values, list | tuple) or set(map(type, values)) - {int, type(None)}:
+    try:
+        return pa.table(columns)
+    except OverflowError:
+        return pa.table({name: _unsigned_if_needed(values) for name, values in columns.items()})
+
+
+def _of_frame(frame: Any, keeps_index: bool) -> Any:
+    import pandas
+    import pyarrow as pa
+
+    try:
+        return pa.Table.from_pandas(frame, None, keeps_index)
+    except OverflowError:
+        typed = frame.copy(deep=False)
+    for at, (_, values) in enumerate(frame.items()):
+        if holds_objects(values):
+            typed.isetitem(at, pandas.arrays.ArrowExtensionArray(_unsigned_if_needed(values)))
+    typed.index = typed.index.infer_objects() if typed.index.nlevels == 1 else typed.index
+    return pa.Table.from_pandas(typed, None, keeps_index)
+
+
+def _unsigned_if_needed(values: Any) -> Any:
+    from . import _unsigned
+
+    if not holds_objects(values):
         return values
-    return pa.array(values, pa.uint64()) if any(it and it >= 2**63 for it in values) else values
+    return _unsigned.array(list(values), from_pandas=hasattr(values, "isna"))
 
 
 def _with_uuids(to_table: Callable[[Any], Any], columns: Any) -> tuple[Any, Any]:
@@ -202,19 +220,21 @@ def _with_uuids(to_table: Callable[[Any], Any], columns: Any) -> tuple[Any, Any]
     return to_table(columns), columns
 
 
-def uuids_as_text(value: Any) -> Any:
+def uuids_as_text(value: Any, spell: Callable[[Any], str] = str) -> Any:
     if is_a(value, "uuid", "UUID"):
-        return str(value)
+        return spell(value)
     if isinstance(value, dict):
-        return {name: uuids_as_text(member) for name, member in value.items()}
+        return {name: uuids_as_text(member, spell) for name, member in value.items()}
     if type(value) in (list, tuple):
-        return type(value)(map(uuids_as_text, value))
+        return type(value)(uuids_as_text(item, spell) for item in value)
+    if isinstance(value, deque | ValuesView):
+        return uuids_as_text(list(value), spell)
     if is_a(value, "pandas", "DataFrame"):
-        return value.apply(uuids_as_text)
+        return value.apply(uuids_as_text, spell=spell)
     if is_a(value, "pandas", "Series") and value.dtype == object:
-        return type(value)(uuids_as_text(value.tolist()), value.index, dtype=object)
+        return type(value)(uuids_as_text(value.tolist(), spell), value.index, dtype=object)
     if is_a(value, "numpy", "ndarray") and value.dtype == object and value.ndim == 1:
-        return uuids_as_text(value.tolist())
+        return uuids_as_text(value.tolist(), spell)
     return value
 
 

@@ -338,9 +338,9 @@ class Lake:
     ) -> BackupReport:
         """Makes a consistent copy of the lake as it runs, or brings an earlier one up to date.
 
-        The copy opens as a lake, and stays whole if this is interrupted. Once it is written to, it
-        is a backup no longer. `storage_options` are by default this lake's own. The rates are by
-        default 2,000 requests and 100 MB a second.
+        Once a first call has finished, the copy opens as a lake, and stays whole if a later one is
+        interrupted. Once it is written to, it is a backup no longer. `storage_options` are by
+        default this lake's own. The rates are by default 2,000 requests and 100 MB a second.
 
         Imported and adopted files lie outside the lake, and are not copied. A lake that needs any
         is refused, unless `leave_outside` says to go without them.
@@ -367,8 +367,9 @@ class Lake:
     def resolve(self, commit_id: str) -> Commit | None:
         """Settles a `CommitUnknownError`: the commit if it is saved, None if it never will be.
 
-        It answers for as long as the table's retention, and for 7 days if the call makes no
-        version. Later it may raise `IndeterminateError`. No error of its own means "not saved".
+        It answers for the table's retention less a minute, for 7 days if the call makes no
+        version, and for an hour of a create that was not saved. Later it may raise
+        `IndeterminateError`. No error of its own means "not saved".
         """
         saved = self._handle.resolve(commit_id)
         return None if saved is None else Commit._of(saved)

@@ -12,13 +12,7 @@ from .errors import InvalidInputError
 def with_entries(rows: Any, table: _native.Table) -> Any:
     """The same rows, in which each of the table's maps is a list of keys and values."""
     if _convert.is_a(rows, "pandas", "DataFrame"):
-        kinds = _map_columns(table, [name for name, it in rows.items() if _any_nested(it)])
-        frame = rows.copy(deep=False) if kinds else rows
-        for at, (name, values) in enumerate(rows.items() if kinds else ()):
-            if name in kinds:
-                made = [_value(it, kinds[name]) for it in values]
-                frame.isetitem(at, type(values)(made, values.index, dtype=object))
-        return frame
+        return _of_frame(rows, table)
     if hasattr(rows, "__arrow_c_stream__"):
         return rows
     if isinstance(rows, Mapping):
@@ -32,13 +26,31 @@ def with_entries(rows: Any, table: _native.Table) -> Any:
     return rows
 
 
+def _of_frame(rows: Any, table: _native.Table) -> Any:
+    """Also has None for a NaN in the place of text, where pyarrow might see only floats."""
+    from . import _nested
+
+    kinds = _types(table, [name for name, it in rows.items() if _any_nested(it)])
+    frame = rows.copy(deep=False) if kinds else rows
+    for at, (name, values) in enumerate(rows.items() if kinds else ()):
+        if name in kinds and (_has_map(kinds[name]) or _nested.has_other_than_numbers(kinds[name])):
+            made = [_nested.without_nans(_value(it, kinds[name]), kinds[name]) for it in values]
+            frame.isetitem(at, type(values)(made, values.index, dtype=object))
+    return frame
+
+
 def _any_nested(values: Any) -> bool:
     kinds = set(map(type, values)) if _convert.holds_objects(values) else ()
     return any(issubclass(it, Mapping | list | tuple) or it.__name__ == "ndarray" for it in kinds)
 
 
 def _map_columns(table: _native.Table, names: list[Any]) -> dict[str, Any]:
-    """The types of those of these columns that hold maps. Only a new name costs a request."""
+    """The types of those of these columns that hold maps."""
+    return {name: kind for name, kind in _types(table, names).items() if _has_map(kind)}
+
+
+def _types(table: _native.Table, names: list[Any]) -> dict[str, Any]:
+    """The types of these columns. Only a new name costs a request."""
     if not names:
         return {}
     import pyarrow as pa
@@ -46,7 +58,7 @@ def _map_columns(table: _native.Table, names: list[Any]) -> dict[str, Any]:
     schema = pa.schema(table)
     if not set(names) <= set(schema.names):
         schema = pa.schema(table.view(None, None))
-    return {it.name: it.type for it in schema if it.name in names and _has_map(it.type)}
+    return {it.name: it.type for it in schema if it.name in names}
 
 
 def _has_map(kind: Any) -> bool:

@@ -218,6 +218,7 @@ class Inputs:
         cls,
         tables: dict[str, Frame],
         params: dict[str, object],
+        uuids: set[str],
         token: _Token,
         labels: dict[str, str],
     ) -> Inputs: ...

@@ -13,11 +13,19 @@ from typing import Any
 import pandas
 import pyarrow as pa
 
+from . import _unsigned
+
 
 def lacks_numbers(array: Any) -> bool:
     """Whether it has a null within its values, in a place that a number could take."""
     leaves = _leaves(array) if array.type.num_fields else []
     return any(_takes_numbers(leaf.type) and leaf.null_count for leaf in leaves)
+
+
+def has_instants(kind: Any) -> bool:
+    """Whether there is a time with a zone within values of this type."""
+    parts = (kind.field(at).type for at in range(kind.num_fields))
+    return any(getattr(part, "tz", None) or has_instants(part) for part in parts)
 
 
 def check_times_of_day(array: Any) -> None:
@@ -41,7 +49,28 @@ def _leaves(array: Any) -> list[Any]:
 
 def with_nans(array: Any, cells: Any) -> Any:
     """The array that pyarrow made of these cells, with the NaNs that it took for nulls."""
-    return pa.array([_plain(it, array.type) for it in cells]) if lacks_numbers(array) else array
+    if not lacks_numbers(array):
+        return array
+    return _unsigned.array([_plain(it, array.type) for it in cells])
+
+
+def has_other_than_numbers(kind: Any) -> bool:
+    parts = [kind.field(at).type for at in range(kind.num_fields)]
+    return any(map(has_other_than_numbers, parts)) if parts else not _takes_numbers(kind)
+
+
+def without_nans(value: Any, kind: Any) -> Any:
+    """The same value, with None for each NaN where a table's column of this type holds no number."""
+    if isinstance(value, numbers.Real):
+        return value if value == value or _takes_numbers(kind) else None
+    if pa.types.is_struct(kind) and isinstance(value, Mapping):
+        kinds = {it.name: it.type for it in kind}
+        return {name: without_nans(it, kinds.get(name, pa.null())) for name, it in value.items()}
+    is_array = getattr(value, "ndim", 0) == 1 and value.dtype == object
+    has_items = kind.num_fields and not pa.types.is_struct(kind)
+    if has_items and (is_array or isinstance(value, list | tuple)):
+        return [without_nans(item, kind.field(0).type) for item in value]
+    return value
 
 
 def _takes_numbers(kind: Any) -> bool:

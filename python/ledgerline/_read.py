@@ -88,7 +88,7 @@ class Result:
         """All the rows, as a pandas frame. `options` go to `pyarrow.Table.to_pandas`.
 
         Integers with nulls become floats, or Python's own if a float would round any of them.
-        Within a list, a map or a struct, a null is None and never NaN.
+        Within a list, a map or a struct, a null is None and never NaN, and a time keeps its zone.
         """
         import pandas
         import pyarrow
@@ -99,9 +99,10 @@ class Result:
         as_dicts = {name: it for name, it in options.items() if name == "maps_as_pydicts"}
         rows, objects = self.to_arrow(), {}
         for at, field in enumerate(rows.schema):
-            # pyarrow cannot convert the first kind, and would make NaN of the second's nulls.
+            # Within a value, pyarrow cannot convert a UUID, drops a zone, and makes NaN of a null.
             if _has_uuids_within(field.type) or (
-                not is_mapped(field.type) and _nested.lacks_numbers(rows.column(at))
+                not is_mapped(field.type)
+                and (_nested.has_instants(field.type) or _nested.lacks_numbers(rows.column(at)))
             ):
                 _nested.check_times_of_day(rows.column(at))
                 objects[at] = pandas.Series(rows.column(at).to_pylist(**as_dicts), dtype=object)
@@ -124,6 +125,13 @@ class Result:
         return polars.DataFrame(_Stream(self._source.collect()))
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        # Polars would misread UUIDs and long durations, and asks for no schema that says so.
+        caller = sys._getframe().f_back
+        if caller and caller.f_globals.get("__name__", "").startswith("polars."):
+            from . import _polars
+
+            if any(map(_polars.needs_care, self.schema.types)):
+                return self.to_polars().__arrow_c_stream__()
         return self._source.stream()
 
 

@@ -26,10 +26,11 @@ def run(
 ) -> _native.Source:
     if not isinstance(tables, Mapping | None) or not all(type(it) is str for it in tables or ()):
         raise InvalidInputError('tables must give rows their names, as in {"f": frame}')
-    values = {name: _value(name, value) for name, value in _named(params).items()}
+    uuids: set[str] = set()
+    values = {name: _value(name, value, uuids) for name, value in _named(params).items()}
     try:
         frames = {name: _frame(rows) for name, rows in (tables or {}).items()}
-        return call(text, _native.Inputs(frames, values, token, _convert.labels(labels)))
+        return call(text, _native.Inputs(frames, values, uuids, token, _convert.labels(labels)))
     except BaseException:
         for rows in (tables or {}).values():
             _spent.note_unsaved(rows)
@@ -44,13 +45,19 @@ def _named(params: Params | None) -> Mapping[str, object]:
     raise InvalidInputError("params must be a dict of values by name, or a list of them")
 
 
-def _value(name: str, value: Any) -> object:
+def _value(name: str, value: Any, uuids: set[str]) -> object:
+    """Its UUIDs are given as their texts, which are added to `uuids`."""
+
+    def spell(uuid: object) -> str:
+        uuids.add(str(uuid))
+        return str(uuid)
+
     is_array = getattr(value, "ndim", 0) == 1 or hasattr(value, "to_pylist")
     if isinstance(value, Set | range) or is_array or _convert.is_a(value, "polars", "Series"):
         value = list(value)
     elif type(value).__name__ in ("NAType", "NaTType"):
         value = None
-    return _convert.one_value(name, _convert.uuids_as_text(value))
+    return _convert.one_value(name, _convert.uuids_as_text(value, spell))
 
 
 def _frame(rows: Any) -> _native.Frame:

@@ -24,7 +24,8 @@ if TYPE_CHECKING:
 class Transaction:
     """Commits when its `with` block ends, and aborts on an exception.
 
-    It holds no lock, so one that is abandoned or frozen holds nobody up.
+    It holds no lock, so one that is abandoned or frozen before its commit holds nobody up. If it
+    stops within its commit, its tables' writers wait a second or so, and then settle it.
     """
 
     def __init__(self, lake: Lake, transaction: _native.Transaction) -> None:

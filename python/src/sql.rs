@@ -1,6 +1,6 @@
 //! SQL, on threads of its own, so that a long query does not starve the network's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{FutureExt, StreamExt, TryFutureExt, future, stream};
 use ledgerline::Batches;
@@ -40,6 +40,7 @@ impl Inputs {
     fn new(
         tables: BTreeMap<String, Bound<'_, Frame>>,
         params: BTreeMap<String, Capsule<'_>>,
+        uuids: BTreeSet<String>,
         token: Token,
         labels: Labels,
     ) -> PyResult<Self> {
@@ -47,6 +48,7 @@ impl Inputs {
         Ok(Self(ledgerline_sql::Inputs {
             tables: tables.into_iter().map(|(name, it)| (name, it.get().0.clone())).collect(),
             params: params.collect::<PyResult<_>>()?,
+            uuids,
             token: values::token(token),
             labels,
         }))

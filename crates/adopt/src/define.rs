@@ -47,6 +47,7 @@ pub fn definition(
             return Err(refuse(format!("the loss of a key's or a partition's column: {ANEW}")));
         }
         inventory.order.map_or(Ok(()), |order| move_on_to(next, order))?;
+        next.properties.extend(inventory.notes.iter().cloned());
         inventory.defaulted.retain_mut(|id| ids.get(id).map(|own| *id = *own).is_some());
         for entry in &mut inventory.files {
             entry.partitions.retain_mut(|((id, _), _)| ids.get(id).map(|own| *id = *own).is_some());

@@ -33,6 +33,8 @@ type Level = (String, Option<String>);
 struct Typing<'a> {
     /// By the caller.
     given: &'a Fields,
+    /// The table, whose properties tell which types an earlier caller gave.
+    table: Option<&'a Definition>,
     /// The first file's own columns.
     stored: Fields,
     /// The paths of the files that the table has already.
@@ -59,7 +61,12 @@ pub async fn read(
         Location::Imported(uri) if uri.starts_with(&folder.uri) => Some(levels(&folder.uri, uri)),
         _ => None,
     });
-    let typing = Typing { given: &options.partition_types, stored, had: had.try_collect()? };
+    let typing = Typing {
+        given: &options.partition_types,
+        table: before.definition(),
+        stored,
+        had: had.try_collect()?,
+    };
     let partitions = add_partitions(&folder.uri, &mut files, &mut columns, &typing)?;
     let is_telling =
         |path: &&String| !path.rsplit('/').next().is_some_and(|it| it.starts_with(['_', '.']));
@@ -71,6 +78,7 @@ pub async fn read(
         stored: by_name(&columns.fields),
         fields: columns.fields,
         partitions: partitions.iter().map(|field| (field.id, Transform::Identity)).collect(),
+        notes: typing.given.iter().map(|it| (stated(it.name()), "stated".to_owned())).collect(),
         files,
         warnings: Vec::from_iter(folder.left_out.iter().find(is_telling).map(warning)),
         ..Inventory::default()
@@ -116,7 +124,7 @@ fn add_partitions(
     root: &str,
     files: &mut [Entry],
     columns: &mut Definition,
-    Typing { given: types, stored, had }: &Typing<'_>,
+    Typing { given: types, table, stored, had }: &Typing<'_>,
 ) -> Result<Vec<Field>> {
     let paths: Vec<_> = files.iter().map(|entry| levels(root, &entry.uri)).try_collect()?;
     let names = |path: &[Level]| Vec::from_iter(path.iter().map(|(name, _)| name.clone()));
@@ -150,7 +158,8 @@ fn add_partitions(
             let kind = arrow_type(&field.kind);
             return Err(Error::InvalidInput(format!("the partition {name:?} is {kind} already")));
         }
-        if given.is_none() && stored.find(&field.name).is_none() {
+        let was_given = table.is_some_and(|it| it.properties.contains_key(&stated(name)));
+        if given.is_none() && !was_given && stored.find(&field.name).is_none() {
             check_guess(&field, &texts_of(had, name), &texts_of(&paths, name))?;
         }
         if given.is_none() && GUESSED.contains(&field.kind) {
@@ -163,6 +172,11 @@ fn add_partitions(
         fields.push(field);
     }
     Ok(fields)
+}
+
+/// The property which notes that a partition's type was not guessed.
+fn stated(partition: &str) -> String {
+    format!("adopted-type.{partition}")
 }
 
 /// The partitions in a file's path: those under the root, and those with which the root ends.

@@ -46,6 +46,8 @@ pub struct Inventory {
     /// The columns that have some value other than null in a file that lacks them.
     pub defaulted: Vec<ColumnId>,
     pub partitions: Vec<Partition>,
+    /// Properties that the table is to keep for the next adoption.
+    pub notes: Vec<(String, String)>,
     pub key: Vec<ColumnId>,
     pub files: Vec<Entry>,
     pub warnings: Vec<String>,

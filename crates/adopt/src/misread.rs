@@ -20,7 +20,7 @@ pub fn judge(before: &Before, table: &Definition, files: &[Inspected]) -> Result
     let had: HashMap<_, _> = before.files().map(|it| (&it.location, content(it))).collect();
     let is_old = |it: &&Inspected| had.get(&it.file.location) == Some(&content(&it.file));
     let (old, new): (Vec<_>, Vec<_>) = files.iter().partition(is_old);
-    let mut columns = TimeColumns::of(table, files);
+    let mut columns = TimeColumns::of(table, files, &old);
     let mut fault = |it: &Inspected| {
         let clash = columns.clash(&it.times);
         Some((it.uri.clone(), it.fault.clone().or(clash)?))
@@ -39,9 +39,15 @@ pub fn judge(before: &Before, table: &Definition, files: &[Inspected]) -> Result
 struct TimeColumns(BTreeMap<ColumnId, (String, Times)>);
 
 impl TimeColumns {
-    fn of(table: &Definition, files: &[Inspected]) -> Self {
+    fn of(table: &Definition, files: &[Inspected], old: &[&Inspected]) -> Self {
         let unsaid = files.iter().flat_map(|it| &it.times).filter(|(_, it)| *it == Times::Unsaid);
-        let unsaid = BTreeSet::from_iter(unsaid.map(|(id, _)| *id));
+        let mut unsaid = BTreeSet::from_iter(unsaid.map(|(id, _)| *id));
+        // Instants came in beside 96-bit times, whose files may have gone since.
+        let had = |times: Times| {
+            let alike = old.iter().flat_map(|it| &it.times).filter(|(_, it)| *it == times);
+            BTreeSet::from_iter(alike.map(|(id, _)| *id))
+        };
+        unsaid.extend(&had(Times::Instants) - &had(Times::Local));
         let columns = all_fields(&table.fields).into_iter().filter_map(|field| {
             let times = match field.kind {
                 Type::Timestamp { zone: Some(_), .. } => Times::Instants,

@@ -316,6 +316,7 @@ fn fits(given: &DataType, kind: &Type) -> bool {
         // Impala does not mark its text as such.
         (DataType::Binary, DataType::Utf8) => true,
         (DataType::Timestamp(from, _), DataType::Timestamp(to, _)) => *from <= to,
+        (DataType::Time32(from), DataType::Time32(to)) if *from > to => false,
         _ if is_nested(kind) => !parts(given, kind).is_empty(),
         _ => always_fits(given, kind),
     }

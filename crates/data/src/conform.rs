@@ -274,7 +274,8 @@ impl Conform<'_> {
             let converted = cast(&array, &wanted).map_err(misfit)?;
             // Parquet has no seconds, so a file's unit may be finer than its column's.
             let is_finer = matches!((array.data_type(), &wanted),
-                (DataType::Timestamp(from, _), DataType::Timestamp(to, _)) if from > to);
+                (DataType::Timestamp(from, _), DataType::Timestamp(to, _))
+                | (DataType::Time32(from), DataType::Time32(to)) if from > to);
             let is_cut = is_finer && !comes_back(&array, &converted);
             return if is_cut { Err(inexact()) } else { Ok(converted) };
         }

@@ -18,11 +18,45 @@ pub fn has_default(metadata: &Json) -> bool {
 pub struct Defaults {
     defaulted: BTreeSet<String>,
     in_every_file: Option<BTreeSet<String>>,
+    is_by_spark: bool,
 }
 
 impl Defaults {
     /// Takes in a file that has rows. Fails once any lacks a column that has a default in another.
     pub fn check(&mut self, file: &Schema) -> Result<(), String> {
+        self.note(file);
+        self.defaulted
+            .iter()
+            .find(|it| self.is_lacking(it))
+            .map_or(Ok(()), |it| Err(Self::lost(it)))
+    }
+
+    /// Why files that lack this column are refused.
+    pub fn lost(name: &str) -> String {
+        format!(
+            "some of the files lack {name:?}, whose default for older rows would become null: \
+             have Spark write the table again"
+        )
+    }
+
+    /// Whether any file gives this column a default.
+    pub fn has_default(&self, name: &str) -> bool {
+        self.defaulted.contains(&name.to_lowercase())
+    }
+
+    /// Whether any file lacks this column.
+    pub fn is_lacking(&self, name: &str) -> bool {
+        self.in_every_file.as_ref().is_some_and(|it| !it.contains(&name.to_lowercase()))
+    }
+
+    /// Whether Spark wrote any of them.
+    pub fn is_by_spark(&self) -> bool {
+        self.is_by_spark
+    }
+
+    /// Takes in a file, whatever it lacks.
+    pub fn note(&mut self, file: &Schema) {
+        self.is_by_spark |= file.metadata().contains_key(SPARK_SCHEMA);
         let names = BTreeSet::from_iter(file.fields().iter().map(|it| it.name().to_lowercase()));
         let common = self.in_every_file.get_or_insert_with(|| names.clone());
         common.retain(|name| names.contains(name));
@@ -34,12 +68,5 @@ impl Defaults {
             .flatten()
             .filter(|it| has_default(&it["metadata"]));
         self.defaulted.extend(fields.filter_map(|it| Some(it["name"].as_str()?.to_lowercase())));
-        match self.defaulted.difference(common).next() {
-            Some(name) => Err(format!(
-                "some of the files lack {name:?}, whose default for older rows would become null: \
-                 have Spark write the table again"
-            )),
-            None => Ok(()),
-        }
     }
 }

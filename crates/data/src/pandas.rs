@@ -63,15 +63,19 @@ impl RangeIndex {
     }
 
     /// All the rows of its file, in their order, with the index as a last column.
+    ///
+    /// A file that pyarrow has sorted keeps the note, and nothing tells it from one that was not. So
+    /// several rows are refused, unless the user says that the file `is_in_order`.
     pub fn added_to(
         self,
         mut rows: impl RecordBatchReader + Send,
+        is_in_order: bool,
     ) -> Result<impl RecordBatchReader + Send, ArrowError> {
         let column = Arc::new(Field::new(&self.name, DataType::Int64, true));
         let fields = Vec::from_iter(rows.schema().fields().iter().cloned().chain([column]));
         let schema = SchemaRef::new(Schema::new(fields));
+        let name = self.name.clone();
         let misfit = move || {
-            let name = &self.name;
             ArrowError::SchemaError(format!(
                 "the index {name:?} that pandas noted is of other rows"
             ))
@@ -79,6 +83,14 @@ impl RangeIndex {
         let (start, stop, step) = self.start_stop_step.ok_or_else(&misfit)?;
         let mut ids = std::iter::successors(Some(start), move |id| id.checked_add(step))
             .take_while(move |id| stop.cmp(id) == step.cmp(&0));
+        if !is_in_order && ids.clone().nth(1).is_some() {
+            return Err(ArrowError::SchemaError(format!(
+                "pandas kept the index {:?} in no column, so it fits the rows only if nothing has \
+                 sorted them since: if so, pass --trust-pandas-index, or else save the frame again \
+                 with index=True",
+                self.name
+            )));
+        }
         let whole = schema.clone();
         let mut next = move || {
             let Some(batch) = rows.next().transpose()? else {

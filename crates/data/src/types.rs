@@ -267,6 +267,7 @@ pub fn always_fits(given: &DataType, kind: &Type) -> bool {
         (Arrow::Timestamp(from, _), Type::Timestamp { unit, .. }) => {
             *from <= Form::Stored.unit(*unit)
         }
+        (Arrow::Time32(_), Type::Time(TimeUnit::Second)) => true,
         _ => leaf_type(given).is_some_and(|given| widens(&given, kind)),
     }
 }

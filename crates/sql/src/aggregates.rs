@@ -57,6 +57,7 @@ pub fn replace(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             *function = Arc::new(Extreme::new(order).into());
             true
         }
+        "bool_and" | "bool_or" => !is_distinct,
         name => gives.is_floating() && TOTALS.iter().any(|start| name.starts_with(start)),
     };
     // Even a frame that only grows may be run backwards.

@@ -304,7 +304,7 @@ pub fn name_sought(plan: LogicalPlan) -> Result<LogicalPlan> {
     if values.is_empty() { Ok(plan) } else { computing(values, exprs, &plan) }
 }
 
-fn is_correlated(expr: &Expr) -> bool {
+pub fn is_correlated(expr: &Expr) -> bool {
     match expr {
         Expr::ScalarSubquery(subquery)
         | Expr::Exists(Exists { subquery, .. })

@@ -1,6 +1,6 @@
 //! What a caller gives beside the text of its statements.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use datafusion::common::ScalarValue;
 use ledgerline::{Note, Result, Token, Transaction, TransactionTable};
@@ -14,6 +14,8 @@ pub struct Inputs {
     pub tables: BTreeMap<String, Frame>,
     /// The values of `$name`. That of `$1`, or of the first `?`, goes by the name `1`.
     pub params: BTreeMap<String, ScalarValue>,
+    /// The texts within `params` that stand for UUIDs. They are refused beside plain bytes.
+    pub uuids: BTreeSet<String>,
     /// Has the writes applied exactly once. They must be one statement or one transaction.
     pub token: Option<Token>,
     /// For the history of the commits that the statements make.

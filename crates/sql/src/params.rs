@@ -1,7 +1,7 @@
 //! Parameters. Each becomes a constant in the parsed statement, so it is never read as SQL, and it
 //! means what that constant would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use arrow::array::{Array, ArrayRef, AsArray};
@@ -13,16 +13,17 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Location;
 use ledgerline::{Error, Result};
 use ledgerline_data::conform::{cast, item_of};
-use ledgerline_expr::language::Ledgerline;
+use ledgerline_expr::language::{Kernel, Ledgerline, UuidText, call};
 use ledgerline_expr::walk;
 use ledgerline_format::DEEPEST_NESTING;
 
 use crate::tables::quoted;
-use crate::{failed, invalid};
+use crate::{Inputs, failed, invalid};
 
 /// Puts values in the place of parameters, in the statements of one text in turn.
 pub struct Binder<'a> {
     values: &'a BTreeMap<String, ScalarValue>,
+    uuids: &'a BTreeSet<String>,
     /// Where each `?` so far stands, in order.
     marks: Vec<Location>,
     /// The highest number that a parameter has had.
@@ -30,8 +31,8 @@ pub struct Binder<'a> {
 }
 
 impl<'a> Binder<'a> {
-    pub fn new(values: &'a BTreeMap<String, ScalarValue>) -> Self {
-        Self { values, marks: Vec::new(), highest: 0 }
+    pub fn new(inputs: &'a Inputs) -> Self {
+        Self { values: &inputs.params, uuids: &inputs.uuids, marks: Vec::new(), highest: 0 }
     }
 
     pub fn bind(&mut self, statement: &mut ast::Statement) -> Result<()> {
@@ -109,6 +110,15 @@ impl VisitorMut for Binder<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         self.bind_expr(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        if let Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) = expr
+            && self.uuids.contains(text)
+        {
+            *expr = call(UuidText::NAME, [expr.clone()]);
+        }
+        ControlFlow::Continue(())
     }
 
     fn pre_visit_value(&mut self, value: &mut ValueWithSpan) -> ControlFlow<Error> {

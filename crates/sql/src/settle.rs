@@ -22,10 +22,10 @@ use ledgerline_expr::language::{
 
 use crate::held::Held;
 use crate::values::unite_cells;
-use crate::{aggregates, correlated, named, set_operations, sorting, using};
+use crate::{aggregates, correlated, json, named, set_operations, single, sorting, using};
 
 pub fn settle(plan: LogicalPlan) -> Result<LogicalPlan> {
-    Outer::default().settle(plan)
+    Outer::default().settle(json::prepare_casts(plan)?)
 }
 
 #[derive(Default)]
@@ -54,7 +54,8 @@ impl<'a> Outer<'a> {
     }
 
     fn settle(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let plan = self.settle_inputs(sorting::resolved(using::unmarked(plan))?)?;
+        let plan = single::before_groups(sorting::resolved(using::unmarked(plan))?)?;
+        let plan = self.settle_inputs(plan)?;
         let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
         let totals = Vec::from_iter(plan.inputs().into_iter().flat_map(totals_of));
         let held = RefCell::new(Held::default());
@@ -120,9 +121,11 @@ impl<'a> Outer<'a> {
                     return plan_err!("a subquery can read only the query just around it");
                 }
             }
-            Expr::ScalarSubquery(subquery) | Expr::Exists(Exists { subquery, .. }) => {
+            Expr::ScalarSubquery(subquery) => {
+                single::aggregate(&mut subquery.subquery)?;
                 Outer::of(schema).subquery(subquery)?;
             }
+            Expr::Exists(Exists { subquery, .. }) => Outer::of(schema).subquery(subquery)?,
             Expr::InSubquery(InSubquery { expr: value, subquery, .. }) => {
                 Outer::of(schema).subquery(subquery)?;
                 compare_with_rows(value, Operator::Eq, schema, &mut subquery.subquery)?;

@@ -53,7 +53,7 @@ pub(crate) fn parse_with(text: &str, inputs: &Inputs) -> Result<Vec<Statement>> 
 }
 
 fn parse_all(mut parser: Parser<'_>, inputs: &Inputs) -> Result<Vec<Statement>> {
-    let (mut statements, mut binder) = (Vec::new(), Binder::new(&inputs.params));
+    let (mut statements, mut binder) = (Vec::new(), Binder::new(inputs));
     loop {
         while parser.consume_token(&Token::SemiColon) {}
         if parser.peek_token() == Token::EOF {

@@ -246,6 +246,29 @@ def test_a_transactional_table_is_refused(take, source, way, name):
 
 
 @pytest.mark.parametrize("way", ["adopt", "import", "list"])
+def test_a_folder_that_is_named_for_a_date_is_taken_unless_impala_wrote_it(take, source, way):
+    for id, name in enumerate(["base_2026", "base_20270105", "delta_2026_2027"]):
+        put(source / name / "a.parquet", {"id": [id]})
+    impalas = "base_2027/8d4a1f0c2b7e9a31-5c6d7e8f00000000_1473321_data.0.parquet"
+    file = put(source / impalas, {"id": [9]})
+    with pytest.raises(ll.UnsupportedError, match="Hive or Impala"):
+        take(way)
+    file.unlink()
+    assert values(take(way), "id") == [0, 1, 2]
+
+
+def test_times_of_day_in_whole_seconds_are_imported_into_a_column_of_those(lake, source):
+    table = lake.create_table("t", pa.schema({"id": pa.int64(), "at": pa.time32("s")}))
+    put(source / "a.parquet", {"id": [1], "at": pa.array([5000], pa.time32("ms"))})
+    lake.import_files("t", source)
+    put(source / "b.parquet", {"id": [2], "at": pa.array([5001], pa.time32("ms"))})
+    with pytest.raises(ll.InvalidInputError, match="exactly"):
+        lake.import_files("t", source, only_new=True)
+    for condition, count in [("=", 1), ("<=", 1), (">", 0)]:
+        assert table.scan(where=f"at {condition} TIME '00:00:05'").count() == count
+
+
+@pytest.mark.parametrize("way", ["adopt", "import", "list"])
 @pytest.mark.parametrize(
     ("job", "marker", "why"),
     [

@@ -65,3 +65,59 @@ def test_merge_schema_makes_no_second_spelling_of_a_column(table):
     with pytest.raises(ll.InvalidInputError, match="spells"):
         table.append({"id": [1], "KG": [2]}, merge_schema=True)
     assert table.version() == 0
+
+
+def put_as_spark(path, columns):
+    default = {"EXISTS_DEFAULT": "'open'"}
+    fields = [{"name": it, "metadata": default if it == "state" else {}} for it in columns]
+    notes = {"org.apache.spark.sql.parquet.row.metadata": json.dumps({"fields": fields})}
+    pq.write_table(pq.read_table(put(path, columns)).replace_schema_metadata(notes), path)
+    return path
+
+
+@pytest.mark.parametrize("way", ["folder", "list", "rewritten"])
+def test_a_later_import_leaves_no_older_row_without_its_default(lake, source, way):
+    def take(name, columns):
+        path = put_as_spark(source / name, columns)
+        return lake.import_files("t", [path] if way == "list" else source, only_new=True).rows
+
+    take("a.parquet", {"id": [1]})
+    lake.sql("ALTER TABLE t ADD COLUMN state TEXT")
+    assert take("b.parquet", {"id": [2]}) == 1
+    if way == "rewritten":
+        lake.table("t").overwrite(lake.table("t").scan().to_arrow())
+    newer = {"id": [3, 4], "state": ["shut", None]}
+    with pytest.raises(ll.InvalidInputError, match="update those rows"):
+        take("c.parquet", newer)
+    lake.sql("UPDATE t SET state = 'open'")
+    assert take("c.parquet", newer) == 2
+    assert take("d.parquet", {"id": [5], "state": ["shut"]}) == 1
+    with pytest.raises(ll.InvalidInputError, match="default for older rows"):
+        take("e.parquet", {"id": [6]})
+    assert ids(lake.table("t").scan(where="state IS NULL")) == [4]
+
+
+def test_catching_up_recalls_that_a_partitions_type_was_stated(lake, source):
+    put(source / "month=12/a.parquet", {"id": [1]})
+    lake.adopt("t", source, partition_types=pa.schema({"month": pa.int64()}))
+    put(source / "month=01/a.parquet", {"id": [2]})
+    lake.adopt("t", source)
+    assert ids(lake.table("t").scan(where="month = 1")) == [2]
+
+
+def test_catching_up_goes_on_once_the_96_bit_times_have_gone(lake, source):
+    def times(zone):
+        return {"at": pa.array([0], pa.timestamp("us", zone))}
+
+    first = put(
+        source / "a.parquet", times(None), use_deprecated_int96_timestamps=True, store_schema=False
+    )
+    put(source / "b.parquet", times("UTC"))
+    lake.adopt("t", source)
+    first.unlink()
+    for rows, name in enumerate("cd", 2):
+        put(source / f"{name}.parquet", times("UTC"))
+        assert lake.adopt("t", source).rows == rows
+    put(source / "0.parquet", times(None))
+    with pytest.raises(ll.UnsupportedError, match="no zone"):
+        lake.adopt("t", source)

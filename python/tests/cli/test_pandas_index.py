@@ -1,10 +1,15 @@
 """pandas saves a named index of evenly spaced numbers in no column. It is stored, or refused."""
 
+import subprocess
+
 import ledgerline as ll
 import pandas as pd
+import pyarrow.feather
 import pyarrow.parquet as pq
 import pytest
-from conftest import run_json
+from conftest import command, run_json
+
+TRUST = "--trust-pandas-index"
 
 
 def frame(*span, name="id"):
@@ -28,10 +33,20 @@ def saved(tmp_path):
 @pytest.mark.parametrize("span", [(101, 104), (9, -9, -4), (0, 20_000)])
 def test_the_command_stores_it(folder, lake, table, tmp_path, kind, span):
     getattr(frame(*span), f"to_{kind}")(path := tmp_path / f"orders.{kind}")
-    run_json("--lake", folder, "append", "shipments", path)
-    run_json("--lake", folder, "create", "made", "--from", path)
+    run_json("--lake", folder, "append", "shipments", path, TRUST)
+    run_json("--lake", folder, "create", "made", "--from", path, TRUST)
     expected = sorted((id, id / 2) for id in range(*span))
     assert stored(table) == stored(lake.table("made")) == expected
+
+
+@pytest.mark.parametrize("kind", ["parquet", "feather"])
+@pytest.mark.parametrize("verb", ["append shipments", "create made --from"])
+def test_a_sorted_file_gets_no_wrong_ids(folder, lake, table, saved, tmp_path, kind, verb):
+    write = pq.write_table if kind == "parquet" else pyarrow.feather.write_feather
+    write(pq.read_table(saved).sort_by([("kg", "descending")]), path := tmp_path / f"s.{kind}")
+    line = [command(), "--lake", folder, *verb.split(), path]
+    assert TRUST in subprocess.run(line, capture_output=True, text=True).stderr
+    assert (lake.tables(), table.version()) == (["shipments"], 0)
 
 
 def test_a_file_that_is_to_stay_in_place_is_refused(lake, table, saved):

@@ -76,6 +76,25 @@ def test_with_before_a_write_is_refused_with_the_form_that_works(lake):
     assert rows(lake, "SELECT * FROM t") == [(1,), (1,)]
 
 
+@pytest.mark.parametrize(
+    ("length", "query"),
+    [
+        (10_000, "SELECT id, doc, count(*) OVER () AS n FROM t"),
+        (1_000_000, "SELECT id, doc, count(*) OVER () AS n FROM t"),
+        (1_000_000, "SELECT id, doc FROM t ORDER BY id DESC"),
+    ],
+)
+def test_a_window_or_a_sort_passes_on_over_2_gib_of_text(lake, length, query):
+    docs = pa.chunked_array([pa.array(["x" * length] * (10_000_000 // length))] * 220)
+    found = []
+    for batch in lake.sql(
+        query, tables={"t": pa.table({"id": range(len(docs)), "doc": docs})}
+    ).to_batches():
+        assert batch["doc"].unique().to_pylist() == ["x" * length]
+        found += batch["id"].to_pylist()
+    assert sorted(found) == list(range(len(docs)))
+
+
 def test_long_rows_are_joined_in_small_batches(lake):
     docs = pa.table({"id": range(400), "doc": [random.randbytes(100_000) for _ in range(400)]})
     lake.create_table("t", docs.schema).append(docs)

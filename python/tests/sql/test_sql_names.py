@@ -163,6 +163,30 @@ def test_groups_are_sorted_by_a_value_that_has_no_name(lake, query):
     assert rows(lake.sql(query).to_arrow()) == expected
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT (SELECT x FROM a WHERE a.k = c.k ORDER BY x LIMIT 1) FROM c",
+        "SELECT (SELECT y FROM b WHERE b.k = c.k) FROM c",
+        "SELECT bool_or(k > 2) OVER (ORDER BY x ROWS 1 PRECEDING) FROM a",
+        "SELECT count(*) FROM c GROUP BY (SELECT min(x) FROM a WHERE a.k = c.k)",
+        "SELECT sum((SELECT min(x) FROM a WHERE a.k = c.k)) FROM c",
+        "SELECT (SELECT nullif(x, 40) FROM a WHERE a.k = c.k ORDER BY x DESC LIMIT 1) FROM c",
+        "SELECT (SELECT coalesce(y, 0) FROM b WHERE b.k = c.k) FROM c",
+        "SELECT (SELECT x FROM a WHERE a.k = c.k) FROM c",
+        "UPDATE c SET z = (SELECT y FROM b WHERE b.k = c.k); SELECT * FROM c",
+    ],
+)
+def test_what_datafusion_cannot_plan_is_answered_as_in_duckdb(lake, query):
+    expected = duckdb.connect().execute(TABLES + query).fetchall()
+    assert Counter(rows(lake.sql(query).to_arrow())) == Counter(expected)
+
+
+def test_a_correlated_subquery_that_gives_a_second_row_is_an_error(lake):
+    with pytest.raises(ll.InvalidInputError, match="more than one row"):
+        lake.sql("UPDATE b SET y = (SELECT x FROM a WHERE a.k = b.k)")
+
+
 # Not strict, since an optimised build answers the scalar subquery with groups.
 @pytest.mark.xfail(
     strict=False,
@@ -182,8 +206,6 @@ def test_groups_are_sorted_by_a_value_that_has_no_name(lake, query):
         "GROUP BY b.k) FROM c",
         "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM a, b WHERE a.k = c.k "
         "AND b.k IN (SELECT k FROM a))",
-        "SELECT (SELECT x FROM a WHERE a.k = c.k ORDER BY x LIMIT 1) FROM c",
-        "SELECT (SELECT y FROM b WHERE b.k = c.k) FROM c",
         "SELECT (SELECT max(y) FROM b WHERE b.k = c.k GROUP BY b.k, y) FROM c",
         "SELECT z FROM c WHERE z < ALL (SELECT x FROM a WHERE a.k = c.k "
         "QUALIFY row_number() OVER (ORDER BY x) = 1)",
@@ -202,8 +224,6 @@ def test_groups_are_sorted_by_a_value_that_has_no_name(lake, query):
         "SELECT z FROM c WHERE EXISTS (SELECT x FROM a WHERE a.k = c.k UNION SELECT y FROM b)",
         "SELECT z FROM c WHERE z IN (SELECT count(*) OVER () FROM a WHERE a.k < c.k)",
         "SELECT z FROM c JOIN b ON y = (SELECT count(*) FROM a WHERE a.k = c.k)",
-        "SELECT count(*) FROM c GROUP BY (SELECT min(x) FROM a WHERE a.k = c.k)",
-        "SELECT sum((SELECT min(x) FROM a WHERE a.k = c.k)) FROM c",
         "SELECT z FROM c WHERE z < ANY (SELECT x FROM a WHERE a.k = c.k AND random() < 2)",
         "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM (SELECT DISTINCT x FROM a WHERE a.k < c.k) s "
         "WHERE x IN (SELECT y * 10 FROM b))",
@@ -215,7 +235,6 @@ def test_groups_are_sorted_by_a_value_that_has_no_name(lake, query):
         "UNION SELECT 1 FROM r WHERE n = 0) SELECT n FROM r",
         "SELECT a.k AS p, a.x AS k, unnest([a.k, 1]) AS u FROM a",
         "SELECT sum((k + x) * 2) AS p, sum(k + x * 2) AS q FROM a",
-        "SELECT bool_or(k > 2) OVER (ORDER BY x ROWS 1 PRECEDING) FROM a",
     ],
 )
 def test_what_duckdb_answers_is_not_refused(lake, query):

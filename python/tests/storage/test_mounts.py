@@ -76,14 +76,29 @@ assert ll.open("volume/a").table("t").scan().count() == 1
 """)
 
 
-@pytest.mark.parametrize("kind", ["nfs4", "cifs", "fuse.sshfs"])
-def test_a_network_file_system_is_refused_unless_one_machine_uses_it(run, kind):
-    run(f"""
-create("mount point/lake")
+def shown_as(kind):
+    return f"""
 lines = pathlib.Path("/proc/self/mountinfo").read_text().splitlines()
 lines[-1] = lines[-1].split(" - ")[0] + " - {kind} server:/export rw"
 sh("mount -t tmpfs none /proc && mkdir /proc/self && ln -s 'mount point' link")
 pathlib.Path("/proc/self/mountinfo").write_text("\\n".join(lines))
+"""
+
+
+@pytest.mark.parametrize(
+    "kind", ["xfs", "btrfs", "zfs", "tmpfs", "overlay", "fuse.fuse-overlayfs", "virtiofs"]
+)
+def test_a_local_file_system_is_taken(run, kind):
+    run(shown_as(kind) + 'create("link/lake")')
+
+
+@pytest.mark.parametrize(
+    "kind", ["nfs4", "cifs", "fuse.sshfs", "ceph", "lustre", "9p", "fuse", "fuse.unheard-of"]
+)
+def test_a_network_file_system_is_refused_unless_one_machine_uses_it(run, kind):
+    run(f"""
+create("mount point/lake")
+{shown_as(kind)}
 for place in ["mount point/lake", "link/lake", "link/new"]:
     with pytest.raises(ll.InvalidInputError, match="network file system"):
         create(place)

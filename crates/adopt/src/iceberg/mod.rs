@@ -84,6 +84,7 @@ pub async fn read(store: Store<'_>, uri: &str) -> Result<Inventory> {
     let order =
         ["last-sequence-number", "last-updated-ms"].map(|it| metadata[it].as_i64().unwrap_or(0));
     Ok(Inventory {
+        notes: Vec::new(),
         format: Format::Iceberg,
         source: metadata["table-uuid"].as_str().unwrap_or(&root).to_owned(),
         root,

@@ -11,22 +11,14 @@ use crate::address::resolve;
 use crate::is_switched_on;
 
 const ONE_MACHINE: &str = "LEDGERLINE_ONE_MACHINE";
-const NETWORKED: [&str; 14] = [
-    "afs",
-    "beegfs",
-    "cifs",
-    "gcsfuse",
-    "glusterfs",
-    "goofys",
-    "juicefs",
-    "mountpoint-s3",
-    "nfs",
-    "nfs4",
-    "rclone",
-    "s3fs",
-    "smb3",
-    "sshfs",
-];
+/// The kinds of file system that only one machine writes to: on its disks, in its memory, in images
+/// that never change, in layers over those, and on the host of its containers.
+const LOCAL: &str = "apfs bcachefs btrfs exfat ext2 ext3 ext4 f2fs fuseblk hfsplus jffs2 jfs lxfs \
+    nilfs2 ntfs ntfs3 reiserfs ubifs vfat wslfs xfs zfs \
+    devtmpfs ramfs rootfs tmpfs \
+    erofs iso9660 squashfs squashfuse udf \
+    aufs ecryptfs encfs fuse-overlayfs gocryptfs overlay overlayfs shiftfs \
+    fakeowner grpcfuse virtiofs";
 
 /// A folder of a file system, shown at a point.
 struct Mount {
@@ -62,15 +54,22 @@ fn holder<'a>(mounts: &'a [Mount], path: &Path) -> Option<&'a Mount> {
 /// Fails on a file system that may hide another machine's writes for a while, unless the user
 /// says that there is no other.
 pub fn refuse_network(path: &Path) -> Result<()> {
+    // A look inside has an automounter mount it.
+    let (_, place) = (path.join(".").metadata(), resolve(path));
     let mounts = mounts().unwrap_or_default();
-    let kind = holder(&mounts, &resolve(path)).map_or("", |it| it.kind.trim_start_matches("fuse."));
+    let Some(mount) = holder(&mounts, &place) else { return Ok(()) };
+    let kind = mount.kind.trim_start_matches("fuse.");
     // Imported files are read from the root of all, and no lake lies there.
-    if !NETWORKED.contains(&kind) || path.parent().is_none() || is_switched_on(ONE_MACHINE) {
+    if LOCAL.split(' ').any(|it| it == kind)
+        || path.parent().is_none()
+        || is_switched_on(ONE_MACHINE)
+    {
         return Ok(());
     }
     Err(Error::InvalidInput(format!(
-        "{} is on a network file system ({kind}), whose caches can hide other machines' commits. \
-         Use a bucket or a local disk, or set {ONE_MACHINE}=1 if no other machine uses this lake",
+        "{} is on {kind}, which may be a network file system, whose caches can hide other machines' \
+         commits. Use a bucket or a local disk, or set {ONE_MACHINE}=1 if no other machine uses \
+         this lake",
         path.display()
     )))
 }

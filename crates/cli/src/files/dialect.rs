@@ -1,11 +1,11 @@
-//! The options that say what a text file cannot say of itself.
+//! The options that say what a file cannot say of itself.
 
 use std::fmt::Write;
 
 use chrono::NaiveDate;
 use encoding_rs::Encoding;
 
-/// How text files are written.
+/// How files are written.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Dialect {
     /// What separates the values of a CSV file, such as ';' or tab [default: a comma, or in a .tsv file a tab].
@@ -29,6 +29,9 @@ pub struct Dialect {
     /// Read 7,5 in a CSV file as seven and a half.
     #[arg(long)]
     pub decimal_comma: bool,
+    /// State that a file's rows are in the order in which pandas saved them, so that an index of evenly spaced ids fits them.
+    #[arg(long)]
+    pub trust_pandas_index: bool,
 }
 
 fn separator(text: &str) -> Result<u8, &'static str> {

@@ -130,7 +130,7 @@ impl Input {
                 _ => Box::new(read_local(file, BATCH_ROWS, table.fields())?),
             };
             if let Some(index) = RangeIndex::of(&reader.schema()) {
-                reader = Box::new(index.added_to(reader)?);
+                reader = Box::new(index.added_to(reader, self.dialect.trust_pandas_index)?);
             }
             let kept = foreign::data_columns(reader.schema().fields(), table.fields());
             let schema = reader.schema().project(&kept)?.into();

@@ -11,12 +11,15 @@ use ledgerline_data::uuids;
 
 use super::casts::{change_within, within};
 use super::kernel::Kernel;
+use super::uuids::refuse_as_bytes;
 
 /// Readies a value for its cast, if that makes bytes of any text in it.
-pub fn read(value: &mut Expr, from: &DataType, to: &DataType) {
+pub fn read(value: &mut Expr, from: &DataType, to: &DataType) -> Result<()> {
     if within(from, to, &reads) {
+        refuse_as_bytes(value)?;
         *value = Escapes::Read(to.clone()).of([std::mem::take(value)]);
     }
+    Ok(())
 }
 
 /// The same, if it makes text of any bytes.
@@ -39,7 +42,7 @@ fn is_bytes(kind: &DataType, _: &DataType) -> bool {
     kind.is_binary()
 }
 
-fn reads(from: &DataType, to: &DataType) -> bool {
+pub fn reads(from: &DataType, to: &DataType) -> bool {
     from.is_string() && to.is_binary() && *to != uuids::BYTES
 }
 

@@ -107,12 +107,12 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if to.is_nested() && within(&from, to, &reads_in_zone) {
         return plan_err!("{from} cannot become {to}: cast its times to TIMESTAMPTZ");
     }
-    if !to.is_string() && !to.is_binary() {
-        json::unquote(value)?;
+    if json::is_extraction(value) {
+        json::read(value, to);
     }
     read_times(value, &from, to);
     uuids::read(value, &from, to, if is_lenient { Otherwise::Null } else { Otherwise::Fail })?;
-    bytes::read(value, &from, to);
+    bytes::read(value, &from, to)?;
     bytes::spell(value, &from, to);
     if within(&from, to, &makes_decimal) {
         if is_lenient && from.is_nested() {
@@ -285,7 +285,7 @@ pub fn change_within(
 }
 
 /// The same, for a change that needs the type which the part is cast to.
-fn change_toward(
+pub fn change_toward(
     values: &ArrayRef,
     to: &DataType,
     does: fn(&DataType, &DataType) -> bool,

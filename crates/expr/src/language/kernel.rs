@@ -17,6 +17,7 @@ use super::constants;
 
 /// A function of whole arrays, which takes its arguments in the types that they have.
 pub trait Kernel: Debug + Eq + Hash + Send + Sync + Sized + 'static {
+    /// As plans show it.
     const NAME: &str;
 
     /// Most give what they are given first.
@@ -24,6 +25,7 @@ pub trait Kernel: Debug + Eq + Hash + Send + Sync + Sized + 'static {
         given[0].clone()
     }
 
+    /// Its arguments are of one length.
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef>;
 
     /// For [`Self::gives`]: the type of what it makes of no rows.
@@ -36,10 +38,12 @@ pub trait Kernel: Debug + Eq + Hash + Send + Sync + Sized + 'static {
         None
     }
 
+    /// As DataFusion takes it.
     fn function(self) -> ScalarUDF {
         Function(self, Signature::variadic_any(Volatility::Immutable)).into()
     }
 
+    /// A call of it.
     fn of(self, arguments: impl Into<Vec<Expr>>) -> Expr {
         self.function().call(arguments.into())
     }

@@ -17,7 +17,7 @@ mod doubling;
 mod floats;
 mod function;
 mod in_place;
-mod json;
+pub mod json;
 mod kernel;
 mod keys;
 mod last;
@@ -57,6 +57,7 @@ pub use depth::with_parser;
 pub use dialect::Ledgerline;
 pub use floats::{one_nan, with_one_nan};
 pub use in_place::uncast;
+pub use kernel::Kernel;
 pub use keys::{computing, name_keys};
 pub use last::last_touches;
 pub use order::sort_key;
@@ -70,13 +71,12 @@ pub use repeated::{may_vary, values_may_vary};
 pub use spans::check_key;
 pub use stored::assigned;
 pub use unique::{has_false_key, has_window_on_a_lost_key, without_false_keys, without_keys};
-pub use uuids::may_hold_uuids;
-
-use self::kernel::Kernel;
+pub use uuids::{UuidText, may_hold_uuids};
 
 /// Gives a freshly planned expression its meaning, with a cast wherever a type must change.
 /// An expression is settled once: the casts that this adds would be refused as a user's.
 pub fn settle(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let expr = json::read_in_casts(expr, &json::is_extraction)?.data;
     let settled = expr.transform_up(|expr| settle_operation(expr, schema).map(Transformed::yes));
     Ok(settled?.data)
 }
@@ -130,6 +130,7 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let given = operand_types(&expr, schema)?;
     spans::check_keys(&expr, &given)?;
     let expr = coerce(expr, schema)?;
+    uuids::check_parameters(&expr, &given, schema)?;
     for (from, to) in given.iter().zip(operand_types(&expr, schema)?) {
         check_unasked(from, &to)?;
         uuids::check_unasked(from, &to, &given)?;

@@ -100,7 +100,7 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
 /// Readies the texts within a value for the times and the bytes that they meet.
 fn read_texts(value: &mut Expr, from: &DataType, to: &DataType) -> Result<()> {
     casts::read_times(value, from, to);
-    bytes::read(value, from, to);
+    bytes::read(value, from, to)?;
     uuids::read(value, from, to, Otherwise::Fail)
 }
 

@@ -57,7 +57,7 @@ pub fn session() -> &'static SessionState {
         let mut planners = SessionStateDefaults::default_expr_planners();
         planners.insert(0, Arc::new(Hooks));
         let mut functions = SessionStateDefaults::default_scalar_functions();
-        functions.push(Unsettled.function().into());
+        functions.extend([Unsettled.function().into(), uuids::UuidText.function().into()]);
         functions.extend(json::functions().map(Function::into_udf));
         SessionStateBuilder::new()
             .with_config(config)

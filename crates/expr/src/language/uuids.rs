@@ -5,6 +5,7 @@
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use ledgerline_data::conform::item_of;
@@ -12,6 +13,8 @@ use ledgerline_data::uuids::{BYTES, from_texts, is_uuid, parse};
 
 use super::bytes;
 use super::casts::{change_within, within};
+use super::in_place::uncast;
+use super::json::origins;
 use super::kernel::Kernel;
 
 /// What becomes of text that is no UUID.
@@ -113,6 +116,49 @@ pub fn read_sides(left: &mut Expr, right: &mut Expr, schema: &DFSchema) -> Resul
     let otherwise = beside(&[(left, schema), (right, schema)]);
     read(left, &one, &other, otherwise)?;
     read(right, &other, &one, otherwise)
+}
+
+/// Marks the text of a parameter that was given as a UUID, until its statement is settled.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct UuidText;
+
+impl Kernel for UuidText {
+    const NAME: &str = "uuid_text";
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        Ok(arguments[0].clone())
+    }
+
+    fn plainer(&self, arguments: &[Expr]) -> Option<Expr> {
+        arguments.first().cloned()
+    }
+}
+
+/// Fails if a value that is to become plain bytes is such a parameter, or a list or a struct of one.
+/// A column of those may hold either form.
+pub fn refuse_as_bytes(value: &Expr) -> Result<()> {
+    origins(uncast(value)).into_iter().try_for_each(|origin| match origin {
+        Expr::ScalarFunction(call) if call.name() == UuidText::NAME => {
+            plan_err!("a UUID cannot meet plain bytes: give its 16 bytes or its text instead")
+        }
+        Expr::ScalarFunction(call) if matches!(call.name(), "named_struct" | "struct" | "map") => {
+            call.args.iter().try_for_each(refuse_as_bytes)
+        }
+        _ => Ok(()),
+    })
+}
+
+/// The same for the operands of an operation, which had the types `given` before DataFusion cast them.
+pub fn check_parameters(expr: &Expr, given: &[DataType], schema: &DFSchema) -> Result<()> {
+    let mut given = given.iter();
+    let checked = expr.apply_children(|operand| {
+        let to = operand.get_type(schema)?;
+        if given.next().is_some_and(|from| within(from, &to, &bytes::reads)) {
+            refuse_as_bytes(operand)?;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    checked.map(drop)
 }
 
 /// Passes on a value without its mark. The two terms of a recursive query must agree on that.

@@ -13,7 +13,7 @@ use crate::{Error, Lake, Result, TableId, invalid};
 
 /// One commit lists them all, and everyone who follows the log must read it.
 const MOST_FILES: usize = 100_000;
-const FOOTERS_AT_ONCE: usize = 64;
+pub const FOOTERS_AT_ONCE: usize = 64;
 /// Each holds up to 16 MB.
 const SEALS_AT_ONCE: usize = 16;
 /// Iceberg's writers put this in every footer, also where a table's files lie outside its folder.
@@ -56,7 +56,7 @@ pub async fn inspect(
     folder: &Folder,
     files: &[&Found],
     progress: &(impl Fn(u64, u64) + Sync),
-) -> Result<Vec<DataFile>> {
+) -> Result<(Vec<DataFile>, Defaults)> {
     if files.len() > MOST_FILES {
         return Err(invalid(format!(
             "import up to {MOST_FILES} new files at a time, by subfolder"
@@ -84,7 +84,7 @@ pub async fn inspect(
     while let Some((file, _)) = batches.try_next().await.map_err(refuse)? {
         progress(file, total);
     }
-    Ok(described)
+    Ok((described, defaults))
 }
 
 async fn check_footer(

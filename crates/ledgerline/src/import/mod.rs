@@ -1,6 +1,7 @@
 //! Adding Parquet files where they lie. They are never written to, and never deleted.
 
 mod access_list;
+mod defaults;
 mod find;
 mod inspect;
 mod jobs;
@@ -140,7 +141,8 @@ impl Lake {
         let schema = Box::pin(folder.schema(self)).await?;
         let definition = define(&schema, &options.table)?;
         let shape = Shape::new(Arc::new(definition.clone()));
-        let add = inspect(self, &shape, folder, &Vec::from_iter(&folder.files), progress).await?;
+        let (add, _) =
+            inspect(self, &shape, folder, &Vec::from_iter(&folder.files), progress).await?;
         let (report, id) = (ImportReport::of(folder, &add), self.logs().objects().env().random());
         let saved = self
             .writer()
@@ -168,7 +170,8 @@ async fn add(
             first.uri
         )));
     }
-    let add = inspect(&table.lake, view.shape(), folder, &new, progress).await?;
+    let (add, said) = inspect(&table.lake, view.shape(), folder, &new, progress).await?;
+    Box::pin(defaults::check(view, &said, &old)).await?;
     let mut report = ImportReport { version: view.version(), ..ImportReport::of(folder, &add) };
     if !add.is_empty() {
         // As keys, the files' names make two imports of one file conflict, and no others.

@@ -43,13 +43,19 @@ fn write_id(folder: &str) -> Option<&str> {
     .map(|(id, _)| id)
 }
 
+/// Whether a number reads as a year, alone or with a month or a day.
+fn is_date(id: &str) -> bool {
+    matches!(id.len(), 4 | 6 | 8) && (id.starts_with("19") || id.starts_with("20"))
+}
+
 /// Whether a file under `folder` is a transactional table's, where a base replaces the deltas before it.
 ///
 /// Hive pads their numbers, and Impala does not. An unpadded name may mean anything, so it counts only
-/// below the folder that the user named.
+/// below the folder that the user named, and one like `base_2026` only if its file is named as Impala's are.
 pub fn is_transactional(folder: &str, uri: &str) -> bool {
     let (above, within) = uri.split_at(folder.len());
-    within.rsplit('/').skip(1).any(|name| write_id(name).is_some())
+    let is_impalas = uri.rsplit('/').next().is_some_and(|name| name.contains("_data."));
+    within.rsplit('/').skip(1).filter_map(write_id).any(|id| is_impalas || !is_date(id))
         || above.split('/').filter_map(write_id).any(|id| id.len() == 7 && id.starts_with('0'))
 }
 

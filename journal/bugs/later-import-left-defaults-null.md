@@ -1,0 +1,15 @@
+# A later import left older rows without Spark's default
+
+**Found by** an independent test of moving data in, run by a model.
+
+**Showed.** Spark added a column with a default, and `only_new` took its next file. The older rows were null where Spark read the default.
+
+**Cause.** Only the files of one call were held against each other.
+
+**Fix.** They are also held against the folder's other files and the table's imported ones. The first file that tells of a default is refused until the older rows have been updated.
+
+**Test.** `test_a_later_import_leaves_no_older_row_without_its_default`. Its files are made in Spark's form, and not by Spark.
+
+**Cost.** The earlier files' footers are read again if a file of Spark's lacks a column of the table, or gives a default to one that has nulls.
+
+**Left.** Until a file tells of the default, only Spark's metastore knows it.
