@@ -60,7 +60,7 @@ def has_other_than_numbers(kind: Any) -> bool:
 
 
 def without_nans(value: Any, kind: Any) -> Any:
-    """The same value, with None for each NaN where a table's column of this type holds no number."""
+    """The same value, with None for each NaN where a column of this type holds no number."""
     if isinstance(value, numbers.Real):
         return value if value == value or _takes_numbers(kind) else None
     if pa.types.is_struct(kind) and isinstance(value, Mapping):
