@@ -22,7 +22,7 @@ SUITES := $(sort $(basename $(notdir $(SUITES:/main.rs=))))
 
 .PHONY: build wheel check-wheel demo bench bench-peers bench-calls bench-queries bench-lineitem bench-spark bench-adopt bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
-.PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses check-subscribers check-openings check-backups
+.PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses check-subscribers check-openings check-backups check-veterans
 .PHONY: jvm test-jvm small-core compile packages test-units test-docs test-buckets
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -232,6 +232,10 @@ check-openings: build
 check-backups: build
 	.venv/bin/python -m testing.checks lake --nodes 3 --copiers 2 --undroppers 8 --movers 1 --freeze 10 --seconds 150 \
 		--faults kill_relay,freeze_relay,freeze_client,lost_replies,late_puts,refusals,lagging_listing,kill_node $(ARGS)
+
+check-veterans: build
+	.venv/bin/python -m testing.checks lake --nodes 3 --veterans 4 --twins 6 --maintainers 1 --retention 90 --freeze 10 --seconds 150 \
+		--faults kill_relay,freeze_relay,cut_off_relay,stop_server,freeze_client,lost_replies,late_puts,refusals,kill_node $(ARGS)
 
 check-gateway: build
 	.venv/bin/python -m testing.checks lake --nodes 3 --changers 2 --cold 2 --faults no_route,redirects $(ARGS)

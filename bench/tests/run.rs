@@ -6,8 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 
-/// Its commits are too large for a segment to carry, so each is an upload and a commit.
-const SMALL: [&str; 10] = [
+const SMALL: [&str; 9] = [
     r#"limits."append.count"=0"#,
     "limits.misspelt=1",
     "duration_s=4",
@@ -15,7 +14,6 @@ const SMALL: [&str; 10] = [
     "processes=2",
     "lake={tables=3, hot_tables=2}",
     "history={commits=2000, compact_every=100}",
-    "streams={writers=4, rate=8, rows=20000, multi_table_share=0.3}",
     "merges={jobs=2, work_s=1, most_keys=20000, key_space=30000, loaded_keys=10000}",
     "analysts={people=4, rate=8, processes=1}",
 ];
@@ -31,26 +29,40 @@ fn bench(folder: &Path, arguments: &[&str]) -> Result<(Option<i32>, Value)> {
 
 #[test]
 fn a_run_checks_out_until_a_commit_is_claimed_that_the_lake_lacks() -> Result<()> {
+    // These commits are too large for a segment to carry, so each is an upload and a commit.
+    let result = run_and_doctor(20_000)?;
+    let figure = |name: &str| result["figures"][name].as_f64().context(name.to_owned());
+    assert!(figure("append.commit_wait.p50")? < figure("append.p50")?, "the upload is left out");
+    assert!(figure("cost.without_data")? + 4.9 < figure("cost.dollars_per_million")?);
+    Ok(())
+}
+
+#[test]
+fn so_does_one_whose_files_are_carried() -> Result<()> {
+    run_and_doctor(50).map(drop)
+}
+
+/// Gives the result of the run, from before its record was doctored.
+fn run_and_doctor(rows: u32) -> Result<Value> {
+    let streams = format!("streams={{writers=4, rate=8, rows={rows}, multi_table_share=0.3}}");
     let folder = tempfile::tempdir()?;
     let mut arguments =
         vec!["run", "corvid", "--lake", "lake", "--out", "records", "--allow-misses"];
     arguments.extend(SMALL.iter().flat_map(|setting| ["--set", setting]));
+    arguments.extend(["--set", &streams]);
     let (code, result) = bench(folder.path(), &arguments)?;
     assert_eq!((code, &result["void"]), (Some(0), &Value::Bool(false)));
     assert!(result["figures"]["append.count"].as_f64() > Some(5.0));
     let unmeasured = result["unmeasured"].as_array().context("no list of what was not measured")?;
     assert!(unmeasured.contains(&"misspelt".into()) && !unmeasured.contains(&"append.p99".into()));
-    let figure = |name: &str| result["figures"][name].as_f64().context(name.to_owned());
-    assert!(figure("append.commit_wait.p50")? < figure("append.p50")?, "the upload is left out");
-    assert!(figure("cost.without_data")? + 4.9 < figure("cost.dollars_per_million")?);
     assert_eq!(bench(folder.path(), &["check", "records"])?.0, Some(4), "a limit was missed");
 
     let file = folder.path().join("records/writers-0.jsonl");
     let claimed = std::fs::read_to_string(&file)?.replacen(r#""saved":["#, r#""saved":[9"#, 1);
     std::fs::write(file, claimed)?;
-    let (code, result) = bench(folder.path(), &["check", "records"])?;
-    assert_eq!((code, &result["void"]), (Some(3), &Value::Bool(true)));
-    Ok(())
+    let (code, doctored) = bench(folder.path(), &["check", "records"])?;
+    assert_eq!((code, &doctored["void"]), (Some(3), &Value::Bool(true)));
+    Ok(result)
 }
 
 /// One writer, so that no commit conflicts with another.

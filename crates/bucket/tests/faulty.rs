@@ -114,7 +114,10 @@ async fn requests_beyond_a_thousand_wait_their_turn() {
     let objects = Objects::new(bucket.clone(), env, Policy::default());
     let get = async move |objects: Objects| objects.get("key", None, Hedging::Idle).await;
     // A new handle has fewer places.
-    join_all((0..500).map(|_| get(objects.clone()))).await;
+    let first = Vec::from_iter((0..500).map(|_| tokio::spawn(get(objects.clone()))));
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    assert_eq!(bucket.take_counts().gets, 64);
+    join_all(first).await;
     bucket.take_counts();
     let gets = Vec::from_iter((0..2000).map(|_| tokio::spawn(get(objects.clone()))));
     tokio::time::sleep(Duration::from_millis(50)).await;

@@ -230,6 +230,27 @@ async fn a_resignation_outlasts_a_slow_put_of_the_board_before_it() {
     assert!(station.is_idle());
 }
 
+/// A known issue: a resignation goes to the fixed key only once.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy stays")]
+async fn a_resignation_outlasts_a_late_copy_of_the_board_before_it() {
+    let mut station = station().await;
+    station.leader.start(NARROWEST);
+    station.settle(station.nothing()).await;
+    station.run_for(Duration::from_millis(30)).await;
+    let promise = station.stored_board().await;
+    assert_eq!(promise.polled_lanes, NARROWEST);
+
+    station.leader.abandon();
+    station.run_for(Duration::from_millis(100)).await;
+    assert_eq!(station.stored_board().await.polled_lanes, 0);
+    let key = layout::board(TABLE);
+    station.writer.objects().put(&key, codec::encode(&promise), Hedging::Idle).await.unwrap();
+    station.run_for(Duration::from_millis(500)).await;
+    assert_eq!(station.stored_board().await.polled_lanes, 0, "the copy stays");
+    assert!(station.is_idle());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_follower_forgets_old_verdicts() {
     let mut station = station().await;

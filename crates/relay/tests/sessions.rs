@@ -7,19 +7,21 @@ mod running;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_bucket::testing::{Fault, Verb};
+use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Env, Memory};
 use ledgerline_commit::Options;
-use ledgerline_format::Error;
+use ledgerline_format::{Answer, Error, LogId, codec};
+use ledgerline_kit::Process;
 use ledgerline_relay::http::{Args, Http};
-use ledgerline_relay::{Network, Via};
+use ledgerline_relay::{Health, Member, Network, Unreachable, Via};
 use parking_lot::Mutex;
 use running::{Running, objects, process, reserve, start, start_with, version, writer};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, timeout};
 
 const HEADER: usize = 13;
 const OPENING: usize = 75;
@@ -244,4 +246,69 @@ async fn a_stopping_relay_answers_the_calls_that_it_has() {
         relay.stopped.await.unwrap().unwrap();
     };
     tokio::join!(http.call(&relay.member, "x".into()), stop).0.unwrap();
+}
+
+/// The one kind of reply that tells a commit's outcome.
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Reply {
+    Answer(Answer),
+}
+
+codec::kinds!(b'r' => Reply);
+
+/// Sees each call to its end, though its writer may have left the relay, and tells of the answer.
+#[derive(Debug)]
+struct Steadfast(Arc<Http>, mpsc::UnboundedSender<Answer>);
+
+#[async_trait::async_trait]
+impl Network for Steadfast {
+    async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        let (http, answers, relay) = (self.0.clone(), self.1.clone(), relay.clone());
+        let call = tokio::spawn(async move {
+            let reply = http.call(&relay, call).await?;
+            if let Ok(Reply::Answer(answer)) = codec::decode(&reply) {
+                let _ = answers.send(answer);
+            }
+            Ok(reply)
+        });
+        call.await.unwrap()
+    }
+
+    async fn permit(&self, logs: &[LogId], refused: Option<Instant>) -> Result<(), Error> {
+        self.0.permit(logs, refused).await
+    }
+
+    async fn health(&self, relay: &Member) -> Option<Health> {
+        self.0.health(relay).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopping_relay_saves_the_commit_that_it_has_and_tells_its_version() {
+    let (relay, (tell, mut answers)) = (start().await, mpsc::unbounded_channel());
+    let table = writer(&relay.memory).create("t").await;
+    let bucket = Faulty::new(relay.memory.clone(), Env::system(), Faults::default());
+    let objects = objects(bucket.clone());
+    let network = Arc::new(Steadfast(Http::new(objects.clone()), tell));
+    let me = Process::new(objects, bucket, Via::Relay, Some(network));
+    me.append(&[table]).await.unwrap();
+
+    let (log, stalled) = (format!("{table}/log/"), Arc::new(Notify::new()));
+    let tell = stalled.clone();
+    relay.bucket.script(move |verb, key| {
+        let is_segment = verb == Verb::Create && key.contains(&log);
+        is_segment
+            .then_some(Fault::Stall(Duration::from_millis(150)))
+            .inspect(|_| tell.notify_one())
+    });
+    let committer = me.clone();
+    tokio::spawn(async move { committer.append(&[table]).await });
+    stalled.notified().await;
+    relay.stop.send(()).unwrap();
+    relay.stopped.await.unwrap().unwrap();
+    assert_eq!(version(&relay.memory, table).await, 2);
+    let is_saved = |answer| matches!(answer, Answer::Saved(mark) if mark.version == 2);
+    timeout(LONG, async { while !is_saved(answers.recv().await.unwrap()) {} }).await.unwrap();
+    assert_eq!(me.writer.stats().won.load(std::sync::atomic::Ordering::Relaxed), 0);
 }

@@ -12,6 +12,8 @@ from pyiceberg.types import StringType
 from engines import TOKEN
 from engines.test_iceberg_write import prepare, send
 
+TRINO = {"X-Client-Version": "Apache Iceberg 1.10.0", "User-Agent": "HttpClient/5.6 (Java/25.0.3)"}
+
 
 def contents(catalog):
     lake, client = catalog.lake, catalog.pyiceberg()
@@ -40,11 +42,22 @@ class Repeater:
         before = contents(self.catalog)
         second = self.once(request).status_code
         assert contents(self.catalog) == before, request.url
-        assert second == first or not has_snapshot(request), request.url
+        only_reads = request.path_url.endswith(("/metrics", "/oauth/tokens"))
+        assert second == first or not (has_snapshot(request) or only_reads), request.url
 
 
 def has_snapshot(request):
     return "add-snapshot" in str(request.body)
+
+
+def report_and_name_a_query(catalog, session):
+    """Only Java's clients make these requests."""
+    headers = TRINO | {"X-Ledgerline-Reports": "true"}
+    url = f"{catalog.url}/v1/namespaces/default/tables/t/metrics"
+    for kind in "scan-report", "commit-report":
+        assert session.post(url, json={"report-type": kind}, headers=headers).status_code == 204
+    form = {"subject_token_type": "urn:ietf:params:oauth:token-type:jwt"}
+    assert session.post(f"{catalog.url}/v1/oauth/tokens", form, headers=headers).status_code == 200
 
 
 def test_every_kind_of_request_twice(catalog):
@@ -77,6 +90,7 @@ def test_every_kind_of_request_twice(catalog):
     changes = [prepare(catalog, "t", lambda transaction: transaction.delete("id = 7", given))]
     url = f"{catalog.url}/v1/transactions/commit"
     assert client._session.post(url, json={"table-changes": changes}).status_code == 204
+    report_and_name_a_query(catalog, client._session)
     client.rename_table("default.t", "default.u")
     client.rename_table("sales.filled", "default.filled")
     client.drop_table("sales.empty")
@@ -93,8 +107,13 @@ def test_every_kind_of_request_twice(catalog):
     }
     lake.verify()
 
-    offered = requests.get(f"{catalog.url}/v1/config", headers={"Authorization": f"Bearer {TOKEN}"})
-    assert {endpoint(request) for request, _ in repeater.sent} == set(offered.json()["endpoints"])
+    offered = {"POST /v1/{prefix}/oauth/tokens"}  # Iceberg's protocol never lists it.
+    for headers in {}, TRINO:
+        headers = headers | {"Authorization": f"Bearer {TOKEN}"}
+        offered.update(
+            requests.get(f"{catalog.url}/v1/config", headers=headers).json()["endpoints"]
+        )
+    assert {endpoint(request) for request, _ in repeater.sent} == offered
 
 
 def test_a_commit_that_was_refused_for_a_drop_is_not_saved_after_an_undrop(catalog):

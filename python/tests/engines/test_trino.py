@@ -38,7 +38,11 @@ def values(scan):
     return [list(row.values()) for row in by_id(scan.to_arrow())]
 
 
-@pytest.mark.parametrize("identity", [NAMED_QUERIES, ONE_TOKEN], ids=["named", "unnamed"])
+@pytest.fixture(params=[NAMED_QUERIES, ONE_TOKEN], ids=["named", "unnamed"])
+def identity(request):
+    return request.param
+
+
 def test_trino(catalog, tmp_path, identity):
     table = catalog.lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
     table.append(rows(*range(10)))
@@ -110,7 +114,7 @@ def test_trino_creates_tables(catalog, tmp_path):
         assert "failed" not in lake.tables()
 
 
-def test_an_insert_of_a_key_that_it_found_free_does_not_double_it(catalog, tmp_path):
+def test_an_insert_of_a_key_that_it_found_free_does_not_double_it(catalog, tmp_path, identity):
     """An upsert of the key comes before the insert's first request, then its second, and so on."""
     requests, turn = [], 0
 
@@ -121,7 +125,10 @@ def test_an_insert_of_a_key_that_it_found_free_does_not_double_it(catalog, tmp_p
                 table.upsert(rows(3))
         return forward()
 
-    with gateway(catalog.url, meddle) as catalog.url, start_trino(catalog, tmp_path) as trino:
+    with (
+        gateway(catalog.url, meddle) as catalog.url,
+        start_trino(catalog, tmp_path, identity) as trino,
+    ):
         for turn in range(1, 5):
             table = catalog.lake.create_table(f"t{turn}", SCHEMA, key=["id"])
             table.append(rows(1))
@@ -132,7 +139,7 @@ def test_an_insert_of_a_key_that_it_found_free_does_not_double_it(catalog, tmp_p
             assert ids(table.scan()) == [1, 3], requests
 
 
-def test_an_insert_beside_a_change_of_columns_puts_no_value_in_another(catalog, tmp_path):
+def test_an_insert_beside_a_change_of_columns_puts_no_value_in_another(catalog, tmp_path, identity):
     """The change comes before the insert's second request, and then before its third."""
     requests, turn = [], 0
 
@@ -144,7 +151,10 @@ def test_an_insert_beside_a_change_of_columns_puts_no_value_in_another(catalog, 
                 table.add_column(pa.field("c", pa.int64()))
         return forward()
 
-    with gateway(catalog.url, meddle) as catalog.url, start_trino(catalog, tmp_path) as trino:
+    with (
+        gateway(catalog.url, meddle) as catalog.url,
+        start_trino(catalog, tmp_path, identity) as trino,
+    ):
         for turn, expected in (2, []), (3, [{"b": 2, "c": None}]):
             schema = pa.schema({"a": pa.int64(), "b": pa.int64()})
             table = catalog.lake.create_table(f"t{turn}", schema)

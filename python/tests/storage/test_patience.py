@@ -15,7 +15,7 @@ from pathlib import Path
 import ledgerline as ll
 import pyarrow as pa
 import pytest
-from conftest import SCHEMA, UPLOADING, rows
+from conftest import SCHEMA, UPLOADING, rows, wait_until
 from gateway import gateway
 
 
@@ -64,6 +64,24 @@ def test_opening_a_table_in_an_outage_does_not_time_out_twice(uri):
         over.set()
     # The list of relays and its copy are read beside the label, and not after it.
     assert len([path for path in asked if not path.endswith("/relays")]) <= 1, asked
+
+
+def test_the_list_of_relays_and_its_copy_are_read_beside_the_label(uri):
+    ll.open(uri).create_table("t", SCHEMA)
+    over, asked = threading.Event(), set()
+
+    def hang(_, path, forward):
+        asked.add(path.partition("/lake/")[2].partition("/")[0])
+        over.wait()
+        return forward()
+
+    with gateway(store(), hang) as url, ThreadPoolExecutor(1) as thread:
+        call = thread.submit(lambda: ll.open(uri, {"endpoint": url}, timeout=3600).table("t"))
+        try:
+            wait_until(lambda: asked == {"labels", "relays", "rosters"})
+        finally:
+            over.set()
+        call.result()
 
 
 @contextlib.contextmanager

@@ -21,8 +21,10 @@ from . import (
     scenes,
     sql,
     statements,
+    twins,
     undroppers,
     upkeep,
+    veterans,
     zombies,
 )
 
@@ -68,6 +70,8 @@ SIZES = {
     "transactors": (0, 0, "clients that open parts in the hot tables: it takes about 40"),
     "overtakers": (0, 0, "processes that open parts in tables of their own, and write past them"),
     "undroppers": (0, 0, "clients that race undrops with purges"),
+    "veterans": (0, 0, "clients whose writers keep their handles while their tables are changed"),
+    "twins": (0, 0, "clients whose subscribers share a name, beside unsubscribes and undrops"),
     "copiers": (0, 0, "clients that back up the lake, kill the backup, and read the copy"),
     "crowd": (0, 0, "readers in one process of one thread, each with its own handle"),
     "crowd_reads": (20, 20, "their reads a second"),
@@ -146,6 +150,7 @@ def _players(options):
     counts |= {statements.Redoer: options.redoers, relayed.Follower: options.followers}
     counts |= dict.fromkeys([publishers.Publisher, publishers.Widener], options.publishers)
     counts |= {backups.Copier: options.copiers, undroppers.Undropper: options.undroppers}
+    counts |= {veterans.Veteran: options.veterans, twins.Twins: options.twins}
     counts |= {overtakers.Witness: min(1, options.transactors)}
     return counts | {rivals.Omitter: options.rivals, relayed.Lingerer: options.followers}
 

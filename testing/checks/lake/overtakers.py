@@ -7,7 +7,7 @@ import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from datetime import UTC, datetime
 from functools import partial
 from typing import Any
@@ -20,7 +20,7 @@ from .actors import Actor
 from .client import Client, patiently
 from .deliveries import without_nulls
 from .gate import gated
-from .overtaking import BUMP, Burst, Read, Step, Write
+from .overtaking import BUMP, Batch, Burst, Read, Refusal, Step, Write
 from .rows import LANES
 from .scenes import Director
 from .statements import STATEMENTS
@@ -29,6 +29,7 @@ from .tables import BUSY, HOT, Place
 SECONDS = 15
 TRANSACTORS, LONERS, READERS = 40, 24, 16
 PAUSE = 0.25  # mean seconds between a thread's calls
+CATCH_UP_POLLS = 240  # of a second each
 AT_ONCE = 16  # segments that are fetched
 KINDS = ["append"] * 4 + ["put"] * 4 + ["remove"]
 HOT_KEYS = 3, 4, 5, 6  # a bump counts key 5
@@ -75,8 +76,8 @@ def _step(tag: int, kinds: list[str]) -> Step:
 
 
 class Handle:
-    def __init__(self, lake: ll.Lake, names: list[str]) -> None:
-        self.lake = lake
+    def __init__(self, lake: ll.Lake, names: list[str], via: str, read_only: bool = False) -> None:
+        self.lake, self.via, self.read_only = lake, via, read_only
         self.tables = {name: patiently(partial(lake.table, name)) for name in names}
 
 
@@ -96,17 +97,20 @@ class Overtaker(Director):
     def play(self) -> tuple[list[str], list[list[str]]] | None:
         opens = {"open-parts": "true"}
         tables = dict(self.create(key=["id"], properties=opens) for _ in range(3))
-        self._burst, self._over = Burst(), threading.Event()
+        has_faults = bool(getattr(self.options, "faults", "the user's own"))
+        self._burst, self._over = Burst(has_faults=has_faults), threading.Event()
         self._tags, self._homes = itertools.count(100_000), set()
         self._kinds = KINDS + random.choice([[], ["bump"]])  # their locks slow a burst down
         with ExitStack() as self._handles:
-            self._run()
-        # A last write to each table shows where its log is, and leaves no part undecided.
-        with Client(self._watched, self.recorder, "direct").lake as lake:
-            last = Handle(lake, self.names)
+            subscribers = self._run()
+            # A last append to each table shows where its log is, and leaves no part undecided.
+            lake = self._handles.enter_context(Client(self._watched, self.recorder, "direct").lake)
+            last, self._kinds = Handle(lake, self.names, "direct"), ["append"]
             for name, table in last.tables.items():
-                while not self._write(last, name).is_saved:
+                while not (write := self._write(last, name)).is_saved:
                     pass
+                for poll, batches in subscribers[name]:
+                    self._catch_up(poll, batches, write.steps[name][1])
                 patiently(partial(self._scan, {name: table}, "latest"))
                 history = patiently(partial(table.history, limit=None))[::-1]
                 tags = [int(it.labels.get("tag", "<0>")[1:-1]) for it in history]
@@ -120,9 +124,11 @@ class Overtaker(Director):
 
     def _handle(self, via: str = "auto", read_only: bool = False) -> Handle:
         lake = Client(self.place, self.recorder, via, read_only=read_only).lake
-        return Handle(self._handles.enter_context(lake), self.names)
+        return Handle(self._handles.enter_context(lake), self.names, via, read_only)
 
-    def _run(self) -> None:
+    def _run(self) -> dict[str, list[tuple[Callable[[], bool], list[Batch]]]]:
+        """Gives each table's subscribers, as a way to poll once and the batches so far."""
+        subscribers: dict[str, list[Any]] = {name: [] for name in self.names}
         relayed = [self._handle() for _ in range(3)]
         loners = [*relayed, self._handle(random.choice(["auto", "auto", "inbox", "direct"]))]
         readers = [self._handle(via, key) for via in ("auto", "direct") for key in (True, False)]
@@ -134,19 +140,30 @@ class Overtaker(Director):
             name = random.choice(self.names)
             subscribe = partial(handle.tables[name].subscribe, after=0, old_rows=old_rows)
             self._burst.subscriptions.append((name, old_rows, batches := []))
-            turns.append(partial(self._listen, patiently(subscribe), batches))
+            poll = partial(self._poll, handle, patiently(subscribe), batches)
+            subscribers[name].append((poll, batches))
+            turns.append(partial(self._listen, poll))
         with ThreadPoolExecutor(len(turns)) as pool:
             calls = [pool.submit(self._repeat, turn) for turn in turns]
             sleep(SECONDS)
             self._over.set()
         for call in calls:
             call.result()
+        return subscribers
+
+    @contextmanager
+    def _noting_refusals(self, handle: Handle, is_of_a_time: bool = False) -> Iterator[None]:
+        try:
+            yield
+        except ll.UnavailableError as error:
+            self._burst.refusals.append(
+                Refusal(str(error), handle.via, handle.read_only, is_of_a_time)
+            )
 
     def _repeat(self, turn: Callable[[], object]) -> None:
         while not self._over.is_set():
             due = now() + random.expovariate(1 / PAUSE)
-            with suppress(ll.UnavailableError):
-                turn()
+            turn()
             sleep(due - now())
 
     def _transact(self, handle: Handle) -> None:
@@ -159,7 +176,7 @@ class Overtaker(Director):
                     _take(tx.table(handle.tables[name]), tag, step)
             return tx.versions
 
-        self._send(tag, write, commit)
+        self._send(handle, tag, write, commit)
 
     def _write(self, handle: Handle, name: str) -> Write:
         tag, table = next(self._tags), handle.tables[name]
@@ -167,23 +184,35 @@ class Overtaker(Director):
         write, more = Write({name: step}), dict[str, Any](labels={"tag": f"<{tag}>"})
         if step[0] == "put" and random.random() < 0.3:
             write.since = more["since"] = patiently(table.version)
-        self._send(tag, write, lambda: {name: _take(table, tag, step, **more).version})
+        self._send(handle, tag, write, lambda: {name: _take(table, tag, step, **more).version})
         return write
 
-    def _send(self, tag: int, write: Write, commit: Callable[[], dict[str, int]]) -> None:
+    def _send(
+        self, handle: Handle, tag: int, write: Write, commit: Callable[[], dict[str, int]]
+    ) -> None:
         def call() -> bool:
             write.told = commit()
             return True
 
         self._burst.writes[tag] = write
-        with suppress(ll.UnavailableError, *[ll.ConflictError] * (write.since is not None)):
-            write.is_saved = bool(self.settled(call))
+        try:
+            with self._noting_refusals(handle):
+                write.is_saved = bool(self.settled(call))
+        except ll.ConflictError:
+            if write.since is None:
+                raise
+            write.has_conflicted = True
         write.ended = now()
 
     def _read(self, handle: Handle) -> None:
+        how = random.choice(["latest", "latest", "snapshot", "time", "snapshot at a time", "old"])
+        with self._noting_refusals(handle, how.endswith("time")):
+            self._read_by(handle, how)
+
+    def _read_by(self, handle: Handle, how: str) -> None:
         name, began = random.choice(self.names), now()
         then = datetime.fromtimestamp(began - random.uniform(0.05, 0.6), UTC)
-        match random.choice(["latest", "latest", "snapshot", "time", "snapshot at a time", "old"]):
+        match how:
             case "latest":  # one after another, since what one table shows the next must show
                 for name in random.sample(self.names, len(self.names)):
                     self._scan({name: handle.tables[name]}, "latest")
@@ -192,7 +221,7 @@ class Overtaker(Director):
             case "old":
                 version = max(0, handle.tables[name].version() - random.randrange(30))
                 self._scan({name: handle.tables[name].at(version)}, version)
-            case how:
+            case _:
                 moment = None if how == "snapshot" else then
                 snapshot = handle.lake.snapshot(self.names, as_of=moment)
                 views = {name: snapshot.table(name) for name in self.names}
@@ -208,14 +237,26 @@ class Overtaker(Director):
             name = random.choice(list(scans))
             read.rows[name] = scans[name].to_arrow()
 
-    def _listen(self, subscription: ll.Subscription, batches: list[Any]) -> None:
+    def _listen(self, poll: Callable[[], bool]) -> None:
         while not self._over.is_set():
+            poll()
+
+    def _catch_up(self, poll: Callable[[], bool], batches: list[Batch], key: int) -> None:
+        """Polls until the row with this key has come, or too many polls have brought nothing."""
+        left = CATCH_UP_POLLS
+        while left and not any(row["id"] == key for *_, rows in batches[-1:] for row in rows):
+            left -= not poll()
+
+    def _poll(self, handle: Handle, subscription: ll.Subscription, batches: list[Batch]) -> bool:
+        with self._noting_refusals(handle):
             if (changes := subscription.poll(1)) is not None:
                 try:
                     rows = patiently(changes.to_arrow).drop_columns("_commit_timestamp")
                 except ll.UnavailableError as error:
                     raise RuntimeError("a batch could not be read") from error
                 batches.append((changes.after, changes.through, without_nulls(rows)))
+                return True
+        return False
 
     def _evidence(self) -> Counter[str]:
         counts = Counter[str]()

@@ -16,6 +16,9 @@ from .history import Highest
 Step = tuple[str, int]  # append, put, remove or bump; and a key
 BUMP = "count one"  # of `STATEMENTS`
 Batch = tuple[int, int, list[Row]]  # after, through, and the changes
+BUMPED_KEY = 5
+# Words of the refusals that P5 and P8 allow to a reader that may not write and reaches no relay.
+LEFT_OPEN, CANNOT_CLOSE = "only a write can give it one", "reaches no relay that will do it"
 
 
 @dataclass
@@ -26,6 +29,17 @@ class Write:
     ended: float = 0
     is_saved: bool = False
     told: dict[str, int] = field(default_factory=dict)  # no versions, if only `resolve` answered
+    has_conflicted: bool = False
+
+
+@dataclass
+class Refusal:
+    """An `UnavailableError`."""
+
+    message: str
+    via: str
+    read_only: bool
+    is_of_a_time: bool = False
 
 
 @dataclass
@@ -46,6 +60,8 @@ class Burst:
     subscriptions: list[tuple[str, bool, list[Batch]]] = field(default_factory=list)
     tags: dict[str, list[int]] = field(default_factory=dict)
     times: dict[str, list[datetime]] = field(default_factory=dict)
+    refusals: list[Refusal] = field(default_factory=list)
+    has_faults: bool = False
 
     def places(self) -> dict[int, dict[str, int]]:
         """The versions that each write has in the histories."""
@@ -63,6 +79,7 @@ class Burst:
             counts[f"{kind} {'saved' if write.is_saved else 'refused'}"] += 1
         counts["reads of rows"] = sum(len(read.rows) for read in self.reads)
         counts["batches given"] = sum(len(batches) for *_, batches in self.subscriptions)
+        counts.update(f"unavailable: {it.message[:40]}" for it in self.refusals)
         return counts
 
     def overtakings(self, logged: list[int]) -> int:
@@ -80,7 +97,26 @@ class Burst:
         places = self.places()
         if faults := list(self._missaved(places)):
             return iter(faults)
-        return itertools.chain(self._stale(places), self._miscut(places), self._misread())
+        wrong = itertools.chain(self._stale(places), self._miscut(places), self._misread())
+        return itertools.chain(wrong, self._false_conflicts(), self._false_refusals())
+
+    def _false_conflicts(self) -> Iterator[str]:
+        for tag, write in self.writes.items():
+            for name, (_, key) in write.steps.items() if write.has_conflicted else []:
+                unseen = [self.writes[it] for it in self.tags[name][(write.since or 0) + 1 :] if it]
+                steps = [it.steps[name] for it in unseen if it.began < write.ended]
+                if key not in [BUMPED_KEY if kind == "bump" else it for kind, it in steps]:
+                    yield f"{tag} conflicted, though nobody had changed its key: {write}"
+
+    def _false_refusals(self) -> Iterator[str]:
+        for it in self.refusals:
+            lacks_a_writer = it.read_only and (it.via == "direct" or self.has_faults)
+            if CANNOT_CLOSE in it.message:
+                is_allowed = lacks_a_writer and it.is_of_a_time
+            else:
+                is_allowed = lacks_a_writer if LEFT_OPEN in it.message else self.has_faults
+            if not is_allowed:
+                yield f"no promise allows {it}"
 
     def _missaved(self, places: dict[int, dict[str, int]]) -> Iterator[str]:
         for name, tags in self.tags.items():
@@ -153,6 +189,8 @@ class Burst:
                         yield f"a subscriber of {name} went on from {after}, not from {reached}"
                     yield from versions.misgiven(after, through, rows, old_rows)
                     reached = through
+                if any(self.tags[name][reached + 1 :]):
+                    yield f"a subscriber of {name} got no further than {reached}"
 
     def _steps(self, name: str) -> dict[int, Any]:
         steps: dict[int, Any] = dict.fromkeys(range(len(self.tags[name])))

@@ -1,13 +1,14 @@
 """The judge of a burst passes a true record, and catches each lie in it."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from datetime import UTC, datetime
 
 import pyarrow as pa
 import pytest
 
 from testing.checks.lake.deliveries import Row
-from testing.checks.lake.overtaking import Burst, Read, Write
+from testing.checks.lake.overtaking import CANNOT_CLOSE, LEFT_OPEN, Burst, Read, Refusal, Write
 
 PART, LONE = 100_000, 100_001
 
@@ -56,6 +57,8 @@ LIES: dict[str, Callable[[Burst], object]] = {
     "holds": lambda it: it.reads[0].rows.update(a=pa.Table.from_pylist([row(PART)])),
     "went on from": lambda it: it.subscriptions[0][2].pop(0),
     "should leave": lambda it: it.subscriptions[0][2][0][2][0].update(tag=PART),
+    "no further than 1": lambda it: it.subscriptions[0][2].pop(),
+    "no further than 0": lambda it: it.subscriptions[0][2].clear(),
 }
 
 
@@ -67,6 +70,33 @@ def test_a_true_record_passes() -> None:
 def test_a_lie_is_caught(fault: str) -> None:
     LIES[fault](doctored := burst())
     assert any(fault in found for found in doctored.faults())
+
+
+@pytest.mark.parametrize(
+    ("key", "since", "ended", "is_fair"),
+    [(3, 1, 9, True), (3, 2, 9, False), (4, 0, 9, False), (3, 0, 0.5, False)],
+)
+def test_a_conflict_needs_an_unseen_change_of_its_key(key, since, ended, is_fair) -> None:
+    (record := burst()).writes[7] = Write({"a": ("put", key)}, since, 0, ended, has_conflicted=True)
+    assert (not list(record.faults())) == is_fair
+
+
+@pytest.mark.parametrize(
+    ("refusal", "allowed"),
+    [
+        (Refusal(LEFT_OPEN, "direct", True), [True, True]),
+        (Refusal(LEFT_OPEN, "auto", True), [False, True]),
+        (Refusal(LEFT_OPEN, "direct", False), [False, False]),
+        (Refusal(CANNOT_CLOSE, "direct", True, is_of_a_time=True), [True, True]),
+        (Refusal(CANNOT_CLOSE, "direct", True), [False, False]),
+        (Refusal(CANNOT_CLOSE, "auto", False, is_of_a_time=True), [False, False]),
+        (Refusal("timed out", "direct", True), [False, True]),
+    ],
+)
+def test_a_refusal_needs_a_promise_or_a_fault_that_allows_it(refusal, allowed) -> None:
+    for has_faults in False, True:
+        record = replace(burst(), refusals=[refusal], has_faults=has_faults)
+        assert (not list(record.faults())) == allowed[has_faults]
 
 
 def test_only_a_write_that_was_logged_after_the_last_attempt_has_overtaken_it() -> None:

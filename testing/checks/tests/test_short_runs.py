@@ -34,6 +34,7 @@ RUNS = {
     "subscribers": f"{QUICK} {SMALL} --publishers 1 --freeze 5 --faults {RACE_FAULTS}",
     "openings": f"{QUICK} {SMALL} {OPENINGS} --faults {RACE_FAULTS}",
     "backups": f"{QUICK} {SMALL} --copiers 1 --undroppers 2 --faults {NEWCOMER_FAULTS}",
+    "veterans": f"{QUICK} {SMALL} --veterans 2 --twins 3 --freeze 5 --faults {RACE_FAULTS}",
     "uploads": f"{QUICK} {SMALL} --uploads --faults kill_node,lost_replies {ZOMBIES}",
     "losses": "--cases 8 --slack 3",
     "sequences": "--sequences 2 --steps 40",

@@ -28,6 +28,8 @@ pub const FIRST_AIMED_SEED: u64 = 1 << 42;
 pub const FIRST_CHAINED_SEED: u64 = 1 << 50;
 /// The 2^32 seeds from here on have so many appends and transactions that parts are opened.
 pub const FIRST_OPEN_SEED: u64 = 1 << 52;
+/// The 2^32 seeds from here on open parts beside crowds, statements, sinks, undrops and merges.
+pub const FIRST_MIXED_SEED: u64 = 1 << 53;
 /// Added to a seed of any kind, it gives the tables files within segments and packs.
 pub const CARRYING: u64 = 1 << 56;
 
@@ -258,6 +260,9 @@ impl Plan {
             }
             false if seed >> 32 == FIRST_OPEN_SEED >> 32 => {
                 Self::draw(dice, dice.one_of([0, FIRST_KEYED_SEED])).with_open_parts(dice)
+            }
+            false if seed >> 32 == FIRST_MIXED_SEED >> 32 => {
+                Self::draw(dice, FIRST_KEYED_SEED).with_open_parts(dice).with_company(dice)
             }
             false => Self::draw(dice, seed),
         };
@@ -497,6 +502,16 @@ impl Plan {
         }
         plan.hazards.skew = plan.hazards.skew.min(millis(dice.one_of([0, 300, 5000])));
         plan
+    }
+
+    /// Adds some of the actors that otherwise have seeds to themselves.
+    fn with_company(mut self, dice: &Dice) -> Self {
+        let via = |_| dice.one_of([Via::Auto, Via::Auto, Via::Direct]);
+        let ways = || Vec::from_iter((0..dice.one_of([0, 0, 1, 2])).map(via));
+        (self.redoers, self.undroppers, self.mergers) = (ways(), ways(), ways());
+        self.crowds = dice.one_of([0, 0, 1]);
+        self.work.extend(vec![Work::Sink; dice.one_of([0, 8])]);
+        self
     }
 
     /// Adds a burst that takes one table past its 64th checkpoint, where a stretch of write sets ends.

@@ -7,8 +7,8 @@ use std::thread;
 use ledgerline_kit::on_each_seed;
 use ledgerline_sim::{
     CARRYING, FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_CROWD_SEED,
-    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_OPEN_SEED, FIRST_SINK_SEED, FIRST_STATEMENT_SEED,
-    FIRST_SUBSCRIBER_SEED, FIRST_UNDROP_SEED, FIRST_WIDE_SEED, Report, run,
+    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_MIXED_SEED, FIRST_OPEN_SEED, FIRST_SINK_SEED,
+    FIRST_STATEMENT_SEED, FIRST_SUBSCRIBER_SEED, FIRST_UNDROP_SEED, FIRST_WIDE_SEED, Report, run,
 };
 
 const SEEDS: u64 = 240;
@@ -81,6 +81,15 @@ fn so_too_with_writes_that_pass_open_parts() {
 }
 
 #[test]
+fn so_too_with_open_parts_beside_the_other_kinds_of_work() {
+    let branches = "open part: a later write went ahead\noffset: moved\ncommit: undrop\n\
+        read: a cut through a relay\nredo: saved with rows undone";
+    for first in [FIRST_MIXED_SEED, CARRYING + FIRST_MIXED_SEED] {
+        check(first..first + 24, branches);
+    }
+}
+
+#[test]
 fn so_too_with_crowds_that_read_through_relays() {
     let branches = "relay: answered a reader late\nread: a copy of the lake\n\
         read: a cut through a relay\nrelay: its head was trimmed\nloss: a relay's reader was refused";
@@ -94,6 +103,22 @@ fn so_too_with_files_in_segments_and_packs() {
         [FIRST_KEYED_SEED, FIRST_AIMED_SEED, FIRST_CHAINED_SEED].map(|first| CARRYING + first)
     {
         check(first..first + 12, "shared: carried");
+    }
+}
+
+#[test]
+fn so_too_with_such_files_in_every_other_kind_of_seed() {
+    let kinds = [
+        FIRST_OPEN_SEED,
+        FIRST_CROWD_SEED,
+        FIRST_STATEMENT_SEED,
+        FIRST_SINK_SEED,
+        FIRST_ENGINE_SEED,
+        FIRST_WIDE_SEED,
+        FIRST_CLOCK_SEED,
+    ];
+    for first in kinds.map(|first| CARRYING + first) {
+        check(first..first + 8, "shared: carried");
     }
 }
 

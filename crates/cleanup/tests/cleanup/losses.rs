@@ -180,13 +180,18 @@ async fn a_repair_of_gaps_that_stops_at_any_write_is_finished_by_the_next() {
             let world = World::new(seed);
             let me = world.process();
             let table = me.create("t", HOUR, HOUR).await;
-            let mut places = Vec::new();
+            let (mut places, mut files) = (Vec::new(), Vec::new());
             for _ in 0..9 {
                 me.append(table).await.unwrap();
                 places.push(me.logs.log(table).last_seen().unwrap().state.position);
                 sleep(Duration::from_millis(me.logs.objects().env().random() % 600)).await;
             }
             me.writer.close().await;
+            for version in 1..=9 {
+                let live = world.process().files(table, Target::Version(version)).await.unwrap();
+                files.extend(live.into_iter().map(|it| it.file).find(|it| !files.contains(it)));
+            }
+            let kept = (0..9).filter(|back| !lost.contains(back)).map(|back| &files[8 - back]);
             let lost = lost.map(|back| layout::segment(table.into(), places[8 - back]));
             world.bucket.delete(&lost).await.unwrap();
 
@@ -202,6 +207,11 @@ async fn a_repair_of_gaps_that_stops_at_any_write_is_finished_by_the_next() {
             assert_eq!(me.append(table).await, Ok(7), "{stop}");
             let live = me.files(table, Target::Latest).await.unwrap();
             assert_eq!(live.len(), 7, "{stop}");
+            assert_eq!(
+                kept.filter(|file| live.iter().any(|it| it.file == **file)).count(),
+                6,
+                "{stop}"
+            );
             me.verify(table).await.unwrap();
             if has_ended {
                 break;

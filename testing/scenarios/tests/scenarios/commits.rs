@@ -115,15 +115,24 @@ async fn a_quiet_writer_pays_for_a_segment_and_a_look_and_an_idle_one_nothing() 
 #[test]
 fn a_writer_that_cannot_reach_the_relay_is_not_starved_by_it() {
     let posts = ledgerline_kit::on_each_seed(3..7, |seed| {
-        ledgerline_kit::simulate(commit_beside_a_relay(Duration::ZERO, seed));
-        ledgerline_kit::simulate(commit_beside_a_relay(Duration::from_secs(2), seed))
+        ledgerline_kit::simulate(commit_beside_a_relay(Duration::ZERO, None, seed));
+        ledgerline_kit::simulate(commit_beside_a_relay(Duration::from_secs(2), None, seed))
     });
     // On about one seed in twelve, the writer wins every position for itself.
     assert!(posts.iter().filter(|(_, taken)| *taken > 0).count() >= 3, "{posts:?}");
 }
 
+#[test]
+fn if_it_loses_every_race_the_relay_takes_all_its_commits_from_the_inbox() {
+    crate::meets_its_limit_on_every_seed(async |seed| {
+        let handicap = Some(Fault::Conflict);
+        let taken = commit_beside_a_relay(Duration::from_secs(2), handicap, seed).await;
+        if taken >= 10 { Ok(()) } else { Err(format!("{taken} posts")) }
+    });
+}
+
 /// Makes ten commits, so long after a crowd has begun. Returns how many posts the relay took.
-async fn commit_beside_a_relay(head_start: Duration, seed: u64) -> u64 {
+async fn commit_beside_a_relay(head_start: Duration, handicap: Option<Fault>, seed: u64) -> u64 {
     let world = World::new(Profile::S3, seed);
     let table = world.process(Via::Direct).create("t").await;
     let relay = world.start_relay("a").await;
@@ -133,6 +142,9 @@ async fn commit_beside_a_relay(head_start: Duration, seed: u64) -> u64 {
     let _crowd: Vec<_> = crowd.collect();
     sleep(head_start).await;
     let loner = world.process(Via::Inbox);
+    loner.bucket.script(move |verb, key| {
+        handicap.filter(|_| verb == Verb::Create && key.contains("/log/"))
+    });
     for _ in 0..10 {
         let began = Instant::now();
         loner.append(&[table]).await.unwrap();

@@ -121,7 +121,6 @@ fn a_relay_opens_busy_logs_before_it_joins_and_no_transaction_waits_half_a_secon
             }
         };
         let longest = tokio::join!(join_all((0..20).map(stream)), join).0.into_iter().max();
-        // Only then would their own pings have timed out.
-        crate::at_most(600, longest.unwrap().as_millis() as u64, "ms")
+        crate::at_most(499, longest.unwrap().as_millis() as u64, "ms")
     });
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::{Profile, Verb};
-use ledgerline_format::{TableId, Time};
+use ledgerline_bucket::{Bucket, Hedging};
+use ledgerline_format::{Board, PROMISE, TableId, Time, codec, layout};
 use ledgerline_kit::{Process, World, on_each_seed, simulate};
 use ledgerline_relay::Via;
 use parking_lot::Mutex;
@@ -136,4 +136,41 @@ async fn direct_writer_beside_a_relay(seed: u64) {
         loner.append(&[table]).await.unwrap();
         assert!(began.elapsed() < Duration::from_secs(3), "it waited {:?}", began.elapsed());
     }
+}
+
+#[test]
+fn late_copies_of_a_resigned_leaders_boards_delay_commits_no_longer_than_their_promise() {
+    crate::meets_its_limit_on_every_seed(async |seed| {
+        let world = World::new(Profile::S3, seed);
+        let table = world.process(Via::Direct).create("t").await;
+        let crowd = Vec::from_iter((0..20).map(|_| world.process(Via::Inbox)));
+        join_all(crowd.iter().map(|me| stream(me.clone(), table, 6))).await;
+        let (objects, fixed) = (crowd[0].logs.objects(), layout::board(table.into()));
+        let board = async |key: &str| world.memory.get(key, None).await.unwrap().map(|it| it.bytes);
+        let is_led = async || {
+            codec::decode::<Board>(&board(&fixed).await.unwrap()).unwrap().polled_lanes > 0
+        };
+        assert!(is_led().await);
+        let mut copies = BTreeMap::new();
+        while is_led().await {
+            for key in (0..32).map(|it| layout::ring_board(table.into(), it)).chain([fixed.clone()])
+            {
+                copies.extend(board(&key).await.map(|bytes| (key, bytes)));
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+        for put in join_all(
+            copies.iter().map(|(key, bytes)| objects.put(key, bytes.clone(), Hedging::Idle)),
+        )
+        .await
+        {
+            put.unwrap();
+        }
+        let (began, newcomer) = (Instant::now(), world.process(Via::Inbox));
+        let append = async |me: &Process| me.append(&[table]).await.unwrap().marks[0].version;
+        let mut versions = join_all([&crowd[1], &newcomer].map(append)).await;
+        versions.sort_unstable();
+        assert_eq!(versions, [121, 122]);
+        crate::at_most(PROMISE.as_millis() as u64, began.elapsed().as_millis() as u64, "ms")
+    });
 }

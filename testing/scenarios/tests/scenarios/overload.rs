@@ -51,9 +51,8 @@ async fn a_writers_calls_share_their_pings_and_leave_the_only_relay_if_it_freeze
     *world.wires.queue.lock() = Duration::from_secs(3);
     let began = tokio::time::Instant::now();
     try_join_all((0..20).map(|_| me.append(&tables))).await.unwrap();
-    // One for each 250 ms and its round trip, and one when a commit has been answered.
-    let most = began.elapsed().as_millis() as u64 / 252 + 1;
-    assert!(world.wires.pings.load(Relaxed) <= most);
+    assert!(world.wires.pings.load(Relaxed) <= 3 * 4);
+    assert!(began.elapsed() < Duration::from_millis(3500), "{:?}", began.elapsed());
     assert_eq!(me.writer.stats().won.load(Relaxed), 0);
 
     world.wires.freeze("a");

@@ -80,11 +80,20 @@ async fn an_old_summary_hides_no_commit() {
 
 #[tokio::test(start_paused = true)]
 async fn nor_does_a_summary_of_segments_that_are_gone() {
+    lose_summarised_segments(Duration::from_secs(70)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_if_they_go_just_after_their_receipts_are_due() {
+    lose_summarised_segments(Duration::from_secs(6)).await;
+}
+
+async fn lose_summarised_segments(after: Duration) {
     let (world, writer, [table, _]) = busy().await;
     for _ in 0..20 {
         writer.append(&[table]).await.unwrap();
     }
-    sleep(Duration::from_secs(70)).await;
+    sleep(after).await;
     let log = table.into();
     let last = writer.logs.log(table).refresh().await.unwrap().state.position;
     let receipts = (1..=last).map(|at| layout::receipt(log, at));

@@ -144,6 +144,23 @@ fn a_cold_read_and_its_plan_make_four_requests_at_most() {
 }
 
 #[test]
+fn unhedged_a_cold_read_is_seven_requests_with_its_watchwords_and_echoes() {
+    meets_its_limit_on_every_seed(async |seed| {
+        let (world, table) = quiet_lake(seed, false).await;
+        for is_busy in [false, true] {
+            if is_busy {
+                make_busy(&world, table).await;
+            }
+            let reader = world.newcomer();
+            let view = reader.writer.view_named("t", Target::Latest).await.unwrap();
+            assert_eq!(view.files(&Filter::ALL).await.unwrap().len() as u64, view.mark.version);
+            at_most(7, requests(&reader), "requests")?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_crowd_shares_one_opening_and_its_looks() {
     meets_its_limit_on_every_seed(async |seed| {
         let (world, table) = quiet_lake(seed, false).await;

@@ -2,7 +2,7 @@
 
 use ledgerline_format::place::Reached;
 use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
-use ledgerline_format::{Action, Error, Result, TableId, Version};
+use ledgerline_format::{Action, Attached, Error, Result, TableId, Version};
 use ledgerline_log::{Follower, Target};
 use tokio::time::sleep;
 
@@ -80,7 +80,10 @@ impl Client {
             for live in commit.added_if(|file| file.enclosed().is_some()) {
                 self.world.count("subscriber: got a file from a relay");
                 let rows = rows::of_file(&self.world, table, &live).await?;
-                enclosed.extend(rows.into_iter().map(|(_, row)| row));
+                // A redone statement kills those of its own rows that it has undone.
+                let is_undone = |id| matches!(&commit.change.kill, Some(Attached::Inline(dead)) if dead.contains(id));
+                enclosed
+                    .extend(rows.into_iter().filter(|(id, _)| !is_undone(*id)).map(|(_, row)| row));
             }
             self.world.add("subscriber: got a transaction", (commit.tables.len() > 1).into());
             let after = std::mem::replace(&mut through, mark.version);

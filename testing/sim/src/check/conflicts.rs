@@ -126,7 +126,7 @@ pub fn refusals(evidence: &Evidence) -> Finding {
         let is_undrop = evidence.truth.is_drop(mine.table, version.saturating_sub(1));
         let is_fair = match reason {
             // Only those that say which rows are dead mind a resolve, or are minded by one.
-            _ if *reason != Reason::Epoch
+            _ if !matches!(reason, Reason::Epoch | Reason::Sequence)
                 && (is_resolve(mine) || theirs.is_some_and(is_resolve)) =>
             {
                 resolves(mine) && unseen.is_some_and(resolves)
@@ -154,7 +154,10 @@ pub fn refusals(evidence: &Evidence) -> Finding {
                 claims.any(|(name, epoch, _)| *name == token.name && *epoch > token.epoch)
             }),
             // Streams here skip no batch, which `once` holds them to.
-            Reason::Sequence => true,
+            Reason::Sequence => mine.offset.is_none_or(|step| {
+                let commits = evidence.truth.tables[&mine.table].commits.iter();
+                commits.filter_map(|it| it.intent.as_ref()?.offset).any(|it| it.from == step.from)
+            }),
         };
         require!(is_fair, "write {write} was refused for version {version} of {table}: {reason}");
     }

@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::plain::{Plain, Row, Values, values};
 
 pub struct Replica {
-    batches: UnboundedReceiver<(u64, RecordBatch)>,
+    batches: UnboundedReceiver<(u64, u64, Vec<RecordBatch>)>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -30,7 +30,7 @@ impl Replica {
                 assert_eq!(std::mem::replace(&mut through, changes.through()), changes.after());
                 let batches = changes.collect().await.unwrap();
                 assert_eq!(sorted(&batches), sorted(&by_splits(table.lake(), &changes).await));
-                batches.into_iter().for_each(|batch| sender.send((through, batch)).unwrap());
+                sender.send((changes.after(), through, batches)).unwrap();
                 if table.version().await == Ok(through) {
                     sleep(pause).await;
                 }
@@ -43,14 +43,19 @@ impl Replica {
     pub fn check(mut self, versions: &[Plain]) {
         assert!(!self.task.is_finished(), "a subscriber failed");
         let batches = Vec::from_iter(std::iter::from_fn(|| self.batches.try_recv().ok()));
-        // A restore's batch also shows the drop of what it brings back, in the restore's columns.
-        let width = |version: u64| versions[version as usize].columns.len();
-        let changes = batches.iter().flat_map(|(through, batch)| {
-            listed(batch).into_iter().filter(move |(version, kind, _)| {
-                let is_drop = version < through && width(*version) < width(version - 1);
-                assert!(!is_drop || kind.starts_with("update_"));
-                !is_drop
-            })
+        let changes = batches.iter().flat_map(|&(after, through, ref batches)| {
+            let mut changes = Vec::from_iter(batches.iter().flat_map(listed));
+            for version in after + 1..through {
+                let [before, then, last] =
+                    [version - 1, version, through].map(|it| &versions[it as usize]);
+                if let Some(due) = undone_drop(before, then, last) {
+                    let given = changes.extract_if(.., |it| it.0 == version);
+                    let mut given = Vec::from_iter(given.map(|(_, kind, shown)| (kind, shown)));
+                    given.sort();
+                    assert_eq!(given, due, "the drop at version {version}");
+                }
+            }
+            changes
         });
         let (mut changes, mut rows) = (changes.peekable(), Vec::new());
         for (version, plain) in versions.iter().enumerate() {
@@ -71,6 +76,22 @@ impl Replica {
         }
         assert_eq!(changes.next(), None);
     }
+}
+
+/// If `then` dropped a column that `last` has back, the updates that show its values go, in order.
+fn undone_drop(before: &Plain, then: &Plain, last: &Plain) -> Option<Vec<(String, Values)>> {
+    let has = |plain: &Plain, place| plain.columns.iter().any(|it| it.place == place);
+    let dropped = last.columns.iter().find(|it| has(before, it.place) && !has(then, it.place))?;
+    let rows = before.rows.iter().filter(|row| row.get(dropped.place).is_some());
+    let mut updates = Vec::from_iter(rows.flat_map(|row| {
+        [("update_preimage", before), ("update_postimage", then)].map(|(kind, plain)| {
+            let shown =
+                last.columns.iter().map(|it| row.get(it.place).filter(|_| has(plain, it.place)));
+            (kind.to_owned(), shown.collect())
+        })
+    }));
+    updates.sort();
+    Some(updates)
 }
 
 fn row(plain: &Plain, shown: Values) -> Row {
