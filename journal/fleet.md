@@ -91,7 +91,7 @@ They came back 25 to 30 s later, one with an empty disk. These are all the runs,
 | Build | Result |
 |---|---|
 | `e1f041fc`, before open parts | The medians were back within 4 s. The longest append took 3.9 s, the longest transaction 4.2 and the longest read 4.6. All 144,123 acknowledged commits were found |
-| `c3e1d4b7`, with open parts and [more turns](open-parts.md#a-coordinators-turns), and **no fault** | It kept up for 54 s. Then it fell behind, and 1,264 commits were unfinished 5 s after the end. One relay's tunnel had dropped packets. $15.41. Nothing was lost |
+| `c3e1d4b7`, which is not in this repository, with open parts and [more turns](open-parts.md#a-coordinators-turns), and **no fault** | It kept up for 54 s. Then it fell behind, and 1,264 commits were unfinished 5 s after the end. One relay's tunnel had dropped packets. $15.41. Nothing was lost |
 | The same, with the fault | **It collapsed.** Transactions took 7 s even before the fault, and after it most commits never finished. All 91,188 acknowledged ones were found |
 | `4ae2e167`, with open parts alone | The medians were back within 6 s. It was not checked |
 | `ce99ea86` with those turns taken out | The medians were back within 4 s. The longest append took 2.96 s, the longest transaction 3.6 and the longest read 2.96. All 140,211 acknowledged commits were found, and none of a bystander's was refused |

@@ -19,7 +19,10 @@ Someone who wrote none of the code ran the black-box checks on an optimised buil
 | The mutants | | **Only 131 of 177 had run.** Each was caught. One no longer compiled, nor did the suite for those with a `Test:` line, and both faults were mended |
 
 On an earlier build, `check-openings` failed on seed 635615 with "lost a version that was read". The check fetched a history before its last scan, so a compaction could fall between the two.
-Their order was swapped. That cause is inferred, and was not reproduced.
+Their order was swapped. [That cause was later reproduced](unexplained.md).
+
+The 4,600 seeds were of three of the thirteen kinds, and neither those kinds nor the 46 mutants that did not run were recorded. Nor is it recorded that the mended mutants ran.
+No full run of `races`, `subscribers`, `faces`, `trim` or `losses` is recorded for that build.
 
 ## After the fixes of hangs and collapses
 

@@ -10,7 +10,7 @@ from storage.test_subscribers_after_losses import begin, copy_one, segments
 from known_issues import known, run
 
 
-@known("a backup numbers its floors anew", FileNotFoundError, strict=False)
+@known("a backup numbers its floors anew", FileNotFoundError)
 def test_a_lost_floor_can_be_put_back_from_a_backup(folder, tmp_path):
     with ll.open(folder) as lake:
         table = lake.create_table("t", SCHEMA, retention=0)

@@ -421,7 +421,11 @@ def test_a_relay_closes_a_past_time_for_a_reader_that_may_not_write(uri):
         assert read_beside_a_stalled_commit(uri, reader) == ([1], [1])
 
 
-@pytest.mark.xfail(reason="dates order tables: journal/bugs/B11-order-between-processes.md")
+@pytest.mark.xfail(
+    reason="dates order tables: journal/bugs/B11-order-between-processes.md",
+    raises=AssertionError,
+    strict=True,
+)
 def test_a_snapshot_holds_what_another_process_had_committed_before(folder, run_ahead):
     with ll.open(folder) as lake:
         for name in "az":
@@ -429,6 +433,8 @@ def test_a_snapshot_holds_what_another_process_had_committed_before(folder, run_
     run_ahead(3, folder, "sql", "INSERT INTO a (id) VALUES (1)")
     run_ahead(0, folder, "sql", "INSERT INTO z (id) VALUES (1)")
     lake = ll.open(folder)
+    if lake.table("a").at().timestamp().timestamp() <= time.time():
+        pytest.skip("the second write may have taken longer than the first one's lead")
     then = lake.table("z").at().timestamp()
     assert lake.snapshot(as_of=then).versions == {"a": 1, "z": 1}
 

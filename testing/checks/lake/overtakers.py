@@ -76,8 +76,8 @@ def _step(tag: int, kinds: list[str]) -> Step:
 
 
 class Handle:
-    def __init__(self, lake: ll.Lake, names: list[str], via: str, read_only: bool = False) -> None:
-        self.lake, self.via, self.read_only = lake, via, read_only
+    def __init__(self, lake: ll.Lake, names: list[str], read_only: bool = False) -> None:
+        self.lake, self.read_only = lake, read_only
         self.tables = {name: patiently(partial(lake.table, name)) for name in names}
 
 
@@ -105,7 +105,7 @@ class Overtaker(Director):
             subscribers = self._run()
             # A last append to each table shows where its log is, and leaves no part undecided.
             lake = self._handles.enter_context(Client(self._watched, self.recorder, "direct").lake)
-            last, self._kinds = Handle(lake, self.names, "direct"), ["append"]
+            last, self._kinds = Handle(lake, self.names), ["append"]
             for name, table in last.tables.items():
                 while not (write := self._write(last, name)).is_saved:
                     pass
@@ -124,7 +124,7 @@ class Overtaker(Director):
 
     def _handle(self, via: str = "auto", read_only: bool = False) -> Handle:
         lake = Client(self.place, self.recorder, via, read_only=read_only).lake
-        return Handle(self._handles.enter_context(lake), self.names, via, read_only)
+        return Handle(self._handles.enter_context(lake), self.names, read_only)
 
     def _run(self) -> dict[str, list[tuple[Callable[[], bool], list[Batch]]]]:
         """Gives each table's subscribers, as a way to poll once and the batches so far."""
@@ -156,9 +156,7 @@ class Overtaker(Director):
         try:
             yield
         except ll.UnavailableError as error:
-            self._burst.refusals.append(
-                Refusal(str(error), handle.via, handle.read_only, is_of_a_time)
-            )
+            self._burst.refusals.append(Refusal(str(error), handle.read_only, is_of_a_time))
 
     def _repeat(self, turn: Callable[[], object]) -> None:
         while not self._over.is_set():

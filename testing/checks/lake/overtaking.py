@@ -37,7 +37,6 @@ class Refusal:
     """An `UnavailableError`."""
 
     message: str
-    via: str
     read_only: bool
     is_of_a_time: bool = False
 
@@ -110,12 +109,11 @@ class Burst:
 
     def _false_refusals(self) -> Iterator[str]:
         for it in self.refusals:
-            lacks_a_writer = it.read_only and (it.via == "direct" or self.has_faults)
             if CANNOT_CLOSE in it.message:
-                is_allowed = lacks_a_writer and it.is_of_a_time
+                is_allowed = it.read_only and it.is_of_a_time
             else:
-                is_allowed = lacks_a_writer if LEFT_OPEN in it.message else self.has_faults
-            if not is_allowed:
+                is_allowed = it.read_only or LEFT_OPEN not in it.message
+            if not (is_allowed and self.has_faults):
                 yield f"no promise allows {it}"
 
     def _missaved(self, places: dict[int, dict[str, int]]) -> Iterator[str]:

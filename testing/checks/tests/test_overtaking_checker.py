@@ -82,21 +82,20 @@ def test_a_conflict_needs_an_unseen_change_of_its_key(key, since, ended, is_fair
 
 
 @pytest.mark.parametrize(
-    ("refusal", "allowed"),
+    ("refusal", "is_allowed"),
     [
-        (Refusal(LEFT_OPEN, "direct", True), [True, True]),
-        (Refusal(LEFT_OPEN, "auto", True), [False, True]),
-        (Refusal(LEFT_OPEN, "direct", False), [False, False]),
-        (Refusal(CANNOT_CLOSE, "direct", True, is_of_a_time=True), [True, True]),
-        (Refusal(CANNOT_CLOSE, "direct", True), [False, False]),
-        (Refusal(CANNOT_CLOSE, "auto", False, is_of_a_time=True), [False, False]),
-        (Refusal("timed out", "direct", True), [False, True]),
+        (Refusal(LEFT_OPEN, read_only=True), True),
+        (Refusal(LEFT_OPEN, read_only=False), False),
+        (Refusal(CANNOT_CLOSE, read_only=True, is_of_a_time=True), True),
+        (Refusal(CANNOT_CLOSE, read_only=True), False),
+        (Refusal(CANNOT_CLOSE, read_only=False, is_of_a_time=True), False),
+        (Refusal("timed out", read_only=False), True),
     ],
 )
-def test_a_refusal_needs_a_promise_or_a_fault_that_allows_it(refusal, allowed) -> None:
-    for has_faults in False, True:
-        record = replace(burst(), refusals=[refusal], has_faults=has_faults)
-        assert (not list(record.faults())) == allowed[has_faults]
+@pytest.mark.parametrize("has_faults", [False, True])
+def test_a_refusal_needs_a_fault_and_a_promise(refusal, is_allowed, has_faults) -> None:
+    record = replace(burst(), refusals=[refusal], has_faults=has_faults)
+    assert (not list(record.faults())) == (is_allowed and has_faults)
 
 
 def test_only_a_write_that_was_logged_after_the_last_attempt_has_overtaken_it() -> None:

@@ -14,6 +14,7 @@ mod plan;
 mod rows;
 mod scenario;
 mod statement;
+mod watchdog;
 mod world;
 
 use std::cell::RefCell;
@@ -29,6 +30,7 @@ pub use plan::{
     FIRST_STATEMENT_SEED, FIRST_SUBSCRIBER_SEED, FIRST_UNDROP_SEED, FIRST_WIDE_SEED,
 };
 use tokio::task::LocalSet;
+pub use watchdog::run_watched;
 
 use crate::world::World;
 

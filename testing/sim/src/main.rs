@@ -1,20 +1,14 @@
 //! Runs many seeds, or replays one.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::Path;
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use clap::Parser;
-use ledgerline_sim::{Checker, Report, Violation, run};
-
-/// Hundreds of times longer than a seed takes.
-const SPINNING: Duration = Duration::from_secs(30);
+use ledgerline_sim::{Checker, Report, run, run_watched};
 
 /// Runs Ledgerline through seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -98,32 +92,6 @@ fn run_many(args: &Args, tally: &mut Tally) {
             eprintln!("{} seeds so far", tally.seeds);
         }
     }
-}
-
-/// A task that spins or blocks stops the simulated clock, so only the real one can catch it.
-fn run_watched(seed: u64) -> Report {
-    let ((sender, report), (tell, told), began) =
-        (mpsc::channel(), mpsc::channel(), Instant::now());
-    thread::spawn(move || {
-        let _ = tell.send(fs::canonicalize("/proc/thread-self/schedstat").unwrap_or_default());
-        sender.send(run(seed, false))
-    });
-    let statistics = told.recv().unwrap_or_default();
-    while let Some(left) = (SPINNING + starved(&statistics)).checked_sub(began.elapsed()) {
-        match report.recv_timeout(left) {
-            Ok(report) => return report,
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => break,
-        }
-    }
-    let what = format!("it is still running after {SPINNING:?} of real time");
-    Report { violations: vec![Violation { checker: Checker::Progress, what }], ..Report::default() }
-}
-
-/// How long a thread has waited for a processor, by Linux's statistics of it.
-fn starved(statistics: &Path) -> Duration {
-    let text = fs::read_to_string(statistics).unwrap_or_default();
-    Duration::from_nanos(text.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0))
 }
 
 fn main() -> ExitCode {
