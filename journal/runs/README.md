@@ -11,3 +11,4 @@ Each record names the builds that it measured. [Performance](../../docs/performa
 - [scale.md](scale.md): long histories, many files, many tables and giant commits, before 0.1.0.
 - [reads.md](reads.md): TPC-H beside DataFusion, and loads through the catalog, before 0.1.0.
 - [checks.md](checks.md): runs of the model, the simulation and the black-box check, and what they found.
+- [unexplained.md](unexplained.md): attempts to repeat what earlier runs left unexplained.

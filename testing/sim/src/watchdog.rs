@@ -11,6 +11,7 @@ use crate::{Checker, Report, STACK_BYTES, Violation, run_here};
 const SPINNING: Duration = Duration::from_secs(30);
 
 /// Runs one seed, and fails it if it takes too long. Time spent waiting for a processor does not count.
+#[allow(clippy::disallowed_methods, reason = "it needs the real clock")]
 pub fn run_watched(seed: u64) -> Report {
     let ((sender, report), (tell, told)) = (mpsc::channel(), mpsc::channel());
     let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {

@@ -1,0 +1,46 @@
+# Tests that were loosened
+
+A model read every change to a test between 0.1.0 and `7a2b1bb6`, and listed those that had become weaker with no review. Another model, which wrote none of the fixes, put them back and then read the changes made since.
+It read every removed line of a test from `519d2059` to `cf0315db`. From before `519d2059` it read only the files named below, and the tests whose names had gone.
+
+## Up to `7a2b1bb6`
+
+| Test | What had happened | Now |
+|---|---|---|
+| Transactions on a store that slows down | Deleted with a revert | It was already back, on 24 seeds, in `slow_stores.rs` |
+| A relay joins under transactions | 500 ms became 600 | Under 500 again, on all 24 seeds |
+| A relay's drain | It no longer committed anything | A second test stops the relay during a commit, whose own reply must have the version. It fails if a session ends before its calls |
+| The judge of open parts | It passed any `UnavailableError`, any conflict, and a subscriber that got nothing | A refusal needs a run with faults, and those of P5 and P8 a reader that may not write. A conflict needs an unseen change of its key. Subscribers must reach the last write |
+| The simulation's kinds of seed | Open parts never met crowds, statements, sinks, undrops or merges. Seven kinds never had carried files in the short form | A new kind mixes them, and all kinds run with carried files |
+| A writer that cannot reach its relay | One seed of four need not use the inbox | That stays. In a second test it can win no position, and must use the inbox on all 24 seeds |
+| A late copy of a board | The test became one of a slow put | The old test is back, **and fails**. [The bug is open](../bugs/late-board-hides-a-resignation.md) |
+| Shared pings | The limit grew with the time taken | Twelve again, and the time is bounded too |
+| Lost segments that a summary has | The loss came after 70 s | After 6 s as well |
+| The benchmark's small run | Its files were no longer carried | Both sizes run |
+| Opening a table in an outage | Reads of the list of relays were excused | A second test demands that they are under way beside the label's. It uses no clock |
+| The order between processes | Its expected failure was not strict | It is. It skips itself on a machine too slow to stage the race |
+| The simulation's excuse for undrops | It was added after failures | Sound. It excuses only a change of definition that began before the undrop |
+| The publishers' retention | It was shortened later | Sound. It is short before the first round of writes |
+
+The mixed seeds found two mistakes in the simulation itself. A refusal for an offset names the latest version, and the checker rejected it if that was a resolve. It now demands what it never did, that some commit moved the offset from there.
+And a subscriber counted the rows that a redone statement had killed in its own files.
+
+Under faults, the judge of open parts still does not ask which fault explains a refusal. `adopt` has still not run under faults, nor this store through a loss of power.
+
+## Since then
+
+| Test | Verdict |
+|---|---|
+| `model/replica.rs` | **Looser.** It threw away the rows that show a dropped column's values go. It now works them out, and demands exactly those |
+| The gap test in `cleanup/losses.rs` | It follows a change of behaviour: lost commits' rows are given up, by the user's word. It only counted files, and now demands the six that were not lost |
+| `bucket/tests/faulty.rs` | **Looser.** It passed over a new handle's limit, which it now asserts |
+| Trino's two races | **Looser.** They ran only with `session=USER`, and now run without it too. Leaving reports of scans out of the count is right, since they come in no set order |
+| `test_every_kind_of_request_twice` | **It lacked** reports of scans and the exchange of tokens. It now sends both, and compares with what Java's clients are offered too |
+| `thin.rs` | **Looser.** With hedges, its separate limits allow a cold read 13 requests. A new test holds an unhedged one to the specification's seven. The append's 25 are the counted cost of watchwords and echoes |
+| `scenarios/transactions.rs`, `receipts.rs` | Slower, and as strict. Each allows just [the looks for lost segments](../bugs/commits-on-a-lost-segment.md) after a rest, and the old limit when warm |
+| `test_lagging_imports.py`, `test_compaction.py` | As strict. They demand a refusal where they demanded a wait or another error |
+| `encoding.rs`, `test_backup_safety.py`, `subscribe/places.rs`, `WorkersTest.java` | No assertion was removed or weakened |
+| `known_issues/test_relays.py`, `test_operations.py` | Their tests moved to their subjects under the same names, without their marks |
+| `relayed_reads.rs`, and two mutants of echoes | The rule that spared an echo is gone. The simulation no longer waits 31 s before it reads a copy, which is stricter |
+| `tables/transactions.rs` | Two tests demanded that a transaction on a stale handle is saved, and now demand one refusal. They are as strict, but of [a weaker promise](../../spec/conflicts.md#changes-of-definition) |
+| The store's harsh profile | It now asks for a 503 at other keys during a burst, and no longer at the burst's own. That still shows one allowance for the bucket |
