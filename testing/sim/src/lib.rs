@@ -14,6 +14,7 @@ mod plan;
 mod rows;
 mod scenario;
 mod statement;
+mod watchdog;
 mod world;
 
 use std::cell::RefCell;
@@ -25,10 +26,11 @@ use std::thread;
 pub use check::{Checker, Violation};
 pub use plan::{
     CARRYING, FIRST_AIMED_SEED, FIRST_CHAINED_SEED, FIRST_CLOCK_SEED, FIRST_CROWD_SEED,
-    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_OPEN_SEED, FIRST_SINK_SEED, FIRST_STATEMENT_SEED,
-    FIRST_SUBSCRIBER_SEED, FIRST_UNDROP_SEED, FIRST_WIDE_SEED,
+    FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_MIXED_SEED, FIRST_OPEN_SEED, FIRST_SINK_SEED,
+    FIRST_STATEMENT_SEED, FIRST_SUBSCRIBER_SEED, FIRST_UNDROP_SEED, FIRST_WIDE_SEED,
 };
 use tokio::task::LocalSet;
+pub use watchdog::run_watched;
 
 use crate::world::World;
 

@@ -5,13 +5,10 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use clap::Parser;
-use ledgerline_sim::{Checker, Report, Violation, run};
-
-/// Hundreds of times longer than a seed takes.
-const SPINNING: Duration = Duration::from_secs(30);
+use ledgerline_sim::{Checker, Report, run, run_watched};
 
 /// Runs Ledgerline through seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -95,17 +92,6 @@ fn run_many(args: &Args, tally: &mut Tally) {
             eprintln!("{} seeds so far", tally.seeds);
         }
     }
-}
-
-/// A task that spins stops the simulated clock, so only the real one can catch it.
-fn run_watched(seed: u64) -> Report {
-    let (sender, report) = mpsc::channel();
-    thread::spawn(move || sender.send(run(seed, false)));
-    report.recv_timeout(SPINNING).unwrap_or_else(|_| {
-        let what = format!("it is still running after {SPINNING:?} of real time");
-        let violations = vec![Violation { checker: Checker::Progress, what }];
-        Report { violations, ..Report::default() }
-    })
 }
 
 fn main() -> ExitCode {
