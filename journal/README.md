@@ -114,6 +114,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [store-write-once.md](store-write-once.md): the disk was the limit of `tenfold`, so large entries are written once.
 - [store-bytes.md](store-bytes.md): every byte that `tenfold` writes, and how half of them were spared.
 - [store-old-disk.md](store-old-disk.md): a node that returns with an old copy of its disk, which Raft does not allow for.
+- [store-identity.md](store-identity.md): how nodes tell their own store from another on the same addresses.
 
 ## Evidence
 
@@ -140,4 +141,5 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [premises.md](premises.md): premises: writes by a definition that is out of date.
 - [reads-in-turn.md](reads-in-turn.md): a transaction that reads tables in turn.
 - [relay-rights.md](relay-rights.md): rights to single tables through a relay.
+- [connects-consumer-group.md](connects-consumer-group.md): what Connect keeps in its consumer group, and what in its tables.
 - [spark-extension.md](spark-extension.md): an extension for Spark.

@@ -645,3 +645,51 @@ One that is marked open may be so only in part, and its file says which.
 - [Spark could no longer read a table that a transaction had only read](spark-lost-a-table-that-a-transaction-only-read.md)
 - [Spark wrote from a version that the catalog had held back](spark-wrote-from-a-held-back-table.md)
 - [A child that was forked during the first query hung](a-child-hung-in-its-first-query.md)
+- [A conflict was tried again until the timeout](a-conflict-in-a-namesake-spun.md)
+- [A console or a catalog did not start without a temporary folder](a-console-needed-a-temporary-folder.md)
+- [A subscriber missed a drop of a column that came with a new column](a-drop-beside-an-added-column.md)
+- [A passing read error on a full disk wedged a store node](a-passing-read-error-wedged-a-full-node.md)
+- [A statement was not redone after a transaction that only read its source](a-read-source-counted-as-changed.md)
+- [A relay whose puts stalled only when large called itself healthy](a-relay-whose-large-puts-stalled.md)
+- [An Azure signature went to another account's endpoint](a-signature-went-to-another-azure-account.md)
+- [A large put kept its space for a day if its node stopped](a-stopped-node-left-its-chunks.md)
+- [A statement that had started three times missed rows](a-third-start-missed-rows.md)
+- [A relay's trial put brought back a trimmed segment](a-trial-put-brought-back-a-segment.md)
+- [An aggregate doubled its buffers past the limit on memory](an-aggregate-doubled-past-the-limit.md)
+- [A failed change of Connect's offsets doubled rows](connect-doubled-rows-after-a-failed-change.md)
+- [Connect started by time again when its consumer group had no offset](connect-skipped-records-without-its-group.md)
+- [`to_duckdb` lost rows in a join on nanoseconds](duckdb-lost-nanoseconds.md)
+- [In Flink, a `CAST` within a `CASE` saved an overflow as null](flink-cast-in-a-case-became-null.md)
+- [Behind a deduplication by event time, a Flink join kept rows that had stopped matching](flink-join-behind-a-versioned-view.md)
+- [With asynchronous state, a Flink join kept rows that had stopped matching](flink-join-with-asynchronous-state.md)
+- [A process that had forgotten a log did not notice its rollback](forgotten-log-lost-its-guard.md)
+- [A huge write swapped the rows of a doubled key](huge-write-swapped-a-keys-rows.md)
+- [`json_valid` and casts of JSON differed from DuckDB's](json-unlike-duckdb.md)
+- [A late copy of a board hides its leader's resignation](late-board-hides-a-resignation.md)
+- [A handle took credentials that were set after its opening](later-credentials-reached-a-handle.md)
+- [A later import left older rows without Spark's default](later-import-left-defaults-null.md)
+- [Polars never matched a UUID in a bare `Scan`](polars-and-a-bare-scan.md)
+- [Some ordinary values of Python's and pandas' were refused](python-values-that-were-refused.md)
+- [A named writer's repeat was refused before its sequence was looked at](repeat-was-called-a-conflict.md)
+- [`resolve` called a pin saved that was never made](resolve-called-a-missing-pin-saved.md)
+- [A subscriber that was started again saw values come back that it never saw go](restarted-subscriber-missed-a-drop.md)
+- [A second store made the real nodes delete their replicas](second-store-deleted-the-first.md)
+- [A serializable transaction was saved though its table had lost a column or its name](serializable-read-outlived-its-column.md)
+- [Two serializable transactions doubled a key](serializable-update-doubled-a-key.md)
+- [A pandas file that pyarrow had sorted got the wrong ids](sorted-pandas-file-got-wrong-ids.md)
+- [Sound AWS profiles were refused, and sessions changed their names](sound-aws-profiles-were-refused.md)
+- [`adopt` and `import` refused some sound folders](sound-folders-were-refused.md)
+- [Spark's `DELETE FROM` a view of a cached table failed](spark-could-not-empty-a-cached-view.md)
+- [Spark's `EXPLAIN` of a merge added columns](spark-explain-added-columns.md)
+- [Spark ignored the options of a second read of one version](spark-ignored-options-of-a-second-past-read.md)
+- [A transaction on an open handle is refused once after a change of columns](stale-handle-is-refused-once.md)
+- [`status` forgot a dead server, and called a replaced relay dead](status-miscounted-replacements.md)
+- [A subscriber's write was dated before the commit that it had read](subscriber-wrote-before-what-it-read.md)
+- [The right to write the lake's inbox was a right to commit to every table](the-lakes-inbox-opened-every-table.md)
+- [A network file system of an unlisted kind was taken](unlisted-network-file-systems.md)
+- [An engine's upsert doubled a row that a native insert had found missing](upsert-doubled-a-native-insert.md)
+- [A job's rows escaped the delete of a transaction that it yielded to](upserted-rows-escaped-a-rivals-delete.md)
+- [Two engines' upserts by a later column were both saved in a table with no key](upserts-by-a-later-column-doubled-a-row.md)
+- [A UUID as a parameter did not match its bytes in a plain binary column](uuid-beside-plain-bytes.md)
+- [Windows and sorts failed on over 2 GiB of text](windows-and-sorts-of-long-text.md)
+- [A transaction that yielded overwrote half of a later write](yield-overwrote-half-of-a-later-write.md)

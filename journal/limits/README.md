@@ -10,7 +10,7 @@ At `9bf93ca` the documents took back a part of a promise in sixteen places. Each
 | W4 | [An engine's upsert, overwrite or merge that found no row was taken for an append](W4-engines-writes-that-found-no-row.md) | Fixed on a table with a key, and in part without one |
 | W5 | [An engine's query on plain names may see a transaction in one table and not in another](W5-engines-and-several-tables.md) | Fixed for DuckDB, Spark and Trino, but for narrow cases |
 | W6 | [A transaction's reads are not one snapshot](W6-a-transactions-reads.md) | [Fixed](../bugs/transaction-read-two-moments.md) |
-| W7 | [An engine's cache, a network file system or a lagging listing can hide what is new](W7-caches-and-listings.md) | The caches are their owners' settings, though a remedy for NFS is untried. For listings no fix is possible |
+| W7 | [An engine's cache, a network file system or a lagging listing can hide what is new](W7-caches-and-listings.md) | The caches are their owners' settings. Network file systems are refused on Linux. For listings no fix is possible |
 | W8 | [An engine's file that a slow node dated had less grace](W8-engines-files-and-slow-clocks.md) | Fixed |
 | W9 | [Two bad disks of a key's three can lose its last writes](W9-two-disks-of-three.md) | No fix is possible |
 | W10 | [`verify` could not tell that the last segment was lost, and a bucket that is nearly always right is not detected](W10-last-segment-and-lax-buckets.md) | The first is fixed. For the second no fix is possible |
@@ -21,4 +21,4 @@ At `9bf93ca` the documents took back a part of a promise in sixteen places. Each
 | W15 | [Sometimes a call's outcome cannot be learnt](W15-learning-an-outcome.md) | Fixed, within the retention |
 | W16 | [A sink that keeps its place in a snapshot's summary was not exactly-once](W16-sinks-that-keep-their-place-in-a-snapshot.md) | Fixed: such a sink is refused |
 | W17 | [Values that leave Spark cannot be checked](W17-values-that-leave-spark.md) | An open bug, with no known fix |
-| W18 | [A failed change of Connect's offsets can double rows](W18-a-failed-change-of-offsets.md) | An open bug |
+| W18 | [A failed change of Connect's offsets can double rows](W18-a-failed-change-of-offsets.md) | Fixed |
