@@ -6,7 +6,7 @@
 
 **Cause.** A commit lists every table of its transaction, and all were taken for changed.
 
-**Fix.** A source counts as changed only if it has a commit of that transaction's time.
+**Fix.** A source counts only if, at that transaction's time, it had a later version than the statement read. A first fix asked for a commit of that very transaction. An independent test showed that a delete of orphans then took a line whose new order the transaction had checked.
 
 **Test.** `test_a_statement_is_redone_after_a_transaction_that_only_read_its_source`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** On its last start, a statement that met a change of columns gave up its dependence on the rows in its reach, and was saved as a transaction would be. `7a2b1bb6` does the same.
 
-**Fix.** It fails with the conflict, and changes nothing.
+**Fix.** It fails with the conflict, and changes nothing. That alone refused every update beside constant overwrites of another partition, as an independent test showed. So a statement that inserts nothing is now redone past an overwrite, if bounds show that it changes none of the rows which that took.
 
 **Test.** `python/tests/api/test_starting_again.py`.
 

@@ -13,7 +13,7 @@ use ledgerline_data::{Assignments, Keys};
 use crate::draft::Draft;
 use crate::view::filter_of;
 use crate::{
-    Commit, Edit, Error, Expression, Filter, NotRedone, Predicate, Result, Table, TableId,
+    Commit, Edit, Error, Expression, Filter, NotRedone, Predicate, Result, Table, TableId, Version,
 };
 
 /// A statement is run from the start this many times at most.
@@ -47,8 +47,8 @@ pub struct Extent {
     pub only: Option<Arc<Keys>>,
     /// The keys that it may insert.
     pub inserts: Option<Arc<Keys>>,
-    /// The other tables that it has read.
-    pub sources: Vec<TableId>,
+    /// The other tables that it has read, and at which versions.
+    pub sources: Vec<(TableId, Version)>,
 }
 
 /// Says that a write is all that its transaction does.

@@ -91,8 +91,11 @@ pub async fn apply(
     let edits = sources.check(rows).map(|batch| layout.split(&batch?));
 
     let rerun = |()| {
-        let others =
-            sources.views.iter().map(|it| it.table().id()).filter(|id| *id != view.table().id());
+        let others = sources
+            .views
+            .iter()
+            .map(|it| (it.table().id(), it.version()))
+            .filter(|it| it.0 != view.table().id());
         let extent = redo::extent_of(&plan, shape, source.as_ref(), inserts, others.collect());
         let (shape, layout, engine) = (shape.clone(), layout.clone(), engine.clone());
         Arc::new(Rerun { plan, source, extent, shape, layout, answer, engine }) as _

@@ -88,7 +88,7 @@ pub fn extent_of(
     shape: &Shape,
     source: Option<&Source>,
     inserts: bool,
-    sources: Vec<TableId>,
+    sources: Vec<(TableId, ledgerline::Version)>,
 ) -> Extent {
     let joined = source.filter(|it| it.drops_the_rest).map(|it| it.keys.clone());
     let by_key = joined.as_ref().map_or(Filter::ALL, |keys| keys.filter().clone());

@@ -8,6 +8,7 @@ from contextlib import suppress
 import ledgerline as ll
 import pyarrow as pa
 import pytest
+from conftest import ids
 
 DELETES = {
     "python": lambda lake: lake.table("t").delete("lane = 2").version,
@@ -43,30 +44,98 @@ def test_a_delete_beside_new_columns_leaves_no_row_that_matches(lake, folder, wa
     delete()
 
 
+@pytest.fixture
+def overtaken(uri, proxy):
+    """Runs a statement, and lets a rival in just ahead of its first try at a commit."""
+
+    def run(sql, rival):
+        rivals, turn = [rival], threading.Lock()
+
+        def overtake(method, path, forward):
+            with turn:
+                if method == "PUT" and "/log/" in path and rivals:
+                    rivals.pop(0)()
+            return forward()
+
+        ll.open(uri, storage_options=proxy(overtake), hedge=False).sql(sql)
+        assert not rivals
+
+    return run
+
+
 @pytest.mark.parametrize("source_moves", [False, True])
 @pytest.mark.parametrize("write", ["append", "upsert"])
 def test_a_statement_is_redone_after_a_transaction_that_only_read_its_source(
-    uri, proxy, write, source_moves
+    uri, overtaken, write, source_moves
 ):
     other = ll.open(uri)
     other.sql("CREATE TABLE a (id INT PRIMARY KEY); INSERT INTO a VALUES (1)")
     other.sql("CREATE TABLE s AS SELECT * FROM (VALUES (1), (2)) z(id)")
-    rivals, turn = [other.transaction("serializable")], threading.Lock()
 
-    def overtake(method, path, forward):
-        with turn:
-            if method == "PUT" and "/log/" in path and rivals:
-                with rivals.pop() as rival:
-                    rival.table("s").scan().count()
-                    getattr(rival.table("a"), write)({"id": [2 if write == "append" else 1]})
-                if source_moves:
-                    other.table("s").append({"id": [3]})
-        return forward()
+    def rival():
+        with other.transaction("serializable") as transaction:
+            transaction.table("s").scan().count()
+            getattr(transaction.table("a"), write)({"id": [2 if write == "append" else 1]})
+        if source_moves:
+            other.table("s").append({"id": [3]})
 
-    lake = ll.open(uri, storage_options=proxy(overtake), hedge=False)
-    lake.sql("DELETE FROM a WHERE id IN (SELECT id FROM s)")
-    assert not rivals
+    overtaken("DELETE FROM a WHERE id IN (SELECT id FROM s)", rival)
     assert other.table("a").scan().count() == 0
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_a_row_whose_writer_read_a_later_source_is_no_orphan(uri, overtaken, is_dropped):
+    other = ll.open(uri)
+    other.sql("CREATE TABLE lines (id INT); INSERT INTO lines VALUES (1), (9)")
+    other.sql("CREATE TABLE orders (id INT); INSERT INTO orders VALUES (1)")
+
+    def rival():
+        other.table("orders").append({"id": [5]})
+        with other.transaction("serializable") as transaction:
+            transaction.sql("INSERT INTO lines SELECT id FROM orders WHERE id = 5")
+        if is_dropped:
+            other.drop_table("orders")
+
+    overtaken("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)", rival)
+    assert ids(other.table("lines").scan()) == [1, 5]
+
+
+@pytest.mark.parametrize(
+    ("overwrites", "expected"),
+    [
+        ([(2, [-1, 99])] * 3, {-1: 0, 1: 1, 2: 1, 99: 0}),
+        ([(2, [-1, 7, 99])], {-1: 0, 1: 1, 2: 1, 7: 1, 99: 0}),
+        ([(2, [7]), (2, [8])], {1: 1, 2: 1, 8: 1}),
+        ([(1, [3])], {-1: 0, 3: 1, 99: 0}),
+    ],
+)
+def test_an_update_beside_overwrites(uri, overtaken, overwrites, expected):
+    schema = pa.schema([(name, pa.int64()) for name in ("id", "day", "v")])
+    table = ll.open(uri).create_table("t", schema, partition_by=["day"])
+
+    def overwrite(day, keys):
+        table.overwrite([{"id": key, "day": day, "v": 0} for key in keys], where=f"day = {day}")
+
+    overwrite(1, [1, 2])
+    overwrite(2, [-1, 99])
+    update = "UPDATE t SET v = v + 1 WHERE id BETWEEN 0 AND 9"
+    overtaken(update, lambda: [overwrite(*it) for it in overwrites])
+    found = table.scan().to_arrow().to_pylist()
+    assert sorted((it["id"], it["v"]) for it in found) == sorted(expected.items())
+
+
+def test_constant_overwrites_of_another_partition_do_not_refuse_an_update(uri):
+    schema = pa.schema([(name, pa.int64()) for name in ("id", "day", "v")])
+    table = ll.open(uri, timeout=240).create_table("t", schema, partition_by=["day"])
+    table.append({"id": range(200_000), "day": [1] * 200_000, "v": [0] * 200_000})
+    other = ll.open(uri).table("t")
+    with ThreadPoolExecutor(1) as pool:
+        update = pool.submit(table.update, {"v": "v + 1"}, "id BETWEEN 0 AND 200000")
+        while not update.done():
+            with suppress(ll.ConflictError):
+                other.overwrite({"id": [-1, 10**7], "day": [2, 2], "v": [0, 0]}, where="day = 2")
+    update.result()
+    assert table.scan(where="v = 1").count() == 200_000
 
 
 def test_a_conflict_is_not_taken_for_that_of_a_namesake(lake):

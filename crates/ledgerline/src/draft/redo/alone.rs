@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use futures::TryStreamExt;
 use futures::future::BoxFuture;
+use futures::{TryFutureExt, TryStreamExt};
 use ledgerline_commit::{Backlog, Edit, Redo, Saved};
 use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
-use ledgerline_format::{Attached, Cause, KeySet, Missed, Reach, feature};
+use ledgerline_format::{Attached, Bounds, Cause, Filter, KeySet, Missed, Reach, feature};
 
 use super::{Revised, Trail};
 use crate::alter::is_out_of_date;
@@ -186,8 +186,30 @@ fn reach_of<'a>(extent: &'a Extent, base: &'a TableView) -> Reach<'a> {
         filter: &extent.filter,
         only: extent.only.as_deref().map(Keys::hashes),
         inserts: extent.inserts.as_deref().map_or(&[], Keys::hashes),
-        sources: &extent.sources,
+        sources: &[],
     }
+}
+
+/// Has overwrites seem to remove no file, and gives bounds on the rows that they took. They do not say
+/// which rows those are, so a pass is right only if it changes none within these bounds.
+fn keep_removed_files(missed: &mut Backlog) -> Vec<Bounds> {
+    let mut taken = Vec::new();
+    for change in missed.commits.iter_mut().map(|commit| &mut commit.change) {
+        if change.operation == Operation::Overwrite
+            && !change.remove.is_empty()
+            && !change.taken.is_empty()
+        {
+            Arc::make_mut(change).remove.clear();
+            taken.extend_from_slice(&change.taken);
+        }
+    }
+    taken
+}
+
+fn may_share_rows(some: &[Bounds], others: &[Bounds]) -> bool {
+    !some.is_empty()
+        && !others.is_empty()
+        && Filter::within(some).may_overlap(&Filter::within(others))
 }
 
 /// The live rows of keys that a statement may insert.
@@ -220,8 +242,13 @@ impl Revised {
     async fn redo(&mut self, statement: &dyn Statement) -> Result<u64> {
         let (base, extent) = (self.base.clone(), statement.extent());
         let (shape, reach) = (base.shape(), reach_of(extent, &base));
-        let backlog = self.backlog(&|change| reach.minds(change)).await?;
-        let sources = self.sources_changed_by(&backlog, reach.sources).await?;
+        let mut backlog = self.backlog(&|change| reach.minds(change)).await?;
+        let sources = self.sources_ahead(&backlog, extent).await?;
+        let removed =
+            if reach.inserts.is_empty() { keep_removed_files(&mut backlog) } else { Vec::new() };
+        if may_share_rows(&removed, &self.draft.taken) {
+            return Err(self.stop(backlog.version, NotRedone::Rewritten));
+        }
         let missed = Missed::of(&backlog.commits, Reach { sources: &sources, ..reach });
         let missed = missed.map_err(|(commit, why)| self.stop(commit.mark.version, why))?;
         let operation = self.draft.operation.ok_or_else(never_begun)?;
@@ -266,6 +293,9 @@ impl Revised {
         editor.add_all(statement.edits([empty(), chunk].concat(), changed.clone()).await?).await?;
 
         let mut edited = editor.finish().await?;
+        if may_share_rows(&removed, &edited.taken()) {
+            return Err(self.stop(backlog.version, NotRedone::Rewritten));
+        }
         for key in edited.gained_keys()? {
             if let Some((batch, row)) = sought.keys.get(&key) {
                 return Err(duplicate_key(&base, &sought.batches[*batch], *row));
@@ -284,25 +314,25 @@ impl Revised {
         Ok(backlog.weight)
     }
 
-    /// A transaction also names the tables that it has only read. In the others it has a commit of its time.
-    async fn sources_changed_by(&self, missed: &Backlog, all: &[TableId]) -> Result<Vec<TableId>> {
-        let (logs, mut changed) = (self.base.table().lake.logs(), Vec::new());
-        for &source in all {
-            let mut latest = None;
-            for commit in missed.commits.iter().filter(|it| it.tables.contains(&source)) {
-                let time = commit.mark.time;
-                if latest.is_none() {
-                    latest = Some(logs.view(source, Target::Latest).await?.mark.time);
-                }
-                if Some(time) <= latest
-                    && logs.view(source, Target::AsOf(time)).await?.mark.time == time
-                {
-                    changed.push(source);
-                    break;
-                }
+    /// The sources of which a missed transaction has written or read a later version than the statement did.
+    async fn sources_ahead(&self, missed: &Backlog, extent: &Extent) -> Result<Vec<TableId>> {
+        let (logs, mut ahead) = (self.base.table().lake.logs(), Vec::new());
+        for &(source, read) in &extent.sources {
+            let Some(last) = missed.commits.iter().rfind(|it| it.tables.contains(&source)) else {
+                continue;
+            };
+            let is_later = |at| logs.view(source, at).map_ok(|it| it.mark.version > read);
+            let was_later = async {
+                Ok(is_later(Target::Latest).await?
+                    && is_later(Target::AsOf(last.mark.time)).await?)
+            };
+            match was_later.await {
+                Ok(false) => {}
+                Ok(true) | Err(Error::NotFound(_) | Error::Expired(_)) => ahead.push(source),
+                Err(error) => return Err(error),
             }
         }
-        Ok(changed)
+        Ok(ahead)
     }
 
     /// Puts all the rows that a version has of some keys in the place of the new rows of those keys.

@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use ledgerline_data::memory::Allowance;
 use ledgerline_data::{RowOrder, Writer, batch_bounds, key_hashes, slices};
-use ledgerline_format::{Cause, DataFile, IdSet, KeySet, RowId};
+use ledgerline_format::{Bounds, Cause, DataFile, IdSet, KeySet, RowId};
 
 use super::Removals;
 use super::doubled::{Successor, keep_order, locate, require_no_doubles};
@@ -196,6 +196,11 @@ impl Editor {
 }
 
 impl Edited {
+    /// Together these cover the rows that it takes away.
+    pub fn taken(&self) -> Vec<Bounds> {
+        self.removals.bounds.values().cloned().collect()
+    }
+
     /// The keys that get a row and lose none, ascending. Fails if any would get two.
     pub fn gained_keys(&mut self) -> Result<Vec<u128>> {
         let shape = self.removals.view.shape();

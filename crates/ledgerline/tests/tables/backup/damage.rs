@@ -21,10 +21,11 @@ pub(super) async fn clone_of(world: &World, seed: u64) -> World {
     clone
 }
 
-/// Flips a bit of an object: in the rows of a data file, and else near its end.
+/// Flips a bit of an object: in the rows of a data file, and else near its end. An empty one gains a byte.
 pub(super) async fn damage(memory: &Memory, key: &str) {
     let mut bytes = content(memory, key).await.to_vec();
     let at = if key.ends_with(".parquet") { 20 } else { bytes.len().saturating_sub(12) };
+    bytes.resize(bytes.len().max(1), 0);
     bytes[at] ^= 1;
     memory.put(key, bytes.into()).await.unwrap();
 }

@@ -68,7 +68,15 @@ async fn work(run: &Run, lake: &Lake, changes: &Changes, way: u64) -> Result<()>
     let token = Token { name: "twin".to_owned(), epoch: 0, sequence: pairs[0].0 as u64 };
     let ledger = transaction.table("ledger").await?;
     if way == 5 { ledger.once(token) } else { ledger }.append(rows(&pairs)).await?;
-    transaction.commit().await.map(drop)
+    match transaction.commit().await {
+        // One output was dropped, and the other undropped, between their lookups (R11).
+        Err(Error::Conflict { reason: Reason::ReadChanged, table, .. })
+            if outputs == OUTPUTS && outputs.contains(&&*table) =>
+        {
+            Err(Error::NotFound(table))
+        }
+        saved => saved.map(drop),
+    }
 }
 
 async fn twin(world: &World, run: &Run) {
