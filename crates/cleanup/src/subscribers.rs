@@ -149,7 +149,7 @@ impl Sweep<'_> {
 
     async fn hand_back(&self, place: &Place) -> Result<bool> {
         let edit = match place.standing() {
-            Standing::At(reached) => place.edit(Some(Subscriber::at(place.key.id, reached))),
+            Standing::At(reached) => place.edit(Some(place.record.back_at(reached))),
             Standing::Ended => place.edit(None),
             Standing::Lost => return Ok(true),
         };

@@ -73,6 +73,12 @@ impl Subscriber {
         }
     }
 
+    /// The same subscriber, once its output has handed this place back.
+    pub fn back_at(&self, reached: Reached) -> Self {
+        let untold = self.untold.filter(|_| reached.version == self.version);
+        Self { untold, ..Self::at(self.id, reached) }
+    }
+
     /// The commit that it names.
     pub fn reached(&self) -> Reached {
         Reached { version: self.version, time: self.time }

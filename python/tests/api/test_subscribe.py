@@ -209,3 +209,19 @@ def test_a_drop_is_told_of_though_its_statement_adds_a_column(lake, table):
     lake.sql(f"ALTER TABLE {table.name} DROP COLUMN kg, ADD COLUMN z INT")
     table.restore(1)
     assert subscription.poll(60).to_arrow()["kg"].to_pylist() == [20, None, None, 20]
+
+
+def test_a_drop_is_told_of_after_the_purge_of_the_subscribers_output(lake, table):
+    output = lake.create_table("output", SCHEMA, retention=0)
+    table.append({"id": [1], "kg": [20]})
+    subscription = table.subscribe(0, name="scale", old_rows=True)
+    with lake.transaction() as transaction:
+        transaction.table(output).append(rows(1))
+        subscription.poll(60).done(transaction)
+    table.drop_column("kg")
+    wait_until(lambda: subscription.poll(0.05) or table.subscribers() == {"scale": 2})
+    lake.drop_table("output")
+    wait_until(lambda: lake.vacuum().tables_purged)
+    table.restore(1)
+    given = table.subscribe(name="scale", old_rows=True).poll(60).to_arrow()
+    assert given["kg"].to_pylist() == [20, None, None, 20]

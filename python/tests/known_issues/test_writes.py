@@ -81,3 +81,19 @@ def test_a_sum_is_right_after_its_column_is_dropped_and_added_again(lake, table)
     lake.sql(f"ALTER TABLE {table.name} DROP COLUMN kg, ADD COLUMN kg BIGINT")
     table.append({"id": [2], "kg": [5]})
     assert 20 in subscription.poll(60).to_arrow()["kg"].to_pylist()
+
+
+@known("in a table that it has not read, it follows only the keys that it has yielded")
+def test_a_yield_takes_no_half_of_a_write_that_follows_its_rival(lake):
+    a, c = (lake.create_table(name, SCHEMA, key=["id"]) for name in "ac")
+    a.append(rows(2))
+    job = lake.transaction(on_conflict="yield")
+    job.table(a).update({"kg": "9"})
+    job.table(c).upsert(rows(2, 3, depot="job"))
+    with lake.transaction() as rival:
+        rival.table(a).upsert(rows(2))
+        rival.table(c).upsert(rows(1, 2, depot="rival"))
+    c.upsert(rows(1, 3, depot="later"))
+    with contextlib.suppress(ll.ConflictError):
+        job.commit()
+    assert c.scan(where="depot = 'later'").count() == 2

@@ -176,7 +176,7 @@ impl Named {
                 Output::Live(_) => return Ok(place),
                 _ if place.record.output == wanted.map(|it| it.id) => return Err(output_dropped()),
                 Output::Dropped(_) | Output::Left(_) | Output::Gone => {
-                    Subscriber::at(place.key.id, reached)
+                    place.record.back_at(reached)
                 }
             };
             if !self.edit(&place, next).await? {
