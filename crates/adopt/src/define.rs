@@ -71,7 +71,9 @@ fn move_on_to(next: &mut Definition, order: (i64, i64)) -> Result<()> {
 pub fn is_same(earlier: &Definition, next: &Definition) -> bool {
     let adoption =
         |it: &Definition| Some(Adoption { revision: 0, ..(**it.adoption.as_ref()?).clone() });
-    earlier.fields == next.fields && adoption(earlier) == adoption(next)
+    earlier.fields == next.fields
+        && adoption(earlier) == adoption(next)
+        && earlier.properties.get(ORDER) == next.properties.get(ORDER)
 }
 
 /// Sets what a table keeps from its creation on.

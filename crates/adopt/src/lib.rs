@@ -47,7 +47,8 @@ pub struct AdoptOptions {
 /// What an adoption did.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct AdoptReport {
-    /// The version that has the source's rows. If the table had them already, none is made.
+    /// The version that has the source's rows. If the table had them already, one is made only to note
+    /// a later Iceberg metadata file.
     pub version: Version,
     /// Whether it created the table.
     pub created: bool,

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Bounds, Change, Commit, DataFile, FileId, FileName, IdSet, LiveFile, Manifest, Result,
-    State, Version,
+    Action, Bounds, Change, Commit, DataFile, Error, FileId, FileName, IdSet, LiveFile, Manifest,
+    Result, State, Version,
 };
 
 use crate::sweep::{Kind, Sweep};
@@ -22,6 +22,8 @@ const BATCH: usize = 32 << 10;
 pub struct Oldest {
     pub manifest: Arc<Manifest>,
     pub tail: Vec<Commit>,
+    /// Whether a released pin could not be read, so that only a listing finds what it held.
+    pub has_unread_pin: bool,
 }
 
 /// What the commits from the floor to the oldest retained version did.
@@ -64,7 +66,8 @@ impl Sweep<'_> {
     pub async fn delete_expired(&mut self, round: &Round) -> Result<Oldest> {
         let Expiry { mut removed, mut gone, added, sets, tail } = self.replay(round).await?;
         let retained = round.retained.as_ref().map(|retained| retained.root.manifest.clone());
-        let mut oldest = Oldest { manifest: retained.unwrap_or_default(), tail };
+        let mut oldest =
+            Oldest { manifest: retained.unwrap_or_default(), tail, has_unread_pin: false };
         if round.leaves_only_pins() {
             oldest = Oldest::default();
             gone.extend(added.keys());
@@ -90,12 +93,18 @@ impl Sweep<'_> {
         // A pin on a retained version holds nothing back: its files expire with the log.
         let manifests = self.logs.manifests();
         for pin in round.released.iter().filter(|pin| pin.mark.version < round.fence.oldest) {
-            let pinned = self.logs.pinned(&self.log, pin).await?.base.manifest.clone();
-            let mut unused = manifests.ids(round.table, &pinned, &[]).await? - &done;
-            unused -= manifests.ids(round.table, &oldest.manifest, &oldest.tail).await?;
-            done |= &unused;
-            self.spare(round, &mut unused).await?;
-            self.delete_from(round, &pinned, &unused).await?;
+            let delete = async {
+                let pinned = self.logs.pinned(&self.log, pin).await?.base.manifest.clone();
+                let mut unused = manifests.ids(round.table, &pinned, &[]).await? - &done;
+                unused -= manifests.ids(round.table, &oldest.manifest, &oldest.tail).await?;
+                done |= &unused;
+                self.spare(round, &mut unused).await?;
+                self.delete_from(round, &pinned, &unused).await
+            };
+            match delete.await {
+                Err(Error::Corrupt { .. }) => oldest.has_unread_pin = true,
+                deleted => deleted?,
+            }
         }
 
         let key = |name| (layout::file(self.log.id(), Area::Sets, name), 0);

@@ -273,8 +273,18 @@ impl Sweep<'_> {
             (pin.mark.version < fence.oldest || pin.base < fence.checkpoint)
                 && !released.contains(pin)
         });
-        let pins = Vec::from_iter(pins.map(|pin| self.logs.pinned(&self.log, pin)));
-        stream::iter(pins).buffered(PINS_AT_ONCE).try_collect().await
+        let open = |pin: Pin| async move {
+            match self.logs.pinned(&self.log, &pin).await {
+                // Nobody can read a released pin, so its damage holds up no cleanup.
+                Err(Error::Corrupt { .. }) if !head.state.table.pins.contains_key(&pin.id) => {
+                    Ok(None)
+                }
+                view => view.map(Some),
+            }
+        };
+        let pins = Vec::from_iter(pins.cloned().map(open));
+        let views: Vec<_> = stream::iter(pins).buffered(PINS_AT_ONCE).try_collect().await?;
+        Ok(views.into_iter().flatten().collect())
     }
 
     /// Deletes all that is found through the old part of the log, which may then be trimmed.
@@ -287,6 +297,9 @@ impl Sweep<'_> {
         }
         if is_full {
             self.delete_all_unused(round, &oldest).await?;
+        }
+        if oldest.has_unread_pin {
+            Box::pin(self.delete_every_unused(round, &oldest)).await?;
         }
         Ok(Swept {
             oldest: round.fence.oldest,

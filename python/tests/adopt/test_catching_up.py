@@ -65,3 +65,18 @@ def test_merge_schema_makes_no_second_spelling_of_a_column(table):
     with pytest.raises(ll.InvalidInputError, match="spells"):
         table.append({"id": [1], "KG": [2]}, merge_schema=True)
     assert table.version() == 0
+
+
+def test_a_catch_up_that_changes_no_row_still_shuts_out_older_metadata(lake, source):
+    theirs = iceberg_table(source, pa.schema({"id": pa.int64()}))
+    theirs.append(pa.table({"id": [1]}))
+    good = theirs.current_snapshot().snapshot_id
+    lake.adopt("t", theirs.metadata_location)
+    theirs.append(pa.table({"id": [2]}))
+    undone = theirs.metadata_location
+    theirs.manage_snapshots().rollback_to_snapshot(good).commit()
+    version = lake.adopt("t", theirs.metadata_location).version
+    with pytest.raises(ll.InvalidInputError, match="later metadata"):
+        lake.adopt("t", undone)
+    assert lake.adopt("t", theirs.metadata_location).version == version
+    assert ids(lake.table("t").scan()) == [1]

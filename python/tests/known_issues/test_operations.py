@@ -60,3 +60,16 @@ def test_a_backup_gets_back_what_says_that_a_table_was_purged(folder, tmp_path):
         lake.backup(backup)
     shutil.rmtree(backup / f"tables/{table._id:016x}")
     assert run(folder, "backup", backup).returncode or run(backup, "verify").returncode == 0
+
+
+@known("the backup has it only within a segment", FileNotFoundError)
+def test_a_small_file_that_a_vacuum_has_copied_out_can_be_put_back_from_a_backup(folder, tmp_path):
+    with ll.open(folder) as lake:
+        table = lake.create_table("t", SCHEMA, retention=0)
+        table.append(rows(1))
+        lake.backup(tmp_path / "backup")
+        wait_until(lambda: table.vacuum().versions_expired)
+    (file,) = folder.glob("tables/*/data/*/*")
+    file.unlink()
+    shutil.copy(tmp_path / "backup" / file.relative_to(folder), file)
+    assert run(folder, "verify").returncode == 0

@@ -20,6 +20,8 @@ use crate::{Object, Pace};
 /// Staged segments are deleted only once all in their batch are in place.
 const BATCH: usize = 256;
 const AT_ONCE: usize = 64;
+/// Ends the search for the last round in a store that answers every key with rubbish.
+const LONGEST_STRIDE: u64 = 1 << 32;
 
 type Numbered = (u64, Arc<Round>);
 
@@ -71,15 +73,24 @@ impl Objects {
         let mut last = self.backups.last.lock().clone();
         // Strides double until one finds nothing, and then halve.
         let (mut stride, mut is_bounded) = (1, false);
+        // Only the last round counts, so damage to any other is passed over.
+        let (mut highest, mut damage) = (last.as_ref().map(|(number, _)| *number), None);
         loop {
-            let number = last.as_ref().map_or(stride - 1, |(number, _)| number + stride);
-            match self.read::<Round>(&round_key(number), Hedging::Normal).await? {
-                Some(round) => last = Some((number, Arc::new(round))),
-                None if stride == 1 => break,
-                None => is_bounded = true,
+            let number = highest.map_or(stride - 1, |highest| highest + stride);
+            match self.read::<Round>(&round_key(number), Hedging::Normal).await {
+                Ok(Some(round)) => {
+                    (highest, damage, last) = (Some(number), None, Some((number, Arc::new(round))));
+                }
+                Ok(None) if stride == 1 => break,
+                Ok(None) => is_bounded = true,
+                Err(error @ Error::Corrupt { .. }) if stride < LONGEST_STRIDE => {
+                    (highest, damage) = (Some(number), Some(error));
+                }
+                Err(error) => return Err(error),
             }
             stride = if is_bounded { stride.div_ceil(2) } else { stride * 2 };
         }
+        damage.map_or(Ok(()), Err)?;
         let mut known = self.backups.last.lock();
         *known = last.into_iter().chain(known.take()).max_by_key(|(number, _)| *number);
         let is_live = known.as_ref().is_some_and(|(_, round)| round.phase != Phase::Ended);

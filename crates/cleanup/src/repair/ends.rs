@@ -67,7 +67,10 @@ pub async fn find_lost(logs: &Logs, id: LogId) -> Result<Option<Lost>> {
     let mut next = first.saturating_sub(WINDOW).max(1);
     // A run may have begun long before, and even under the floor.
     let mut earlier = None;
-    if let Some(before) = log.segment(first - 1, Hedging::Normal).await?.map(|it| it.link()) {
+    if floors.cover(first - 1) {
+        earlier = log.receipt_for(state_at(log, first - 1).await?.link()).await?;
+    } else if let Some(before) = log.segment(first - 1, Hedging::Normal).await?.map(|it| it.link())
+    {
         earlier = log.receipt_for(before).await?;
     }
     let (mut segments, mut receipts) =
@@ -109,7 +112,8 @@ pub async fn find_lost(logs: &Logs, id: LogId) -> Result<Option<Lost>> {
 /// so those may stay. None if a segment does not follow the one before it.
 async fn last_in_chain(log: &Log, from: Position) -> Result<Option<Position>> {
     let mut end = from.saturating_sub(1);
-    let mut last = log.segment(end, Hedging::Normal).await?;
+    // Cleanup leaves a segment with no id in a position that it must keep filled.
+    let mut last = log.segment(end, Hedging::Normal).await?.filter(|it| it.id != 0);
     while let Some(next) = log.segment(end + 1, Hedging::Normal).await? {
         if last.is_some_and(|last| last.id != next.parent) {
             return Ok(None);
@@ -123,7 +127,8 @@ impl Repair {
     pub(super) async fn go_on_without(&mut self, lost: Lost) -> Result<()> {
         let (Lost { log, end, receipts, first, last }, objects) = (lost, self.logs.objects());
         let own = Logs::new(objects.clone(), Shape::USUAL).log(log);
-        self.empty_inbox(&own, &state_at(&own, end).await?).await?;
+        let kept = state_at(&own, end).await?;
+        self.empty_inbox(&own, &kept).await?;
         self.shortened.insert(log);
         // The log stays refused until the last of these is gone, so another run would find the rest.
         objects.delete(&[layout::second_hint(log)]).await?;
@@ -132,7 +137,8 @@ impl Repair {
             let keys = places.into_iter().map(|at| layout::receipt(log, at)).chain([other]);
             objects.delete(&Vec::from_iter(keys)).await?;
         }
-        let head = self.logs.log(log).refresh().await?;
+        self.rise_above_floor(&own, &kept).await?;
+        let head = self.restore_fence(log).await?;
         if let LogId::Table(table) = log {
             self.heads.insert(table, head.clone());
         }

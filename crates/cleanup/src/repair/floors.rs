@@ -1,4 +1,4 @@
-//! Writing lost floors again. A backup numbers its own, so it may have none to put back.
+//! Writing lost and damaged floors again. A backup numbers its own, so it may have none to put back.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +29,21 @@ async fn restore(logs: &Logs, id: LogId) -> Result<Vec<String>> {
         let own = |key: &str| number(key, 0).filter(|it| layout::floor(id, *it) == key);
         listed.extend(page.iter().filter_map(|it| own(&it.key)));
     }
+    let (mut above, mut damage) = (None, None);
+    for key in Vec::from_iter(listed.iter().rev().map(|it| layout::floor(id, *it))) {
+        match (objects.read::<Floor>(&key, Normal).await, above) {
+            (Err(Error::Corrupt { .. }), Some(floor)) => {
+                objects.put(&key, codec::encode::<Floor>(&floor), Normal).await?;
+                written.push(key);
+            }
+            // It now counts as lost. Unless that can be made good, the rehearsal fails.
+            (Err(error @ Error::Corrupt { .. }), None) if damage.is_none() => {
+                objects.delete(std::slice::from_ref(&key)).await?;
+                damage = Some((key, error));
+            }
+            (floor, _) => above = floor?.or(above),
+        }
+    }
     // Only the highest floor counts, so a lost one below it may be a copy of the next.
     for next in listed.iter().copied().filter(|it| *it > 0 && !listed.contains(&(it - 1))) {
         let floor = objects.read_named(&layout::floor(id, next)).await?;
@@ -37,7 +52,7 @@ async fn restore(logs: &Logs, id: LogId) -> Result<Vec<String>> {
     if let Some((number, floor)) = lost_highest(logs, id).await? {
         written.extend(write_if_absent(logs, layout::floor(id, number), floor).await?);
     }
-    Ok(written)
+    damage.filter(|(key, _)| !written.contains(key)).map_or(Ok(written), |(_, error)| Err(error))
 }
 
 /// The floor at the checkpoint that a cleaner's fence names, if the log has been trimmed up to there.

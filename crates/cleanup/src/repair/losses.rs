@@ -14,7 +14,7 @@ use super::gaps::Gap;
 use crate::expired::queued;
 
 /// A message names so many files.
-const NAMED_FILES: usize = 20;
+pub const NAMED_FILES: usize = 20;
 
 impl Gap {
     /// The state at a position if the lost segments had been empty, and the commits since the gap.

@@ -8,6 +8,8 @@
 
 mod catalog;
 mod ends;
+mod fences;
+mod files;
 mod floors;
 mod gaps;
 mod inbox;
@@ -18,6 +20,7 @@ mod parts;
 mod pins;
 mod places;
 mod rehearsal;
+mod rounds;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +30,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::Objects;
 use ledgerline_commit::{Local, Sent, Writer};
 use ledgerline_format::{
-    Change, Error, LogId, Record, Result, Segment, TableId, Time, codec, layout,
+    Change, Error, LogId, Record, Result, Segment, State, TableId, Time, codec, layout,
 };
 use ledgerline_log::{Head, Logs};
 use ledgerline_manifest::Shape;
@@ -146,12 +149,12 @@ impl Repair {
     }
 
     async fn run(&mut self, accept_dates: bool) -> Result<()> {
-        // A stopped copy may have lost the bookmark which says so.
-        self.logs.objects().last_round().await?;
         let (mut listed, mut folders) = (BTreeSet::new(), Folders::default());
         while let Some(tables) = folders.next(self.logs.objects()).await? {
             listed.extend(tables);
         }
+        // A stopped copy may have lost the bookmark which says so.
+        self.open_rounds(&listed).await?;
         self.open_tables(listed).await?;
         self.restore_floors(vec![LogId::Lake]).await?;
         if let Some(gap) = find_gap(&self.logs, LogId::Lake).await? {
@@ -163,6 +166,7 @@ impl Repair {
             self.go_on_without(lost).await?;
             self.report_undecided().await?;
         }
+        self.restore_fence(LogId::Lake).await?;
         let catalog = &self.logs.lake().refresh().await?.state.catalog;
         let known = catalog.names.values().chain(catalog.dropped.keys()).copied();
         let unlisted = known.filter(|table| self.witness(*table).is_none()).collect();
@@ -177,6 +181,7 @@ impl Repair {
         if self.torn.is_empty() {
             self.withdraw_lost_parts().await?;
         }
+        Box::pin(self.check_files()).await?;
         self.check_pins().await?;
         self.give_up_nameless_pins().await?;
         self.check_places().await?;
@@ -202,6 +207,11 @@ impl Repair {
         self.heads.extend(each(tables.into_iter().map(read)).await?.into_iter().flatten());
         let is_stopped = |table: TableId| logs.objects().stopped_at(table.into()).is_some();
         self.stopped.extend(self.heads.extract_if(.., |table, _| is_stopped(*table)));
+        let unfenced = self.heads.iter().filter(|(_, it)| fences::unfenced_floor(it).is_some());
+        for table in Vec::from_iter(unfenced.map(|(table, _)| *table)) {
+            let head = self.restore_fence(table.into()).await?;
+            self.heads.insert(table, head);
+        }
         Ok(())
     }
 
@@ -246,17 +256,8 @@ impl Repair {
         let (objects, log) = (self.logs.objects(), self.logs.log(id));
         state.check_writable()?;
         objects.prepare_to_write().await?;
-        let segment = Segment {
-            position: state.position + 1,
-            id: objects.env().random(),
-            parent: state.segment,
-            time: state.time.max(earliest),
-            by: objects.env().random(),
-            checkpoint: state.checkpoints.newest(),
-            floors: floors.count,
-            records,
-            ..Segment::default()
-        };
+        let time = state.time.max(earliest);
+        let segment = Segment { time, ..self.segment_after(state, floors.count, records) };
         objects.create(&layout::segment(id, segment.position), codec::encode(&segment)).await?;
         let head = log.refresh().await?;
         if head.state.segment != segment.id {
@@ -264,6 +265,21 @@ impl Repair {
         }
         log.put_bookmark(head.end()).await?;
         Ok(head)
+    }
+
+    fn segment_after(&self, state: &State, floors: u64, records: Vec<Record>) -> Segment {
+        let env = self.logs.objects().env();
+        Segment {
+            position: state.position + 1,
+            id: env.random(),
+            parent: state.segment,
+            time: state.time,
+            by: env.random(),
+            checkpoint: state.checkpoints.newest(),
+            floors,
+            records,
+            ..Segment::default()
+        }
     }
 
     fn label(&self, log: impl Into<LogId>) -> String {

@@ -142,3 +142,21 @@ async fn a_pin_that_is_not_named_in_time_is_released_and_then_gets_no_name() {
         assert_eq!(process.verify(table).await.unwrap().pins, u64::from(is_in_time));
     }
 }
+
+/// Release 0.1.0 leaves this behind if it can write only some of a pin's tables.
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_pin_that_is_still_listed_after_half_an_unpin_can_be_read() {
+    let process = World::new(1).process();
+    let (table, version) = filled(&process).await;
+    let named = process.pin("p", table, version, HOUR * 2).await.unwrap();
+    process.writer.record(table.into(), Action::Unpin(named.id)).await.unwrap().unwrap();
+    process.compact(table).await.unwrap();
+    sleep(MINUTE * 5).await;
+    process.vacuum(table).await;
+    let is_listed = pins(&process.logs).await.unwrap().contains_key("p");
+    assert!(
+        !is_listed || process.files(table, Target::Version(version)).await.is_ok(),
+        "a known issue"
+    );
+}

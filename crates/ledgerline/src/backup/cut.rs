@@ -94,6 +94,9 @@ impl Cut {
                 catalog.is_waiting(txn)
                     || catalog.answer(Undecided { txn, since: part.since }).is_some()
             }
+            Record::Accepted { action: Action::Pin(pin), .. } => {
+                self.lake.catalog.pins.values().any(|named| named.id == pin.id)
+            }
             Record::Note(verdict) => verdict.position <= self.trimmed,
             _ => false,
         }

@@ -1,6 +1,6 @@
 //! Whether a lake is the one that a backup was made from.
 
-use ledgerline_bucket::{Hedging, Objects};
+use ledgerline_bucket::Objects;
 use ledgerline_format::backup::{Origin, Phase, Round, round_key};
 
 use super::transfer::Transfer;
@@ -42,8 +42,11 @@ async fn identify(source: &Objects, address: u64) -> Result<(Origin, Option<u64>
     let Some((number, last)) = source.last_round().await? else {
         return Ok((Origin { lake: 0, place: 0, address }, None));
     };
-    let first = source.read::<Round>(&round_key(0), Hedging::Idle).await?;
-    let place = first.ok_or_else(|| Error::missing(&round_key(0)))?.id;
+    let place = match source.read_named::<Round>(&round_key(0)).await {
+        // The round that ended a backup tells its place from all others too.
+        Err(Error::Corrupt { .. }) if last.phase == Phase::Ended => last.id,
+        first => first?.id,
+    };
     Ok(match last.phase {
         Phase::Ended => (Origin { lake: last.id, place, address }, Some(number)),
         _ => (Origin { lake: last.origin.map_or(0, |it| it.lake), place, address }, None),

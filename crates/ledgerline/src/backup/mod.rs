@@ -123,14 +123,15 @@ impl Backup {
         &'a mut self,
         progress: &'a (dyn Fn(u64, u64) + Sync),
     ) -> BoxFuture<'a, Result<BackupReport>> {
-        let (transfer, time) = (self.transfer.clone(), self.lake.logs().objects().now_or_earlier());
+        let transfer = self.transfer.clone();
+        let began = (self.lake.logs().objects().now_or_earlier(), Instant::now());
         Box::pin(async move {
             self.lake.ready().await?;
             let mut mended = BTreeSet::new();
             loop {
                 let mut copier =
                     self.copier.take().unwrap_or_else(|| Copier::new(transfer.clone()));
-                let report = watch(&transfer, progress, copier.catch_up(time).boxed()).await;
+                let report = watch(&transfer, progress, copier.catch_up(began).boxed()).await;
                 self.copier = report.is_ok().then_some(copier);
                 // The error does not say which of the two buckets is damaged.
                 let Err(Error::Corrupt { key, .. }) = &report else { return report };

@@ -4,6 +4,7 @@
 //! order. Each job reserves its files in the log first, so any number of runs can share a table.
 
 mod backlog;
+mod doomed;
 mod job;
 mod plan;
 mod revived;
@@ -19,16 +20,17 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_data::{Shape, Task};
-use ledgerline_format::{Filter, IdSet};
+use ledgerline_format::IdSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use self::doomed::Doomed;
 use self::job::Job;
 pub use self::plan::RIPE_AGE;
 use self::plan::{Group, Rules};
 use self::survey::{Horizon, Surveyor};
 use crate::maintain::chore::FIRST_CHORE_ID;
-use crate::{Definition, Error, Result, Table, TableView, Target, Time, Version, invalid};
+use crate::{Definition, Result, Table, TableView, Target, Time, Version, invalid};
 
 const TARGET_BYTES: u64 = 128 << 20;
 /// While one job waits for the log or an upload, the other reads.
@@ -56,7 +58,7 @@ pub enum Effort {
     /// Merges small files at once, but does not rewrite a far larger one for their sake.
     #[default]
     Normal,
-    /// Merges all small files, and leaves no row that was dead when it began, or else fails.
+    /// Merges all small files, and leaves no row or column that was deleted before it began, or else fails.
     Full,
 }
 
@@ -212,11 +214,11 @@ impl Compactor {
         }
         let horizon = Horizon::of(&view).await?;
         let (mut report, mut setbacks, mut awaited) = (CompactReport::default(), 0, None);
-        let (mut doomed, mut waited) = (IdSet::new(), Duration::ZERO);
+        let (mut doomed, mut waited) = (Doomed::default(), Duration::ZERO);
         if self.options.effort == Effort::Full {
             // Counts of dead rows from an earlier run are only roughly right.
             self.surveyor = Surveyor::default();
-            doomed = dead_rows(&view).await?;
+            doomed = Doomed::of(&view, horizon).await?;
         }
         while setbacks < MOST_SETBACKS
             && (!self.is_automatic || is_auto_compacted(view.definition()))
@@ -225,7 +227,7 @@ impl Compactor {
             let reservations = self.reservations().await?;
             let jobs = self.survey(&view, &settings, horizon, &reservations, &doomed).await?;
             if jobs.is_empty() && !doomed.is_empty() {
-                // Another compactor has their files, and may have read them before these rows died.
+                // Another compactor has their files, and may have read them before the delete or drop.
                 if waited >= LONGEST_WAIT {
                     break;
                 }
@@ -248,11 +250,11 @@ impl Compactor {
             }
             view = self.table.view(Target::Latest).await?;
             if !doomed.is_empty() {
-                doomed &= dead_rows(&view).await?;
+                doomed = doomed.left_in(&view, horizon).await?;
             }
         }
         if !doomed.is_empty() {
-            return Err(unfinished(&view, &doomed).await?);
+            return Err(doomed.unfinished(&view).await?);
         }
         // The new files are not in the key index, and there may be no maintainer to add them.
         if self.options.effort != Effort::Background
@@ -273,7 +275,7 @@ impl Compactor {
         }
         let (settings, horizon) =
             (Settings::new(&self.options, view.shape())?, Horizon::of(&view).await?);
-        let jobs = self.survey(&view, &settings, horizon, &[], &IdSet::new()).await?;
+        let jobs = self.survey(&view, &settings, horizon, &[], &Doomed::default()).await?;
         Ok(jobs.iter().flatten().flatten().count() as u64)
     }
 
@@ -293,7 +295,7 @@ impl Compactor {
         settings: &Settings,
         horizon: Horizon,
         reservations: &[(IdSet, Time)],
-        doomed: &IdSet,
+        doomed: &Doomed,
     ) -> Result<Vec<Vec<Group>>> {
         let (objects, effort) = (self.table.lake.logs().objects(), self.options.effort);
         let rules = Rules { effort, target_bytes: settings.target_bytes, now: objects.now() };
@@ -307,7 +309,7 @@ impl Compactor {
             groups = survey::light(view, rules, horizon, &reserved).await?;
         } else if !sorts || groups.is_empty() && !doomed.is_empty() {
             // Another compactor may have moved doomed rows to a file that is past the horizon.
-            groups = self.surveyor.tidy(view, rules, horizon, &reserved, doomed).await?;
+            groups = self.surveyor.tidy(view, rules, horizon, &reserved, &doomed.rows).await?;
         }
         if self.is_automatic && may_follow_its_source(view).await? {
             groups.retain(|group| group.iter().any(|live| live.file.adopted().is_none()));
@@ -327,27 +329,6 @@ pub fn is_auto_compacted(definition: &Definition) -> bool {
 async fn may_follow_its_source(view: &TableView) -> Result<bool> {
     Ok(view.definition().adoption.is_some()
         && view.table().head().await?.state.table.is_as_adopted())
-}
-
-/// A row stops being dead once no live file holds it.
-async fn dead_rows(view: &TableView) -> Result<IdSet> {
-    view.log_view().dead_rows(&[0..=u64::MAX]).await
-}
-
-/// Why a full run has left some of the rows that it was to drop.
-async fn unfinished(view: &TableView, doomed: &IdSet) -> Result<Error> {
-    let table = view.table();
-    for live in view.files(&Filter::ALL).await? {
-        if doomed.range_cardinality(live.row_range()) > 0 {
-            // This fails for an imported file that the process may not read.
-            table.lake.source_of(table.id, &live.file)?;
-        }
-    }
-    Ok(Error::Unavailable(format!(
-        "{} deleted rows are still in the files of {:?}, which others are rewriting; compact again",
-        doomed.len(),
-        table.name()
-    )))
 }
 
 /// Does jobs until there are no more, or the survey that found them looks out of date.

@@ -26,6 +26,7 @@ const IDS_SHARE: u64 = 256;
 pub struct Horizon {
     file: FileId,
     row: RowId,
+    revision: u32,
 }
 
 impl Horizon {
@@ -34,14 +35,35 @@ impl Horizon {
         if view.log_view().base.checkpoint.is_some_and(|it| it.position > head.state.position) {
             head = view.table().head().await?;
         }
-        let known = Self { file: head.state.table.next_file, row: head.state.table.next_row };
+        let known = Self {
+            file: head.state.table.next_file,
+            row: head.state.table.next_row,
+            revision: view.definition().revision,
+        };
         // The view may also have commits whose verdicts the log has yet to note.
         let later = view.log_view().tail.iter().rev();
         let later = later.take_while(|commit| commit.mark.version > head.state.table.mark.version);
         Ok(later.flat_map(Commit::added).fold(known, |end, live| Self {
             file: end.file.max(live.id.saturating_add(1)),
             row: end.row.max(live.first_row.saturating_add(1)),
+            ..end
         }))
+    }
+
+    /// The files that may hold a dropped field of rows from before the run. Another compactor that
+    /// began before the drop may add one at any time.
+    pub async fn files_with_dropped(self, view: &TableView) -> Result<Vec<LiveFile>> {
+        let dropped = Dropped::from(view.definition());
+        if dropped.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut files = view.log_view().files(&Filter::ALL).await?;
+        files.retain(|live| self.is_outdated(live) && dropped.may_be_in(live));
+        Ok(files)
+    }
+
+    fn is_outdated(self, live: &LiveFile) -> bool {
+        live.first_row < self.row && live.file.revision < self.revision
     }
 }
 
@@ -112,8 +134,10 @@ impl Surveyor {
         let mut groups: Vec<_> =
             partitions.iter().flat_map(|files| rules.merges(files, reserved)).collect();
         let busy = groups.iter().flatten().map(|live| live.id).collect::<IdSet>() | reserved;
-        let is_due =
-            |live: &LiveFile| live.id < horizon.file && rules.is_due_to_erase(definition, live);
+        let is_due = |live: &LiveFile| {
+            let is_owed = rules.effort == Effort::Full && horizon.is_outdated(live);
+            is_owed || live.id < horizon.file && rules.is_due_to_erase(definition, live)
+        };
         let files = partitions.into_iter().flatten();
         let (mut alone, files): (Vec<_>, _) =
             files.partition(|it| dropped.may_be_in(it) && is_due(it));

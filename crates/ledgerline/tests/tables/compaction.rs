@@ -267,3 +267,27 @@ async fn a_compactor_reads_a_files_ids_once_and_still_sees_it_wear_out() {
 fn effort(effort: Effort) -> CompactOptions {
     CompactOptions { effort, ..CompactOptions::default() }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_run_erases_a_dropped_column_beside_a_compactor_that_began_before_the_drop() {
+    for sort_by in [vec![], vec!["id".to_owned()]] {
+        let world = World::new(3);
+        let table = world.table("t", &[&[(1, 1)], &[(2, 2)]]).await;
+        let mut is_first = true;
+        world.bucket.script(move |verb, key| {
+            (verb == Verb::Put && key.contains("/data/") && std::mem::take(&mut is_first))
+                .then_some(Fault::Stall(Duration::from_secs(3)))
+        });
+        let rival = world.lake().table_by_id(table.id(), "t");
+        let mut rival = rival.compact(CompactOptions::default()).boxed();
+        assert!(tokio::time::timeout(Duration::from_millis(20), &mut rival).await.is_err());
+        table.drop_column("kg").await.unwrap();
+        let full = CompactOptions { effort: Effort::Full, sort_by, ..CompactOptions::default() };
+        let (full, rival) =
+            tokio::join!(table.compact(full), sleep(Duration::from_secs(1)).then(|()| rival));
+        assert_eq!((rival.unwrap().commits, full.unwrap().commits), (1, 1));
+        let view = table.view(Target::Latest).await.unwrap();
+        let files = view.files(&Filter::ALL).await.unwrap();
+        assert!(files.iter().all(|live| live.file.revision == view.definition().revision));
+    }
+}

@@ -48,12 +48,25 @@ impl LogCopy {
     pub(super) async fn copy_snapshots(&mut self) -> Result<()> {
         let wanted = snapshots(self.state());
         for name in Vec::from_iter(wanted.difference(&self.snapshots).copied()) {
-            let pinned: Pinned = self.copy_frame(name).await?;
-            let pieces = Vec::from_iter(pinned.manifest.pieces().map(|it| self.piece(it)));
-            self.transfer.ensure(pieces).await?;
+            let copy = async {
+                let pinned: Pinned = self.copy_frame(name).await?;
+                let pieces = Vec::from_iter(pinned.manifest.pieces().map(|it| self.piece(it)));
+                self.transfer.ensure(pieces).await
+            };
+            match copy.await {
+                Err(Error::Corrupt { .. }) if self.awaits_sweep(name).await? => {}
+                copied => copied?,
+            }
         }
         self.snapshots = wanted;
         Ok(())
+    }
+
+    /// Whether only released pins have this snapshot, and the original's cleanup has yet to sweep them.
+    async fn awaits_sweep(&self, snapshot: FileName) -> Result<bool> {
+        let head = self.source().refresh().await?;
+        Ok(self.state().table.pins.values().all(|pin| pin.snapshot != snapshot)
+            && head.state.table.released.values().any(|pin| pin.snapshot == snapshot))
     }
 
     /// Copies a checkpoint's root, pieces and write set, and gives its state.

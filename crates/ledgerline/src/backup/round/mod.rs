@@ -1,5 +1,6 @@
 //! A round of a backup: stage every log up to one instant, save that with one put, and tidy up.
 
+mod places;
 mod tidy;
 mod times;
 mod whole;
@@ -17,7 +18,7 @@ use ledgerline_log::Floors;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use self::times::Coverage;
+use self::times::{Began, Coverage};
 use super::BackupReport;
 use super::cut::Cut;
 use super::descent::{Descent, another_lake};
@@ -68,15 +69,15 @@ impl Copier {
         self.transfer.copy.objects()
     }
 
-    /// Ends once the backup is sound, and has all that was saved before the call, which is at `time`.
-    pub async fn catch_up(&mut self, time: Time) -> Result<BackupReport> {
-        let report = self.add_round(time).await?;
+    /// Ends once the backup is sound, and has all that was saved before the run `began`.
+    pub async fn catch_up(&mut self, began: Began) -> Result<BackupReport> {
+        let report = self.add_round(began).await?;
         if self.damage.is_none() {
             return Ok(report);
         }
         // The damage may have been to versions that this round has expired.
         self.base = None;
-        let report = self.add_round(time).await?;
+        let report = self.add_round(began).await?;
         self.damage.take().map_or(Ok(report), Err)
     }
 
@@ -93,13 +94,13 @@ impl Copier {
     }
 
     /// Saves a round, unless rivals save two.
-    async fn add_round(&mut self, time: Time) -> Result<BackupReport> {
+    async fn add_round(&mut self, began: Began) -> Result<BackupReport> {
         let mut first = None;
         loop {
             let (number, last) = self.last_round().await?;
             self.descent = Descent::of(&self.transfer, Some(&last)).await?;
             self.transfer.trust_copies(last.checked);
-            let coverage = self.coverage(number, &last, time).await?;
+            let coverage = self.coverage(number, &last, began).await?;
             if self.base != Some(number) {
                 self.take_up(number, &last).await?;
             }
@@ -238,6 +239,7 @@ impl Copier {
         self.open(behind.clone(), true).await?;
         self.find_strays().await?;
         let (mut troubled, mut reread, mut last) = (BTreeSet::new(), BTreeSet::new(), None);
+        let mut awaited = BTreeSet::new();
         for attempt in 0..MOST_CUTS {
             let logs = self.logs.values_mut().filter(|log| behind.contains(&log.id));
             each(Vec::from_iter(logs.map(|log| log.catch_up(self.descent)))).await?;
@@ -253,6 +255,10 @@ impl Copier {
             for pass in 0..MOST_RAISES {
                 // Some may have gone on to a part or its close, and all that came before must follow.
                 let (time, newest) = self.times();
+                let consumed =
+                    self.places_ahead(&cut).into_iter().filter_map(|it| it.reached?.time);
+                let time = consumed.fold(time.max(cut.time), Time::max);
+                let newest = newest.max(time);
                 if !failed.is_empty() || pass > 0 && time <= cut.time {
                     break;
                 }
@@ -264,7 +270,12 @@ impl Copier {
             behind.clone_from(&troubled);
             // A purge hands places back before their output is gone, and the cut must have those records.
             let stranded = self.stranded_places().filter(|place| reread.insert(*place));
-            let stranded = Vec::from_iter(stranded.map(|(source, _)| source));
+            let mut stranded = Vec::from_iter(stranded.map(|(source, _)| source));
+            // A place that is still ahead once its source is staged to the head is so in the original too.
+            let ahead = self.places_ahead(&cut).into_iter();
+            stranded.extend(
+                ahead.filter(|it| it.is_certain && awaited.insert(*it)).map(|it| it.source),
+            );
             behind.extend(&stranded);
             last = failed.pop_first();
             if last.is_none() && stranded.is_empty() {
@@ -345,8 +356,11 @@ impl Copier {
             let lake = steps.iter_mut().filter(|step| step.log == LogId::Lake);
             lake.for_each(|step| step.cleaning = Cleaning::Nothing);
         }
-        let is_recent = last.time.is_some_and(|last| coverage.next.since(last) < IDLE_EVERY);
-        let time = last.time.max(Some(coverage.next.max(cut.newest)));
+        // A copier whose clock was fast may have claimed a time that is yet to come.
+        let latest = (self.copy().now_or_later() + 2 * times::CLOCK_ERROR).max(cut.newest);
+        let claimed = last.time.filter(|time| *time <= latest);
+        let is_recent = claimed.is_some_and(|last| coverage.next.since(last) < IDLE_EVERY);
+        let time = claimed.max(Some(coverage.next.max(cut.newest)));
         let round = Round { steps, stopped, time, ..self.round(Phase::Saved, &cut.lake.catalog) };
         let is_same = round.steps.is_empty() && round.origin == last.origin;
         if is_same && is_recent && self.base == Some(number) {

@@ -1,11 +1,20 @@
 //! Up to what times a round has its logs.
 
+use std::time::Duration;
+
 use ledgerline_bucket::Objects;
 use ledgerline_format::backup::{Phase, Round, Step};
 use ledgerline_format::{Catalog, Floor, LogId};
+use tokio::time::Instant;
 
 use super::Copier;
 use crate::{Result, TableId, Time};
+
+/// How far out a reading of a store's clock may be.
+pub const CLOCK_ERROR: Duration = Duration::from_secs(2);
+
+/// When a run began, by clocks that no store may have confirmed yet.
+pub type Began = (Time, Instant);
 
 /// The times before which a backup has every commit.
 #[derive(Clone, Copy, Debug)]
@@ -22,9 +31,14 @@ impl Copier {
         &self,
         number: u64,
         last: &Round,
-        began: Time,
+        (mut began, instant): Began,
     ) -> Result<Coverage> {
         let source = self.transfer.source.objects();
+        self.copy().prepare_to_stamp().await?;
+        let by_stores = source.now_or_earlier().min(self.copy().now_or_earlier());
+        if source.env().now() > by_stores + CLOCK_ERROR {
+            began = began.min(by_stores - instant.elapsed() - CLOCK_ERROR);
+        }
         let next = match source.known_round().filter(|(_, it)| it.phase != Phase::Ended) {
             // A backup has no more to give than it has been given.
             Some((number, round)) => began.min(time_of(source, number, &round).await?),

@@ -1,5 +1,6 @@
 //! Backups: what they hold, what they cost, and what they refuse.
 
+mod clocks;
 mod damage;
 mod forks;
 mod kills;
