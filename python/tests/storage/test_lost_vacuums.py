@@ -190,4 +190,6 @@ def test_a_repair_does_not_end_a_backup_whose_last_round_is_damaged(folder):
     untouched = contents(backup)
     with pytest.raises(ll.CorruptError):
         ll.open(backup).repair()
+    with pytest.raises(ll.CorruptError):
+        ll.open(backup).table("t").append(rows(2))
     assert contents(backup) == untouched

@@ -69,8 +69,11 @@ impl Objects {
             vec![layout::floor(log, 0)],
         ] {
             let found = try_join_all(keys.iter().map(|key| self.get(key, None, Hedging::Normal)));
-            if found.await?.iter().any(Option::is_some) {
-                return Ok(true);
+            match found.await {
+                Ok(found) if found.iter().all(Option::is_none) => {}
+                // A bookmark has led to a damaged round, and a repair must be able to open the lake.
+                Ok(_) | Err(Error::Corrupt { .. }) => return Ok(true),
+                Err(error) => return Err(error),
             }
         }
         Ok(false)

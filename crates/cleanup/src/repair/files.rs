@@ -169,11 +169,19 @@ impl Repair {
             let costs = self.costs(&head, &lack).await?;
             if !costs.is_empty() {
                 let id = format!("{}@files-{}", layout::home(table.into()), lack.keys.len());
-                let what = format!("{gone}. Unless you put them back, {}", costs.join(", and "));
+                let what = format!(
+                    "{gone}. Unless you put them back from a backup, {}",
+                    costs.join(", and ")
+                );
                 // A table whose log is whole does not hold up the repair of the others.
                 if !self.shortened.contains(&table.into()) && !self.give_up.contains(&id) {
-                    let advice = format!("Accept this with `ledgerline repair --give-up {id}`");
-                    self.report.unrepaired.push(format!("{what}. {advice}"));
+                    self.report.unrepaired.push(match lack.live.is_empty() {
+                        true => {
+                            format!("{what}. Accept this with `ledgerline repair --give-up {id}`")
+                        }
+                        // A backup would follow a commit that gave these up, and delete its copies.
+                        false => format!("{gone}: put them back from a backup"),
+                    });
                     continue;
                 } else if !self.gives_up(&id, &what) {
                     continue;

@@ -118,3 +118,33 @@ async fn a_repair_keeps_the_segment_that_a_refused_writer_left_in_a_lost_place()
     assert_eq!(next.append(table).await, Ok(3));
     next.verify(table).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_lake_log_goes_on_without_any_number_of_the_segments_after_its_floor() {
+    for count in 1.. {
+        let world = World::new(1);
+        let writer = remote(&world);
+        let tables = [writer.create("a", HOUR, HOUR).await, writer.create("b", HOUR, HOUR).await];
+        for _ in 0..9 {
+            append_to_all(&writer, &tables).await;
+        }
+        sleep(HOUR / 2).await;
+        ledgerline_cleanup::vacuum_lake_log(&writer.writer, Default::default()).await.unwrap();
+        writer.writer.close().await;
+        let head = remote(&world).logs.lake().refresh().await.unwrap();
+        let (floor, end) = (head.floors.checkpoint().unwrap().position, head.state.position);
+        let lost = (end + 1 - count..=end).map(|at| layout::segment(LogId::Lake, at));
+        world.bucket.delete(&Vec::from_iter(lost)).await.unwrap();
+
+        let report = repair(&remote(&world).writer, false).await.unwrap();
+        assert!(report.unrepaired.is_empty() && !report.repaired.is_empty(), "{count}: {report:?}");
+        let next = remote(&world);
+        assert_eq!(append_to_all(&next, &tables).await.marks[0].version, 10);
+        let no_files = |_| futures::FutureExt::boxed(async { Ok(()) });
+        ledgerline_cleanup::verify(&next.logs, LogId::Lake, &no_files).await.unwrap();
+        verify_agreement(&next.logs).await.unwrap();
+        if end - count == floor {
+            break;
+        }
+    }
+}
