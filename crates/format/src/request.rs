@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Ending, Features, Filter, Mark, Part, Position, Proposal, Refusal, RequestId, Time,
-    Transaction, TxnId, Verdict, Version,
+    Action, Ending, Features, Filter, Mark, Part, Position, Proposal, Refusal, RequestId, Seen,
+    Time, Transaction, TxnId, Verdict, Version,
 };
 
 /// Any request may be sent any number of times, to any committers.
@@ -97,6 +97,18 @@ pub struct Write {
 }
 
 impl Write {
+    /// Whether it changes rows by itself, and so waits for transactions that have read its table (R8).
+    pub fn awaits_readers(&self) -> bool {
+        self.part.is_none()
+            && matches!(&self.action, Action::Change(it) if !it.operation.keeps_rows())
+    }
+
+    /// Whether it is such a transaction's part.
+    pub fn only_reads(&self) -> bool {
+        matches!(self.action, Action::Nothing)
+            && self.part.as_ref().is_some_and(|part| part.tables.len() > 1)
+    }
+
     /// A write by this release that depends on nothing and belongs to no transaction.
     pub fn new(id: RequestId, action: Action) -> Self {
         Self {
@@ -124,6 +136,9 @@ pub struct Basis {
     pub version: Version,
     /// The rows that it read, if it is serializable.
     pub read: Option<Filter>,
+    /// What that read took from the table besides its rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen: Option<Box<Seen>>,
 }
 
 /// A part with no known verdict.

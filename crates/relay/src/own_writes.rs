@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::join;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_bucket::Puts;
 use ledgerline_format::LogId;
@@ -50,7 +51,8 @@ impl Stalls {
 
     /// A stall that is not one table's alone, and so makes the whole relay unwell.
     pub fn general(&self) -> Option<Stall> {
-        self.stalled.lock().range(..=LAKE).next().map(|(_, stall)| *stall)
+        let stalled = self.stalled.lock();
+        stalled.iter().find(|(puts, stall)| **puts <= LAKE || stall.bytes > 0).map(|it| *it.1)
     }
 
     /// Waits for a stall of one of these logs, while the relay is well otherwise.
@@ -98,13 +100,13 @@ impl Relay {
         let (objects, stalls) = (self.writer().objects(), &self.stalls);
         // A log takes no other segment while the put of one still hangs.
         let is_held_up = || puts != Puts::Plain && objects.doubts().is_overdue(puts);
-        if self.have_stalled(puts).await {
+        if let Some(stall) = self.find_stall(puts).await {
             tracing::error!(?puts, "the relay cannot write to the bucket, though it can read");
-            stalls.set(puts, Some(self.stall_of(puts)));
-            self.await_good_put(puts).await;
+            stalls.set(puts, Some(stall));
+            self.await_good_put(puts, stall).await;
             let recovered = Instant::now();
             while is_held_up() {
-                stalls.set(puts, (recovered.elapsed() > LAST_CHANCE).then(|| self.stall_of(puts)));
+                stalls.set(puts, (recovered.elapsed() > LAST_CHANCE).then_some(stall));
                 sleep(BETWEEN_TRIALS).await;
             }
             stalls.set(puts, None);
@@ -118,11 +120,11 @@ impl Relay {
     }
 
     /// A put that succeeds at last does not end a stall, unless gets are too slow for a trial.
-    async fn await_good_put(&self, puts: Puts) {
+    async fn await_good_put(&self, puts: Puts, stall: Stall) {
         let objects = self.writer().objects();
         loop {
             let (rest, choice) = (sleep(REST), objects.env().random());
-            let trial = objects.try_a_put(self.stall_of(puts).after, choice).await;
+            let trial = stall.try_a_put(objects, choice).await;
             if trial.unwrap_or_else(|| !objects.doubts().contains(puts)) {
                 return;
             }
@@ -130,19 +132,30 @@ impl Relay {
         }
     }
 
-    async fn have_stalled(&self, puts: Puts) -> bool {
+    /// It has a size only if a small put passes.
+    async fn find_stall(&self, puts: Puts) -> Option<Stall> {
+        let (objects, stall) = (self.writer().objects(), self.stall_of(puts));
+        let small = Stall { bytes: 0, ..stall };
+        let size_matters = async {
+            stall.bytes > 0 && small.try_a_put(objects, objects.env().random()).await == Some(true)
+        };
+        let (has_stalled, size_matters) = join(self.have_stalled(puts, stall), size_matters).await;
+        has_stalled.then_some(if size_matters { stall } else { small })
+    }
+
+    async fn have_stalled(&self, puts: Puts, stall: Stall) -> bool {
         if puts <= LAKE {
-            return self.fails_a_round(puts).await;
+            return self.fails_a_round(puts, stall).await;
         }
         // The lake log shows whether all segments have stalled. It is judged a round sooner, since
         // callers then go to the next relay, and not to the bucket.
         self.writer().objects().doubts().add(LAKE);
         let _turn = self.stalls.turns.acquire().await;
-        self.fails_a_round(puts).await && self.fails_a_round(puts).await
+        self.fails_a_round(puts, stall).await && self.fails_a_round(puts, stall).await
     }
 
-    async fn fails_a_round(&self, puts: Puts) -> bool {
-        let (objects, stall) = (self.writer().objects(), self.stall_of(puts));
+    async fn fails_a_round(&self, puts: Puts, stall: Stall) -> bool {
+        let objects = self.writer().objects();
         let (first, has_passed) =
             (objects.env().random() >> 1, || !objects.doubts().contains(puts));
         let mut trials = FuturesUnordered::from_iter((0..TRIALS).map(|number| async move {
@@ -150,7 +163,7 @@ impl Relay {
             if has_passed() {
                 return Some(true);
             }
-            objects.try_a_put(stall.after, first + u64::from(number)).await
+            stall.try_a_put(objects, first + u64::from(number)).await
         }));
         let mut failures = 0;
         while let Some(trial) = trials.next().await {
@@ -163,8 +176,9 @@ impl Relay {
     }
 
     fn stall_of(&self, puts: Puts) -> Stall {
-        let Puts::Segments(log) = puts else { return Stall { after: None } };
+        let Puts::Segments(log) = puts else { return Stall { after: None, bytes: 0 } };
         let head = self.writer().logs().log(log).cached();
-        Stall { after: Some((log, head.map_or(0, |head| head.state.position))) }
+        let bytes = self.writer().objects().doubts().trial_bytes(puts);
+        Stall { after: Some((log, head.map_or(0, |head| head.state.position))), bytes }
     }
 }

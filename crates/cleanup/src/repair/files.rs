@@ -272,7 +272,7 @@ impl Repair {
             replaces: Some(Filter::ALL),
             ..Change::default()
         };
-        let basis = Some(Basis { version: view.mark.version, read: None });
+        let basis = Some(Basis { version: view.mark.version, read: None, seen: None });
         let edit = Edit { table, name: table.to_string(), change: Some(Arc::new(change)), basis };
         Ok(self.writer.commit(vec![edit]).await?.marks[0].version)
     }

@@ -1,21 +1,20 @@
 //! An engine's new rows in a table with no key, which may be those of an upsert that found none.
 //!
 //! No key tells the log that two of those are of one row. So the catalog looks at what each has
-//! missed. A native append or a stream's batch read nothing, and may as well have come after it.
+//! missed. A plain native append or a stream's batch read nothing, and may as well have come after it.
 
 use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use arrow::row::{RowConverter, SortField};
 use futures::TryStreamExt;
 use ledgerline::{
     Error, LiveFile, Operation, Plan, Reason, Result, Table, TableView, Target, Version,
 };
 use ledgerline_data::Reader;
 use ledgerline_format::{Bounds, Change, DataFile, Filter};
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::likely_keys;
 use super::rewrite::MOST_BOUNDS;
 use crate::failure::Failure;
 
@@ -27,7 +26,7 @@ pub enum Evidence {
     /// Its statement scanned the table, so any new row may be one that it looked for.
     Scanned,
     /// Only its new rows. Their key is taken to be as many of the first columns as tell them apart,
-    /// from each other and from the rows that it saw.
+    /// from each other and from the rows that it saw, or else any of the [`likely_keys`].
     Rows(Vec<DataFile>),
 }
 
@@ -66,8 +65,15 @@ impl Doubt {
         };
         let may_double = match &self.evidence {
             _ if self.has_failed.load(Relaxed) => true,
-            Evidence::Scanned => rivals.is_none_or(|files| !files.is_empty()),
-            Evidence::Rows(own) => self.shares_a_key(&view, own, rivals).await?,
+            Evidence::Scanned => rivals.is_none_or(|it| !it.files.is_empty()),
+            Evidence::Rows(own) => {
+                let (files, of_upserts) = rivals.map(|it| (it.files, it.of_upserts)).unzip();
+                let theirs = Plan { files: of_upserts.unwrap_or_default(), ..Plan::default() };
+                // The first rows of a new table all look like keys.
+                let is_first_row = self.seen == 0 && own.iter().map(|it| it.rows).sum::<u64>() == 1;
+                self.shares_a_key(&view, own, files).await?
+                    || !is_first_row && likely_keys::is_shared(&view, plan_of(own), theirs).await?
+            }
         };
         if may_double {
             self.has_failed.store(true, Relaxed);
@@ -107,8 +113,7 @@ impl Doubt {
         if theirs.files.is_empty() {
             return Ok(false);
         }
-        let own = own.iter().map(|file| LiveFile { id: 0, first_row: 0, file: file.clone() });
-        let own = Plan { files: own.collect(), ..Plan::default() };
+        let own = plan_of(own);
         for width in 1..=names.len() {
             let key = &names[..width];
             let (mut keys, mut shared, mut is_unique) = (HashSet::new(), HashSet::new(), true);
@@ -132,10 +137,22 @@ impl Doubt {
     }
 }
 
-/// The files that were added after a version by writes which may have read. None after a restore,
-/// when any row may be new.
-async fn rivals(view: &TableView, after: Version) -> Result<Option<Vec<LiveFile>>> {
-    let mut files = Vec::new();
+fn plan_of(own: &[DataFile]) -> Plan {
+    let files = own.iter().map(|file| LiveFile { id: 0, first_row: 0, file: file.clone() });
+    Plan { files: files.collect(), ..Plan::default() }
+}
+
+/// The files that were added by writes which may have read.
+#[derive(Default)]
+struct Rivals {
+    files: Vec<LiveFile>,
+    /// All but those of overwrites that took no row away. An upsert that finds no row appends.
+    of_upserts: Vec<LiveFile>,
+}
+
+/// Those after a version. None after a restore, when any row may be new.
+async fn rivals(view: &TableView, after: Version) -> Result<Option<Rivals>> {
+    let mut rivals = Rivals::default();
     let mut batches = pin!(view.log_view().commits_after(after).await?);
     while let Some(commits) = batches.try_next().await? {
         for commit in commits {
@@ -143,16 +160,23 @@ async fn rivals(view: &TableView, after: Version) -> Result<Option<Vec<LiveFile>
                 Operation::Restore(_) => return Ok(None),
                 Operation::Compact | Operation::Resolve | Operation::Import => {}
                 Operation::Append if !may_be_an_upsert(&commit.change) => {}
-                _ => files.extend(commit.added()),
+                _ if commit.change.replaces.is_some() && commit.change.taken.is_empty() => {
+                    rivals.files.extend(commit.added())
+                }
+                _ => {
+                    rivals.files.extend(commit.added());
+                    rivals.of_upserts.extend(commit.added());
+                }
             }
         }
     }
-    Ok(Some(files))
+    Ok(Some(rivals))
 }
 
-/// Whether an append is an engine's, and no batch of a stream.
+/// Whether an append's writer had read the table, or is an engine but no stream.
 fn may_be_an_upsert(append: &Change) -> bool {
-    append.token.is_none() && append.idempotency_key.is_some() && !append.spent.is_empty()
+    append.has_read
+        || append.token.is_none() && append.idempotency_key.is_some() && !append.spent.is_empty()
 }
 
 async fn each_hash(
@@ -163,11 +187,7 @@ async fn each_hash(
 ) -> Result<()> {
     let mut batches = view.read(Reader::new(view.shape(), columns, None)?, plan);
     while let Some(batch) = batches.try_next().await? {
-        let fields = batch.columns().iter().map(|it| SortField::new(it.data_type().clone()));
-        let rows = RowConverter::new(fields.collect())
-            .and_then(|converter| converter.convert_columns(batch.columns()))
-            .map_err(|error| Error::Unsupported(error.to_string()))?;
-        rows.iter().for_each(|row| take(xxh3_64(row.data())));
+        likely_keys::hashes(batch.columns())?.into_iter().for_each(&mut take);
     }
     Ok(())
 }
