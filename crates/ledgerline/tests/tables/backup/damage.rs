@@ -24,8 +24,6 @@ pub(super) async fn clone_of(world: &World, seed: u64) -> World {
 /// Flips a bit of an object: in the rows of a data file, and else near its end. An empty one gains a byte.
 pub(super) async fn damage(memory: &Memory, key: &str) {
     let mut bytes = content(memory, key).await.to_vec();
-    // An empty object, such as a writer's trial, gains a byte.
-    bytes.resize(bytes.len().max(1), 0);
     let at = if key.ends_with(".parquet") { 20 } else { bytes.len().saturating_sub(12) };
     bytes.resize(bytes.len().max(1), 0);
     bytes[at] ^= 1;
