@@ -148,12 +148,19 @@ impl Writer {
 
     /// Drops a table. Cleanup removes its files once its retention is over.
     pub async fn drop_table(&self, name: &str) -> Result<()> {
-        let table = self.table_id(name).await?;
+        self.drop_table_from(self.table_id(name).await?, name, None).await
+    }
+
+    /// Drops this table, if it has this name and nothing that the basis has read has changed.
+    pub async fn drop_table_from(
+        &self,
+        table: TableId,
+        name: &str,
+        basis: Option<Basis>,
+    ) -> Result<()> {
         let change = Change { operation: Operation::Drop, ..Change::default() };
-        let naming = Naming::new(table, Some(name), None);
-        self.commit_naming(vec![Edit::blind(table, name, Some(change))], Some(naming))
-            .await
-            .map(drop)
+        let edit = Edit { basis, ..Edit::blind(table, name, Some(change)) };
+        self.commit_naming(vec![edit], Some(Naming::new(table, Some(name), None))).await.map(drop)
     }
 
     /// An id for a verdict that has no part.

@@ -2,10 +2,10 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_commit::not_dropped;
-use ledgerline_format::layout;
+use ledgerline_format::{Basis, Filter, layout};
 use serde::Serialize;
 
-use crate::{Error, Lake, Result, Table, TableId, Time};
+use crate::{Error, Lake, Result, Table, TableId, Time, Version};
 
 const TABLES_AT_ONCE: usize = 32;
 
@@ -21,6 +21,14 @@ pub struct DroppedTable {
     pub timestamp: Time,
     /// When its retention is over, and cleanup may purge it.
     pub expires: Time,
+}
+
+impl Table {
+    /// Drops it, unless a row has come or gone after `version`, or it has lost its name.
+    pub async fn drop_if_unchanged(&self, version: Version) -> Result<()> {
+        let basis = Basis { version, read: Some(Filter::ALL) };
+        self.lake.writer().drop_table_from(self.id, self.name(), Some(basis)).await
+    }
 }
 
 impl Lake {

@@ -144,6 +144,13 @@ impl Scan {
         Ok(Split::cut(&self.view, self.schema(), test, plan, target_bytes))
     }
 
+    /// Whether its rows are sure to come oldest first. Those of compacted files may not.
+    pub async fn is_in_order(&self) -> Result<bool> {
+        let files = self.files().await?;
+        Ok(files.iter().all(|live| live.file.stored_ids.is_none())
+            && files.is_sorted_by_key(|live| live.first_row))
+    }
+
     /// How many rows it gives. Reads only the files whose bounds leave that open.
     pub async fn count(&self) -> Result<u64> {
         let add = async |count, batch: RecordBatch| Ok(count + batch.num_rows() as u64);

@@ -392,6 +392,13 @@ impl TransactionTable {
         self.write(self.write_blind(Blind::Append, rows.into())).await
     }
 
+    /// Says that the rows which it will be given were worked out from those of this version that
+    /// meet `range`. If it is serializable, any later change of those refuses the transaction.
+    /// It must be the first use of the table.
+    pub async fn depend_on(&self, view: TableView, range: Option<Expression>) -> Result<()> {
+        Box::pin(self.draft().await?.depend_on(view, range)).await
+    }
+
     /// Takes staged writes in their order. It looks for the files that another handle uploaded.
     pub async fn commit(&self, staged: impl IntoIterator<Item = Staged>) -> Result<()> {
         let staged = Vec::from_iter(staged);

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::condition::Given;
-use crate::failure::Result;
+use crate::failure::{Result, invalid};
 use crate::feed::Feed;
 use crate::handles::{Handle, Held};
 use crate::runtime::Caller;
@@ -52,6 +52,11 @@ pub enum Call {
         staged: Vec<Blob>,
         upserted: Option<usize>,
         sources: Vec<Source>,
+    },
+    DependOn {
+        table: Named,
+        view: Handle<TableView>,
+        range: Option<Given>,
     },
     Create {
         to: Bound,
@@ -142,6 +147,11 @@ impl Call {
                 caller.wait(async move {
                     table.commit_from(sources, staged, upserted).await.map(commit)
                 })
+            }
+            Self::DependOn { table, view, range } => {
+                let table = table.joined()?.ok_or_else(|| invalid("this needs a transaction"))?;
+                let (view, range) = (Arc::unwrap_or_clone(view.get()?), expression(range)?);
+                caller.wait(async move { table.depend_on(view, range).await.map(Value::from) })
             }
             Self::Create { to, shares } => {
                 let (to, shares) = (to.get()?, held(shares)?);

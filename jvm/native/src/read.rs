@@ -103,6 +103,9 @@ pub enum Call {
     RequireUniqueKeys {
         scan: Asked,
     },
+    IsInOrder {
+        scan: Asked,
+    },
     Size {
         scan: Asked,
     },
@@ -172,6 +175,10 @@ impl Call {
             Self::RequireUniqueKeys { mut scan } => {
                 let scan = scan.scan()?;
                 caller.wait(async move { scan.require_unique_keys().await.map(Value::from) })
+            }
+            Self::IsInOrder { mut scan } => {
+                let scan = scan.scan()?;
+                caller.wait(async move { scan.is_in_order().await.map(Value::from) })
             }
             Self::Size { mut scan } => {
                 let scan = scan.scan()?;

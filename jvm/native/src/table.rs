@@ -56,6 +56,10 @@ pub enum Call {
         table: Named,
         version: Version,
     },
+    DropIfUnchanged {
+        table: Named,
+        version: Version,
+    },
     AdoptsFiles {
         table: Named,
         version: Version,
@@ -122,6 +126,10 @@ impl Call {
             Self::IsUndone { table, version } => {
                 let table = table.table()?;
                 caller.wait(async move { table.is_undone(version).await.map(Value::from) })
+            }
+            Self::DropIfUnchanged { table, version } => {
+                let table = table.table()?;
+                caller.wait(async move { table.drop_if_unchanged(version).await.map(Value::from) })
             }
             Self::AdoptsFiles { table, version } => {
                 let table = table.table()?;

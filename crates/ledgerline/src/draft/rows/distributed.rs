@@ -362,7 +362,7 @@ impl Table {
     /// refused unless each has a key of its own.
     pub fn commit_from(
         &self,
-        mut sources: Vec<Source>,
+        sources: Vec<Source>,
         staged: Vec<Staged>,
         upserted: Option<usize>,
     ) -> BoxFuture<'_, Result<Commit>> {
@@ -370,14 +370,7 @@ impl Table {
             self.check_staged(&staged).await?;
             let commit = async {
                 let mut draft = Draft::alone(self);
-                // It stays blind to its own table, for as long as that is not serializable.
-                sources.retain(|(view, _, isolation)| {
-                    let is_unchecked = view.table().id == self.id
-                        && view.definition().isolation.max(*isolation) != Isolation::Serializable;
-                    draft.premise.reads_unchecked |= is_unchecked;
-                    !is_unchecked
-                });
-                let others = draft.read_sources(sources).await?;
+                let others = draft.read_sources_of_staged(sources).await?;
                 draft.add_staged(staged, self.since).await?;
                 let keys = draft.by_key.iter().flat_map(|it| it.hashes());
                 if upserted.is_some_and(|rows| keys.sorted().dedup().count() < rows) {
@@ -391,6 +384,27 @@ impl Table {
 }
 
 impl Draft {
+    /// Notes that the staged rows which it will take were worked out from these of its own table.
+    pub async fn depend_on(&mut self, view: TableView, range: Option<Expression>) -> Result<()> {
+        if view.table().id != self.table.id || !self.is_untouched() {
+            return Err(invalid(
+                "a table can depend only on a version of itself, before any other use",
+            ));
+        }
+        self.read_sources_of_staged(vec![(view, range, self.isolation)]).await.map(drop)
+    }
+
+    /// As [`Self::read_sources`], but it stays blind to its own table unless that is serializable.
+    async fn read_sources_of_staged(&mut self, mut sources: Vec<Source>) -> Result<Vec<Self>> {
+        sources.retain(|(view, _, isolation)| {
+            let is_unchecked = view.table().id == self.table.id
+                && view.definition().isolation.max(*isolation) != Isolation::Serializable;
+            self.premise.reads_unchecked |= is_unchecked;
+            !is_unchecked
+        });
+        self.read_sources(sources).await
+    }
+
     /// Notes what was read of its own table, and gives a draft for each other one.
     async fn read_sources(&mut self, sources: Vec<Source>) -> Result<Vec<Self>> {
         let (lake, mut others) = (self.table.lake.clone(), Vec::new());

@@ -48,6 +48,11 @@ public final class Scan {
     call("require_unique_keys").run();
   }
 
+  /** Whether its rows are sure to come oldest first. Those of compacted files may not. */
+  public boolean isInOrder() {
+    return call("is_in_order").run().asBoolean();
+  }
+
   /** The rows and bytes of some files, dead rows included. */
   public record Size(long rows, long bytes) {}
 

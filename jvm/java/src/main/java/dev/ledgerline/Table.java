@@ -144,6 +144,11 @@ public final class Table {
     return new Table(table.since(version));
   }
 
+  /** Drops it, unless a row has come or gone after this version, or it has lost its name. */
+  public void dropIfUnchanged(long version) {
+    table.call("table", "drop_if_unchanged").with("version", version).run();
+  }
+
   /** Where a named writer has got to. */
   public WriterState writerState(String writer) {
     return WriterState.of(table.call("table", "writer_state").with("writer", writer).run());

@@ -41,6 +41,14 @@ public final class TransactionTable {
     table.write("apply", rows, deleted);
   }
 
+  /**
+   * Says that its staged writes were worked out from these rows of its own. If it is serializable,
+   * any later change of them refuses the transaction. It must be the first use of the table.
+   */
+  public void dependOn(TableView view, Where range) {
+    table.call("edits", "depend_on").with("view", view.handle).with("range", range).run();
+  }
+
   /** Takes staged writes in their order. */
   public void commit(List<Staged> staged) {
     table.commit(staged);

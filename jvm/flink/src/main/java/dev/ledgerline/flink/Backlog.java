@@ -2,6 +2,7 @@ package dev.ledgerline.flink;
 
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A source's state on the JobManager.
@@ -9,5 +10,7 @@ import java.util.List;
  * @param table the table's id
  * @param through the last version that has been cut into pieces, or null if none has
  * @param pieces those that no subtask has been given
+ * @param snapshot the versions of its {@link JobSnapshot}, or null
  */
-record Backlog(long table, Long through, List<Piece> pieces) implements Serializable {}
+record Backlog(long table, Long through, List<Piece> pieces, Map<Long, Long> snapshot)
+    implements Serializable {}

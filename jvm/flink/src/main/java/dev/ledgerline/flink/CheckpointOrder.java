@@ -1,6 +1,5 @@
 package dev.ledgerline.flink;
 
-import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.apache.flink.runtime.checkpoint.CheckpointCoordinator;
 import org.apache.flink.runtime.operators.coordination.OperatorCoordinator;
 
@@ -17,8 +16,7 @@ final class CheckpointOrder {
   private CheckpointOrder() {}
 
   /** It acts on the running job, since SQL's settings would overrule any that a source had made. */
-  static void keep(SplitEnumeratorContext<?> context) {
-    var job = (OperatorCoordinator.Context) Operators.read(context, "operatorCoordinatorContext");
+  static void keep(OperatorCoordinator.Context job) {
     CheckpointCoordinator checkpoints = job.getCheckpointCoordinator();
     if (checkpoints != null && (long) Operators.read(checkpoints, TIMEOUT_MILLIS) == 0) {
       Operators.write(checkpoints, TIMEOUT_MILLIS, 1L);

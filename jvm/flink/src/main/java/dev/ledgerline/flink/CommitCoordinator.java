@@ -15,16 +15,23 @@ import org.apache.flink.runtime.operators.coordination.OperatorCoordinator;
 import org.apache.flink.runtime.operators.coordination.OperatorEvent;
 
 /**
- * A sink's way to the {@link Committer} that all the job's sinks of its lake share. It has no
- * state.
+ * A sink's way to the {@link Committer} that all the job's sinks of its lake share. Its only state
+ * is the {@link JobSnapshot} of an {@link OwnRead}.
  */
 final class CommitCoordinator implements OperatorCoordinator, CoordinationRequestHandler {
   /** Flink gives up on a request after ten seconds, so a long commit is asked after again. */
   private static final long ANSWER_MILLIS = 1000;
 
+  private static final StateSerializer<HashMap<Long, Long>> VERSIONS = new StateSerializer<>();
+
   private final Context context;
   private final Target target;
   private final Map<UUID, ByteArrayOutputStream> transfers = new HashMap<>();
+
+  /** Both are null unless the sink's query reads the table that it writes or replaces. */
+  private final OwnRead read;
+
+  private final JobSnapshot snapshot;
   private Committer committer;
 
   /** The last checkpoint or savepoint that was begun in the sink's attempt, or zero. */
@@ -32,9 +39,11 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
 
   private record Key(String address) {}
 
-  CommitCoordinator(Context context, Target target) {
+  CommitCoordinator(Context context, Target target, OwnRead read) {
     this.context = context;
     this.target = target;
+    this.read = read;
+    snapshot = read == null ? null : JobSnapshot.hold(context, read.scans().get(0));
   }
 
   @Override
@@ -71,6 +80,9 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
       return committer
           .save(context.getOperatorId(), save.checkpoint(), ANSWER_MILLIS)
           .thenApply(Answer::wrap);
+    } else if (request instanceof Messages.VersionRead) {
+      return CompletableFuture.completedFuture(
+          new Answer(Status.DONE, String.valueOf(versionRead())).wrap());
     } else if (request instanceof Messages.Ended ended) {
       Answer verdict =
           begun <= ended.barrier()
@@ -90,6 +102,10 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
     return CompletableFuture.completedFuture(answer.wrap());
   }
 
+  private Long versionRead() {
+    return snapshot.versions().get(read.table().id());
+  }
+
   private void gather(Messages.Piece piece) {
     transfers
         .computeIfAbsent(piece.transfer(), it -> new ByteArrayOutputStream())
@@ -101,8 +117,10 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
     try {
       Progress progress =
           Progress.fromBytes(transfers.remove(offer.last().transfer()).toByteArray());
-      return committer.offer(
-          context.getOperatorId(), offer.checkpoint(), offer.isRestored(), progress);
+      boolean writesIt = read != null && read.table().id() == target.destination().id();
+      var part =
+          new Saver.Part(target.destination(), progress, read, writesIt ? versionRead() : null);
+      return committer.offer(context.getOperatorId(), offer.checkpoint(), offer.isRestored(), part);
     } catch (IOException error) {
       return new Answer(Status.FAILED, error.toString());
     }
@@ -120,16 +138,21 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
   }
 
   @Override
-  public void checkpointCoordinator(long checkpoint, CompletableFuture<byte[]> result) {
+  public void checkpointCoordinator(long checkpoint, CompletableFuture<byte[]> result)
+      throws IOException {
     begun = checkpoint;
-    result.complete(new byte[0]);
+    result.complete(snapshot == null ? new byte[0] : VERSIONS.serialize(snapshot.versions()));
   }
 
   @Override
   public void notifyCheckpointComplete(long checkpoint) {}
 
   @Override
-  public void resetToCheckpoint(long checkpoint, byte[] state) {}
+  public void resetToCheckpoint(long checkpoint, byte[] state) throws IOException {
+    if (snapshot != null && state != null && state.length > 0) {
+      snapshot.restore(VERSIONS.deserialize(VERSIONS.getVersion(), state));
+    }
+  }
 
   @Override
   public void subtaskReset(int subtask, long checkpoint) {}

@@ -55,6 +55,9 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   /** Null if the table exists already. */
   private final NewTable made;
 
+  /** Null unless its query reads the table that it writes or replaces. */
+  private final OwnRead read;
+
   private final UUID run;
   private final Long replayFrom;
   private final boolean onlyResumes;
@@ -78,12 +81,14 @@ final class CommitOperator extends AbstractStreamOperator<Void>
       StreamOperatorParameters<Void> parameters,
       Target target,
       NewTable made,
+      OwnRead read,
       UUID run,
       Long replayFrom,
       boolean onlyResumes) {
     super(parameters);
     this.target = target;
     this.made = made;
+    this.read = read;
     this.run = run;
     this.replayFrom = replayFrom;
     this.onlyResumes = onlyResumes;
@@ -227,7 +232,9 @@ final class CommitOperator extends AbstractStreamOperator<Void>
       made.create(target);
       createdAt = checkpoint;
     }
-    Progress due = made == null || createdAt != null ? progress : Progress.ABSENT;
+    // Rows that may conflict are saved all at once, so that their query can be run again.
+    boolean isDue = made == null ? read == null || hasEnded : createdAt != null;
+    Progress due = isDue ? progress : Progress.ABSENT;
     byte[] bytes = due.toBytes();
     UUID transfer = UUID.randomUUID();
     for (int from = 0; from < bytes.length; from += PIECE_BYTES) {
@@ -242,20 +249,23 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   private boolean save(long checkpoint) throws Exception {
     Status status;
     do {
-      status = ask(new Messages.Save(checkpoint));
+      status = ask(new Messages.Save(checkpoint)).status();
     } while (status == Status.BUSY);
     if (status == Status.DONE) {
       progress = progress.after(offered.get(checkpoint));
       offered.headMap(checkpoint, true).clear();
       if (createdAt != null && createdAt <= checkpoint && !isNamed) {
-        made.takeName(target);
+        made.takeName(
+            target,
+            read,
+            read == null ? 0 : Long.parseLong(ask(new Messages.VersionRead()).message()));
         isNamed = true;
       }
     }
     return status == Status.DONE;
   }
 
-  private Status ask(CoordinationRequest request) throws Exception {
+  private Answer ask(CoordinationRequest request) throws Exception {
     TaskOperatorEventGateway gateway =
         getContainingTask().getEnvironment().getOperatorCoordinatorEventGateway();
     Answer answer =
@@ -267,7 +277,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
       case FAILED -> throw new FlinkRuntimeException(answer.message());
       case REFUSED ->
           throw new SuppressRestartsException(new FlinkRuntimeException(answer.message()));
-      default -> answer.status();
+      default -> answer;
     };
   }
 }

@@ -18,15 +18,18 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
   private static final long serialVersionUID = 1L;
   private final Target target;
   private final NewTable made;
+  private final OwnRead read;
   private final Long replayFrom;
   private final boolean onlyResumes;
 
   /** A job's id alone will not do for a new writer's name, as a deployment may fix it. */
   private final UUID plan = UUID.randomUUID();
 
-  CommitOperatorFactory(Target target, NewTable made, Long replayFrom, boolean onlyResumes) {
+  CommitOperatorFactory(
+      Target target, NewTable made, OwnRead read, Long replayFrom, boolean onlyResumes) {
     this.target = target;
     this.made = made;
+    this.read = read;
     this.replayFrom = replayFrom;
     this.onlyResumes = onlyResumes;
   }
@@ -37,7 +40,7 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
       StreamOperatorParameters<Void> parameters) {
     JobID job = parameters.getContainingTask().getEnvironment().getJobID();
     UUID run = UUID.nameUUIDFromBytes((plan + "/" + job).getBytes(UTF_8));
-    return (T) new CommitOperator(parameters, target, made, run, replayFrom, onlyResumes);
+    return (T) new CommitOperator(parameters, target, made, read, run, replayFrom, onlyResumes);
   }
 
   @Override
@@ -47,14 +50,14 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
 
   @Override
   public OperatorCoordinator.Provider getCoordinatorProvider(String name, OperatorID id) {
-    return new Provider(id, target);
+    return new Provider(id, target, read);
   }
 
-  private record Provider(OperatorID getOperatorId, Target target)
+  private record Provider(OperatorID getOperatorId, Target target, OwnRead read)
       implements OperatorCoordinator.Provider {
     @Override
     public OperatorCoordinator create(OperatorCoordinator.Context context) {
-      return new CommitCoordinator(context, target);
+      return new CommitCoordinator(context, target, read);
     }
   }
 }

@@ -68,8 +68,7 @@ final class Committer {
     return true;
   }
 
-  synchronized Answer offer(
-      OperatorID sink, long checkpoint, boolean isRestored, Progress progress) {
+  synchronized Answer offer(OperatorID sink, long checkpoint, boolean isRestored, Saver.Part part) {
     Destination destination = sinks.get(sink);
     Round round = new Round();
     if (checkpoint == Messages.END) {
@@ -86,7 +85,7 @@ final class Committer {
     } else if (checkpoint > saved) {
       round = rounds.computeIfAbsent(checkpoint, it -> new Round());
     }
-    round.parts.put(sink, new Saver.Part(destination, progress));
+    round.parts.put(sink, part);
     round.wasTakenHere |= !isRestored;
     return Answer.of(Status.DONE);
   }

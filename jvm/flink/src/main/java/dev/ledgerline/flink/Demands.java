@@ -11,7 +11,4 @@ final class Demands implements Serializable {
 
   /** Whether it gives old rows, though Flink's planner expects none. */
   boolean oldRows;
-
-  /** Whether Flink works its old rows out, in an operator that takes any given one for a delete. */
-  boolean noOldRows;
 }

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.apache.flink.api.connector.source.SplitEnumerator;
 import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
+import org.apache.flink.runtime.operators.coordination.OperatorCoordinator;
 
 /**
  * Cuts a version into pieces, and then the changes after it, and gives a subtask one when it asks.
@@ -26,6 +27,11 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
 
   private final Reading reading;
   private final SplitEnumeratorContext<Piece> context;
+  private final OperatorCoordinator.Context job;
+
+  /** Null unless it reads the latest rows and ends. */
+  private final JobSnapshot snapshot;
+
   private final long table;
   private final Queue<Piece> pieces = new PriorityQueue<>(Piece.ORDER);
   private final Set<Integer> idle = new LinkedHashSet<>();
@@ -45,12 +51,17 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
     table = backlog.table();
     through = backlog.through();
     pieces.addAll(backlog.pieces());
+    job = (OperatorCoordinator.Context) Operators.read(context, "operatorCoordinatorContext");
+    snapshot = reading.scans() == null ? null : JobSnapshot.hold(job, reading);
+    if (snapshot != null && backlog.snapshot() != null) {
+      snapshot.restore(backlog.snapshot());
+    }
   }
 
   @Override
   public void start() {
     reading.requireTable(table);
-    CheckpointOrder.keep(context);
+    CheckpointOrder.keep(job);
     lake = reading.target().open();
     advance();
   }
@@ -99,7 +110,9 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
   }
 
   private Backlog first() {
-    try (TableView view = reading.start().view(reading.table(lake))) {
+    Start start =
+        snapshot == null ? reading.start() : new Start(snapshot.choose(lake, reading), null, false);
+    try (TableView view = start.view(reading.table(lake))) {
       // At an earlier time, the name may have been another table's.
       reading.requireTable(view.destination().id());
       return backlog(reading.cut(view), view.version(), view.version());
@@ -119,7 +132,8 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
   private Backlog backlog(List<? extends Serializable> splits, long after, long last) {
     Piece.Terms terms = reading.terms();
     IntFunction<Piece> piece = at -> new Piece(splits.get(at), terms, after, last, at, 0);
-    return new Backlog(table, last, IntStream.range(0, splits.size()).mapToObj(piece).toList());
+    return new Backlog(
+        table, last, IntStream.range(0, splits.size()).mapToObj(piece).toList(), null);
   }
 
   private void found(Backlog more, Throwable error) {
@@ -143,7 +157,8 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
     if (hasEnded()) {
       lastCheckpoint = Math.min(lastCheckpoint, checkpoint);
     }
-    return new Backlog(table, reached(), List.copyOf(pieces));
+    return new Backlog(
+        table, reached(), List.copyOf(pieces), snapshot == null ? null : snapshot.versions());
   }
 
   /** It takes in later commits that changed no row, or a compaction would make it expire. */
@@ -166,6 +181,9 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
 
   @Override
   public void close() {
+    if (snapshot != null) {
+      snapshot.release();
+    }
     if (lake != null) {
       lake.close();
     }

@@ -128,8 +128,11 @@ public final class LakeSink {
       target = new Target(uri, options, lake.address(), destination);
       schema = destination.schema(lake);
     }
-    NewTable made =
-        settings == null ? null : newTable(target, new Upstream(rows.getTransformation()));
+    var query = new Upstream(rows.getTransformation());
+    NewTable made = settings == null ? null : newTable(target, query);
+    // An endless query's later rows do not rest on what it read at its start.
+    OwnRead read =
+        made != null || query.isBounded() ? OwnRead.of(query, target.address(), table) : null;
     SingleOutputStreamOperator<byte[]> staged = stage(rows, target, layout, schema);
     staged
         .getTransformation()
@@ -142,7 +145,7 @@ public final class LakeSink {
             .transform(
                 "Commit " + table,
                 Types.VOID,
-                new CommitOperatorFactory(target, made, replayFrom, onlyResumes))
+                new CommitOperatorFactory(target, made, read, replayFrom, onlyResumes))
             .forceNonParallel();
     DataStreamSink<Void> end = saved.sinkTo(new DiscardingSink<>()).name(table).setParallelism(1);
     uids.apply("stage").ifPresent(staged::uid);
@@ -184,7 +187,7 @@ public final class LakeSink {
     var upstream = new Upstream(input.getTransformation());
     upstream.requireAllDeletes();
     if (layout.isKeyed()) {
-      upstream.giveJoinsOldRows();
+      upstream.giveOldRows();
       upstream.keepUpdatesWhole();
       if (!layout.covers(schema)) {
         upstream.alignCheckpoints();

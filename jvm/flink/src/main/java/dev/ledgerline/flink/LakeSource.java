@@ -122,17 +122,20 @@ public final class LakeSource {
       var whole =
           new Field(
               table, FieldType.notNullable(new ArrowType.Struct()), scan.schema().getFields());
+      var target = new Target(uri, options, lake.address(), view.destination());
+      boolean isScan = !follows && start.equals(Start.LATEST);
       return new Reading(
-              new Target(uri, options, lake.address(), view.destination()),
+              target,
               (RowType) FlinkTypes.toFlink(whole).getLogicalType(),
-              follows ? start : new Start(view.version(), null, false),
+              follows || isScan ? start : new Start(view.version(), null, false),
               List.copyOf(filters),
               false,
               follows,
               !view.settings().key().isEmpty(),
               oldRows,
               env.getCheckpointConfig().isCheckpointingEnabled(),
-              new Demands())
+              new Demands(),
+              isScan ? Scans.join(env, target) : null)
           .addTo(env, watermarks);
     }
   }

@@ -161,7 +161,8 @@ final class LakeTableSource
                 isKeyed,
                 oldRows,
                 env.getCheckpointConfig().isCheckpointingEnabled(),
-                new Demands());
+                new Demands(),
+                follows || !start.equals(Start.LATEST) ? null : Scans.join(env, target));
         DataStreamSource<RowData> rows = reading.addTo(env, WatermarkStrategy.noWatermarks());
         provider.generateUid("source").ifPresent(rows::uid);
         Integer parallelism = options.get(FactoryUtil.SOURCE_PARALLELISM);

@@ -25,6 +25,9 @@ final class Messages {
   /** A sink's input has ended after this barrier. Is that its true end, or may it be drained? */
   record Ended(long barrier) implements CoordinationRequest {}
 
+  /** Which version has the sink's {@link OwnRead}? The answer's message is its number. */
+  record VersionRead() implements CoordinationRequest {}
+
   enum Status {
     DONE,
     /** The commit is under way. Ask again. */

@@ -1,10 +1,13 @@
 package dev.ledgerline.flink;
 
+import dev.ledgerline.ConflictException;
+import dev.ledgerline.Destination;
 import dev.ledgerline.Lake;
 import dev.ledgerline.LedgerlineException;
 import dev.ledgerline.NotFoundException;
 import java.io.Serializable;
 import java.util.List;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.util.FlinkRuntimeException;
 
 /**
@@ -25,15 +28,21 @@ record NewTable(String name, boolean replaces, boolean awaitsEnd) implements Ser
     }
   }
 
-  void takeName(Target target) {
+  /** If its query has {@code read} the old table, that must still be as at this version. */
+  void takeName(Target target, OwnRead read, long version) {
     String interim = target.destination().name();
     try (Lake lake = target.open()) {
       List<String> names = lake.tables();
       if (names.contains(interim)) {
-        if (replaces && names.contains(name)) {
+        if (read != null && names.contains(name)) {
+          dropAsRead(lake, read.table(), version, interim);
+        } else if (replaces && names.contains(name)) {
           lake.dropTable(name);
         }
         lake.renameTable(interim, name);
+      } else {
+        // This fails if an earlier attempt was refused, and has dropped the new rows.
+        target.destination().table(lake).version();
       }
     } catch (LedgerlineException error) {
       throw new FlinkRuntimeException(
@@ -44,5 +53,19 @@ record NewTable(String name, boolean replaces, boolean awaitsEnd) implements Ser
               + "\"",
           error);
     }
+  }
+
+  private void dropAsRead(Lake lake, Destination old, long version, String interim) {
+    String problem = "\"" + name + "\" is no longer the table that this job has read: run it again";
+    try {
+      if (lake.table(name).id() == old.id()) {
+        old.table(lake).dropIfUnchanged(version);
+        return;
+      }
+    } catch (ConflictException conflict) {
+      problem = OwnRead.explain(conflict);
+    }
+    lake.dropTable(interim);
+    throw new SuppressRestartsException(new FlinkRuntimeException(problem));
   }
 }

@@ -3,11 +3,13 @@ package dev.ledgerline.flink;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.flink.api.common.functions.FilterFunction;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
 import org.apache.flink.streaming.api.operators.UserFunctionProvider;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.operators.bundle.KeyedMapBundleOperator;
+import org.apache.flink.table.runtime.operators.bundle.MapBundleFunction;
 import org.apache.flink.table.runtime.operators.bundle.trigger.CountBundleTrigger;
 import org.apache.flink.table.runtime.operators.misc.DropUpdateBeforeFunction;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
@@ -60,10 +62,32 @@ final class Operators {
   }
 
   private static Object function(Object operator) {
+    Object function = outerFunction(operator);
+    return function instanceof WithoutOldRows wrapper ? wrapper.planned() : function;
+  }
+
+  private static Object outerFunction(Object operator) {
     if (operator instanceof UserFunctionProvider<?> single) {
       return single.getUserFunction();
     }
     return operator instanceof KeyedMapBundleOperator ? read(operator, "function") : operator;
+  }
+
+  /** Has a ChangelogNormalize pass over old rows, which it would take for deletes. */
+  @SuppressWarnings("unchecked")
+  static void ignoreOldRows(Transformation<?> step) {
+    Object operator = ((OneInputTransformation<?, ?>) step).getOperator();
+    Object function = outerFunction(operator);
+    if (function instanceof WithoutOldRows) {
+      return;
+    }
+    if (operator instanceof KeyedMapBundleOperator) {
+      var planned = (MapBundleFunction<RowData, RowData, RowData, RowData>) function;
+      write(operator, "function", new WithoutOldRows.Batched(planned));
+    } else {
+      var planned = (KeyedProcessFunction<RowData, RowData, RowData>) function;
+      write(operator, "userFunction", new WithoutOldRows.Single(planned));
+    }
   }
 
   /** Has a ChangelogNormalize take rows one by one, even if mini-batches are on. */

@@ -53,7 +53,7 @@ final class PieceRows implements AutoCloseable {
         .type()
         .getFields()
         .forEach(it -> fields.add(FlinkTypes.toArrow(it.getName(), it.getType().copy(true))));
-    Serializable split = piece.terms().equals(reading.terms()) ? piece.split() : recut(piece, lake);
+    Serializable split = reading.fits(piece) ? piece.split() : recut(piece, lake);
     if (split instanceof ChangeSplit changes) {
       fields.add(Field.notNullable(CHANGE_TYPE, new ArrowType.Utf8()));
       fields.add(Field.notNullable(VERSION, new ArrowType.Int(64, false)));

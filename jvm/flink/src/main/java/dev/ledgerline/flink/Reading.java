@@ -11,6 +11,7 @@ import dev.ledgerline.Split;
 import dev.ledgerline.Table;
 import dev.ledgerline.TableView;
 import dev.ledgerline.Where;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.connector.source.Boundedness;
@@ -35,6 +36,7 @@ import org.apache.flink.util.FlinkRuntimeException;
  * @param isSql whether it is for Flink's planner, which applies those too, so that any may be left
  *     out
  * @param awaitsCheckpoint whether the job takes checkpoints
+ * @param scans those whose snapshot it shares, or null unless it reads the latest rows and ends
  */
 record Reading(
     Target target,
@@ -46,7 +48,8 @@ record Reading(
     boolean isKeyed,
     boolean oldRows,
     boolean awaitsCheckpoint,
-    Demands demands)
+    Demands demands,
+    Scans scans)
     implements Source<RowData, Piece, Backlog> {
   private static final long SPLIT_BYTES = 32 << 20;
   private static final String AFRESH = "Clear what the job wrote and start it with no state";
@@ -59,6 +62,11 @@ record Reading(
   @Override
   public boolean oldRows() {
     return oldRows || demands.oldRows;
+  }
+
+  /** Whether Flink's planner expects its updates with no old rows. */
+  boolean isPlannedAsUpserts() {
+    return isSql && follows && isKeyed && !oldRows;
   }
 
   /**
@@ -84,8 +92,17 @@ record Reading(
 
   /** What decides the rows and columns of a split. */
   Piece.Terms terms() {
+    return terms(oldRows());
+  }
+
+  private Piece.Terms terms(boolean hasOldRows) {
     return new Piece.Terms(
-        target.destination().id(), type.asSerializableString(), filters.toString(), oldRows());
+        target.destination().id(), type.asSerializableString(), filters.toString(), hasOldRows);
+  }
+
+  /** Whether a piece can be read as it was cut, which may be before a sink asked for old rows. */
+  boolean fits(Piece piece) {
+    return piece.terms().equals(terms()) || piece.terms().equals(terms(oldRows));
   }
 
   List<Split> cut(TableView view) {
@@ -98,15 +115,8 @@ record Reading(
     }
     try (TableView planned = view.plannedBy(target.destination(), type.getFieldNames())) {
       Scan scan = planned.scan().columns(type.getFieldNames().toArray(String[]::new));
-      for (Where filter : filters) {
-        try {
-          scan.where(filter).schema();
-          scan = scan.where(filter);
-        } catch (InvalidInputException unfit) {
-          if (!isSql) {
-            throw unfit;
-          }
-        }
+      for (Where filter : filtersFor(scan)) {
+        scan = scan.where(filter);
       }
       if (isSql && !follows) {
         scan.requireUniqueKeys();
@@ -119,6 +129,22 @@ record Reading(
     try (Changes planned = changes.plannedBy(target.destination(), type.getFieldNames())) {
       return planned.splits(SPLIT_BYTES);
     }
+  }
+
+  /** Those of its conditions that the table can apply. */
+  List<Where> filtersFor(Scan scan) {
+    var fit = new ArrayList<Where>();
+    for (Where filter : filters) {
+      try {
+        scan.where(filter).schema();
+        fit.add(filter);
+      } catch (InvalidInputException unfit) {
+        if (!isSql) {
+          throw unfit;
+        }
+      }
+    }
+    return fit;
   }
 
   void requireTable(long id) {
@@ -166,7 +192,8 @@ record Reading(
 
   @Override
   public SplitEnumerator<Piece, Backlog> createEnumerator(SplitEnumeratorContext<Piece> context) {
-    return restoreEnumerator(context, new Backlog(target.destination().id(), null, List.of()));
+    return restoreEnumerator(
+        context, new Backlog(target.destination().id(), null, List.of(), null));
   }
 
   @Override

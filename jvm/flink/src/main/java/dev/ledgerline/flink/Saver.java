@@ -3,11 +3,13 @@ package dev.ledgerline.flink;
 import dev.ledgerline.CommitUnknownException;
 import dev.ledgerline.ConflictException;
 import dev.ledgerline.Destination;
+import dev.ledgerline.FencedException;
 import dev.ledgerline.Lake;
 import dev.ledgerline.Staged;
 import dev.ledgerline.Table;
 import dev.ledgerline.Token;
 import dev.ledgerline.Transaction;
+import dev.ledgerline.TransactionTable;
 import dev.ledgerline.UnavailableException;
 import dev.ledgerline.WriterState;
 import java.util.ArrayList;
@@ -37,7 +39,16 @@ final class Saver implements AutoCloseable {
    */
   private boolean mayBeOutdated;
 
-  record Part(Destination destination, Progress progress) {}
+  /**
+   * What one sink has to save.
+   *
+   * @param since the version of its table that {@code read} has read, or null if its rows are blind
+   */
+  record Part(Destination destination, Progress progress, OwnRead read, Long since) {
+    Part(Destination destination, Progress progress) {
+      this(destination, progress, null, null);
+    }
+  }
 
   /** The job's state and the table have gone separate ways. */
   static final class Refusal extends Exception {
@@ -66,6 +77,13 @@ final class Saver implements AutoCloseable {
                 || error instanceof CommitUnknownException
                 || error instanceof ConflictException;
         if (!mayPass || attempt == ATTEMPTS) {
+          if (error instanceof ConflictException conflict
+              && !(error instanceof FencedException)
+              && parts.stream()
+                  .anyMatch(
+                      it -> it.since != null && it.destination.name().equals(conflict.table()))) {
+            throw new Refusal(OwnRead.explain(conflict));
+          }
           throw error;
         }
       }
@@ -93,7 +111,9 @@ final class Saver implements AutoCloseable {
         Progress unsaved = part.progress.after(last.sequence());
         if (!unsaved.pending().isEmpty()) {
           var next = new Token(last.name(), last.epoch(), unsaved.last());
-          transaction.join(table(part)).once(next).commit(staged(part.destination, unsaved));
+          TransactionTable joined = transaction.join(table(part));
+          joined = part.since == null ? joined : part.read.guard(lake(), joined, part.since);
+          joined.once(next).commit(staged(part.destination, unsaved));
           written.add(next);
         }
       }

@@ -10,6 +10,7 @@ import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.streaming.api.environment.CheckpointConfig;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
+import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
 
@@ -38,10 +39,8 @@ record Upstream(Transformation<?> last) {
   private static final Pattern TEMPORAL_JOIN = operator("TemporalJoin");
   private static final Pattern VERSIONED_VIEW = operator("Deduplicate(?=\\(.*order=\\[ROWTIME)");
 
-  /** A join whose whole condition is that columns are equal. */
-  private static final Pattern EQUI_JOIN =
-      operator(
-          "Join(?=\\(joinType=\\[\\w+], where=\\[(\\(+\\p{L}\\w* = \\p{L}\\w*\\)+( AND )?)+])");
+  /** Where a program takes a table's rows, of the kinds that it has asked for. */
+  private static final Pattern TO_PROGRAM = operator("TableToDataSt\\w+");
 
   private static Pattern operator(String names) {
     return Pattern.compile("(\\[\\d+]:)?(" + names + ")(\\(|$)");
@@ -96,42 +95,45 @@ record Upstream(Transformation<?> last) {
   }
 
   /**
-   * Gives joins the old row of each update. The planner leaves it out of a join on the key, though
-   * the new row may fail the rest of the condition, and then nothing retracts the old result.
+   * Gives the old row of each update to every step that keeps state. The planner leaves it out
+   * wherever a key is unique. But a join then counts each update as one more match, a mini-batch
+   * cancels an update against a delete, and a row that stops matching retracts nothing.
    */
-  void giveJoinsOldRows() {
-    steps(JOIN).filter(it -> !is(it, EQUI_JOIN)).forEach(Upstream::giveOldRows);
-    // A sink that expects updates as deletes and inserts loses nothing by a few more.
-    if (!deletesToUpdate()) {
-      steps(NORMALIZE)
-          .flatMap(it -> new Upstream(it).readings())
-          .forEach(it -> it.demands().noOldRows = true);
-    }
-    for (Reading reading : readings().toList()) {
-      if (reading.demands().oldRows && reading.demands().noOldRows) {
-        throw new InvalidInputException(
-            "a join needs the old rows of " + reading.name() + ": set 'scan.old-rows' to 'true'");
-      }
-    }
+  void giveOldRows() {
+    last.getTransitivePredecessors().stream()
+        .filter(Upstream::needsOldRows)
+        .forEach(Upstream::giveOldRowsTo);
+    // Their sources may be shared with a step that needs old rows, even ahead of a later sink.
+    steps(NORMALIZE)
+        .filter(it -> new Upstream(it).readings().anyMatch(Reading::isPlannedAsUpserts))
+        .forEach(Operators::ignoreOldRows);
   }
 
-  private static void giveOldRows(Transformation<?> step) {
+  /** A ChangelogNormalize works them out itself. */
+  private static boolean needsOldRows(Transformation<?> step) {
+    boolean keepsState =
+        step instanceof OneInputTransformation<?, ?> single
+            ? single.getStateKeySelector() != null
+            : step instanceof PhysicalTransformation && step.getInputs().size() > 1;
+    return keepsState && !is(step, NORMALIZE) || is(step, JOIN);
+  }
+
+  private static void giveOldRowsTo(Transformation<?> step) {
+    // On a temporal join's other side, an old row would erase a version.
+    (is(step, TEMPORAL_JOIN) ? step.getInputs().subList(0, 1) : step.getInputs())
+        .forEach(Upstream::takeOldRowsFrom);
+  }
+
+  private static void takeOldRowsFrom(Transformation<?> step) {
     if (is(step, VERSIONED_VIEW)) {
       Operators.giveOldVersions(step);
-      return;
-    } else if (Operators.giveOldRows(step)) {
-      return;
-    }
-    if (is(step, TEMPORAL_JOIN)) {
-      // On its other side, an old row would erase a version.
-      giveOldRows(step.getInputs().get(0));
     } else if (step.getInputs().isEmpty()) {
       new Upstream(step)
           .readings()
-          .filter(it -> it.isSql() && it.follows() && it.isKeyed() && !it.oldRows())
+          .filter(Reading::isPlannedAsUpserts)
           .forEach(it -> it.demands().oldRows = true);
-    } else {
-      step.getInputs().forEach(Upstream::giveOldRows);
+    } else if (!is(step, TO_PROGRAM) && !Operators.giveOldRows(step)) {
+      giveOldRowsTo(step);
     }
   }
 

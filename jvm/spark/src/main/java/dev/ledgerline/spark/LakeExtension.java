@@ -59,6 +59,7 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
               return BoxedUnit.UNIT;
             });
     extensions.injectPlanNormalizationRule(session -> new Analyzed());
+    extensions.injectPreCBORule(session -> new OldestFirst());
     extensions.injectPlannerStrategy(session -> new Optimized());
     extensions.injectColumnar(session -> new TracedRows.Inserter());
     extensions.injectHintResolutionRule(OwnOptions::new);

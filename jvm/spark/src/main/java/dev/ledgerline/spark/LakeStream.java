@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.spark.network.util.JavaUtils;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
@@ -34,6 +35,7 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
   private final StructType columns;
   private final boolean givesChanges;
   private Triggers triggers;
+  private boolean feedsKeyedTable;
 
   LakeStream(LakeTable table, Options options, StructType columns, boolean givesChanges) {
     this.table = table;
@@ -45,6 +47,8 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
   /** Makes it a source of the streaming query that this thread is starting. */
   LakeStream joinRun() {
     triggers = Triggers.join(this);
+    feedsKeyedTable =
+        Triggers.run().sink() instanceof LakeTable sink && !sink.settings.key().isEmpty();
     return this;
   }
 
@@ -112,8 +116,27 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
   private InputPartition[] rowsAt(long version) {
     try (TableView found = table.open().at(version);
         TableView view = found.plannedBy(table.planned, List.of(columns.fieldNames()))) {
-      return Part.of(view.scan().columns(columns.fieldNames()));
+      if (!needsSorting(view)) {
+        return Part.of(view.scan().columns(columns.fieldNames()));
+      }
+      return Stream.of(Part.of(view.scan().columns(OldestFirst.withIds(columns).fieldNames())))
+          .map(it -> new OldestFirst.WithIds((Part) it))
+          .toArray(InputPartition[]::new);
     }
+  }
+
+  /** Whether a batch's rows come with their ids, for {@link OldestFirst} to sort them by. */
+  boolean needsSorting(Offset start, Offset end) {
+    if (version(start) != UNREAD) {
+      return false;
+    }
+    try (TableView view = table.open().at(version(end))) {
+      return needsSorting(view);
+    }
+  }
+
+  private boolean needsSorting(TableView view) {
+    return feedsKeyedTable && !view.scan().isInOrder();
   }
 
   InputPartition[] between(long start, long end) {

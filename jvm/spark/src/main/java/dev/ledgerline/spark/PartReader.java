@@ -56,7 +56,9 @@ final class PartReader implements PartitionReader<ColumnarBatch> {
       if (part instanceof BlankPart blank) {
         return blank.read();
       }
-      Schema wanted = SparkTypes.toArrow(columns);
+      Schema wanted =
+          SparkTypes.toArrow(
+              part instanceof OldestFirst.WithIds ? OldestFirst.withIds(columns) : columns);
       return new PartReader(((Part) part).read(address.lake(), ArrowUtils.rootAllocator(), wanted));
     }
 

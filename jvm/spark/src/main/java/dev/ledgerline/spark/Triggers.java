@@ -45,7 +45,7 @@ final class Triggers {
     }
   }
 
-  private static StreamExecution run() {
+  static StreamExecution run() {
     SparkSession session = SparkSession.active();
     String id = session.sparkContext().getLocalProperty(StreamExecution.QUERY_ID_KEY());
     return session.sharedState().activeStreamingQueries().get(UUID.fromString(id));

@@ -278,4 +278,25 @@ class SqlTest extends WithSpark {
     sql(merge.formatted("WITH SCHEMA EVOLUTION"));
     assertThat(Fixtures.rows(table)).containsExactly("1 10 null", "2 20 a");
   }
+
+  @Test
+  void aMergeKeepsTheOrderOfADoubledKeysRows() {
+    for (String source : List.of("(1), (9)", "(9), (1)")) {
+      for (String rest : List.of("", "WHEN NOT MATCHED BY SOURCE THEN DELETE")) {
+        table("t", Fixtures.KEYED);
+        sql("ALTER TABLE t ADD COLUMN note STRING");
+        sql("INSERT INTO t VALUES (1, 9, 'old'), (2, 5, 'other')");
+        sql("INSERT INTO t WITH (onDuplicateKey = 'keep') VALUES (1, 1, 'new')");
+        sql(
+            """
+            MERGE INTO t USING (SELECT * FROM VALUES %s AS v(k)) s ON t.kg = s.k
+            WHEN MATCHED THEN UPDATE SET kg = 0
+            WHEN NOT MATCHED THEN INSERT (id, kg, note) VALUES (k + 100, 0, '') %s"""
+                .formatted(source, rest));
+        sql("INSERT INTO t WITH (onDuplicateKey = 'replace') (id, kg) VALUES (1, 77)");
+        assertThat(sql("SELECT * FROM t WHERE id = 1")).containsExactly("1 77 new");
+        sql("DROP TABLE t");
+      }
+    }
+  }
 }

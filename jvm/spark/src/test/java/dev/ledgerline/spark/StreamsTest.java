@@ -19,6 +19,8 @@ import org.apache.spark.sql.streaming.DataStreamWriter;
 import org.apache.spark.sql.streaming.StreamingQuery;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamsTest extends WithSpark {
   private DataStreamWriter<Row> writer(Dataset<Row> rows, String checkpoint) {
@@ -54,6 +56,28 @@ class StreamsTest extends WithSpark {
     assertThat(sql("SELECT id FROM b")).containsExactly("1", "2", "2", "3", "3");
     drain(copy("fresh"));
     assertThat(sql("SELECT count(*) FROM b")).containsExactly("8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"compact a", "compact a --sort-by=depot"})
+  void aKeysNewestRowWinsAfterCompaction(String compaction) throws Exception {
+    sql(
+        "CREATE TABLE a (id BIGINT, kg BIGINT, depot INT)"
+            + (compaction.contains("sort") ? "" : " PARTITIONED BY (depot)"));
+    table("b", Fixtures.KEYED);
+    for (int kg = 0; kg < 6; kg++) {
+      sql("INSERT INTO a SELECT id, %1$d, (id + %1$d) %% 3 FROM range(0, 3, 1, 1)".formatted(kg));
+    }
+    command(compaction);
+    assertThat(lake.table("a").latest().scan().isInOrder()).isFalse();
+    Dataset<Row> rows = spark.readStream().table("a").where("kg > 0").select("id", "kg");
+    drain(writer(rows, "live"));
+    assertThat(sql("SELECT * FROM b")).containsExactly("0 5", "1 5", "2 5");
+    sql("INSERT INTO a VALUES (1, 9, 0)");
+    drain(writer(rows, "live"));
+    assertThat(sql("SELECT * FROM b")).containsExactly("0 5", "1 9", "2 5");
+    drain(writer(rows.groupBy("id").sum("kg").toDF("id", "kg"), "sums").outputMode("update"));
+    assertThat(sql("SELECT * FROM b")).containsExactly("0 15", "1 24", "2 15");
   }
 
   @Test
