@@ -92,4 +92,22 @@ class KnownIssuesTest extends WithSql {
       changes.close();
     }
   }
+
+  @Test
+  void upsertsAreNoFurtherMatchesAheadOfOtherSinks() throws Exception {
+    elsewhere(
+        "CREATE TABLE t (id BIGINT PRIMARY KEY, kg BIGINT)",
+        "CREATE TABLE u (id BIGINT PRIMARY KEY, kg BIGINT)",
+        "INSERT INTO t VALUES (2, 2), (1, 1)",
+        "INSERT INTO u VALUES (1, 1)");
+    var changes = upserts("SELECT * FROM t WHERE id IN (SELECT id FROM u)");
+    try {
+      changes.next();
+      Pipeline.write(lake.table("u"), Table::upsert, 1, 99);
+      elsewhere("DELETE FROM u WHERE id = 1", "INSERT INTO u VALUES (2, 2)");
+      expectedToFail(() -> assertThat(changes.next().getField(0)).isEqualTo(1L));
+    } finally {
+      changes.close();
+    }
+  }
 }

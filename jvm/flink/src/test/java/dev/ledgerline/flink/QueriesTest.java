@@ -1,5 +1,8 @@
 package dev.ledgerline.flink;
 
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+import org.junit.jupiter.params.provider.Arguments;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.Fixtures;
@@ -9,7 +12,7 @@ import java.util.List;
 import java.util.Random;
 import org.apache.flink.table.api.TableResult;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Streaming queries of tables that change at random, against the lake's SQL on their last rows. */
 class QueriesTest extends WithSql {
@@ -45,19 +48,30 @@ class QueriesTest extends WithSql {
           "SELECT s.kg AS id, MIN(r.kg) AS kg FROM s JOIN r ON s.id = r.id GROUP BY s.kg",
           "SELECT id, SUM(kg) AS kg FROM (SELECT * FROM s UNION ALL SELECT * FROM r) a GROUP BY id",
           "SELECT id, kg FROM s ORDER BY kg, id LIMIT 3",
-          "SELECT id, kg FROM s WHERE kg > 3",
-          "SELECT id, kg FROM s");
+          "SELECT id, kg FROM s WHERE kg > 3");
+  private static final int PER_JOB = 10;
   private static final int KEYS = 12;
 
   /** The queries of one job get old rows if any asks for them, unless each has its own sources. */
-  @ParameterizedTest
-  @CsvSource({"1, 0, false", "2, 1000, false", "3, 0, true", "4, 3, true"})
-  void queriesAgreeWithPlainRows(long seed, int miniBatch, String sharesSources) throws Exception {
+  private static Stream<Arguments> jobs() {
+    var jobs = new ArrayList<Arguments>();
+    for (int first = 0; first < QUERIES.size(); first += PER_JOB) {
+      var queries = new ArrayList<>(List.of("SELECT id, kg FROM s"));
+      QUERIES.stream().skip(first).limit(PER_JOB).forEach(queries::add);
+      for (int miniBatch : List.of(0, 1000)) {
+        jobs.add(arguments(jobs.size(), queries, miniBatch, "false"));
+        jobs.add(arguments(jobs.size(), queries, Math.min(miniBatch, 3), "true"));
+      }
+    }
+    return jobs.stream();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("jobs")
+  void queriesAgreeWithPlainRows(long seed, List<String> queries, int miniBatch, String sharesSources) throws Exception {
     var random = new Random(seed + Long.getLong("ledgerline.seed", 0));
     sql.getConfig()
         .set("execution.checkpointing.interval", "500 ms")
-        .set("taskmanager.memory.network.min", "256 mb")
-        .set("taskmanager.memory.network.max", "256 mb")
         .set("table.optimizer.reuse-sub-plan-enabled", sharesSources)
         .set("table.optimizer.reuse-source-enabled", sharesSources);
     if (miniBatch > 0) {
@@ -68,10 +82,10 @@ class QueriesTest extends WithSql {
     }
     var inserts = new StringBuilder();
     var answers = new ArrayList<String>();
-    for (int at = 0; at < QUERIES.size(); at++) {
+    for (int at = 0; at < queries.size(); at++) {
       lake.createTable("got" + at, Fixtures.PAIRS, Fixtures.KEYED);
-      inserts.append("INSERT INTO got%d %s;".formatted(at, QUERIES.get(at)));
-      answers.add("CREATE TABLE want%d AS %s".formatted(at, QUERIES.get(at)));
+      inserts.append("INSERT INTO got%d %s;".formatted(at, queries.get(at)));
+      answers.add("CREATE TABLE want%d AS %s".formatted(at, queries.get(at)));
     }
     for (String name : List.of("s", "r")) {
       Pipeline.write(
@@ -79,7 +93,7 @@ class QueriesTest extends WithSql {
     }
     TableResult job = start("EXECUTE STATEMENT SET BEGIN " + inserts + " END");
     for (int round = 0; round < 4; round++) {
-      await(job, () -> rows("got" + (QUERIES.size() - 1)).equals(rows("s")));
+      await(job, () -> rows("got0").equals(rows("s")));
       elsewhere("UPDATE s SET kg = kg + 1 WHERE id < 4", "DELETE FROM r WHERE kg = " + round);
       for (int change = 0; change < 40; change++) {
         Table table = lake.table(random.nextBoolean() ? "s" : "r");
@@ -92,19 +106,19 @@ class QueriesTest extends WithSql {
     }
     elsewhere(answers.toArray(String[]::new));
     try {
-      await(job, () -> differences().isEmpty());
+      await(job, () -> differences(queries).isEmpty());
     } catch (AssertionError late) {
-      assertThat(differences()).isEmpty();
+      assertThat(differences(queries)).isEmpty();
     }
   }
 
-  private List<String> differences() {
+  private List<String> differences(List<String> queries) {
     var found = new ArrayList<String>();
-    for (int at = 0; at < QUERIES.size(); at++) {
+    for (int at = 0; at < queries.size(); at++) {
       List<String> got = rows("got" + at);
       List<String> wanted = rows("want" + at);
       if (!got.equals(wanted)) {
-        found.add("%n%s gave %s, not %s".formatted(QUERIES.get(at), got, wanted));
+        found.add("%n%s gave %s, not %s".formatted(queries.get(at), got, wanted));
       }
     }
     return found;
