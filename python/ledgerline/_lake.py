@@ -26,15 +26,6 @@ from ._table import Table
 from ._transaction import Transaction
 from .errors import InvalidInputError
 
-_CHOOSE_STORE = {
-    "s3": ("AWS_ENDPOINT", "AWS_PROFILE", "AWS_CONFIG_FILE"),
-    "az": (
-        "AZURE_ENDPOINT",
-        "AZURE_STORAGE_ENDPOINT",
-        "AZURE_STORAGE_ACCOUNT",
-        "AZURE_STORAGE_CONNECTION_STRING",
-    ),
-}
 _PATIENCE_AT_CLOSE = timedelta(seconds=3)
 _lakes: weakref.WeakSet[Lake] = weakref.WeakSet()
 
@@ -103,10 +94,9 @@ class Lake:
 
     def __init__(self, uri: str, create: bool | None, *options: Any) -> None:
         self._create, self._options = create, options
-        self._opened = os.getpid(), _native.Lake(uri, create, *options)
+        self._opened = os.getpid(), _native.Lake(None, uri, create, *options)
         self.uri = self._opened[1].uri()
         """Where it lies, with a trailing slash."""
-        self._variables = self._variables_of_store()
         _lakes.add(self)
 
     def create_table(
@@ -338,16 +328,16 @@ class Lake:
     ) -> BackupReport:
         """Makes a consistent copy of the lake as it runs, or brings an earlier one up to date.
 
-        The copy opens as a lake, and stays whole if this is interrupted. Once it is written to, it
-        is a backup no longer. `storage_options` are by default this lake's own. The rates are by
-        default 2,000 requests and 100 MB a second.
+        Once a first call has finished, the copy opens as a lake, and stays whole if a later one is
+        interrupted. Once it is written to, it is a backup no longer. `storage_options` are by
+        default this lake's own. The rates are by default 2,000 requests and 100 MB a second.
 
         Imported and adopted files lie outside the lake, and are not copied. A lake that needs any
         is refused, unless `leave_outside` says to go without them.
         """
         given, *rest = self._options
         options = given if storage_options is None else _as_text(storage_options)
-        place = _native.Lake(os.path.expanduser(uri), False, options, *rest)
+        place = _native.Lake(None, os.path.expanduser(uri), False, options, *rest)
         rates = requests_per_second, bytes_per_second
         report = json.loads(self._handle.backup(place, *rates, leave_outside))
         return BackupReport(**report | {"time": _convert.time(report["time"])})
@@ -367,8 +357,9 @@ class Lake:
     def resolve(self, commit_id: str) -> Commit | None:
         """Settles a `CommitUnknownError`: the commit if it is saved, None if it never will be.
 
-        It answers for as long as the table's retention, and for 7 days if the call makes no
-        version. Later it may raise `IndeterminateError`. No error of its own means "not saved".
+        It answers for the table's retention less a minute, for 7 days if the call makes no
+        version, and for an hour of a create that was not saved. Later it may raise
+        `IndeterminateError`. No error of its own means "not saved".
         """
         saved = self._handle.resolve(commit_id)
         return None if saved is None else Commit._of(saved)
@@ -396,21 +387,8 @@ class Lake:
     @property
     def _handle(self) -> _native.Lake:
         if self._opened[0] != os.getpid():
-            if self._variables != self._variables_of_store():
-                raise InvalidInputError(
-                    "the variables that choose this lake's store have changed since it was opened: "
-                    "open it again in this process, or give its endpoint in storage_options"
-                )
-            self._opened = os.getpid(), _native.Lake(*self._to_reopen())
+            self._opened = os.getpid(), _native.Lake(self._opened[1], *self._to_reopen())
         return self._opened[1]
-
-    def _variables_of_store(self) -> dict[str, str]:
-        """Those by which a forked process, which opens the lake anew, could reach another store."""
-        is_given = any("endpoint" in name.lower() for name in self._options[0])
-        choose = _CHOOSE_STORE.get("" if is_given else self.uri.partition("://")[0])
-        return {
-            name: value for name, value in os.environ.items() if choose and name.startswith(choose)
-        }
 
     def _to_reopen(self) -> tuple[Any, ...]:
         if self.uri.startswith("memory://"):

@@ -40,6 +40,7 @@ def end_reads() -> None: ...
 class Lake:
     def __new__(
         cls,
+        parent: Lake | None,
         uri: str,
         create: bool | None,
         storage_options: dict[str, str],
@@ -218,6 +219,7 @@ class Inputs:
         cls,
         tables: dict[str, Frame],
         params: dict[str, object],
+        uuids: set[str],
         token: _Token,
         labels: dict[str, str],
     ) -> Inputs: ...

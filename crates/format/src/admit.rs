@@ -20,8 +20,8 @@ pub const CLOCK_LEAD: Duration = Duration::from_secs(60);
 /// this. A write that needs more is refused: it would keep this table's history until that time came.
 pub const ORDER_LEAD: Duration = Duration::from_hours(1);
 
-/// Transactions that read a table may overlap for ever. A commit that has waited for them so long
-/// is refused, and comes again as a transaction.
+/// Transactions that read a table through other committers may overlap for ever. A commit that has
+/// waited for them so long is refused, and comes again as a transaction.
 const WAIT_FOR_READERS: Duration = Duration::from_secs(1);
 
 /// What to do with a request.
@@ -118,13 +118,13 @@ fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
     };
     check_queue(state, change, write.basis.as_ref())?;
     let basis = write.basis.as_ref();
+    await_rename(state, basis)?;
     let suspects = check_write(state, change.map(Arc::as_ref), basis)?;
     if let Some(basis) = basis.filter(|_| !suspects.is_empty()) {
         check_commits(tail, change, basis)?;
     }
     change.map_or(Ok(()), |change| check_left_out(state, change))?;
-    let is_dated_here = write.part.is_none() && change.is_some_and(|it| !it.operation.keeps_rows());
-    if is_dated_here { await_readers(state, write) } else { Ok(()) }
+    if write.awaits_readers() { await_readers(state, write) } else { Ok(()) }
 }
 
 /// A transaction that only read this table leaves no date in it. So a commit that queued behind its
@@ -139,6 +139,18 @@ fn await_readers(state: &State, write: &Write) -> Result<(), Obstacle> {
     };
     require(state.time < write.id.stamp + WAIT_FOR_READERS, Refusal::Behind)?;
     Err(Obstacle::Blocked(Some(part)))
+}
+
+/// A rename is a part that changes nothing and has no other table. It may have its verdict already.
+fn await_rename(state: &State, basis: Option<&Basis>) -> Result<(), Obstacle> {
+    if basis.and_then(|it| it.seen.as_ref()).is_none_or(|seen| seen.name.is_none()) {
+        return Ok(());
+    }
+    let rename = state.queue.iter().find(|entry| {
+        matches!(entry.action, Action::Nothing)
+            && entry.part.as_ref().is_some_and(|part| part.tables.len() == 1)
+    });
+    rename.map_or(Ok(()), |entry| Err(Obstacle::Blocked(entry.undecided())))
 }
 
 /// A change by key must not put nulls in place of values that it leaves out (R15).
@@ -196,6 +208,7 @@ pub fn check_write(
         check_change(state, change)?;
     }
     require(basis.is_none() || state.table.exists(), Refusal::NoTable)?;
+    basis.iter().flat_map(|it| &it.seen).try_for_each(|seen| seen.check(&state.table))?;
     let seen = basis.map_or(0, |basis| basis.version);
     let last = basis.map_or(0, |basis| conflict::last_suspect(change, basis, &state.table));
     Ok(seen.saturating_add(1)..=last)
