@@ -79,7 +79,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED -Xmx2g -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4</argLine>
+            <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED -Xmx2g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:ActiveProcessorCount=4</argLine>
             <forkCount>3</forkCount>
             <systemPropertyVariables>
               <ledgerline.library>${native}/libledgerline_jni.so</ledgerline.library>

@@ -20,7 +20,7 @@ const COPY_WITHIN: Duration = Duration::from_secs(30);
 
 /// Copies the places in a table that has just been dropped to their records, in case its purge cannot
 /// read them. The drop stands whatever becomes of this.
-pub(crate) async fn copy_places(writer: &Writer, output: TableId) {
+pub async fn copy_places(writer: &Writer, output: TableId) {
     let copy = async {
         let Output::Dropped(head) = writer.logs().output(Some(output)).await? else {
             return Ok(());

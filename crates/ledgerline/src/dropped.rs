@@ -26,8 +26,10 @@ pub struct DroppedTable {
 impl Table {
     /// Drops it, unless a row has come or gone after `version`, or it has lost its name.
     pub async fn drop_if_unchanged(&self, version: Version) -> Result<()> {
-        let basis = Basis { version, read: Some(Filter::ALL) };
-        self.lake.writer().drop_table_from(self.id, self.name(), Some(basis)).await
+        let basis = Basis { version, read: Some(Filter::ALL), seen: None };
+        self.lake.writer().drop_table_from(self.id, self.name(), Some(basis)).await?;
+        Box::pin(ledgerline_cleanup::copy_places(self.lake.writer(), self.id)).await;
+        Ok(())
     }
 }
 

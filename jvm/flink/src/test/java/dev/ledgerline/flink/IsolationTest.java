@@ -174,7 +174,9 @@ class IsolationTest extends WithSql {
   @CsvSource({"batch, false", "batch, true", "stream, false"})
   void theScansOfQueriesAreOneSnapshot(String mode, String recovers) throws Exception {
     create(mode, "", "write-serializable");
-    sql.getConfig().set("execution.batch.job-recovery.enabled", recovers).set("high-availability.storageDir", folder.resolve("recovery").toUri().toString());
+    sql.getConfig()
+        .set("execution.batch.job-recovery.enabled", recovers)
+        .set("high-availability.storageDir", folder.resolve("recovery").toUri().toString());
     List.of("a", "b").forEach(it -> lake.createTable(it, Fixtures.PAIRS, Fixtures.KEYED));
     run("EXPLAIN JSON_EXECUTION_PLAN SELECT * FROM t" + ONCE, "DROP TABLE t");
     setBoth(0);

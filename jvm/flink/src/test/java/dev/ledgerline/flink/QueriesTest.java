@@ -1,17 +1,17 @@
 package dev.ledgerline.flink;
 
-import static org.junit.jupiter.params.provider.Arguments.arguments;
-import org.junit.jupiter.params.provider.Arguments;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.flink.table.api.TableResult;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Streaming queries of tables that change at random, against the lake's SQL on their last rows. */
@@ -68,7 +68,8 @@ class QueriesTest extends WithSql {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("jobs")
-  void queriesAgreeWithPlainRows(long seed, List<String> queries, int miniBatch, String sharesSources) throws Exception {
+  void queriesAgreeWithPlainRows(
+      long seed, List<String> queries, int miniBatch, String sharesSources) throws Exception {
     var random = new Random(seed + Long.getLong("ledgerline.seed", 0));
     sql.getConfig()
         .set("execution.checkpointing.interval", "500 ms")
