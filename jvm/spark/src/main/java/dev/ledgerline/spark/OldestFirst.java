@@ -64,7 +64,8 @@ final class OldestFirst extends Rule<LogicalPlan> {
             stream,
             read.startOffset(),
             read.endOffset());
-    var order = SortOrder$.MODULE$.apply(id, Ascending$.MODULE$, asScala(List.<Expression>of()).toList());
+    var order =
+        SortOrder$.MODULE$.apply(id, Ascending$.MODULE$, asScala(List.<Expression>of()).toList());
     return new Project(
         shown, new Sort(asScala(List.of(order)).toList(), true, numbered, scala.Option.empty()));
   }
