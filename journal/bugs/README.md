@@ -693,3 +693,17 @@ One that is marked open may be so only in part, and its file says which.
 - [A UUID as a parameter did not match its bytes in a plain binary column](uuid-beside-plain-bytes.md)
 - [Windows and sorts failed on over 2 GiB of text](windows-and-sorts-of-long-text.md)
 - [A transaction that yielded overwrote half of a later write](yield-overwrote-half-of-a-later-write.md)
+- [`adopt` took an older metadata file after a rollback](adopt-went-back-after-a-rollback.md)
+- [A backup claimed a time that was yet to come](backup-claimed-a-time-to-come.md)
+- [A backup had a pin's name without the pin](backup-had-a-pins-name-alone.md)
+- [A backup had a subscriber's output without the commit that it consumed](backup-had-an-output-without-its-source.md)
+- [A damaged round shut a lake that had been a backup](damaged-round-shut-a-lake.md)
+- [A Flink join on a key lost rows, or kept deleted ones](flink-join-on-a-key-miscounted.md)
+- [A Flink query's scans read different versions](flink-scans-were-no-snapshot.md)
+- [A Flink job that read its own table undid other writes](flink-undid-writes-that-it-missed.md)
+- [A full compaction left a dropped column](full-compaction-left-a-dropped-column.md)
+- [A released pin with no snapshot failed every vacuum and backup](released-pin-held-up-cleanup.md)
+- [A repair left versions whose files were gone](repair-left-versions-without-files.md)
+- [A repair refused a damaged floor](repair-refused-a-damaged-floor.md)
+- [A repair could not pass a floor whose fence was lost](repair-stuck-behind-a-floor.md)
+- [A Spark stream gave a keyed table a key's older row](spark-stream-took-an-older-row.md)

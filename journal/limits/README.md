@@ -22,3 +22,5 @@ At `9bf93ca` the documents took back a part of a promise in sixteen places. Each
 | W16 | [A sink that keeps its place in a snapshot's summary was not exactly-once](W16-sinks-that-keep-their-place-in-a-snapshot.md) | Fixed: such a sink is refused |
 | W17 | [Values that leave Spark cannot be checked](W17-values-that-leave-spark.md) | An open bug, with no known fix |
 | W18 | [A failed change of Connect's offsets can double rows](W18-a-failed-change-of-offsets.md) | Fixed |
+| | [A small file cannot always be put back from a backup](small-file-not-in-the-backup.md) | An open bug |
+| | [An unpin that release 0.1.0 refuses releases some tables](first-release-unpins-by-halves.md) | An open bug, in that release's own code |
