@@ -6,7 +6,7 @@
 
 **Cause.** Spark alters the table as it analyses such a merge.
 
-**Fix.** That `EXPLAIN` is refused before the merge is analysed.
+**Fix.** That `EXPLAIN` is refused before the merge is analysed. Spark's analyser resolves the target alone, since a match by name missed `IDENTIFIER('t')` and views.
 
 **Test.** `SqlTest.explainingAMergeAddsNoColumn`.
 

@@ -64,7 +64,7 @@ record ChangesTable(LakeTable table) implements SupportsRead {
     @Override
     public Batch toBatch() {
       Usage.CHANGES.check(options.given());
-      OwnOptions.requireLoaded();
+      OwnOptions.requireLoaded("this read of changes");
       return this;
     }
 

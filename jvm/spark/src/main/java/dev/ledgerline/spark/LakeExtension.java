@@ -76,6 +76,7 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
   private static final class Analyzed extends Rule<LogicalPlan> {
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
+      ViewWrites.check(plan);
       if (plan instanceof AppendData append) {
         append.setTagValue(INSERT, new Insert(leftOut(append), isMerge(append)));
       } else if (plan instanceof DeleteFromTable delete

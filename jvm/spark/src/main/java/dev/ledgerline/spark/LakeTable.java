@@ -126,6 +126,7 @@ final class LakeTable
 
   @Override
   public boolean truncateTable() {
+    OwnOptions.requireLoaded("this write to \"" + this + "\"");
     requirePresent();
     Usage.TRUNCATION.check(CaseInsensitiveStringMap.empty());
     var plan = new EditPlan(Operation.OVERWRITE, null, false, false, null);

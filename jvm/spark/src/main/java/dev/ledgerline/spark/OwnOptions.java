@@ -31,10 +31,10 @@ final class OwnOptions extends Rule<LogicalPlan> {
     this.session = session;
   }
 
-  static void requireLoaded() {
+  static void requireLoaded(String use) {
     var rules = SparkSession.active().sessionState().analyzer().hintResolutionRules();
     if (!rules.exists(it -> it instanceof OwnOptions)) {
-      throw LakeExtension.missing("this read of changes");
+      throw LakeExtension.missing(use);
     }
   }
 
@@ -57,6 +57,9 @@ final class OwnOptions extends Rule<LogicalPlan> {
         && explain.logicalPlan().exists(this::evolvesTable)) {
       throw new InvalidInputException(
           "Spark would add the columns as it explained this: leave out WITH SCHEMA EVOLUTION");
+    } else if (node instanceof MergeIntoTable merge && merge.withSchemaEvolution()) {
+      // Spark adds the columns before any later check.
+      ViewWrites.requireWhole(targetOf(merge));
     }
     checkView(node);
     return node instanceof UnresolvedRelation it && needsOwn(it) ? resolve(it) : node;
@@ -65,9 +68,11 @@ final class OwnOptions extends Rule<LogicalPlan> {
   private boolean evolvesTable(LogicalPlan node) {
     return node instanceof MergeIntoTable merge
         && merge.withSchemaEvolution()
-        && merge
-            .targetTable()
-            .exists(it -> it instanceof UnresolvedRelation name && isInLake(name));
+        && targetOf(merge).exists(OwnOptions::isOfLake);
+  }
+
+  private LogicalPlan targetOf(MergeIntoTable merge) {
+    return session.sessionState().analyzer().execute(merge.targetTable());
   }
 
   /** Spark drops the options that a temporary view is given. */

@@ -274,6 +274,11 @@ class SqlTest extends WithSpark {
         "MERGE %s INTO t USING (SELECT 2L id, 20L kg, 'a' more) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *";
     sql("EXPLAIN " + merge.formatted(""));
     refuses("EXPLAIN " + merge.formatted("WITH SCHEMA EVOLUTION"), "would add the columns");
+    spark.table("t").createOrReplaceTempView("v");
+    for (String target : List.of("IDENTIFIER('t')", "IDENTIFIER('' || 't')", "v")) {
+      String named = merge.replace("INTO t", "INTO " + target + " t");
+      refuses("EXPLAIN " + named.formatted("WITH SCHEMA EVOLUTION"), "would add the columns");
+    }
     assertThat(table.version()).isOne();
     sql(merge.formatted("WITH SCHEMA EVOLUTION"));
     assertThat(Fixtures.rows(table)).containsExactly("1 10 null", "2 20 a");
