@@ -41,6 +41,9 @@ final class Group {
   private final Set<TopicPartition> unread = new HashSet<>();
   private final Set<TopicPartition> unsaved = new HashSet<>();
 
+  /** The offsets of the partitions that it has just given up, until it is given others. */
+  private Map<TopicPartition, Long> closed = Map.of();
+
   Group(Lake lake, Worker worker, TableNames names, SinkConfig config) {
     this.lake = lake;
     this.worker = worker;
@@ -50,14 +53,30 @@ final class Group {
   }
 
   void open(Collection<TopicPartition> partitions) {
+    closed = Map.of();
     worker.consumer().ifPresent(it -> unread.addAll(partitions));
     read();
     save();
   }
 
   void close(Collection<TopicPartition> partitions) {
+    closed =
+        each(
+            partitions.stream().filter(offsets::containsKey).collect(Collectors.toSet()),
+            GroupOffset::offset);
     for (var each : List.of(offsets.keySet(), unread, unsaved)) {
       partitions.forEach(each::remove);
+    }
+  }
+
+  /** Leaves the starts in any table that has taken another's name while no record came. */
+  void stop() {
+    if (!closed.isEmpty()) {
+      attempt(
+          () -> {
+            starts.checkKeepers();
+            starts.keep(closed, List.of());
+          });
     }
   }
 
@@ -75,8 +94,21 @@ final class Group {
   private void resume(Consumer<?, ?> consumer) {
     var committed = new HashMap<>(consumer.committed(unread()));
     committed.values().removeIf(Objects::isNull);
+    committed.entrySet().removeIf(it -> starts.adopt(it.getKey(), it.getValue()));
     var lacking = new HashSet<>(unread);
     lacking.removeAll(committed.keySet());
+    try {
+      resume(consumer, committed, lacking);
+    } catch (UnavailableException | CommitUnknownException outage) {
+      starts.saveTentative(consumer, lacking);
+      throw outage;
+    }
+  }
+
+  private void resume(
+      Consumer<?, ?> consumer,
+      Map<TopicPartition, OffsetAndMetadata> committed,
+      Set<TopicPartition> lacking) {
     Map<TopicPartition, Long> found = starts.find(consumer, lacking);
     found.forEach((it, at) -> offsets.put(it, new GroupOffset(at)));
     var held = new HashMap<Long, Map<TopicPartition, Place>>();

@@ -63,7 +63,7 @@ public final class LakeSinkConnector extends SinkConnector {
     UnaryOperator<Place> alter =
         place -> {
           if (offsets.containsKey(place.partition())) {
-            return place.setAside();
+            return place.setAside(offsets.get(place.partition()));
           } else if (mayBeReset && config.reads(place.partition().topic())) {
             return offsets.isEmpty() ? Place.none(place.partition()) : place.perhapsReset();
           }

@@ -160,8 +160,10 @@ public final class LakeSinkTask extends SinkTask {
 
   @Override
   public void stop() {
-    if (lake != null) {
-      lake.close();
+    try (Lake closing = lake) {
+      if (group != null) {
+        group.stop();
+      }
     }
   }
 

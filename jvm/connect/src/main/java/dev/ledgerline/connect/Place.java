@@ -24,6 +24,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
  *   <li>{@code gps-0/reset} is there while a reset may have been meant for this partition too.
  *   <li>{@code gps-0/start/ID} is where the connector started by time, until a record is saved.
  *   <li>{@code gps-0/was} and the like hold all those after a change of offsets, which may fail.
+ *   <li>{@code gps-0/set} is the offset that this change asked for, if it was no reset.
  * </ul>
  *
  * @param held those offsets, by what follows the partition in their names
@@ -40,6 +41,7 @@ record Place(TopicPartition partition, Map<String, Long> held) {
   private static final String TIME = "/time";
   private static final String RESET = "/reset";
   private static final String START = "/start";
+  private static final String SET = "/set";
   private static final String WAS = "/was";
 
   /** Where a record came from, whatever transforms have made of it. */
@@ -90,7 +92,15 @@ record Place(TopicPartition partition, Map<String, Long> held) {
     OptionalLong next =
         own.stream().filter(it -> it.next() > 0 && it.isOf(id)).mapToLong(Place::next).min();
     Stream<Long> starts = own.stream().map(it -> it.held.get(withId(START, id)));
-    return next.isPresent() ? next : starts.filter(Objects::nonNull).mapToLong(it -> it).max();
+    OptionalLong start = starts.filter(Objects::nonNull).mapToLong(it -> it).max();
+    OptionalLong set =
+        own.stream().filter(it -> it.isSetIn(id)).mapToLong(it -> it.held.get(SET)).min();
+    return Stream.of(next, start, set).flatMapToLong(OptionalLong::stream).findFirst();
+  }
+
+  /** Whether an offset was asked for that holds in this topic. Only 0 holds in one made again. */
+  private boolean isSetIn(String id) {
+    return held.containsKey(SET) && (held.get(SET) == 0 || takenBack().isOf(id));
   }
 
   private static String withId(String name, String id) {
@@ -105,11 +115,18 @@ record Place(TopicPartition partition, Map<String, Long> held) {
         : new Place(partition, Map.of(start, offset));
   }
 
-  /** A place that has passed no record, and from which this one can be taken back. */
-  Place setAside() {
+  /**
+   * A place that has passed no record, and from which this one can be taken back.
+   *
+   * @param asked the offset that the group is to get, or null for a reset
+   */
+  Place setAside(Long asked) {
     var aside = new HashMap<String, Long>();
-    held.forEach((name, value) -> aside.put(WAS + name, value));
-    return isSetAside() ? this : new Place(partition, aside);
+    (isSetAside() ? takenBack() : this).held.forEach((name, value) -> aside.put(WAS + name, value));
+    if (asked != null) {
+      aside.put(SET, asked);
+    }
+    return new Place(partition, aside);
   }
 
   boolean isSetAside() {

@@ -14,7 +14,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.WakeupException;
 
 /**
  * Where a task starts a partition that its consumer group lacks. With {@code auto.offset.reset} set
@@ -22,6 +24,14 @@ import org.apache.kafka.common.TopicPartition;
  * a later one would skip records. So the tables say how far it had got, or where it first started.
  */
 final class Starts {
+  /** The metadata of a group's offset that holds only if no table says otherwise. */
+  private static final String TENTATIVE = "tentative";
+
+  /** The least time between two looks at whether other tables have taken the keepers' names. */
+  private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(30);
+
+  private record InTopic(TopicPartition partition, String topicId) {}
+
   private final Lake lake;
   private final Worker worker;
   private final SinkConfig config;
@@ -32,6 +42,11 @@ final class Starts {
 
   /** The table that is known to have each partition's start, or a later offset. */
   private final Map<TopicPartition, Table> keepers = new HashMap<>();
+
+  /** What the time gave when it was first asked. The lake may answer much later. */
+  private final Map<InTopic, Long> byTime = new HashMap<>();
+
+  private long checkedNanos = System.nanoTime();
 
   Starts(Lake lake, Worker worker, SinkConfig config) {
     this.lake = lake;
@@ -46,21 +61,44 @@ final class Starts {
   }
 
   boolean goByTime() {
-    return age.isPresent();
+    return age.isPresent() || !byTime.isEmpty();
+  }
+
+  /** Takes over a group's offset if it is a tentative start, and tells whether it was. */
+  boolean adopt(TopicPartition partition, OffsetAndMetadata committed) {
+    boolean isTentative = TENTATIVE.equals(committed.metadata());
+    if (isTentative) {
+      byTime.put(inTopic(partition), committed.offset());
+    }
+    return isTentative;
+  }
+
+  /** Leaves these partitions' starts with the group, for any task that gets them in an outage. */
+  void saveTentative(Consumer<?, ?> consumer, Set<TopicPartition> partitions) {
+    var tentative = new HashMap<TopicPartition, OffsetAndMetadata>();
+    partitions.stream()
+        .map(this::inTopic)
+        .filter(byTime::containsKey)
+        .forEach(
+            it -> tentative.put(it.partition, new OffsetAndMetadata(byTime.get(it), TENTATIVE)));
+    try {
+      consumer.commitSync(tentative);
+    } catch (WakeupException stopping) {
+      consumer.commitSync(tentative);
+      throw stopping;
+    }
   }
 
   Map<TopicPartition, Long> find(Consumer<?, ?> consumer, Set<TopicPartition> partitions) {
     if (age.isEmpty() || partitions.isEmpty()) {
+      // A tentative start was left before the connector's setting was changed.
+      partitions.stream()
+          .filter(it -> byTime.containsKey(inTopic(it)))
+          .forEach(it -> consumer.seekToBeginning(Set.of(it)));
       return partitions.stream().collect(Collectors.toMap(it -> it, consumer::position));
     }
-    var starts = new HashMap<>(consumer.endOffsets(partitions));
-    if (!age.get().isZero()) {
-      long since = Math.max(0, System.currentTimeMillis() - age.get().toMillis());
-      var first =
-          consumer.offsetsForTimes(
-              partitions.stream().collect(Collectors.toMap(it -> it, it -> since)));
-      starts.replaceAll((it, end) -> first.get(it) == null ? end : first.get(it).offset());
-    }
+    var starts = new HashMap<>(startsNow(consumer, partitions));
+    starts.replaceAll((it, now) -> byTime.computeIfAbsent(inTopic(it), absent -> now));
     List<Place> held =
         lake.tables().parallelStream()
             .filter(config::mayWrite)
@@ -71,14 +109,35 @@ final class Starts {
     return starts;
   }
 
+  private InTopic inTopic(TopicPartition partition) {
+    return new InTopic(partition, worker.topicId(partition.topic()));
+  }
+
+  private Map<TopicPartition, Long> startsNow(
+      Consumer<?, ?> consumer, Set<TopicPartition> partitions) {
+    var starts = new HashMap<>(consumer.endOffsets(partitions));
+    if (!age.get().isZero()) {
+      long since = Math.max(0, System.currentTimeMillis() - age.get().toMillis());
+      var first =
+          consumer.offsetsForTimes(
+              partitions.stream().collect(Collectors.toMap(it -> it, it -> since)));
+      starts.replaceAll((it, end) -> first.get(it) == null ? end : first.get(it).offset());
+    }
+    return starts;
+  }
+
   /**
    * Has a table keep the group's offset in each partition of which it has had no record.
    *
-   * @param used the tables that the task writes. Any of them will do if transforms choose the table
+   * @param used the tables that the task writes. If transforms may choose the table, any of them
+   *     will do, or else the one with the topic's name
    */
   void keep(Map<TopicPartition, Long> offsets, Collection<Table> used) {
     if (age.isEmpty()) {
       return;
+    }
+    if (System.nanoTime() - checkedNanos > BETWEEN_CHECKS.toNanos()) {
+      checkKeepers();
     }
     for (Table table : used) {
       keepers.values().removeIf(it -> it.name().equals(table.name()) && it.id() != table.id());
@@ -88,10 +147,25 @@ final class Starts {
         .collect(Collectors.groupingBy(it -> config.table(it.topic())))
         .forEach(
             (name, partitions) ->
-                (config.mayRoute() ? used.stream().map(Table::name) : Stream.of(name))
+                Stream.concat(
+                        used.stream().filter(it -> config.mayRoute()).map(Table::name),
+                        Stream.of(name))
                     .flatMap(it -> table(it).stream())
                     .findFirst()
                     .ifPresent(table -> keepIn(table, partitions, offsets)));
+  }
+
+  /** Forgets the tables that have lost their names, so that their successors get the starts. */
+  void checkKeepers() {
+    Set<Long> named =
+        keepers.values().parallelStream()
+            .map(Table::name)
+            .distinct()
+            .flatMap(it -> table(it).stream())
+            .map(Table::id)
+            .collect(Collectors.toSet());
+    keepers.values().removeIf(it -> !named.contains(it.id()));
+    checkedNanos = System.nanoTime();
   }
 
   private void keepIn(

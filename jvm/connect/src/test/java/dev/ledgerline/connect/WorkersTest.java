@@ -244,9 +244,14 @@ class WorkersTest {
     Fixtures.await("the offsets to be reset", () -> rest("DELETE", "offsets") == 200);
     assertThat(scans.offsets("connect/scans").keySet())
         .allMatch(it -> it.matches("scans-\\d+/was.*"));
+    assertThat(rest("PUT", "resume")).isEqualTo(202);
+    awaitAll(2);
+
+    assertThat(rest("PUT", "stop")).isEqualTo(204);
+    Fixtures.await("the offsets to be reset", () -> rest("DELETE", "offsets") == 200);
     assertThat(rest("DELETE", "offsets")).isEqualTo(200);
     assertThat(scans.offsets("connect/scans")).isEmpty();
     assertThat(rest("PUT", "resume")).isEqualTo(202);
-    awaitAll(2);
+    awaitAll(3);
   }
 }
