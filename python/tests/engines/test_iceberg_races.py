@@ -329,19 +329,25 @@ def test_an_upsert_conflicts_with_a_native_insert_of_a_missing_row(catalog):
 
 
 def race(catalog, old, first, second, by=None):
-    """Two engines' writes of rows that are spelt as words, with a letter for each column."""
+    """Two engines' writes of rows that are spelt as words, with a letter for each column.
 
-    def write(words):
-        new = pa.Table.from_pylist([dict(zip("xyz", word, strict=True)) for word in words.split()])
+    A hyphen is a null, and a comma parts the first engine's writes.
+    """
+
+    def write(words, by=by):
+        cells = [zip("xyz", word, strict=True) for word in words.split()]
+        new = pa.Table.from_pylist([{k: v for k, v in row if v != "-"} for row in cells], schema)
         return lambda table: table.upsert(new, list(by)) if by else table.append(new)
 
-    native = catalog.lake.create_table("t", pa.schema(dict.fromkeys("xyz", pa.string())))
+    schema = pa.schema(dict.fromkeys("xyz", pa.string()))
+    native = catalog.lake.create_table("t", schema)
     native.append({"x": ["gone"]})
     native.delete("true")
     if old:
-        write(old)(catalog.load("t"))
+        write(old, by=None)(catalog.load("t"))
     late = prepare(catalog, "t", write(second))
-    write(first)(catalog.load("t"))
+    for words in first.split(","):
+        write(words)(catalog.load("t"))
     return send(catalog, late)
 
 
@@ -350,7 +356,18 @@ def race(catalog, old, first, second, by=None):
     [
         ("1aa 2ab", "3ac", "4bc", "z"),
         ("", "1aa 2ab", "3bb 4bc", "z"),
-        ("1aa 2ab 3ba", "4bb 5ca", "6bb 7bc", "yz"),
+        ("1aa 1ab 3ba", "4bb 5ca", "6bb 7bc", "yz"),
+        ("1aa 2ab 3ba", "4bb 5ca", "6bb 6bc", "yz"),
+        ("1aa 2ab", "3ac, 5ac", "4bc", "z"),
+        ("1aa 2ab 8a- 9a-", "3ac", "4bc", "z"),
+        ("1aa 1ab 3ba 8a- 9a-", "4bb", "6bb", "yz"),
+        pytest.param(
+            "1aa 2ab 3ba",
+            "4bb 5ca",
+            "6bb 7bc",
+            "yz",
+            marks=pytest.mark.xfail(reason="appends with ids do so too", strict=True),
+        ),
         pytest.param(
             "", "1aa", "2ba", "z", marks=pytest.mark.xfail(reason="appends do so too", strict=True)
         ),
@@ -370,6 +387,18 @@ def test_upserts_conflict_by_the_columns_that_tell_rows_apart(catalog, old, firs
         ("1aa 2bb", "3cc", "4dd"),
         ("1aa 2bb", "3cc", "4aa"),
         ("", "1aa", "2aa"),
+        ("1aa 2ab 3ba", "4bb 5ca", "6bb 7bc"),
+        ("1aa 2bb", "3c-", "4d-"),
+        ("1a- 2b-", "3cc", "4dc"),
+        ("1a- 2b-", "3cc", "4dc 5e-"),
+        ("1aa 2b-", "3cc", "4dc 5e- 6f-"),
+        ("1aa 2bb", "3cc, 4dc", "5ec"),
+        pytest.param(
+            "1aa 2ab",
+            "3ac",
+            "4bc",
+            marks=pytest.mark.xfail(reason="upserts do so too", strict=True),
+        ),
     ],
 )
 def test_racing_appends_may_share_values_that_are_no_key(catalog, old, first, second):

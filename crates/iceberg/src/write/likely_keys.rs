@@ -1,10 +1,11 @@
 //! The columns by which two upserts may have gone, in a table that declares no key.
 //!
 //! One or two columns are a likely key if they tell apart all the table's rows, and a write's own.
+//! An upsert matches no null, so the table's rows with a null in those columns do not count.
 
 use std::collections::HashSet;
 
-use arrow::array::ArrayRef;
+use arrow::array::{Array, ArrayRef};
 use arrow::row::{RowConverter, SortField};
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -20,73 +21,105 @@ const MOST_PAIRED: usize = 16;
 /// Columns that tell so many of the table's rows apart are taken to tell them all apart.
 const ENOUGH_ROWS: usize = 1 << 20;
 
+/// The hash of each value that is not null.
+type Column = Vec<Option<u64>>;
+/// The places of two columns. A lone column is paired with itself.
+type Key = [usize; 2];
+
+const FIRST_COLUMN: Key = [0; 2];
+
 /// Whether one of a write's rows equals a rival's in a likely key.
 pub async fn is_shared(view: &TableView, own: Plan, rivals: Plan) -> Result<bool> {
-    let names = view.shape().names();
+    let width = view.shape().names().len() as u64;
     let rows = |plan: &Plan| plan.files.iter().map(|live| live.file.rows).sum::<u64>();
-    let own_rows = rows(&own);
-    if rivals.files.is_empty() || (own_rows + rows(&rivals)) * names.len() as u64 > MOST_VALUES {
+    if rivals.files.is_empty() || (rows(&own) + rows(&rivals)) * width > MOST_VALUES {
         return Ok(false);
     }
+    let rival_files = HashSet::<_>::from_iter(rivals.files.iter().map(|live| live.id));
     let (own, theirs) = futures::try_join!(columns(view, own), columns(view, rivals))?;
-    for key in candidates(&own, &theirs) {
-        let key = Vec::from_iter(key.iter().dedup().map(|&place| names[place].clone()));
+    let mut keys = candidates(&own, &theirs);
+    if keys.is_empty() {
+        return Ok(false);
+    }
+    // The rivals' live rows rule most keys out with no scan. A dead one may equal its replacement.
+    let mut live = view.plan(&Filter::ALL).await?;
+    live.files.retain(|it| rival_files.contains(&it.id));
+    let live = columns(view, live).await?;
+    keys.retain(|&key| values(&live, key).flatten().all_unique());
+    for key in keys {
         // Any column tells one row apart.
-        if rows_told_apart(view, &key).await?.is_some_and(|held| held > 1 || own_rows > 1) {
-            return Ok(true);
+        let own_rows = values(&own, key).flatten().count();
+        if rows_told_apart(view, key).await?.is_some_and(|held| held > 1 || own_rows > 1) {
+            // Rows that have an id often agree in some pair of other columns by chance.
+            return Ok(key[0] == key[1] || !starts_with_an_id(view, &own).await?);
         }
     }
     Ok(false)
 }
 
-/// The pairs of columns that tell each side's rows apart, and in which the sides share a row.
-/// A lone column is paired with itself.
-fn candidates(own: &[Vec<u64>], theirs: &[Vec<u64>]) -> Vec<[usize; 2]> {
-    let shares_a_value = |&place: &usize| {
-        let values = HashSet::<_>::from_iter(&own[place]);
-        theirs[place].iter().any(|value| values.contains(value))
+/// Whether the first column tells apart the table's rows, and a write's own.
+async fn starts_with_an_id(view: &TableView, own: &[Column]) -> Result<bool> {
+    let has_ids = own[0].iter().all(Option::is_some) && own[0].iter().all_unique();
+    Ok(has_ids && rows_told_apart(view, FIRST_COLUMN).await?.is_some())
+}
+
+/// The keys that tell a write's rows apart, and in which a rival has one of them. Pairs come last.
+fn candidates(own: &[Column], theirs: &[Column]) -> Vec<Key> {
+    let is_shared = |key: Key| {
+        let own = HashSet::<_>::from_iter(values(own, key).flatten());
+        values(theirs, key).flatten().any(|value| own.contains(&value))
     };
-    let shared = Vec::from_iter((0..own.len()).filter(shares_a_value));
+    let shared = Vec::from_iter((0..own.len()).filter(|&place| is_shared([place; 2])));
     let pairs = shared.iter().take(MOST_PAIRED).combinations(2).map(|it| [*it[0], *it[1]]);
-    let is_candidate = |key: &[usize; 2]| {
-        let both = distinct(own, *key).and_then(|own| Some((own, distinct(theirs, *key)?)));
-        both.is_some_and(|(own, theirs)| !own.is_disjoint(&theirs))
-    };
+    let is_candidate = |&key: &Key| values(own, key).all_unique() && is_shared(key);
     shared.iter().map(|&place| [place; 2]).chain(pairs).filter(is_candidate).collect()
 }
 
-/// None if two rows are equal in these columns.
-fn distinct(columns: &[Vec<u64>], [first, second]: [usize; 2]) -> Option<HashSet<(&u64, &u64)>> {
-    let mut seen = HashSet::new();
-    columns[first].iter().zip(&columns[second]).all(|row| seen.insert(row)).then_some(seen)
+/// Each row's key, or None if that has a null.
+fn values(columns: &[Column], [first, second]: Key) -> impl Iterator<Item = Option<(u64, u64)>> {
+    columns[first].iter().zip(&columns[second]).map(|(first, second)| first.zip(*second))
 }
 
-/// None if two of the table's rows are equal in these columns.
-async fn rows_told_apart(view: &TableView, key: &[String]) -> Result<Option<usize>> {
-    let reader = Reader::new(view.shape(), key, None)?;
+/// How many of the table's rows have this key with no null. None if two of those are equal in it.
+async fn rows_told_apart(view: &TableView, key: Key) -> Result<Option<usize>> {
+    let names = view.shape().names();
+    let key = Vec::from_iter(key.iter().dedup().map(|&place| names[place].clone()));
+    let reader = Reader::new(view.shape(), &key, None)?;
     let (mut batches, mut seen) =
         (view.read(reader, view.plan(&Filter::ALL).await?), HashSet::new());
-    while seen.len() < ENOUGH_ROWS
+    let mut rows = 0;
+    while rows < ENOUGH_ROWS
         && let Some(batch) = batches.try_next().await?
     {
-        if !hashes(batch.columns())?.into_iter().all(|hash| seen.insert(hash)) {
+        rows += batch.num_rows();
+        if !unless_null(batch.columns())?.into_iter().flatten().all(|hash| seen.insert(hash)) {
             return Ok(None);
         }
     }
     Ok(Some(seen.len()))
 }
 
-/// The hashes of each column's values.
-async fn columns(view: &TableView, plan: Plan) -> Result<Vec<Vec<u64>>> {
+async fn columns(view: &TableView, plan: Plan) -> Result<Vec<Column>> {
     let names = view.shape().names();
     let mut columns = vec![Vec::new(); names.len()];
     let mut batches = view.read(Reader::new(view.shape(), &names, None)?, plan);
     while let Some(batch) = batches.try_next().await? {
         for (column, values) in columns.iter_mut().zip(batch.columns().chunks(1)) {
-            column.extend(hashes(values)?);
+            column.extend(unless_null(values)?);
         }
     }
     Ok(columns)
+}
+
+/// The hash of each row that has no null.
+fn unless_null(columns: &[ArrayRef]) -> Result<Column> {
+    let nulls = Vec::from_iter(columns.iter().filter_map(Array::logical_nulls));
+    let is_whole = |row: usize| nulls.iter().all(|it| it.is_valid(row));
+    Ok(hashes(columns)?
+        .into_iter()
+        .enumerate()
+        .map(|(row, it)| is_whole(row).then_some(it))
+        .collect())
 }
 
 /// One for each row.
