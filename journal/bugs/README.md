@@ -707,3 +707,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A repair refused a damaged floor](repair-refused-a-damaged-floor.md)
 - [A repair could not pass a floor whose fence was lost](repair-stuck-behind-a-floor.md)
 - [A Spark stream gave a keyed table a key's older row](spark-stream-took-an-older-row.md)
+- [Connect left no start in its table in three cases](connect-kept-no-start.md)
+- [Connect skipped a new partition's records during an outage of the lake](connect-start-moved-in-an-outage.md)
+- [Racing appends were refused for a pair of columns that only looked like a key](guessed-pairs-refused-plain-appends.md)
+- [Spark's `DELETE` from a filtered view emptied the whole table](spark-delete-from-a-view-emptied-its-table.md)

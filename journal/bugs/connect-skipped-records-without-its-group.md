@@ -12,4 +12,4 @@
 
 **Cost.** With those two settings, a table gets one commit with no rows for a task's new partitions. If transforms choose tables, a start with no group reads the offsets of every table in the lake.
 
-**Left.** If the group is gone and no table that the connector writes has a start, it looks new. So it is if its table was replaced while it was stopped, or if transforms choose tables, none has the topic's name, and its task had written to none.
+**Open.** If the group is gone and no table that the connector writes has a start, it looks new. So it is if its table was replaced while it was stopped, or if transforms choose tables, none has the topic's name, and its task had written to none.

@@ -12,4 +12,4 @@
 
 **Cost.** One commit to the group for each failed attempt.
 
-**Left.** A task that is killed before its first attempt ends has saved no start, so the next one goes by the time.
+**Open.** A task that is killed before its first attempt ends has saved no start, so the next one goes by the time.

@@ -6,10 +6,8 @@
 
 **Cause.** A customer and an amount told all the rows apart by chance, so the first repeat of that pair looked like two upserts of one row.
 
-**Fix.** No pair counts as a key if the first column tells apart the table's rows and the write's own.
+**Tried.** Pairs counted only if the first column did not tell the rows apart. Three runs of 15 were still refused, and two upserts by a pair of later columns doubled a row again. That is worse, so it was undone.
 
-**Test.** `test_racing_appends_may_share_values_that_are_no_key`.
+**Open.** Appends whose rows are unique by chance look just like upserts. `ledgerline.blind-appends` tells the catalog which they are.
 
-**Cost.** In such a table, two racing upserts by two later columns are both saved. They send just what those appends do. That case of `test_upserts_conflict_by_the_columns_that_tell_rows_apart` is expected to fail.
-
-**Left.** Three of those 15 runs are still refused, because the customer alone told all the rows apart. Two upserts by that column would send the same, so to let the appends pass would double the upserts' row. That case is expected to fail too.
+**Test.** A case of `test_racing_appends_may_share_values_that_are_no_key` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A write that has missed a rival reads both their rows again, and the table's candidate columns up to the first repeat or a million rows. Two true appends conflict if they are the first to repeat a value of such columns, which is likeliest in a table of a few rows.
 
-**Left.** Both are still saved if they go by three or more columns that are not the first, by two later columns of a table [whose first column is unique](guessed-pairs-refused-plain-appends.md), by columns in which the table has repeats already, or have over four million values. So may be upserts of one row each that found the table empty, whose case is expected to fail. In a wide table nearly any two rows agree in enough columns to tell all the rows apart, so wider keys would refuse plain appends.
+**Open.** Both are still saved if they go by three or more columns that are not the first, by columns in which the table has repeats already, or have over four million values. So may be upserts of one row each that found the table empty, whose case is expected to fail. In a wide table nearly any two rows agree in enough columns to tell all the rows apart, so wider keys would refuse plain appends.

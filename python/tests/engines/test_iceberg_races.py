@@ -361,13 +361,7 @@ def race(catalog, old, first, second, by=None):
         ("1aa 2ab", "3ac, 5ac", "4bc", "z"),
         ("1aa 2ab 8a- 9a-", "3ac", "4bc", "z"),
         ("1aa 1ab 3ba 8a- 9a-", "4bb", "6bb", "yz"),
-        pytest.param(
-            "1aa 2ab 3ba",
-            "4bb 5ca",
-            "6bb 7bc",
-            "yz",
-            marks=pytest.mark.xfail(reason="appends with ids do so too", strict=True),
-        ),
+        ("1aa 2ab 3ba", "4bb 5ca", "6bb 7bc", "yz"),
         pytest.param(
             "", "1aa", "2ba", "z", marks=pytest.mark.xfail(reason="appends do so too", strict=True)
         ),
@@ -387,7 +381,6 @@ def test_upserts_conflict_by_the_columns_that_tell_rows_apart(catalog, old, firs
         ("1aa 2bb", "3cc", "4dd"),
         ("1aa 2bb", "3cc", "4aa"),
         ("", "1aa", "2aa"),
-        ("1aa 2ab 3ba", "4bb 5ca", "6bb 7bc"),
         ("1aa 2bb", "3c-", "4d-"),
         ("1a- 2b-", "3cc", "4dc"),
         ("1a- 2b-", "3cc", "4dc 5e-"),

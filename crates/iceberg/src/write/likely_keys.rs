@@ -26,8 +26,6 @@ type Column = Vec<Option<u64>>;
 /// The places of two columns. A lone column is paired with itself.
 type Key = [usize; 2];
 
-const FIRST_COLUMN: Key = [0; 2];
-
 /// Whether one of a write's rows equals a rival's in a likely key.
 pub async fn is_shared(view: &TableView, own: Plan, rivals: Plan) -> Result<bool> {
     let width = view.shape().names().len() as u64;
@@ -50,17 +48,10 @@ pub async fn is_shared(view: &TableView, own: Plan, rivals: Plan) -> Result<bool
         // Any column tells one row apart.
         let own_rows = values(&own, key).flatten().count();
         if rows_told_apart(view, key).await?.is_some_and(|held| held > 1 || own_rows > 1) {
-            // Rows that have an id often agree in some pair of other columns by chance.
-            return Ok(key[0] == key[1] || !starts_with_an_id(view, &own).await?);
+            return Ok(true);
         }
     }
     Ok(false)
-}
-
-/// Whether the first column tells apart the table's rows, and a write's own.
-async fn starts_with_an_id(view: &TableView, own: &[Column]) -> Result<bool> {
-    let has_ids = own[0].iter().all(Option::is_some) && own[0].iter().all_unique();
-    Ok(has_ids && rows_told_apart(view, FIRST_COLUMN).await?.is_some())
 }
 
 /// The keys that tell a write's rows apart, and in which a rival has one of them. Pairs come last.
