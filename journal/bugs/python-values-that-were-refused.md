@@ -10,4 +10,4 @@
 
 **Test.** `python/tests/api/test_python_values.py`.
 
-**Cost.** One more pass in Python over a frame's nested objects, if their column holds anything but numbers.
+**Cost.** A look at a frame's nested objects, if their column holds anything but numbers.

@@ -28,13 +28,24 @@ def with_entries(rows: Any, table: _native.Table) -> Any:
 
 def _of_frame(rows: Any, table: _native.Table) -> Any:
     """Also has None for a NaN in the place of text, where pyarrow might see only floats."""
+    import pyarrow as pa
+
     from . import _nested
 
     kinds = _types(table, [name for name, it in rows.items() if _any_nested(it)])
     frame = rows.copy(deep=False) if kinds else rows
     for at, (name, values) in enumerate(rows.items() if kinds else ()):
-        if name in kinds and (_has_map(kinds[name]) or _nested.has_other_than_numbers(kinds[name])):
-            made = [_nested.without_nans(_value(it, kinds[name]), kinds[name]) for it in values]
+        if name not in kinds:
+            continue
+        kind = kinds[name]
+        given = values.tolist()
+        made = [_value(it, kind) for it in given] if _has_map(kind) else given
+        if _nested.passes_for_floats(made, kind):
+            # The handle may not have seen that the column takes numbers by now.
+            for latest in pa.schema(table.view(None, None)):
+                if latest.name == name:
+                    made = [_nested.without_nans(it, latest.type) for it in made]
+        if made is not given:
             frame.isetitem(at, type(values)(made, values.index, dtype=object))
     return frame
 

@@ -219,7 +219,7 @@ class Inputs:
         cls,
         tables: dict[str, Frame],
         params: dict[str, object],
-        uuids: set[str],
+        uuids: set[tuple[str, str]],
         token: _Token,
         labels: dict[str, str],
     ) -> Inputs: ...

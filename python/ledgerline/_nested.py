@@ -54,9 +54,30 @@ def with_nans(array: Any, cells: Any) -> Any:
     return _unsigned.array([_plain(it, array.type) for it in cells])
 
 
-def has_other_than_numbers(kind: Any) -> bool:
+def passes_for_floats(values: list[Any], kind: Any) -> bool:
+    """Whether they have NaN and no real value, in a part of this type that holds no number."""
+    if not _has_other_than_numbers(kind):
+        return False
+    if pa.types.is_struct(kind):
+        dicts = [it for it in values if type(it) is dict or isinstance(it, Mapping)]
+        parts = {it.name: it.type for it in kind}.items()
+        return any(passes_for_floats([it.get(name) for it in dicts], of) for name, of in parts)
+    if kind.num_fields:
+        items = [item for it in values if type(it) is list or _has_objects(it) for item in it]
+        return passes_for_floats(items, kind.field(0).type)
+    given = [it for it in values if it is not None]
+    are_missing = all(pandas.isna(it) is True for it in given)
+    return are_missing and any(isinstance(it, numbers.Real) for it in given)
+
+
+def _has_other_than_numbers(kind: Any) -> bool:
     parts = [kind.field(at).type for at in range(kind.num_fields)]
-    return any(map(has_other_than_numbers, parts)) if parts else not _takes_numbers(kind)
+    return any(map(_has_other_than_numbers, parts)) if parts else not _takes_numbers(kind)
+
+
+def _has_objects(value: Any) -> bool:
+    is_array = getattr(value, "ndim", 0) == 1 and getattr(value, "dtype", None) == "object"
+    return is_array or isinstance(value, list | tuple)
 
 
 def without_nans(value: Any, kind: Any) -> Any:
@@ -66,9 +87,7 @@ def without_nans(value: Any, kind: Any) -> Any:
     if pa.types.is_struct(kind) and isinstance(value, Mapping):
         kinds = {it.name: it.type for it in kind}
         return {name: without_nans(it, kinds.get(name, pa.null())) for name, it in value.items()}
-    is_array = getattr(value, "ndim", 0) == 1 and value.dtype == object
-    has_items = kind.num_fields and not pa.types.is_struct(kind)
-    if has_items and (is_array or isinstance(value, list | tuple)):
+    if kind.num_fields and not pa.types.is_struct(kind) and _has_objects(value):
         return [without_nans(item, kind.field(0).type) for item in value]
     return value
 

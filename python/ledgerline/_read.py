@@ -89,6 +89,7 @@ class Result:
 
         Integers with nulls become floats, or Python's own if a float would round any of them.
         Within a list, a map or a struct, a null is None and never NaN, and a time keeps its zone.
+        If one lies outside Python's years, its column has NumPy's times, in UTC.
         """
         import pandas
         import pyarrow
@@ -100,12 +101,18 @@ class Result:
         rows, objects = self.to_arrow(), {}
         for at, field in enumerate(rows.schema):
             # Within a value, pyarrow cannot convert a UUID, drops a zone, and makes NaN of a null.
-            if _has_uuids_within(field.type) or (
-                not is_mapped(field.type)
-                and (_nested.has_instants(field.type) or _nested.lacks_numbers(rows.column(at)))
-            ):
+            is_ours = not is_mapped(field.type)
+            is_needed = _has_uuids_within(field.type) or (
+                is_ours and _nested.lacks_numbers(rows.column(at))
+            )
+            if is_needed or (is_ours and _nested.has_instants(field.type)):
                 _nested.check_times_of_day(rows.column(at))
-                objects[at] = pandas.Series(rows.column(at).to_pylist(**as_dicts), dtype=object)
+                try:
+                    objects[at] = pandas.Series(rows.column(at).to_pylist(**as_dicts), dtype=object)
+                except OverflowError:
+                    if is_needed:
+                        raise
+                    continue
                 rows = rows.set_column(at, field.name, pyarrow.nulls(len(rows)))
         if any(_would_be_rounded(column) for column in rows.columns):
             options.setdefault("integer_object_nulls", True)

@@ -26,7 +26,7 @@ def run(
 ) -> _native.Source:
     if not isinstance(tables, Mapping | None) or not all(type(it) is str for it in tables or ()):
         raise InvalidInputError('tables must give rows their names, as in {"f": frame}')
-    uuids: set[str] = set()
+    uuids: set[tuple[str, str]] = set()
     values = {name: _value(name, value, uuids) for name, value in _named(params).items()}
     try:
         frames = {name: _frame(rows) for name, rows in (tables or {}).items()}
@@ -45,11 +45,11 @@ def _named(params: Params | None) -> Mapping[str, object]:
     raise InvalidInputError("params must be a dict of values by name, or a list of them")
 
 
-def _value(name: str, value: Any, uuids: set[str]) -> object:
-    """Its UUIDs are given as their texts, which are added to `uuids`."""
+def _value(name: str, value: Any, uuids: set[tuple[str, str]]) -> object:
+    """Its UUIDs are given as their texts, which are added to `uuids` with its name."""
 
     def spell(uuid: object) -> str:
-        uuids.add(str(uuid))
+        uuids.add((name, str(uuid)))
         return str(uuid)
 
     is_array = getattr(value, "ndim", 0) == 1 or hasattr(value, "to_pylist")

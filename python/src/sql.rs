@@ -40,7 +40,7 @@ impl Inputs {
     fn new(
         tables: BTreeMap<String, Bound<'_, Frame>>,
         params: BTreeMap<String, Capsule<'_>>,
-        uuids: BTreeSet<String>,
+        uuids: BTreeSet<(String, String)>,
         token: Token,
         labels: Labels,
     ) -> PyResult<Self> {

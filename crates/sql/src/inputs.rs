@@ -14,8 +14,9 @@ pub struct Inputs {
     pub tables: BTreeMap<String, Frame>,
     /// The values of `$name`. That of `$1`, or of the first `?`, goes by the name `1`.
     pub params: BTreeMap<String, ScalarValue>,
-    /// The texts within `params` that stand for UUIDs. They are refused beside plain bytes.
-    pub uuids: BTreeSet<String>,
+    /// The texts within `params` that stand for UUIDs, each after the name of its parameter. They are
+    /// refused beside plain bytes.
+    pub uuids: BTreeSet<(String, String)>,
     /// Has the writes applied exactly once. They must be one statement or one transaction.
     pub token: Option<Token>,
     /// For the history of the commits that the statements make.

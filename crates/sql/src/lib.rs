@@ -41,6 +41,7 @@ mod recursive;
 mod redo;
 mod replaced;
 mod running;
+mod scopes;
 mod script;
 mod session;
 mod set_operations;

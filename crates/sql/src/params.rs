@@ -10,7 +10,7 @@ use arrow::util::display::array_value_to_string;
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast::{self, Expr, Value, ValueWithSpan, Visitor, VisitorMut};
 use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::Location;
+use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 use ledgerline::{Error, Result};
 use ledgerline_data::conform::{cast, item_of};
 use ledgerline_expr::language::{Kernel, Ledgerline, UuidText, call};
@@ -23,7 +23,9 @@ use crate::{Inputs, failed, invalid};
 /// Puts values in the place of parameters, in the statements of one text in turn.
 pub struct Binder<'a> {
     values: &'a BTreeMap<String, ScalarValue>,
-    uuids: &'a BTreeSet<String>,
+    uuids: &'a BTreeSet<(String, String)>,
+    /// The name of the parameter whose constant was put in last, and is visited next.
+    latest: String,
     /// Where each `?` so far stands, in order.
     marks: Vec<Location>,
     /// The highest number that a parameter has had.
@@ -32,7 +34,13 @@ pub struct Binder<'a> {
 
 impl<'a> Binder<'a> {
     pub fn new(inputs: &'a Inputs) -> Self {
-        Self { values: &inputs.params, uuids: &inputs.uuids, marks: Vec::new(), highest: 0 }
+        Self {
+            values: &inputs.params,
+            uuids: &inputs.uuids,
+            latest: String::new(),
+            marks: Vec::new(),
+            highest: 0,
+        }
     }
 
     pub fn bind(&mut self, statement: &mut ast::Statement) -> Result<()> {
@@ -62,6 +70,7 @@ impl<'a> Binder<'a> {
             _ => written.chars().skip(1).collect(),
         };
         self.highest = self.highest.max(name.parse().unwrap_or(0));
+        self.latest.clone_from(&name);
         let missing = || invalid(format!("no value is given for the parameter ${name}"));
         self.values.get(&name).ok_or_else(missing)?.to_array().map(Some).map_err(failed)
     }
@@ -113,8 +122,10 @@ impl VisitorMut for Binder<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        if let Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) = expr
-            && self.uuids.contains(text)
+        // What is written in the statement has a place in it.
+        if let Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), span }) = expr
+            && *span == Span::empty()
+            && self.uuids.contains(&(self.latest.clone(), text.clone()))
         {
             *expr = call(UuidText::NAME, [expr.clone()]);
         }

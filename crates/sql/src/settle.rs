@@ -22,10 +22,12 @@ use ledgerline_expr::language::{
 
 use crate::held::Held;
 use crate::values::unite_cells;
-use crate::{aggregates, correlated, json, named, set_operations, single, sorting, using};
+use crate::{aggregates, correlated, json, named, set_operations, single, sorting, using, uuids};
 
 pub fn settle(plan: LogicalPlan) -> Result<LogicalPlan> {
-    Outer::default().settle(json::prepare_casts(plan)?)
+    let plan = Outer::default().settle(json::prepare_casts(plan)?)?;
+    uuids::check_parameters(&plan)?;
+    Ok(plan)
 }
 
 #[derive(Default)]

@@ -35,6 +35,10 @@ pub fn aggregate(subquery: &mut Arc<LogicalPlan>) -> Result<()> {
     if order.is_none() && rows.exists(|it| Ok(matches!(it, LogicalPlan::Aggregate(_))))? {
         return Ok(());
     }
+    // With no order of its own, the first row is that of a sort within, which a join would not keep.
+    if order.as_ref().is_some_and(Vec::is_empty) && rows.exists(|it| Ok(may_sort(it)))? {
+        return Ok(());
+    }
     let (totals, result) = match order {
         Some(order) => (vec![first_value(value, order).alias(VALUE)], ident(VALUE)),
         None => (
@@ -120,6 +124,14 @@ fn replaced(value: Expr, plan: &LogicalPlan, by: impl Fn(usize) -> Expr) -> Resu
         _ => Ok(Transformed::no(part)),
     });
     Ok(replaced?.data)
+}
+
+/// A subquery that is held does not show its steps.
+fn may_sort(step: &LogicalPlan) -> bool {
+    match step {
+        LogicalPlan::Distinct(Distinct::On(it)) => it.sort_expr.is_some(),
+        _ => matches!(step, LogicalPlan::Sort(_) | LogicalPlan::MaterializedCte(_)),
+    }
 }
 
 /// Whether no step counts, numbers or limits the rows that have met the outer one.

@@ -1,16 +1,40 @@
-//! Which columns of a result are UUIDs.
+//! Which columns of a result are UUIDs, and where those among the parameters end up.
 //!
 //! DataFusion keeps that mark on a column that it only passes on, and loses it in `min`, `CASE` and
 //! most else. So 16 bytes in a result are a UUID unless they are traced back to plain bytes.
 
 use arrow::datatypes::Field;
+use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Jump, Stop};
+use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use ledgerline_data::uuids::marked;
-use ledgerline_expr::language::may_hold_uuids;
+use ledgerline_expr::language::{UuidText, may_hold_uuids};
 
 use crate::lineage::{self, Named, Source, in_inputs};
+use crate::scopes::Sought;
+
+const PARAMETER: Sought = Sought { origins: UuidText::origins, is_made_by: UuidText::is_call };
+
+/// Fails if a settled plan takes a parameter that is a UUID for plain bytes, in whichever step.
+pub fn check_parameters(plan: &LogicalPlan) -> Result<()> {
+    if !PARAMETER.is_in(plan)? {
+        return Ok(());
+    }
+    let checked = PARAMETER.within(plan, |parameter| {
+        plan.apply_with_subqueries(|step| {
+            let schema = merge_schema(&step.inputs());
+            step.apply_expressions(|expr| {
+                expr.apply(|part| match UuidText::taken_for_bytes(part, &schema) {
+                    Some(text) if parameter.finds(text, step) => UuidText::refuse(),
+                    _ => Ok(Continue),
+                })
+            })
+        })
+    });
+    checked.map(drop)
+}
 
 /// Of each column of a plan that is not settled yet, whether all its 16-byte parts are UUIDs.
 pub fn columns(plan: &LogicalPlan) -> Vec<bool> {

@@ -121,3 +121,34 @@ def test_catching_up_goes_on_once_the_96_bit_times_have_gone(lake, source):
     put(source / "0.parquet", times(None))
     with pytest.raises(ll.UnsupportedError, match="no zone"):
         lake.adopt("t", source)
+
+
+@pytest.mark.parametrize(
+    "are_kept",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no footer is left"))],
+)
+def test_listed_files_count_for_a_default_after_a_compaction(lake, source, are_kept):
+    older = [put_as_spark(source / f"{it}.parquet", {"id": [it]}) for it in range(6)]
+    for path in older:
+        lake.import_files("t", [path])
+    lake.table("t").compact()
+    for path in [] if are_kept else older:
+        path.unlink()
+    lake.sql("ALTER TABLE t ADD COLUMN state TEXT")
+    newer = put_as_spark(source / "6.parquet", {"id": [6], "state": ["shut"]})
+    with pytest.raises(ll.InvalidInputError, match="update those rows"):
+        lake.import_files("t", [newer])
+    lake.sql("UPDATE t SET state = 'open'")
+    assert lake.import_files("t", [newer]).rows == 1
+
+
+@pytest.mark.parametrize("fate", ["kept", "deleted", "replaced"])
+def test_imports_with_nulls_go_on_after_earlier_files_were_rewritten(lake, source, fate):
+    for day in range(3):
+        path = put_as_spark(source / f"{day}.parquet", {"id": [1, 2], "state": ["shut", None]})
+        assert lake.import_files("t", [path]).rows == 2
+        lake.table("t").overwrite(lake.table("t").scan().to_arrow())
+        if fate == "deleted":
+            path.unlink()
+        elif fate == "replaced":
+            path.write_text("no Parquet")

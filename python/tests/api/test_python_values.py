@@ -1,5 +1,7 @@
 """Python's values that pyarrow, pandas or Polars would refuse or misread by themselves."""
 
+import subprocess
+import sys
 import uuid
 from collections import deque
 from datetime import UTC, datetime
@@ -117,6 +119,14 @@ def test_polars_finds_a_uuid_in_a_bare_scan(lake, read):
         "DELETE FROM t WHERE v <> $one",
         "UPDATE t SET v = $one",
         "INSERT INTO t VALUES ($one)",
+        "INSERT INTO t SELECT $one",
+        "SELECT nullif(v, $one) FROM t",
+        "SELECT v FROM t UNION SELECT $one",
+        "SELECT v FROM t EXCEPT SELECT $one",
+        "SELECT * FROM t WHERE v = (SELECT $one)",
+        "SELECT * FROM t WHERE v IN (SELECT unnest($many))",
+        "SELECT * FROM t JOIN (VALUES ($one)) x(i) ON v = i",
+        "MERGE INTO t USING (SELECT $one AS i) x ON v = i WHEN MATCHED THEN DELETE",
     ],
 )
 def test_a_uuid_is_not_taken_for_its_text_beside_plain_bytes(lake, statement):
@@ -126,3 +136,42 @@ def test_a_uuid_is_not_taken_for_its_text_beside_plain_bytes(lake, statement):
         lake.sql(statement, params={"one": ID, "many": [ID]}).to_arrow()
     assert lake.sql("SELECT * FROM t WHERE v = $1", params=[ID.bytes]).count() == 1
     assert lake.sql("SELECT * FROM t WHERE v = $1::UUID", params=[ID]).count() == 1
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "v = $one::TEXT",
+        "v = ANY($many::TEXT[])",
+        "v IN (SELECT $one::TEXT)",
+        "v IN (SELECT i::TEXT FROM (SELECT $one AS i) x)",
+        "$one IS NOT NULL AND v = $text",
+        f"$one IS NOT NULL AND v = '{ID}'",
+    ],
+)
+def test_the_text_of_a_uuid_meets_plain_bytes_if_it_is_asked_for(lake, condition):
+    table_of(lake, pa.binary()).append({"v": [str(ID).encode()]})
+    params = {"one": ID, "many": [ID], "text": str(ID)}
+    assert lake.sql(f"SELECT * FROM t WHERE {condition}", params=params).count() == 1
+
+
+def test_a_frame_may_have_a_memoryview_within_a_value(lake):
+    table = table_of(lake, pa.struct({"b": pa.list_(pa.binary()), "s": pa.string()}))
+    table.append(pd.DataFrame({"v": [{"b": [memoryview(b"a")], "s": NAN}]}))
+    assert stored(table) == [{"b": [b"a"], "s": None}]
+
+
+def test_a_nan_is_kept_by_a_handle_that_knew_the_column_as_text(tmp_path):
+    schema = pa.schema({"id": pa.int64(), "v": pa.list_(pa.string())})
+    table = ll.open(tmp_path, create=True).create_table("t", schema)
+    change = "ALTER TABLE t DROP COLUMN v; ALTER TABLE t ADD COLUMN v DOUBLE[]"
+    program = "import sys, ledgerline; ledgerline.open(sys.argv[1]).sql(sys.argv[2])"
+    subprocess.run([sys.executable, "-c", program, tmp_path, change], check=True)
+    table.append(pd.DataFrame({"id": [1], "v": [[NAN]]}))
+    assert repr(stored(table)) == "[[nan]]"
+
+
+def test_pandas_gets_an_instant_that_its_zone_puts_after_the_year_9999(lake):
+    table = table_of(lake, pa.list_(pa.timestamp("us", "Europe/Berlin")))
+    table.append({"v": [[datetime(9999, 12, 31, 23, 59, tzinfo=UTC)]]})
+    assert list(table.scan().to_pandas()["v"][0]) == [np.datetime64("9999-12-31T23:59")]

@@ -66,3 +66,38 @@ def test_a_condition_casts_json_as_a_statement_does(lake):
     lake.sql("""CREATE TABLE t AS SELECT '{"a": "5"}' AS doc""")
     where = "TRY_CAST(coalesce(doc->'b', doc->'a') AS INT) = 5"
     assert lake.table("t").scan(where=where).count() == 1
+
+
+@pytest.mark.parametrize(
+    ("number", "kind", "expected"),
+    [
+        ("1.234567890123456789E+3", "DECIMAL(38, 15)", "1234.567890123456789"),
+        ("1234567890123456789.0", "BIGINT", "1234567890123456789"),
+        ("-9.223372036854775807e18", "BIGINT", "-9223372036854775807"),
+        ("9007199254740993.5", "BIGINT", "9007199254740994"),
+        ("2.5000000000000000001", "INT", "3"),
+        ("-0.5", "INT UNSIGNED", "0"),
+        ("1e-999999999", "INT", "0"),
+        ("1e300", "BIGINT", "None"),
+    ],
+)
+def test_a_cast_of_json_keeps_every_digit(lake, number, kind, expected):
+    found = lake.sql(f"SELECT TRY_CAST('[{number}]'->0 AS {kind})").to_arrow()
+    assert str(found[0][0].as_py()) == expected
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(
+    "use",
+    [
+        "WHERE EXISTS (SELECT 1 FROM t WHERE t.id = TRY_CAST(x.s AS INT))",
+        ", LATERAL (SELECT doc FROM t WHERE t.id = TRY_CAST(x.s AS INT)) y",
+    ],
+)
+def test_an_outer_column_is_json_only_in_its_own_branch(use, order):
+    branches = [
+        f"SELECT x.id FROM (SELECT {columns} AS s FROM t) x {use}"
+        for columns in ["id, doc", "id + 10 AS id, doc->'$'"]
+    ]
+    query = " UNION ALL ".join(branches[::order]) + " ORDER BY 1"
+    assert compare(query, ['"1"', "0"]) == [(1,), (10,), (11,)]

@@ -102,3 +102,21 @@ def test_long_rows_are_joined_in_small_batches(lake):
     batches = list(lake.sql(query).to_batches())
     assert max(batch.num_rows for batch in batches) < 200
     assert pa.Table.from_batches(batches)["doc"].to_pylist() == docs["doc"].to_pylist()[::-1]
+
+
+@pytest.mark.parametrize("source", ["(SELECT s, upper(s) AS u FROM t) x", "t WHERE u = upper(s)"])
+def test_a_window_passes_on_a_text_that_equals_its_key(lake, source):
+    lake.sql("CREATE TABLE t (s TEXT, u TEXT)")
+    lake.sql("INSERT INTO t VALUES ('a', 'A'), ('b', 'B'), ('A', 'A')")
+    query = f"SELECT u, count(*) OVER (PARTITION BY upper(s)) FROM {source}"
+    assert sorted(rows(lake, query)) == [("A", 2), ("A", 2), ("B", 1)]
+
+
+def test_a_sort_after_a_window_needs_no_disk_if_its_rows_fit(monkeypatch):
+    monkeypatch.setenv("TMPDIR", "/dev/null/nowhere")
+    lake, count = ll.open("memory://", memory_limit=1000 << 20), 2_000_000
+    ids = pa.array(range(count))
+    given = pa.table({"a": ids, "b": ids, "c": ids, "d": ids, "s": ["x"] * count})
+    lake.create_table("t", given.schema).append(given)
+    result = lake.sql("SELECT *, count(*) OVER () FROM t ORDER BY a DESC")
+    assert sum(map(len, result.to_batches())) == count

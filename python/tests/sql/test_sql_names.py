@@ -456,3 +456,17 @@ def test_a_subquery_that_shows_one_side_of_a_join_is_filtered_by_its_alias(lake)
 def test_grouping_sets_refuse_two_spellings_of_a_shared_column(lake, query, tables):
     with pytest.raises(ll.InvalidInputError, match=r"either k or a\.k throughout"):
         lake.sql(query.replace("@", tables))
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "(SELECT * FROM a ORDER BY x) s WHERE s.k = b.k",
+        "(SELECT * FROM a WHERE a.k = b.k ORDER BY x) s WHERE x > 0",
+    ],
+)
+def test_a_correlated_limit_is_refused_where_it_would_ignore_a_sort(lake, source):
+    with pytest.raises(ll.InvalidInputError):
+        lake.sql(f"SELECT (SELECT x FROM {source} LIMIT 1) FROM b").to_arrow()
+    query = f"SELECT (SELECT x FROM {source} ORDER BY x LIMIT 1) FROM b WHERE k = 2"
+    assert rows(lake.sql(query).to_arrow()) == [(35,)]

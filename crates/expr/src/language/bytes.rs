@@ -52,7 +52,7 @@ fn spells(from: &DataType, to: &DataType) -> bool {
 
 /// A type is the one that the whole value is cast to.
 #[derive(Debug, PartialEq, Eq, Hash)]
-enum Escapes {
+pub enum Escapes {
     Read(DataType),
     Spelt(DataType),
     AllSpelt,

@@ -110,6 +110,7 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if json::is_extraction(value) {
         json::read(value, to);
     }
+    uuids::unmark(value, &from, to)?;
     read_times(value, &from, to);
     uuids::read(value, &from, to, if is_lenient { Otherwise::Null } else { Otherwise::Fail })?;
     bytes::read(value, &from, to)?;

@@ -5,9 +5,9 @@
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast, lit};
 use ledgerline_data::conform::item_of;
 use ledgerline_data::uuids::{BYTES, from_texts, is_uuid, parse};
 
@@ -16,6 +16,7 @@ use super::casts::{change_within, within};
 use super::in_place::uncast;
 use super::json::origins;
 use super::kernel::Kernel;
+use super::once::NullIf;
 
 /// What becomes of text that is no UUID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -134,18 +135,69 @@ impl Kernel for UuidText {
     }
 }
 
+impl UuidText {
+    /// Whether this very operation is the mark.
+    pub fn is_call(value: &Expr) -> bool {
+        matches!(value, Expr::ScalarFunction(call) if call.name() == Self::NAME)
+    }
+
+    /// What a value, or any part of it, is picked from. A cast to text makes plain text.
+    pub fn origins(value: &Expr) -> Vec<&Expr> {
+        let parts = origins(value).into_iter().flat_map(|origin| match origin {
+            Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
+                if field.data_type().is_string() { Vec::new() } else { Self::origins(expr) }
+            }
+            Expr::ScalarFunction(it) if matches!(it.name(), "named_struct" | "struct" | "map") => {
+                it.args.iter().flat_map(Self::origins).collect()
+            }
+            _ if std::ptr::eq(uncast(origin), origin) => vec![origin],
+            _ => Self::origins(uncast(origin)),
+        });
+        parts.collect()
+    }
+
+    /// The operand, if any, whose text a settled operation takes for plain bytes.
+    pub fn taken_for_bytes<'a>(operation: &'a Expr, schema: &DFSchema) -> Option<&'a Expr> {
+        let meets = |text: &'a Expr, other: &Expr| {
+            let (from, to) = (text.get_type(schema).ok()?, other.get_type(schema).ok()?);
+            within(&from, &to, &bytes::reads).then_some(text)
+        };
+        match operation {
+            Expr::Cast(it) => meets(&it.expr, operation),
+            Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+                (bytes::Escapes::NAME, [text]) => meets(text, operation),
+                (NullIf::NAME, [one, other]) => meets(one, other).or_else(|| meets(other, one)),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// A column of plain bytes may hold either form.
+    pub fn refuse<T>() -> Result<T> {
+        plan_err!("a UUID cannot meet plain bytes: give its 16 bytes or its text instead")
+    }
+}
+
+/// Takes the marks off a value whose cast asks for text and no bytes, as in `$ids::TEXT[]`.
+pub fn unmark(value: &mut Expr, from: &DataType, to: &DataType) -> Result<()> {
+    if within(from, to, &|a, b| a.is_string() && b.is_string()) && !within(from, to, &bytes::reads)
+    {
+        let plain = std::mem::take(value).transform_up(|part| match part {
+            Expr::ScalarFunction(mut call) if call.name() == UuidText::NAME => {
+                Ok(Transformed::yes(call.args.remove(0)))
+            }
+            other => Ok(Transformed::no(other)),
+        });
+        *value = plain?.data;
+    }
+    Ok(())
+}
+
 /// Fails if a value that is to become plain bytes is such a parameter, or a list or a struct of one.
-/// A column of those may hold either form.
 pub fn refuse_as_bytes(value: &Expr) -> Result<()> {
-    origins(uncast(value)).into_iter().try_for_each(|origin| match origin {
-        Expr::ScalarFunction(call) if call.name() == UuidText::NAME => {
-            plan_err!("a UUID cannot meet plain bytes: give its 16 bytes or its text instead")
-        }
-        Expr::ScalarFunction(call) if matches!(call.name(), "named_struct" | "struct" | "map") => {
-            call.args.iter().try_for_each(refuse_as_bytes)
-        }
-        _ => Ok(()),
-    })
+    let is_one = UuidText::origins(value).into_iter().any(UuidText::is_call);
+    if is_one { UuidText::refuse() } else { Ok(()) }
 }
 
 /// The same for the operands of an operation, which had the types `given` before DataFusion cast them.

@@ -4,7 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, RecordBatch, UInt64Array};
+use arrow::array::{RecordBatch, UInt64Array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
@@ -16,7 +16,7 @@ use datafusion::physical_expr::expressions::{self, Column};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::windows::WindowAggExec;
+use datafusion::physical_plan::windows::{WindowAggExec, get_ordered_partition_by_indices};
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties,
 };
@@ -56,6 +56,13 @@ fn widen(step: Plan) -> Result<Transformed<Plan>> {
         return Ok(Transformed::no(step));
     }
     let rows: Plan = Arc::new(ProjectionExec::try_new(columns, window.input().clone())?);
+    // The order of the rows may be known only by a text that equals a key, and the cast hides that.
+    let keys = window.window_expr()[0].partition_by();
+    if get_ordered_partition_by_indices(keys, &rows)?
+        != get_ordered_partition_by_indices(keys, window.input())?
+    {
+        return Ok(Transformed::no(step));
+    }
     let properties = step.properties().clone();
     let input = step.map_children(|_| Ok(Transformed::yes(rows.clone())))?.data;
     Ok(Transformed::yes(Arc::new(Narrowed { input, properties })))
@@ -118,14 +125,10 @@ impl ExecutionPlan for Narrowed {
 }
 
 fn narrowed(rows: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
-    let narrow = |values: &ArrayRef, to: &DataType| match values.data_type() == to {
-        true => Ok(values.clone()),
-        // A slice keeps the offsets that it had in the whole, and a copy does not.
-        false => {
-            cast(&take(values, &UInt64Array::from_iter_values(0..values.len() as u64), None)?, to)
-        }
-    };
+    // A slice keeps the offsets of the whole, and is charged for all its memory. A copy does neither.
+    let all = UInt64Array::from_iter_values(0..rows.num_rows() as u64);
     let columns = rows.columns().iter().zip(schema.fields());
-    let columns = columns.map(|(values, field)| narrow(values, field.data_type()));
+    let columns =
+        columns.map(|(values, field)| cast(&take(values, &all, None)?, field.data_type()));
     Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
 }

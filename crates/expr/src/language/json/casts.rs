@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::datatypes::DataType;
+use bigdecimal::{BigDecimal, RoundingMode};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Cast, Expr, TryCast};
@@ -96,9 +97,18 @@ fn plain(text: &str, to: &DataType) -> Option<String> {
         None if kind == "BOOLEAN" && to.is_numeric() => u8::from(text == "true").to_string(),
         Some(number) if *to == DataType::Boolean => (number != 0.0).to_string(),
         Some(number) if to.is_integer() && text.contains(['.', 'e', 'E']) => {
-            (number.round_ties_even() + 0.0).to_string()
+            whole(&text, number).unwrap_or(text)
         }
-        Some(number) if to.is_decimal() && text.contains(['e', 'E']) => number.to_string(),
         _ => text,
     })
+}
+
+/// The nearest integer, or the even one of two, by the digits of `text`. A float has too few.
+fn whole(text: &str, roughly: f64) -> Option<String> {
+    // This also keeps a huge exponent, as in `1e-999999999`, from being multiplied out.
+    if roughly.abs() < 0.25 {
+        return Some("0".to_owned());
+    }
+    let whole = text.parse::<BigDecimal>().ok()?.with_scale_round(0, RoundingMode::HalfEven);
+    Some(whole.to_plain_string())
 }
