@@ -164,11 +164,12 @@ def test_a_frame_may_have_a_memoryview_within_a_value(lake):
 def test_a_nan_is_kept_by_a_handle_that_knew_the_column_as_text(tmp_path):
     schema = pa.schema({"id": pa.int64(), "v": pa.list_(pa.string())})
     table = ll.open(tmp_path, create=True).create_table("t", schema)
+    table.append({"id": [0]})
     change = "ALTER TABLE t DROP COLUMN v; ALTER TABLE t ADD COLUMN v DOUBLE[]"
     program = "import sys, ledgerline; ledgerline.open(sys.argv[1]).sql(sys.argv[2])"
     subprocess.run([sys.executable, "-c", program, tmp_path, change], check=True)
     table.append(pd.DataFrame({"id": [1], "v": [[NAN]]}))
-    assert repr(stored(table)) == "[[nan]]"
+    assert sorted(map(repr, stored(table))) == ["None", "[nan]"]
 
 
 def test_pandas_gets_an_instant_that_its_zone_puts_after_the_year_9999(lake):

@@ -6,6 +6,7 @@ import random
 import ledgerline as ll
 import pyarrow as pa
 import pytest
+from child import output
 
 
 def rows(source, query):
@@ -112,11 +113,15 @@ def test_a_window_passes_on_a_text_that_equals_its_key(lake, source):
     assert sorted(rows(lake, query)) == [("A", 2), ("A", 2), ("B", 1)]
 
 
-def test_a_sort_after_a_window_needs_no_disk_if_its_rows_fit(monkeypatch):
+def test_a_sort_after_a_window_needs_no_disk_if_its_rows_fit(tmp_path, monkeypatch):
+    ids = pa.array(range(2_000_000))
+    given = pa.table({"a": ids, "b": ids, "c": ids, "d": ids, "s": ["x"] * len(ids)})
+    ll.open(tmp_path, create=True).create_table("t", given.schema).append(given)
+    program = """
+        import ledgerline
+        lake = ledgerline.open(sys.argv[1], memory_limit=350 << 20)
+        result = lake.sql("SELECT *, count(*) OVER () FROM t ORDER BY a DESC")
+        print(sum(map(len, result.to_batches())))
+    """
     monkeypatch.setenv("TMPDIR", "/dev/null/nowhere")
-    lake, count = ll.open("memory://", memory_limit=1000 << 20), 2_000_000
-    ids = pa.array(range(count))
-    given = pa.table({"a": ids, "b": ids, "c": ids, "d": ids, "s": ["x"] * count})
-    lake.create_table("t", given.schema).append(given)
-    result = lake.sql("SELECT *, count(*) OVER () FROM t ORDER BY a DESC")
-    assert sum(map(len, result.to_batches())) == count
+    assert output(program, tmp_path) == str(len(ids))

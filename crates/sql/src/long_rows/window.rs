@@ -76,7 +76,7 @@ fn wider(kind: &DataType) -> Option<DataType> {
     }
 }
 
-/// Gives its input's rows in batches of the usual length, and in the types of its own schema.
+/// Gives its input's rows in the types of its own schema, and cuts up a batch of over 2 GiB.
 #[derive(Debug)]
 struct Narrowed {
     input: Plan,
@@ -117,6 +117,9 @@ impl ExecutionPlan for Narrowed {
         let (schema, most) = (self.schema(), context.session_config().batch_size());
         let pieces = self.input.execute(part, context)?.map_ok(move |all| {
             let (schema, rows) = (schema.clone(), all.num_rows());
+            // A sort needs less memory for one batch than for many, which it must merge.
+            let fits = i32::try_from(all.get_array_memory_size()).is_ok();
+            let most = if fits { rows.max(1) } else { most };
             let piece = move |at| narrowed(&all.slice(at, most.min(rows - at)), &schema);
             stream::iter((0..rows).step_by(most).map(piece))
         });
