@@ -35,7 +35,52 @@ At `abfebcba`, `storm`, `corvid` and `tenfold` (20 s) each ran once on a busy ma
 | Requests for a read | 2.3 | 5.2 |
 
 `tenfold-lake` ran once at each for 30 s, beside other work that differed between the two. Both saved everything, but appends' median was 10.3 s against 0.36 s, and the rate 1,582 against 2,711 a second.
-Parts are no longer open by default, which is a likely cause. That was not tested.
+
+### Why `tenfold-lake` falls behind
+
+**Most of the added requests are proofs: permits, watchwords and echoes.** Each serves a fix, so none was removed, and the workload still comes close to a collapse.
+Every run below is of `ledgerline-bench run tenfold-lake --duration 30 --allow-misses`, which offers about 90,000 commits and 30,000 reads.
+The first two rows are from three alternate runs on a quiet machine. Everything was saved.
+
+| Build | Appends' median, s | Commits a second |
+|---|--:|--:|
+| `7a2b1bb6` | 0.2 to 0.8 | About 2,900 |
+| `28919ef1`, where thousands of reads were refused or unfinished | 3.3 to 5.8 | 1,765 to 2,319 |
+| The same with open parts | 1.3 to 3.2 | 2,500 |
+
+A build of `b324753e` was then given switches that turn fixes off, and ran 14 times on 32 virtual cores. It kept 22 to 29 of them busy, and their host had other work.
+The last column sums the time that they waited for the host, setup and check included. **Runs of one build differ by more than most variants do,** so the waits rank the fixes only roughly.
+
+| Turned off | Appends' median, s | Commits a second | Analysts' gets of segments | Wait for the host, s |
+|---|--:|--:|--:|--:|
+| Nothing, in four runs | 1.0; 7.1; 2.0; 25.2 | 2,939; 1,939; 2,583; 988 | 67,000; 217,000; 48,000; 120,000 | 20; 68; 175; 490 |
+| Giving up on slow proofs | 2.7 | 2,206 | 299,000 | 21 |
+| That, rechecks and early receipts | 3.2 | 1,998 | 535,000 | 5 |
+| That, and the limit on hedging in congestion | 1.8 | 2,442 | 363,000 | 36, with the next |
+| That, with open parts turned on | 3.4 | 2,213 | 173,000 | |
+| That, watchwords and echoes | 1.0 | 2,623 | 2,000 | 10 |
+| Permits, watchwords and echoes | 1.0 | 2,192 | 4,000 | 174, with the next |
+| Those three, rechecks, early receipts and the limit on hedging, with open parts turned on | 0.18 | 2,832 | Under 1,000 | |
+
+No answer was wrong. The run with the median of 25.2 s collapsed: 23,806 commits were unsaved at its end.
+
+| Added by | Requests in a run, hedges included |
+|---|---|
+| Permits | 62,000 to 79,000 puts by writers, and 39,000 to 47,000 gets by relays. Puts for each commit rise from 0.5 or 0.7 to 1.2 or more |
+| Watchwords | 52,000 to 56,000 gets by writers, and 52,000 to 65,000 by analysts. A call without one is refused and sent again, so relays mostly take over 200,000 calls to read, in place of 140,000 |
+| Echoes | 23,000 to 64,000 gets by writers, and 59,000 to 93,000 by analysts |
+| Rechecks | 18,000 to 26,000 gets |
+| Early receipts | About 2,000 puts |
+
+Most of this workload's 35,000 handles are new to the table that they ask about, so a proof is seldom used twice.
+The load then feeds itself. A read that has no answer in 5 s goes to the bucket, where it costs far more. With watchwords and echoes a read took 10 to 30 requests, and without them 3 to 5, with ten failed reads at most.
+The bounds on open logs, connections and unread answers were not timed, nor was the coordinator's new window.
+
+**One remedy was tried, and not kept.** Those 5 s include the reader's own gets of its proofs, so the trial allowed 5 s for each reply instead.
+It ran in turn with the first three runs above. Its medians were 1.7, 6.0 and 20.5 s, with waits for the host of 20, 224 and 226 s, and the last left 16,582 commits unsaved.
+The first had hardly any failed reads, but in the others 12,000 or more single replies took 5 s. So no gain was shown.
+
+Three more have not been tried: getting a watchword before the first call, sharing one get of an echo among a handle's calls, and refusing a read that has timed out instead of sending it to the bucket.
 
 ## After the fixes of lost data
 
