@@ -711,3 +711,8 @@ One that is marked open may be so only in part, and its file says which.
 - [Connect skipped a new partition's records during an outage of the lake](connect-start-moved-in-an-outage.md)
 - [Racing appends were refused for a pair of columns that only looked like a key](guessed-pairs-refused-plain-appends.md)
 - [Spark's `DELETE` from a filtered view emptied the whole table](spark-delete-from-a-view-emptied-its-table.md)
+- [A correlated `LIMIT 1` ignored a sort within it](correlated-limit-ignored-a-sort.md)
+- [A cast of a JSON number changed its digits](json-casts-changed-digits.md)
+- [An outer column was taken for JSON by its name alone](json-of-another-branch.md)
+- [A frame's nested NaN became null, and other nested values failed](nested-values-of-frames.md)
+- [A window that passed on text failed, or made a sort spill](widened-windows.md)

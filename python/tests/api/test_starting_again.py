@@ -124,16 +124,30 @@ def test_an_update_beside_overwrites(uri, overtaken, overwrites, expected):
     assert sorted((it["id"], it["v"]) for it in found) == sorted(expected.items())
 
 
-def test_constant_overwrites_of_another_partition_do_not_refuse_an_update(uri):
+def test_an_update_does_not_fail_on_a_row_that_came_and_went(uri, overtaken):
+    lake = ll.open(uri)
+    lake.sql("CREATE TABLE t (day INT, v INT); INSERT INTO t VALUES (1, 50)")
+    table = lake.table("t")
+    overtaken(
+        "UPDATE t SET v = 100 / v",
+        lambda: [table.overwrite([{"day": 2, "v": v}], where="day = 2") for v in (0, 25)],
+    )
+    assert sorted(table.scan().to_arrow()["v"].to_pylist()) == [2, 4]
+
+
+@pytest.mark.parametrize("appends", [False, True])
+def test_constant_overwrites_of_another_partition_do_not_refuse_an_update(uri, appends):
     schema = pa.schema([(name, pa.int64()) for name in ("id", "day", "v")])
     table = ll.open(uri, timeout=240).create_table("t", schema, partition_by=["day"])
     table.append({"id": range(200_000), "day": [1] * 200_000, "v": [0] * 200_000})
-    other = ll.open(uri).table("t")
+    other, day = ll.open(uri), {"id": [-1, 10**7], "day": [2, 2], "v": [0, 0]}
     with ThreadPoolExecutor(1) as pool:
         update = pool.submit(table.update, {"v": "v + 1"}, "id BETWEEN 0 AND 200000")
         while not update.done():
-            with suppress(ll.ConflictError):
-                other.overwrite({"id": [-1, 10**7], "day": [2, 2], "v": [0, 0]}, where="day = 2")
+            with suppress(ll.ConflictError), other.transaction() as rival:
+                rival.table("t").overwrite(day, where="day = 2")
+                if appends:
+                    rival.table("t").append(day)
     update.result()
     assert table.scan(where="v = 1").count() == 200_000
 

@@ -1,11 +1,12 @@
 """A log that loses a vacuum's records names files that are gone."""
 
 import shutil
+import subprocess
 
 import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
-from conftest import SCHEMA, ids, rows, wait_until
+from conftest import SCHEMA, command, ids, rows, wait_until
 
 from storage.test_repair import contents, give_up, lose_since, repaired, segments
 
@@ -193,3 +194,19 @@ def test_a_repair_does_not_end_a_backup_whose_last_round_is_damaged(folder):
     with pytest.raises(ll.CorruptError):
         ll.open(backup).table("t").append(rows(2))
     assert contents(backup) == untouched
+
+
+def test_a_lost_old_checkpoint_does_not_hold_up_the_repair_of_another_table(folder):
+    with ll.open(folder) as lake:
+        table, log = create(lake, folder, "true", retention=3600)
+        for id in range(400):
+            table.append(rows(id))
+        other = lake.create_table("other", SCHEMA)
+        other.append(rows(1))
+        other.append(rows(2))
+    (short,) = set(folder.glob("tables/*")) - {log}
+    segments(short)[-1].unlink()
+    min(log.glob("checkpoints/*/*"), key=lambda it: it.name).unlink()
+    done = subprocess.run([command(), "--lake", folder, "repair"], capture_output=True, text=True)
+    assert done.returncode == 1 and "checkpoints/" in done.stdout + done.stderr
+    assert ids(ll.open(folder).table("other").scan())[0] == 1

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use ledgerline_bucket::Hedging::Normal;
 use ledgerline_bucket::Objects;
 use ledgerline_commit::Edit;
@@ -132,7 +132,7 @@ async fn lack_at(logs: &Logs, table: TableId, head: &Head) -> Result<Lack> {
 }
 
 /// None if the table has all its files.
-async fn find_lack(logs: &Logs, table: TableId) -> Result<Option<(TableId, Arc<Head>, Lack)>> {
+async fn find_lack(logs: &Logs, table: TableId) -> Result<Option<(Arc<Head>, Lack)>> {
     let log = logs.log(table);
     let progress = |it: &Head| (it.state.fence, it.floors.count, it.state.table.pins.clone());
     let search = async {
@@ -145,7 +145,7 @@ async fn find_lack(logs: &Logs, table: TableId) -> Result<Option<(TableId, Arc<H
             if lack.as_ref().is_ok_and(|it| it.keys.is_empty()) {
                 return Ok(None);
             } else if progress(&*log.refresh().await?) == progress(&head) {
-                return Ok(Some((table, head, lack?)));
+                return Ok(Some((head, lack?)));
             }
         }
         Err(super::another_writer())
@@ -158,8 +158,17 @@ async fn find_lack(logs: &Logs, table: TableId) -> Result<Option<(TableId, Arc<H
 
 impl Repair {
     pub(super) async fn check_files(&mut self) -> Result<()> {
-        let lacks = each(self.heads.keys().map(|table| find_lack(&self.logs, *table))).await?;
-        for (table, head, lack) in lacks.into_iter().flatten().collect::<Vec<_>>() {
+        let search = |&table: &TableId| find_lack(&self.logs, table).map(move |it| Ok((table, it)));
+        for (table, found) in each(self.heads.keys().map(search)).await? {
+            let (head, lack) = match found {
+                Ok(Some((head, lack))) => (head, lack),
+                Ok(None) => continue,
+                Err(error @ Error::Corrupt { .. }) if !self.shortened.contains(&table.into()) => {
+                    self.report.unrepaired.push(format!("{}: {error}", self.label(table)));
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
             let gone = format!("{} lacks {}", self.label(table), some_of(&lack.keys));
             if self.logs.objects().is_backup() {
                 // To add to its log would end the backup.

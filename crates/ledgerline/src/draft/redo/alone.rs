@@ -195,7 +195,7 @@ fn reach_of<'a>(extent: &'a Extent, base: &'a TableView) -> Reach<'a> {
 fn keep_removed_files(missed: &mut Backlog) -> Vec<Bounds> {
     let mut taken = Vec::new();
     for change in missed.commits.iter_mut().map(|commit| &mut commit.change) {
-        if change.operation == Operation::Overwrite
+        if matches!(change.operation, Operation::Overwrite | Operation::Merge)
             && !change.remove.is_empty()
             && !change.taken.is_empty()
         {
@@ -240,15 +240,31 @@ impl Revised {
 
     /// One pass. After an error the draft is as it was.
     async fn redo(&mut self, statement: &dyn Statement) -> Result<u64> {
-        let (base, extent) = (self.base.clone(), statement.extent());
-        let (shape, reach) = (base.shape(), reach_of(extent, &base));
+        let reach = reach_of(statement.extent(), &self.base);
         let mut backlog = self.backlog(&|change| reach.minds(change)).await?;
-        let sources = self.sources_ahead(&backlog, extent).await?;
         let removed =
             if reach.inserts.is_empty() { keep_removed_files(&mut backlog) } else { Vec::new() };
         if may_share_rows(&removed, &self.draft.taken) {
             return Err(self.stop(backlog.version, NotRedone::Rewritten));
         }
+        match self.make_up_for(statement, &backlog, &removed).await {
+            // The row that it failed on may be gone.
+            Err(Error::InvalidInput(_)) if !removed.is_empty() => {
+                Err(self.stop(backlog.version, NotRedone::Rewritten))
+            }
+            result => result,
+        }
+    }
+
+    async fn make_up_for(
+        &mut self,
+        statement: &dyn Statement,
+        backlog: &Backlog,
+        removed: &[Bounds],
+    ) -> Result<u64> {
+        let (base, extent) = (self.base.clone(), statement.extent());
+        let (shape, reach) = (base.shape(), reach_of(extent, &base));
+        let sources = self.sources_ahead(backlog, extent).await?;
         let missed = Missed::of(&backlog.commits, Reach { sources: &sources, ..reach });
         let missed = missed.map_err(|(commit, why)| self.stop(commit.mark.version, why))?;
         let operation = self.draft.operation.ok_or_else(never_begun)?;
@@ -293,7 +309,7 @@ impl Revised {
         editor.add_all(statement.edits([empty(), chunk].concat(), changed.clone()).await?).await?;
 
         let mut edited = editor.finish().await?;
-        if may_share_rows(&removed, &edited.taken()) {
+        if may_share_rows(removed, &edited.taken()) {
             return Err(self.stop(backlog.version, NotRedone::Rewritten));
         }
         for key in edited.gained_keys()? {
@@ -310,7 +326,7 @@ impl Revised {
             self.claims.extend(claims.filter(|claim| !stored.contains(*claim)));
         }
         self.effects.extend(&killed, taken, &causes);
-        self.has_made_up_for(&backlog);
+        self.has_made_up_for(backlog);
         Ok(backlog.weight)
     }
 
