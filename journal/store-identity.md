@@ -13,3 +13,16 @@ A node shows in its nonce that it will name its store, so an earlier release see
 
 Neither store gives way. The older is not always the real one: a store may be founded again on purpose, and a forgotten node wake months later.
 But clients of one must not be given the other's answers, so a node answers 503 while two nodes of another store call it. One is not enough, or a single stray disk would stop a store.
+
+## Joining
+
+An empty node may hear a stray node first. Again only the chosen option was built.
+
+| Option | Trouble |
+|---|---|
+| It settles on the first identity that it hears | The two [stop the real store](bugs/a-replacement-joined-a-stray-node.md) |
+| It adopts that identity provisionally | It takes in the stray's map meanwhile, and would carry that into the real store |
+| **It waits for two nodes that name one store** | It needs two exceptions |
+
+One node is enough once every other founder has been heard and names no other store, as in a store of two, or after two disks were lost.
+An added node may know of no other living node, so it also takes the word of one founder that nobody has contradicted for 5 s.

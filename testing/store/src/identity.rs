@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -15,12 +16,18 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::replace_file;
 use crate::error::is_disk_fault;
-use crate::map::NodeId;
+use crate::map::{Map, NodeId};
+use crate::replica::remains;
+use crate::witnesses::Witnesses;
 use crate::{Result, founding};
 
 const FILE: &str = "identity";
 /// A node of another store counts as running for so long after its last call.
 const RIVAL_LIFE: Duration = Duration::from_secs(30);
+/// Stands for a caller of an earlier release, which does not say its number.
+pub const UNNAMED: NodeId = 0;
+/// Two of those show only when their calls take turns, which is rarer than a call.
+const UNNAMED_PAIR_LIFE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoreId {
@@ -56,14 +63,35 @@ impl StoreId {
     }
 
     /// One that is garbled or unreadable is learned again from the other nodes.
-    fn load(path: &Path) -> Result<Self> {
+    fn load(path: &Path) -> Result<Option<Self>> {
         match std::fs::read(path) {
-            Ok(bytes) => Ok((bytes.split_first_chunk())
-                .filter(|(id, sum)| xxh3_64(*id).to_be_bytes() == **sum)
-                .map_or(Self::UNKNOWN, |(id, _)| Self::from_bytes(*id))),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::EARLIER_RELEASE),
-            Err(error) if is_disk_fault(&error) => Ok(Self::UNKNOWN),
+            Ok(bytes) => Ok(Some(
+                (bytes.split_first_chunk())
+                    .filter(|(id, sum)| xxh3_64(*id).to_be_bytes() == **sum)
+                    .map_or(Self::UNKNOWN, |(id, _)| Self::from_bytes(*id)),
+            )),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) if is_disk_fault(&error) => Ok(Some(Self::UNKNOWN)),
             Err(error) => Err(error.into()),
+        }
+    }
+
+    fn draw() -> Self {
+        Self { number: rand::random_range(1..u64::MAX), is_settled: false }
+    }
+
+    /// For a folder that only an earlier release has used. It may never have been let into a store.
+    fn infer(folder: &Path, map: &Map) -> Self {
+        if map.has_moves() {
+            return Self::EARLIER_RELEASE;
+        }
+        let held = remains::committed(folder, map.founding.shards);
+        if held.iter().any(|mark| mark.has_past()) {
+            Self::EARLIER_RELEASE
+        } else if founding::is_due(folder) || held.iter().any(|mark| mark.index > 0) {
+            Self::draw()
+        } else {
+            Self::UNKNOWN
         }
     }
 }
@@ -75,31 +103,60 @@ pub struct Identity {
     changing: Mutex<()>,
     /// When nodes of another store last called.
     rivals: Mutex<HashMap<NodeId, Instant>>,
+    /// The connection on which an unnamed one last did, and when that last showed them to be two.
+    last_unnamed: AtomicU64,
+    unnamed_pair: Mutex<Option<Instant>>,
+    witnesses: Mutex<Witnesses>,
 }
 
 impl Identity {
     /// Must come before the node's first write to the folder.
-    pub fn open(folder: &Path) -> Result<Self> {
-        let (path, mut id) = (folder.join(FILE), StoreId::UNKNOWN);
-        if founding::is_used(folder) {
-            id = StoreId::load(&path)?;
-        } else {
-            if founding::is_due(folder) {
-                id.number = rand::random_range(1..u64::MAX);
-            }
+    pub fn open(folder: &Path, own: NodeId, map: &Map) -> Result<Self> {
+        let path = folder.join(FILE);
+        let id = if !founding::is_used(folder) {
+            let id = if founding::is_due(folder) { StoreId::draw() } else { StoreId::UNKNOWN };
             id.save(&path)?;
-        }
-        let (changing, rivals) = Default::default();
-        Ok(Self { path, id: watch::Sender::new(id), changing, rivals })
+            id
+        } else if let Some(id) = StoreId::load(&path)? {
+            id
+        } else {
+            let id = StoreId::infer(folder, map);
+            // A folder that cannot be read now may show its past at the next start.
+            if id != StoreId::UNKNOWN {
+                id.save(&path)?;
+            }
+            id
+        };
+        let (changing, rivals, last_unnamed, unnamed_pair) = Default::default();
+        let witnesses = Witnesses::new(own, map.founding.nodes).into();
+        Ok(Self {
+            path,
+            id: watch::Sender::new(id),
+            changing,
+            rivals,
+            last_unnamed,
+            unnamed_pair,
+            witnesses,
+        })
     }
 
     pub fn get(&self) -> StoreId {
         *self.id.borrow()
     }
 
-    /// Takes over another node's id, if that prevails.
-    pub fn hear(&self, theirs: StoreId) -> Result<()> {
-        self.change(|ours| ours.agree(theirs).unwrap_or(ours))
+    /// Takes over another node's id, if that prevails. A settled one also needs [`Witnesses`].
+    pub fn hear(&self, peer: NodeId, theirs: StoreId) -> Result<()> {
+        let store = theirs.is_settled.then_some(theirs.number);
+        self.change(|ours| {
+            if ours.is_settled {
+                return ours;
+            }
+            match self.witnesses.lock().hear(peer, store, Instant::now()) {
+                Some(number) => StoreId { number, is_settled: true },
+                None if store.is_some_and(|number| number != ours.number) => ours,
+                None => ours.agree(theirs).unwrap_or(ours),
+            }
+        })
     }
 
     /// For when the node is about to hold something that only its own store may change.
@@ -129,21 +186,41 @@ impl Identity {
         self.rivals.lock().insert(caller, Instant::now());
     }
 
+    /// Connections are numbered as they open. A node has one at a time for its calls, so a call on
+    /// an older connection than the last comes from a second node.
+    pub fn note_unnamed_rival(&self, connection: u64) {
+        self.note_rival(UNNAMED);
+        if self.last_unnamed.swap(connection, Relaxed) > connection {
+            *self.unnamed_pair.lock() = Some(Instant::now());
+        }
+    }
+
     /// Whether another store takes this address for its own, and has enough nodes running to serve.
     /// Its clients would then be given this store's answers. One stray disk is not enough.
     pub fn is_contested(&self) -> bool {
-        self.rivals.lock().values().filter(|called| called.elapsed() < RIVAL_LIFE).count() > 1
+        let is_pair =
+            || self.unnamed_pair.lock().is_some_and(|at| at.elapsed() < UNNAMED_PAIR_LIFE);
+        let rivals = self.rivals.lock();
+        let mut running = rivals.iter().filter(|(_, called)| called.elapsed() < RIVAL_LIFE);
+        let Some((first, _)) = running.next() else { return false };
+        running.next().is_some() || *first == UNNAMED && is_pair()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::map::Founding;
+
+    fn open(folder: &tempfile::TempDir) -> Identity {
+        let map = Map::new(Founding { nodes: 2, shards: 1 }, Default::default());
+        Identity::open(folder.path(), 1, &map).unwrap()
+    }
 
     fn founder() -> (tempfile::TempDir, Identity) {
         let folder = tempfile::tempdir().unwrap();
         founding::found(folder.path()).unwrap();
-        let identity = Identity::open(folder.path()).unwrap();
+        let identity = open(&folder);
         std::fs::create_dir(folder.path().join("data")).unwrap();
         (folder, identity)
     }
@@ -151,16 +228,16 @@ mod tests {
     #[test]
     fn founders_agree_and_keep_to_what_they_have_settled_on() {
         let [(folder, a), (_b, b), (_c, c)] = [(); 3].map(|()| founder());
-        a.hear(b.get()).unwrap();
-        b.hear(a.get()).unwrap();
+        a.hear(2, b.get()).unwrap();
+        b.hear(2, a.get()).unwrap();
         assert_eq!(a.get(), b.get());
         [&a, &c].iter().for_each(|it| it.settle().unwrap());
         let settled = a.get();
         for other in [c.get(), StoreId::EARLIER_RELEASE] {
             assert_eq!(settled.agree(other), None);
-            a.hear(other).unwrap();
+            a.hear(2, other).unwrap();
         }
-        assert_eq!(Identity::open(folder.path()).unwrap().get(), settled);
+        assert_eq!(open(&folder).get(), settled);
     }
 
     #[test]
@@ -172,9 +249,9 @@ mod tests {
             let mut garbled = bytes.clone();
             garbled[at] ^= 1;
             std::fs::write(&identity.path, garbled).unwrap();
-            let reopened = Identity::open(folder.path()).unwrap();
+            let reopened = open(&folder);
             reopened.settle().unwrap();
-            reopened.hear(identity.get()).unwrap();
+            reopened.hear(2, identity.get()).unwrap();
             assert_eq!(reopened.get(), identity.get());
         }
     }

@@ -37,6 +37,7 @@ mod server;
 mod shard;
 mod staged;
 mod tls;
+mod witnesses;
 
 use tracing_subscriber::filter::{EnvFilter, filter_fn};
 use tracing_subscriber::prelude::*;

@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::codec::encode;
-use crate::identity::{Identity, StoreId};
+use crate::identity::{Identity, StoreId, UNNAMED};
 use crate::map::{Founding, NodeId};
 use crate::tls::Tls;
 
@@ -26,6 +26,13 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 type Nonce = [u8; 16];
 /// Starts the nonce of a node that will name its store. An earlier release sees only random bytes.
 const NAMES_STORE: &[u8] = b"store1";
+
+/// How a handshake with a node that holds the secret ends, unless both ends know it to have failed.
+pub enum Meeting {
+    Agreed(StoreId),
+    /// The peer is not of this store, and its release is too old to be told so.
+    Outsider,
+}
 
 #[derive(Clone)]
 pub struct Dialer {
@@ -45,15 +52,19 @@ impl Dialer {
         address: &str,
     ) -> io::Result<(Box<dyn Stream>, StoreId)> {
         let mut stream = timeout(PATIENCE, self.connect(address)).await??;
-        let agreed = timeout(3 * PATIENCE, async {
+        let meeting = timeout(3 * PATIENCE, async {
             upgrade(&mut stream, address).await?;
             self.prove(&mut stream, node, true).await
         })
         .await??;
-        Ok((stream, agreed))
+        let why = "the peer is of another store, or its release is older than this store";
+        match meeting {
+            Meeting::Agreed(agreed) => Ok((stream, agreed)),
+            Meeting::Outsider => Err(io::Error::new(ErrorKind::PermissionDenied, why)),
+        }
     }
 
-    pub async fn accept(&self, stream: &mut impl Stream) -> io::Result<StoreId> {
+    pub async fn accept(&self, stream: &mut impl Stream) -> io::Result<Meeting> {
         timeout(3 * PATIENCE, self.prove(stream, self.own, false)).await?
     }
 
@@ -74,13 +85,14 @@ impl Dialer {
         stream: &mut impl Stream,
         callee: NodeId,
         calling: bool,
-    ) -> io::Result<StoreId> {
+    ) -> io::Result<Meeting> {
         let mut ours: Nonce = rand::random();
         ours[..NAMES_STORE.len()].copy_from_slice(NAMES_STORE);
         let theirs = swap(stream, ours).await?;
         let proof = swap(stream, self.sign(callee, calling, [ours, theirs])?).await?;
         if bool::from(proof.ct_eq(&self.sign(callee, !calling, [theirs, ours])?)) {
-            return self.compare_stores(stream, theirs.starts_with(NAMES_STORE), calling).await;
+            let called = calling.then_some(callee);
+            return self.compare_stores(stream, theirs.starts_with(NAMES_STORE), called).await;
         }
         let why = "the peer has another secret, number or cluster shape";
         Err(io::Error::new(ErrorKind::PermissionDenied, why))
@@ -90,24 +102,29 @@ impl Dialer {
         &self,
         stream: &mut impl Stream,
         names_store: bool,
-        calling: bool,
-    ) -> io::Result<StoreId> {
-        let (ours, mut theirs, mut peer) = (self.identity.get(), StoreId::EARLIER_RELEASE, 0);
+        called: Option<NodeId>,
+    ) -> io::Result<Meeting> {
+        let (ours, mut theirs) = (self.identity.get(), StoreId::EARLIER_RELEASE);
+        let mut peer = called.unwrap_or(UNNAMED);
         if names_store {
             theirs = StoreId::from_bytes(swap(stream, ours.to_bytes()).await?);
             peer = NodeId::from_be_bytes(swap(stream, self.own.to_be_bytes()).await?);
         }
         if let Some(agreed) = ours.agree(theirs) {
-            return self.identity.hear(theirs).map(|()| agreed).map_err(io::Error::other);
+            self.identity.hear(peer, theirs).map_err(io::Error::other)?;
+            if self.identity.get().number != agreed.number {
+                return Err(io::Error::other("this node has yet to learn which store it is of"));
+            }
+            return Ok(Meeting::Agreed(agreed));
         }
-        if !calling {
+        if !names_store {
+            return Ok(Meeting::Outsider);
+        }
+        if called.is_none() {
             tracing::error!(peer, "a node of another store takes this address for its own");
             self.identity.note_rival(peer);
         }
-        let why = match names_store {
-            true => "the peer is of another store: empty the folders of the one that is not wanted",
-            false => "the peer is of another store, or its release is older than this store",
-        };
+        let why = "the peer is of another store: empty the folders of the one that is not wanted";
         Err(io::Error::new(ErrorKind::PermissionDenied, why))
     }
 

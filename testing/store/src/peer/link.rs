@@ -145,11 +145,11 @@ async fn is_first_release(stream: &mut impl Stream) -> io::Result<bool> {
     }
 }
 
-fn framing() -> Builder {
+pub(super) fn framing() -> Builder {
     *Builder::new().max_frame_length(LARGEST_FRAME_BYTES)
 }
 
-fn parse(frame: BytesMut) -> io::Result<Frame> {
+pub(super) fn parse(frame: BytesMut) -> io::Result<Frame> {
     decode_shared(&frame.freeze())
         .inspect_err(
             |error| tracing::warn!(%error, "a node speaks a protocol that this release does not"),

@@ -4,6 +4,7 @@
 mod greeting;
 mod handshake;
 mod link;
+mod outsider;
 #[cfg(test)]
 mod tests;
 
@@ -18,9 +19,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
 pub use self::greeting::Greeting;
-pub use self::handshake::{Dialer, PATH, Stream};
+pub use self::handshake::{Dialer, Meeting, PATH, Stream};
 use self::link::Link;
 pub use self::link::serve;
+pub use self::outsider::hear_out;
 use crate::cloud::Demand;
 use crate::codec::{encode_about, encode_named};
 use crate::disk::Generation;

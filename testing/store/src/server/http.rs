@@ -115,14 +115,10 @@ impl Site {
         // Another node's connection counts like any other until it has proved itself.
         let Some(upgrade) = caller.upgrade.lock().take() else { return Ok(()) };
         let mut stream = TokioIo::new(upgrade.await.map_err(io::Error::other)?);
-        match dialer.accept(&mut stream).await {
-            Ok(agreed) => drop(tokio::spawn(peer::serve(self.node.clone(), stream, agreed))),
-            // An earlier release does not learn that it was refused, and would call again at once.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                sleep(Duration::from_secs(1)).await;
-            }
-            Err(error) => return Err(error),
-        }
+        match dialer.accept(&mut stream).await? {
+            peer::Meeting::Agreed(id) => tokio::spawn(peer::serve(self.node.clone(), stream, id)),
+            peer::Meeting::Outsider => tokio::spawn(peer::hear_out(dialer.clone(), stream)),
+        };
         Ok(())
     }
 

@@ -113,7 +113,7 @@ impl Serve {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let stop = stop_signal()?;
             tokio::select! {
-                failed = recovery::restart(&self.dir, error) => failed,
+                failed = recovery::restart(&self.dir, self.tuning.reserve_mib, error) => failed,
                 () = stop => Ok(()),
             }
         })
@@ -138,7 +138,7 @@ impl Serve {
         let own_secret = self.dir.join("secret");
         let secret = self.keys.secret(self.peers.is_empty().then_some(&own_secret))?;
         let (keys, map) = (self.keys.keys(&secret), self.map()?);
-        let identity = Identity::open(&self.dir)?.into();
+        let identity = Identity::open(&self.dir, self.id, &map)?.into();
         let dialer = Dialer {
             own: self.id,
             identity,

@@ -10,6 +10,7 @@ use rustix::io::Errno;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::space::reserve_bytes;
 use crate::ballast::Ballast;
 use crate::error::is_disk_fault;
 use crate::map::{Map, NodeId, ShardId};
@@ -24,7 +25,7 @@ const ROOM_TO_START_BYTES: u64 = 16 << 20;
 const PASSING_FAULT: Duration = Duration::from_secs(5);
 
 /// Returns only if the error is one that a restart cannot cure.
-pub async fn restart(folder: &Path, error: Error) -> Result<()> {
+pub async fn restart(folder: &Path, reserve_mib: Option<u32>, error: Error) -> Result<()> {
     let is_storage = matches!(error, Error::Objects(_) | Error::Log(_));
     let is_io = is_storage || matches!(error, Error::Io(_));
     let is_refused_by_disk =
@@ -32,7 +33,11 @@ pub async fn restart(folder: &Path, error: Error) -> Result<()> {
     let data = folder.join("data");
     let is_full = || Ok::<_, Error>(disk::space(folder)?.0 < ROOM_TO_START_BYTES);
     // What is set aside keeps its room, so without this it is better to wait for the fault to pass.
-    let has_room_for_copy = || Ok::<_, Error>(disk::space(folder)?.0 > bytes_under(&data) / 4 * 5);
+    let has_room_for_copy = || {
+        let (free, total) = disk::space(folder)?;
+        let room = free.saturating_sub(reserve_bytes(reserve_mib, total));
+        Ok::<_, Error>(room > bytes_under(&data) / 4 * 5)
+    };
     if is_full()? {
         tracing::error!(%error, "the disk is full; waiting for room");
         Ballast::new(folder).give_up();

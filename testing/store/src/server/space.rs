@@ -13,11 +13,15 @@ use crate::ballast::SLACK_BYTES;
 use crate::node::Node;
 use crate::{Result, disk};
 
+pub fn reserve_bytes(reserve_mib: Option<u32>, disk_bytes: u64) -> u64 {
+    reserve_mib.map_or((disk_bytes / 4).min(1 << 30), |mib| u64::from(mib) << 20)
+}
+
 pub fn watch(node: &Arc<Node>, reserve_mib: Option<u32>) -> Result<()> {
     let (ballast, mut has_margin) = (&node.disk.ballast, None);
     loop {
         let (held, (free, total)) = (ballast.bytes(), disk::space(&node.disk.folder)?);
-        let reserve = reserve_mib.map_or((total / 4).min(1 << 30), |mib| u64::from(mib) << 20);
+        let reserve = reserve_bytes(reserve_mib, total);
         let merge = node.disk.largest_merge_bytes();
         let free = (free + held.min(merge)).saturating_sub(node.disk.spoken_for_bytes());
         node.set_room(free.saturating_sub(reserve));

@@ -179,17 +179,31 @@ async fn a_folder_with_a_bad_sector_is_copied_afresh() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn an_unreadable_folder_with_no_room_for_a_copy_waits_for_the_fault_to_pass() {
+    waits_for_the_fault_to_pass(false).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_reserve_is_no_room_for_a_copy() {
+    waits_for_the_fault_to_pass(true).await;
+}
+
+#[cfg(target_os = "linux")]
+async fn waits_for_the_fault_to_pass(is_room_reserved: bool) {
     let mut cluster = Cluster::up("--shards 1").await;
     create(&cluster.client(1), "key", "saved").await.unwrap();
     cluster.kill(&[1]).await;
     let (folder, aside) = (cluster.folder(1), cluster.dir.path().join("aside"));
     let room = rustix::fs::statvfs(&folder).map(|it| it.f_blocks * it.f_frsize).unwrap();
-    fs::File::create(folder.join("data/sparse")).unwrap().set_len(room).unwrap();
+    if !is_room_reserved {
+        fs::File::create(folder.join("data/sparse")).unwrap().set_len(room).unwrap();
+    }
     let mut files = files_under(&folder.join("data/objects")).into_iter();
     let file = files.find(|file| file.ends_with("current")).unwrap();
     fs::hard_link(&file, &aside).unwrap();
     make_unreadable(&file);
-    cluster.spawn(1, |_| {});
+    let reserve = is_room_reserved.then(|| format!("--reserve-mib={}", u32::MAX));
+    cluster.spawn(1, |words| words.extend(reserve));
     eventually("a second try", async || {
         assert!(!folder.join("damaged").exists());
         cluster.log(1).matches("trying again").count() > 1

@@ -232,7 +232,10 @@ async fn assert_real_store_prevails(cluster: &mut Cluster, real: &[usize]) {
     let is_real = |it: &Value| it["last_index"].as_u64() < Some(100);
     for client in real.iter().map(|node| cluster.client(*node)) {
         eventually("the key", async || get(&client, "key").await.map(Option::unwrap).is_ok()).await;
-        assert_eq!(get(&client, &Objects::key(0)).await.unwrap(), None);
+        eventually("an answer", async || {
+            get(&client, &Objects::key(0)).await.map(|found| assert_eq!(found, None)).is_ok()
+        })
+        .await;
     }
     assert!(!cluster.replicas(1).await.iter().all(is_real), "the second store's data is gone");
 
@@ -309,6 +312,62 @@ async fn one_disk_of_an_earlier_store_neither_joins_nor_stops_the_present_one() 
     eventually("a complaint", async || cluster.log(1).contains("another store")).await;
     Objects(0..100, 1).verify(&cluster.client(1)).await;
     assert_not_forgotten(&cluster.client(3), &Objects::key(0)).await;
+}
+
+#[tokio::test]
+async fn a_replacement_does_not_join_a_stray_node_that_calls_it_first() {
+    let mut cluster = Cluster::up("--shards 4").await;
+    cluster.info = cluster.run("add --nodes 1").await;
+    eventually("a move", async || !cluster.replicas(4).await.is_empty()).await;
+    cluster.kill(&[1, 2, 3, 4]).await;
+    for node in 1..=3 {
+        fs::remove_dir_all(cluster.folder(node)).unwrap();
+        assert!(store("found", &cluster.folder(node)).status.success());
+        cluster.start(node, forget_later_nodes).await;
+    }
+    cluster.await_health(&[1, 2, 3]).await;
+    let present = cluster.status(2).await["store"].clone();
+    cluster.kill(&[1, 2, 3]).await;
+    fs::remove_dir_all(cluster.folder(1)).unwrap();
+    cluster.start(4, |_| {}).await;
+    cluster.start(1, forget_later_nodes).await;
+    assert_serves_nothing(&cluster).await;
+    for node in 2..=3 {
+        cluster.start(node, forget_later_nodes).await;
+    }
+    cluster.await_health(&[1, 2, 3]).await;
+    assert_eq!(cluster.status(1).await["store"], present);
+}
+
+/// An earlier release leaves the same folder, but for this file.
+fn forget_identity(cluster: &Cluster, node: usize) {
+    fs::remove_file(cluster.folder(node).join("identity")).unwrap();
+}
+
+#[tokio::test]
+async fn an_empty_folder_that_an_earlier_release_has_used_joins_the_store() {
+    let mut cluster = Cluster::up("--shards 1").await;
+    cluster.kill(&[1, 2, 3]).await;
+    fs::remove_dir_all(cluster.folder(1)).unwrap();
+    cluster.start(1, |_| {}).await;
+    cluster.kill(&[1]).await;
+    forget_identity(&cluster, 1);
+    cluster.run("up").await;
+    assert_eq!(cluster.status(1).await["store"], cluster.status(2).await["store"]);
+}
+
+#[tokio::test]
+async fn a_folder_that_an_earlier_release_has_filled_keeps_to_its_store() {
+    let mut cluster = Cluster::up("--nodes 1 --shards 1").await;
+    for key in ["first", "second"] {
+        create(&cluster.client(1), key, "saved").await.unwrap();
+    }
+    cluster.kill(&[1]).await;
+    forget_identity(&cluster, 1);
+    cluster.start(1, |_| {}).await;
+    assert_eq!(cluster.status(1).await["store"], "0".repeat(16));
+    cluster.await_health(&[1]).await;
+    assert_eq!(get(&cluster.client(1), "second").await.unwrap().unwrap(), "saved");
 }
 
 #[tokio::test]

@@ -190,6 +190,14 @@ impl Cluster {
         eventually("the node to listen", async || reqwest::get(&health).await.is_ok()).await;
     }
 
+    pub async fn await_health(&self, nodes: &[usize]) {
+        for health in nodes.iter().map(|node| format!("{}/health", self.endpoint(*node))) {
+            let is_healthy =
+                async || reqwest::get(&health).await.is_ok_and(|it| it.status() == 200);
+            eventually("health", is_healthy).await;
+        }
+    }
+
     /// Does not even wait for it to listen.
     pub fn spawn(&mut self, node: usize, edit: impl FnOnce(&mut Vec<String>)) {
         let command = self.info["nodes"][node - 1]["command"].clone();
