@@ -27,6 +27,7 @@ from ._transaction import Transaction
 from .errors import InvalidInputError
 
 _PATIENCE_AT_CLOSE = timedelta(seconds=3)
+_TABLES_IN_PICKLE = 8
 _lakes: weakref.WeakSet[Lake] = weakref.WeakSet()
 
 
@@ -89,7 +90,7 @@ class Lake:
     """A handle on a lake, made by `open`. Keep it: it holds connections and caches.
 
     Threads may share it. After a fork or a pickle it opens itself again; its pickle includes its
-    storage options.
+    storage options, and refuses to work where the variables lead to another lake.
     """
 
     def __init__(self, uri: str, create: bool | None, *options: Any) -> None:
@@ -97,6 +98,9 @@ class Lake:
         self._opened = os.getpid(), _native.Lake(None, uri, create, *options)
         self.uri = self._opened[1].uri()
         """Where it lies, with a trailing slash."""
+        # In a pickle's copy this is the original's, until the lake has proved to be the same.
+        self._destination = self._opened[1].destination()
+        self._known_tables: tuple[int, ...] = ()
         _lakes.add(self)
 
     def create_table(
@@ -139,11 +143,11 @@ class Lake:
             exist_ok,
             _convert.labels(labels),
         )
-        return Table(self, id, name)
+        return self._table(id, name)
 
     def table(self, name: str) -> Table:
         """The table that has this name now. The handle stays with it if it is renamed."""
-        return Table(self, self._handle.table_id(name), name)
+        return self._table(self._handle.table_id(name), name)
 
     def tables(self) -> list[str]:
         """The names of all the tables, sorted."""
@@ -167,7 +171,7 @@ class Lake:
         It keeps its history, its pins and its writers' places, and takes the name `to` if that is
         given. Once cleanup has found its retention over, this raises `NotFoundError`.
         """
-        return Table(self, *self._handle.undrop_table(name, to))
+        return self._table(*self._handle.undrop_table(name, to))
 
     def sql(
         self,
@@ -378,8 +382,9 @@ class Lake:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def __reduce__(self) -> tuple[type[Lake], tuple[Any, ...]]:
-        return Lake, self._to_reopen()
+    def __reduce__(self) -> tuple[type[Lake], tuple[Any, ...], dict[str, Any]]:
+        state = {"_destination": self._destination, "_known_tables": self._known_tables}
+        return Lake, self._to_reopen(), state
 
     def __repr__(self) -> str:
         return f"<Lake {self.uri!r}>"
@@ -388,7 +393,24 @@ class Lake:
     def _handle(self) -> _native.Lake:
         if self._opened[0] != os.getpid():
             self._opened = os.getpid(), _native.Lake(self._opened[1], *self._to_reopen())
+        if self._destination != self._opened[1].destination():
+            self._require_same_lake(self._opened[1])
         return self._opened[1]
+
+    def _require_same_lake(self, handle: _native.Lake) -> None:
+        # Another machine may have another way to the same store. Tables' ids are random.
+        if not (self._known_tables and handle.has_any_table(self._known_tables)):
+            raise InvalidInputError(
+                f"{self.uri} was pickled with another endpoint or account than the variables here "
+                "name, so this may be another lake: give the endpoint or account in "
+                "storage_options, or open the lake in this process"
+            )
+        self._destination = handle.destination()
+
+    def _table(self, id: int, name: str) -> Table:
+        if id not in self._known_tables:
+            self._known_tables = (id, *self._known_tables)[:_TABLES_IN_PICKLE]
+        return Table(self, id, name)
 
     def _to_reopen(self) -> tuple[Any, ...]:
         if self.uri.startswith("memory://"):

@@ -26,6 +26,8 @@ pub struct Lake {
     threads: &'static Threads,
     /// A forked process opens the lake again by these.
     surroundings: Surroundings,
+    /// Kept apart from `lake`, which a forked process may not touch.
+    destination: Option<u64>,
 }
 
 #[pymethods]
@@ -60,7 +62,8 @@ impl Lake {
         // With the GIL held, as it is during a fork, so that a child finds nothing locked.
         options.share_with_handles_on(uri);
         let lake = run(py, async { ledgerline::Lake::open(uri, options) })?;
-        Ok(Self { lake: Local::new(lake), threads, surroundings })
+        let destination = lake.logs().objects().bucket().destination();
+        Ok(Self { lake: Local::new(lake), threads, surroundings, destination })
     }
 
     fn ready(&self, py: Python<'_>) -> PyResult<()> {
@@ -69,6 +72,14 @@ impl Lake {
 
     fn uri(&self) -> PyResult<&str> {
         Ok(self.lake.get()?.uri())
+    }
+
+    fn destination(&self) -> Option<u64> {
+        self.destination
+    }
+
+    fn has_any_table(&self, py: Python<'_>, ids: Vec<u64>) -> PyResult<bool> {
+        Ok(run(py, self.lake.get()?.tables())?.iter().any(|table| ids.contains(&table.id().0)))
     }
 
     fn address(&self) -> PyResult<&str> {

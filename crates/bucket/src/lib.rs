@@ -103,6 +103,12 @@ pub trait Bucket: Debug + Send + Sync + 'static {
         Ok(())
     }
 
+    /// A digest of the endpoints or the account that it goes to, if its address does not say all.
+    /// Credentials have no part in it.
+    fn destination(&self) -> Option<u64> {
+        None
+    }
+
     /// Whether its replies should bear dates.
     fn dates_replies(&self) -> bool {
         false

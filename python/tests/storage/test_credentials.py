@@ -27,6 +27,8 @@ def cloud(monkeypatch):
                 body = b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
             elif "comp=list" in self.path:
                 body = b"<EnumerationResults><Blobs/><NextMarker/></EnumerationResults>"
+            elif "resource=" in self.path:
+                body = b'{"access_token": "machine", "expires_on": "4102444800"}'
             self.send_response(404 if b"Error" in body else 200)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
@@ -134,9 +136,7 @@ def test_another_account_s_signature_is_not_sent(cloud, monkeypatch, kind):
     url, heads = cloud
     text = f"{kind}Endpoint=http://other.{kind}.localhost:1;SharedAccessSignature=sig=theirs"
     monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", text)
-    options = {"endpoint": url, "allow_http": "true", "account_name": "a"}
-    with pytest.raises(ll.LedgerlineError):
-        ll.open("az://b/lake", options, create=False, timeout=2).tables()
+    read("az", url, {})
     assert heads and "theirs" not in "".join(heads)
 
 
@@ -148,10 +148,16 @@ def test_a_signature_goes_only_to_its_own_endpoint(cloud, monkeypatch, endpoint,
     url, heads = cloud
     text = f"BlobEndpoint={endpoint.format(url)};SharedAccessSignature=sig=inherited"
     monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", text)
-    options = {"endpoint": url, "allow_http": "true", "account_name": "a"}
-    with pytest.raises(ll.LedgerlineError):
-        ll.open("az://b/lake", options, create=False, timeout=2).tables()
+    read("az", url, {})
     assert heads and ("inherited" in "".join(heads)) == is_ours
+
+
+def test_a_signature_goes_to_its_endpoint_whatever_the_path(cloud, monkeypatch):
+    url, heads = cloud
+    text = f"BlobEndpoint={url}/gateway/storage;SharedAccessSignature=sig=inherited"
+    monkeypatch.setenv("AZURE_STORAGE_CONNECTION_STRING", text)
+    read("az", f"{url}/gateway/storage", {})
+    assert heads and all("inherited" in head for head in heads)
 
 
 def test_the_azure_cli_has_the_variables_of_the_opening(cloud, monkeypatch, tmp_path):

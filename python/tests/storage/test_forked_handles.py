@@ -1,12 +1,14 @@
 """A handle keeps to the store that it was opened on, whatever the variables say later."""
 
 import os
+import pickle
 import subprocess
 import sys
 
 import ledgerline as ll
 import pyarrow.parquet as pq
-from conftest import NO_SERVICE, ids, rows
+import pytest
+from conftest import NO_SERVICE, SCHEMA, ids, rows
 from pyarrow.fs import S3FileSystem
 
 SCRIPT = """
@@ -42,3 +44,40 @@ def test_a_first_read_of_an_imported_file_goes_by_the_variables_of_the_opening(u
     monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://{NO_SERVICE}")
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "later")
     assert ids(lake.table("t").scan()) == [1]
+
+
+def test_a_pickle_is_refused_where_the_variables_name_another_store(uri, monkeypatch):
+    sent = pickle.dumps(ll.open(uri))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://{NO_SERVICE}")
+    # A pool's worker that fails to unpickle its task dies, so the refusal comes with the first use.
+    copy = pickle.loads(sent)
+    for lake in copy, copy, pickle.loads(pickle.dumps(copy)):
+        with pytest.raises(ll.InvalidInputError, match="another endpoint"):
+            lake.create_table("t", SCHEMA)
+
+
+def test_a_pickle_knows_its_lake_at_another_endpoint_by_its_tables(uri, monkeypatch):
+    lake = ll.open(uri)
+    sent = pickle.dumps((lake, lake.create_table("t", SCHEMA)))
+    alias = os.environ["AWS_ENDPOINT_URL"].replace("127.0.0.1", "localhost")
+    monkeypatch.setenv("AWS_ENDPOINT_URL", alias)
+    pickle.loads(sent)[0].table("t").append(rows(1))
+    pickle.loads(sent)[1].append(rows(2))
+    assert ids(lake.table("t").scan()) == [1, 2]
+    lake.drop_table("t")
+    lake.create_table("t", SCHEMA)
+    with pytest.raises(ll.InvalidInputError, match="another endpoint"):
+        pickle.loads(sent)[0].table("t")
+
+
+def test_a_pickle_works_where_other_variables_name_the_same_store(uri, monkeypatch):
+    endpoints = os.environ["AWS_ENDPOINT_URL"]
+    with monkeypatch.context() as driver:
+        driver.setenv("AWS_SECRET_ACCESS_KEY", "the driver's")
+        driver.setenv("AWS_REGION", "eu-west-1")
+        driver.setenv("AWS_ENDPOINT_URL", "/, ".join(reversed(endpoints.split(","))) + "/")
+        sent = pickle.dumps(ll.open(uri))
+    pickle.loads(sent).create_table("t", SCHEMA)
+    sent = pickle.dumps(ll.open(uri, {"endpoint": endpoints}))
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://{NO_SERVICE}")
+    assert pickle.loads(sent).tables() == ["t"]

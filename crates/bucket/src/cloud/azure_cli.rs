@@ -28,19 +28,25 @@ pub fn add_to(options: &mut Vec<(String, String)>, url: &Url, then: &Surrounding
         Err(_) if has_credentials => return Ok(()),
         fields => fields?,
     };
+    let names_account = fields.contains_key("accountname");
     let theirs = fields.remove("accountname").or_else(|| account_in(fields.get("blobendpoint")?));
     // Other credentials must not go to the endpoint of an unknown account, nor a queue's to ours.
     let is_of_another_service =
         !fields.contains_key("blobendpoint") && fields.keys().any(|it| it.ends_with("endpoint"));
-    let is_elsewhere = (fields.get("blobendpoint").zip(get(Azure::Endpoint)))
-        .is_some_and(|(theirs, ours)| theirs.trim_end_matches('/') != ours.trim_end_matches('/'));
+    let is_same_endpoint = (fields.get("blobendpoint").zip(get(Azure::Endpoint)))
+        .map(|(theirs, ours)| theirs.trim_end_matches('/') == ours.trim_end_matches('/'));
+    // A gateway's path need not be an account's name.
+    let is_ours = is_same_endpoint == Some(true) && !names_account;
+    let is_elsewhere = is_same_endpoint == Some(false);
     if theirs.is_none() && (has_credentials || is_of_another_service || is_elsewhere) {
         return Ok(());
     }
     let in_address = url.host_str().and_then(|host| Some(host.split_once('.')?.0));
     let mut add = |key: &str, value: String| options.insert(0, (key.to_owned(), value));
     let account = match (in_address.or(get(Azure::AccountName)), theirs) {
-        (Some(ours), Some(theirs)) if !ours.eq_ignore_ascii_case(&theirs) => return Ok(()),
+        (Some(ours), Some(theirs)) if !is_ours && !ours.eq_ignore_ascii_case(&theirs) => {
+            return Ok(());
+        }
         (Some(ours), _) => Some(ours.to_owned()),
         (None, theirs) => theirs.inspect(|theirs| add("account_name", theirs.clone())),
     };

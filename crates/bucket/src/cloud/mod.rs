@@ -7,6 +7,7 @@ mod checksums;
 mod clients;
 mod connection;
 mod credentials;
+mod destination;
 mod dial;
 mod endpoints;
 mod general;
@@ -65,7 +66,8 @@ pub fn open(
     let clients = clients::build(url, &mut options, then, &heard, &pool)?;
     let endpoints = Endpoints::new(clients, Env::system().random());
     let order = Order::of(url, &options, then)?;
-    Ok(Arc::new(Cloud { root, endpoints, pool, heard, trusts_minio, order }))
+    let destination = destination::digest(url, &options, then)?;
+    Ok(Arc::new(Cloud { root, destination, endpoints, pool, heard, trusts_minio, order }))
 }
 
 /// A provider's client.
@@ -116,6 +118,7 @@ impl Client {
 struct Cloud {
     /// Empty, or ends in a slash.
     root: String,
+    destination: u64,
     endpoints: Endpoints<Client>,
     pool: Arc<Pool>,
     heard: Heard,
@@ -135,6 +138,10 @@ impl Cloud {
 
 #[async_trait]
 impl Bucket for Cloud {
+    fn destination(&self) -> Option<u64> {
+        Some(self.destination)
+    }
+
     fn dates_replies(&self) -> bool {
         true
     }

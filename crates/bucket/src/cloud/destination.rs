@@ -1,0 +1,43 @@
+//! The settings that choose among the stores which may each have a bucket of one name.
+
+use ledgerline_format::Result;
+use object_store::aws::AmazonS3ConfigKey as S3;
+use object_store::azure::AzureConfigKey as Azure;
+use object_store::gcp::GoogleConfigKey as Google;
+use url::Url;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::settings::{Key, parse, settings};
+use crate::Surroundings;
+use crate::open::switch;
+
+/// The options must include what a profile or a connection string adds.
+pub fn digest(url: &Url, options: &[(String, String)], then: &Surroundings) -> Result<u64> {
+    let choice = match url.scheme() {
+        "s3" | "s3a" => first_set(&[S3::S3Endpoint, S3::Endpoint], options, then)?,
+        "gs" => first_set(&[Google::BaseUrl], options, then)?,
+        _ => {
+            let is_in_address = url.host_str().is_some_and(|host| host.contains('.'));
+            let get = |key| first_set(&[key], options, then);
+            let account = get(Azure::AccountName)?.filter(|_| !is_in_address);
+            get(Azure::UseEmulator)?.or(get(Azure::Endpoint)?).or(account)
+        }
+    };
+    let choice = choice.unwrap_or_default();
+    let mut parts = Vec::from_iter(choice.split(',').map(|it| it.trim().trim_end_matches('/')));
+    parts.sort_unstable();
+    Ok(xxh3_64(parts.join(",").as_bytes()))
+}
+
+/// Any of these keys among the options comes before all of them in the environment.
+fn first_set<K: Key>(
+    keys: &[K],
+    options: &[(String, String)],
+    then: &Surroundings,
+) -> Result<Option<String>> {
+    let find = |among: Vec<(K, String)>| {
+        let mut set = keys.iter().filter_map(|key| among.iter().rfind(|(its, _)| its == key));
+        set.find(|(_, it)| !it.is_empty() && switch(it) != Some(false)).map(|(_, it)| it.clone())
+    };
+    Ok(find(parse(options)?).or(find(settings(options, then)?)))
+}
