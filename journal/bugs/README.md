@@ -716,3 +716,9 @@ One that is marked open may be so only in part, and its file says which.
 - [An outer column was taken for JSON by its name alone](json-of-another-branch.md)
 - [A frame's nested NaN became null, and other nested values failed](nested-values-of-frames.md)
 - [A window that passed on text failed, or made a sort spill](widened-windows.md)
+- [An Azure signature for a gateway was not sent](a-gateways-signature-was-dropped.md)
+- [A pickled lake wrote to another store](a-pickled-lake-wrote-to-another-store.md)
+- [A replacement joined a stray node, and the store stopped](a-replacement-joined-a-stray-node.md)
+- [Two empty nodes stopped a healthy store](empty-nodes-passed-for-an-older-store.md)
+- [A second store answered for one that ran the previous release](older-callers-counted-as-one.md)
+- [A folder was set aside with no room for its copy](the-reserve-counted-as-room-for-a-copy.md)

@@ -6,6 +6,6 @@
 
 **Cause.** The search for the last round failed on any damaged one that it met.
 
-**Fix.** The search passes over all but the last. A repair writes that again as `ended` if a bookmark shows that the lake has been written to.
+**Fix.** The search passes over all but the last, and the first of a backup that has not ended. A repair writes that again as `ended` if a bookmark shows that the lake has been written to.
 
 **Test.** `test_a_lake_that_was_a_backup_outlasts_a_damaged_round`.

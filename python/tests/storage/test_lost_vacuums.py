@@ -198,8 +198,13 @@ def test_a_repair_does_not_end_a_backup_whose_last_round_is_damaged(folder):
 
 def test_a_lost_old_checkpoint_does_not_hold_up_the_repair_of_another_table(folder):
     with ll.open(folder) as lake:
-        table, log = create(lake, folder, "true", retention=3600)
-        for id in range(400):
+        table, log = create(lake, folder, "true")
+        for id in range(100):
+            table.append(rows(id))
+        expire(table)
+        table.configure(retention=3600)
+        table.overwrite(rows(0))
+        for id in range(100):
             table.append(rows(id))
         other = lake.create_table("other", SCHEMA)
         other.append(rows(1))
@@ -210,3 +215,12 @@ def test_a_lost_old_checkpoint_does_not_hold_up_the_repair_of_another_table(fold
     done = subprocess.run([command(), "--lake", folder, "repair"], capture_output=True, text=True)
     assert done.returncode == 1 and "checkpoints/" in done.stdout + done.stderr
     assert ids(ll.open(folder).table("other").scan())[0] == 1
+
+
+def test_a_backup_whose_first_round_is_damaged_is_not_called_sound(folder):
+    backup = backed_up(folder)
+    (backup / "backup/rounds/0").write_bytes(b"x" * 40)
+    with pytest.raises(ll.CorruptError, match="rounds/0"):
+        ll.open(folder).backup(backup)
+    with pytest.raises(ll.CorruptError, match="rounds/0"):
+        ll.open(backup).verify()

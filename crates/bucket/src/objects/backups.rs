@@ -75,6 +75,7 @@ impl Objects {
         let (mut stride, mut is_bounded) = (1, false);
         // Only the last round counts, so damage to any other is passed over.
         let (mut highest, mut damage) = (last.as_ref().map(|(number, _)| *number), None);
+        let mut first_damage = None;
         loop {
             let number = highest.map_or(stride - 1, |highest| highest + stride);
             match self.read::<Round>(&round_key(number), Hedging::Normal).await {
@@ -84,13 +85,16 @@ impl Objects {
                 Ok(None) if stride == 1 => break,
                 Ok(None) => is_bounded = true,
                 Err(error @ Error::Corrupt { .. }) if stride < LONGEST_STRIDE => {
+                    first_damage = first_damage.or((number == 0).then(|| error.clone()));
                     (highest, damage) = (Some(number), Some(error));
                 }
                 Err(error) => return Err(error),
             }
             stride = if is_bounded { stride.div_ceil(2) } else { stride * 2 };
         }
-        damage.map_or(Ok(()), Err)?;
+        // A backup that has not ended is known by its first round, and cannot be copied without it.
+        let has_ended = last.as_ref().is_some_and(|(_, round)| round.phase == Phase::Ended);
+        damage.or(first_damage.filter(|_| !has_ended)).map_or(Ok(()), Err)?;
         let mut known = self.backups.last.lock();
         *known = last.into_iter().chain(known.take()).max_by_key(|(number, _)| *number);
         let is_live = known.as_ref().is_some_and(|(_, round)| round.phase != Phase::Ended);

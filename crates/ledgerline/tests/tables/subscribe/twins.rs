@@ -69,7 +69,7 @@ async fn work(run: &Run, lake: &Lake, changes: &Changes, way: u64) -> Result<()>
     let ledger = transaction.table("ledger").await?;
     if way == 5 { ledger.once(token) } else { ledger }.append(rows(&pairs)).await?;
     match transaction.commit().await {
-        // One output was dropped, and the other undropped, between their lookups (R11).
+        // One output was dropped, and the other undropped, between their lookups (`Names::check`).
         Err(Error::Conflict { reason: Reason::ReadChanged, table, .. })
             if outputs == OUTPUTS && outputs.contains(&&*table) =>
         {
