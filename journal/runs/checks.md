@@ -24,6 +24,19 @@ Their order was swapped. [That cause was later reproduced](unexplained.md).
 The 4,600 seeds were of three of the thirteen kinds, and neither those kinds nor the 46 mutants that did not run were recorded. Nor is it recorded that the mended mutants ran.
 No full run of `races`, `subscribers`, `faces`, `trim` or `losses` is recorded for that build.
 
+## After the fixes of the other broken promises
+
+At `e9a885e5`, each workload ran once on a busy machine, and a new process found every acknowledged commit. No commit was refused.
+
+| | Commits | p99 of an append in ms |
+|---|--:|--:|
+| `storm` | 18,076 | 296 |
+| `corvid`, at $13.49 a million | 18,067 | 382 |
+| `tenfold`, for 20 s | 59,840 | 1,284 |
+
+At `cf0315db`, the short check of subscribers failed 2 of 33 runs under load, and once in CI. The two that were traced showed [a wrong result of a statement](../bugs/a-third-start-missed-rows.md).
+After that fix, 44 short runs of all thirteen checks passed under load, four of them of subscribers.
+
 ## After the fixes of hangs and collapses
 
 At `abfebcba`, `storm`, `corvid` and `tenfold` (20 s) each ran once on a busy machine, and saved everything. The ration of readers was taken back afterwards.

@@ -196,6 +196,7 @@ fn keep_removed_files(missed: &mut Backlog) -> Vec<Bounds> {
     let mut taken = Vec::new();
     for change in missed.commits.iter_mut().map(|commit| &mut commit.change) {
         if matches!(change.operation, Operation::Overwrite | Operation::Merge)
+            && change.by_key.is_none()
             && !change.remove.is_empty()
             && !change.taken.is_empty()
         {

@@ -20,6 +20,7 @@ struct Run {
     /// The ids that were called done with no write.
     dismissed: RefCell<Vec<i64>>,
     restarts: Cell<u32>,
+    drops: Cell<u32>,
     /// The operator holds it from an unsubscribe until it has begun the name again.
     naming: tokio::sync::RwLock<()>,
     /// Saves with no write leave no row to begin again by, so the operator waits for their answers.
@@ -53,7 +54,7 @@ async fn work(run: &Run, lake: &Lake, changes: &Changes, way: u64) -> Result<()>
     let pairs = Vec::from_iter(ids.map(|id| (id, 0)));
     let outputs =
         [&[][..], &[], &OUTPUTS[..1], &OUTPUTS[1..], &OUTPUTS, &OUTPUTS[..1]][way as usize];
-    let transaction = lake.transaction(Isolation::default());
+    let (transaction, drops) = (lake.transaction(Isolation::default()), run.drops.get());
     for name in outputs {
         transaction.table(name).await?.append(rows(&pairs)).await?;
     }
@@ -71,7 +72,7 @@ async fn work(run: &Run, lake: &Lake, changes: &Changes, way: u64) -> Result<()>
     match transaction.commit().await {
         // One output was dropped, and the other undropped, between their lookups (`Names::check`).
         Err(Error::Conflict { reason: Reason::ReadChanged, table, .. })
-            if outputs == OUTPUTS && outputs.contains(&&*table) =>
+            if outputs == OUTPUTS && outputs.contains(&&*table) && run.drops.get() > drops =>
         {
             Err(Error::NotFound(table))
         }
@@ -136,7 +137,10 @@ async fn operate(world: &World, run: &Run, table: &Table, ledger: &Table) {
                 let (name, is_dropped) = (OUTPUTS[dice % 2], &mut is_dropped[dice % 2]);
                 match std::mem::replace(is_dropped, !*is_dropped) {
                     true => drop(lake.undrop_table(name, None).await.unwrap()),
-                    false => lake.drop_table(name).await.unwrap(),
+                    false => {
+                        lake.drop_table(name).await.unwrap();
+                        run.drops.update(|it| it + 1);
+                    }
                 }
             }
         }
