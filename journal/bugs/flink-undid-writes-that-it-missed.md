@@ -10,4 +10,4 @@
 
 **Test.** Flink's `IsolationTest`, which also has the writes that must not conflict, and a restore from a savepoint.
 
-**Cost.** Such a sink saves nothing until its input ends, or it would conflict with its own commits. So in a bounded streaming job, other tables may get their rows before it does.
+**Cost.** Such a sink saves nothing until its input ends, or it would conflict with its own commits. So [some jobs with further sinks are refused](flink-job-was-left-half-saved.md).

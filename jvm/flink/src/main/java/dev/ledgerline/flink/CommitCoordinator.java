@@ -57,7 +57,7 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
                     (key, shared) -> {
                       Committer found =
                           shared == null ? new Committer(new Saver(target)) : (Committer) shared;
-                      found.join(context.getOperatorId(), target.destination());
+                      found.join(context.getOperatorId(), target.destination(), readsItsTable());
                       return found;
                     });
   }
@@ -89,8 +89,8 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
               ? Answer.of(Status.DONE)
               : new Answer(
                   Status.REFUSED,
-                  "the input ended during a savepoint, so the new table may lack rows,"
-                      + " and no table has been changed");
+                  "the input ended during a savepoint, so the query may lack rows,"
+                      + " and no table has been changed by this sink");
       return CompletableFuture.completedFuture(verdict.wrap());
     }
     Answer answer = Answer.of(Status.DONE);
@@ -100,6 +100,10 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
       gather((Messages.Piece) request);
     }
     return CompletableFuture.completedFuture(answer.wrap());
+  }
+
+  private boolean readsItsTable() {
+    return read != null && read.table().id() == target.destination().id();
   }
 
   private Long versionRead() {
@@ -117,9 +121,9 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
     try {
       Progress progress =
           Progress.fromBytes(transfers.remove(offer.last().transfer()).toByteArray());
-      boolean writesIt = read != null && read.table().id() == target.destination().id();
       var part =
-          new Saver.Part(target.destination(), progress, read, writesIt ? versionRead() : null);
+          new Saver.Part(
+              target.destination(), progress, read, readsItsTable() ? versionRead() : null);
       return committer.offer(context.getOperatorId(), offer.checkpoint(), offer.isRestored(), part);
     } catch (IOException error) {
       return new Answer(Status.FAILED, error.toString());

@@ -168,6 +168,10 @@ final class CommitOperator extends AbstractStreamOperator<Void>
     return getOperatorConfig().isCheckpointingEnabled();
   }
 
+  private boolean holdsRows() {
+    return made == null ? read != null : createdAt == null;
+  }
+
   @Override
   public void processElement(StreamRecord<byte[]> element) {
     staged.add(Staged.fromBytes(element.getValue()));
@@ -178,13 +182,14 @@ final class CommitOperator extends AbstractStreamOperator<Void>
       long checkpoint, long timestamp, CheckpointOptions options, CheckpointStreamFactory streams)
       throws Exception {
     lastBarrier = checkpoint;
-    if (made != null
-        && createdAt == null
+    if (holdsRows()
         && options.getCheckpointType() instanceof SavepointType savepoint
         && savepoint.shouldDrain()) {
       // Draining ends the input, though the query has more rows.
       hasEnded = false;
-      LOG.warn("This job is stopped before its end, so it does not make {}", made.name());
+      LOG.warn(
+          "This job is stopped before its end, so it saves no rows in {}",
+          made == null ? target.destination().name() : made.name());
     }
     return super.snapshotState(checkpoint, timestamp, options, streams);
   }
@@ -208,7 +213,7 @@ final class CommitOperator extends AbstractStreamOperator<Void>
   public void endInput() throws Exception {
     hasEnded = true;
     if (!takesCheckpoints()) {
-      if (made != null) {
+      if (made != null || read != null) {
         ask(new Messages.Ended(lastBarrier));
       }
       // Another attempt makes the same rows again, so it must give them the same sequence.

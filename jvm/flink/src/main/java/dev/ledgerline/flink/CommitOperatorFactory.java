@@ -2,6 +2,8 @@ package dev.ledgerline.flink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.io.ObjectOutputStream;
 import java.util.UUID;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.runtime.jobgraph.OperatorID;
@@ -25,13 +27,29 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
   /** A job's id alone will not do for a new writer's name, as a deployment may fix it. */
   private final UUID plan = UUID.randomUUID();
 
+  /** Null once the job has been sent. */
+  private final transient JobSinks sinks;
+
   CommitOperatorFactory(
-      Target target, NewTable made, OwnRead read, Long replayFrom, boolean onlyResumes) {
+      Target target,
+      NewTable made,
+      OwnRead read,
+      Long replayFrom,
+      boolean onlyResumes,
+      JobSinks sinks) {
     this.target = target;
     this.made = made;
     this.read = read;
     this.replayFrom = replayFrom;
     this.onlyResumes = onlyResumes;
+    this.sinks = sinks;
+  }
+
+  private void writeObject(ObjectOutputStream out) throws IOException {
+    if (sinks != null) {
+      sinks.add(plan, target, read != null);
+    }
+    out.defaultWriteObject();
   }
 
   @Override

@@ -37,6 +37,9 @@ final class Committer {
   private final Map<OperatorID, Round> endings = new HashMap<>();
   private long saved = Long.MIN_VALUE;
 
+  /** A table whose sink has an {@link OwnRead}, and so holds its rows until its end, or null. */
+  private Destination savedLast;
+
   /** One transaction. */
   private static final class Round {
     final Map<OperatorID, Saver.Part> parts = new HashMap<>();
@@ -51,8 +54,11 @@ final class Committer {
     this.saver = saver;
   }
 
-  synchronized void join(OperatorID sink, Destination destination) {
+  synchronized void join(OperatorID sink, Destination destination, boolean readsItsTable) {
     sinks.put(sink, destination);
+    if (readsItsTable) {
+      savedLast = destination;
+    }
   }
 
   /** Says whether that was the last sink, and this has closed. */
@@ -82,6 +88,15 @@ final class Committer {
     } else if (sinks.size() > MOST_TABLES) {
       return new Answer(
           Status.REFUSED, "a job writes to " + MOST_TABLES + " tables of one lake at most");
+    } else if (isRestored && savedLast != null && sinks.size() > 1) {
+      // In a job that takes checkpoints, each sink makes such an offer before it takes any row.
+      return new Answer(
+          Status.REFUSED,
+          "this job reads and writes \""
+              + savedLast.name()
+              + "\", which is saved only at its end, so its checkpoints could leave it half saved."
+              + " Write its other tables in another job, or name a 'scan.version' to read,"
+              + " which is not checked for conflicts");
     } else if (checkpoint > saved) {
       round = rounds.computeIfAbsent(checkpoint, it -> new Round());
     }

@@ -145,7 +145,13 @@ public final class LakeSink {
             .transform(
                 "Commit " + table,
                 Types.VOID,
-                new CommitOperatorFactory(target, made, read, replayFrom, onlyResumes))
+                new CommitOperatorFactory(
+                    target,
+                    made,
+                    read,
+                    replayFrom,
+                    onlyResumes,
+                    JobSinks.of(rows.getExecutionEnvironment())))
             .forceNonParallel();
     DataStreamSink<Void> end = saved.sinkTo(new DiscardingSink<>()).name(table).setParallelism(1);
     uids.apply("stage").ifPresent(staged::uid);
@@ -186,6 +192,7 @@ public final class LakeSink {
             : rows;
     var upstream = new Upstream(input.getTransformation());
     upstream.requireAllDeletes();
+    upstream.requireRetractions();
     if (layout.isKeyed()) {
       upstream.giveOldRows();
       upstream.keepUpdatesWhole();

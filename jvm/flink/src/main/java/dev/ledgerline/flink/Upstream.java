@@ -31,6 +31,15 @@ record Upstream(Transformation<?> last) {
           "SinkMaterializer|ChangelogNormalize|\\w*(Aggregate|Rank|Limit|Sort|Deduplicate)|"
               + "MultiJoin|Join(?=\\(joinType=\\[Full)");
 
+  /**
+   * Those that keep only the best rows so far, and so have none to put in a deleted one's place.
+   */
+  private static final Pattern KEEPS_ONLY_BEST =
+      operator(
+          "(Rank|SortLimit)(?=\\(.*strategy=\\[UpdateFastStrategy)|"
+              + "(Local)?GroupAggregate(?=\\(.*[\\[ ](MIN|MAX)\\([^()]*\\) (AS|FILTER) )");
+
+  private static final Pattern WINDOW = operator("\\w*WindowAggregate");
   private static final Pattern NORMALIZE = operator("ChangelogNormalize");
   private static final Pattern VALUES = operator("Values");
   private static final Pattern JOIN = operator("(Multi|Lookup|Temporal)?Join");
@@ -120,8 +129,12 @@ record Upstream(Transformation<?> last) {
 
   private static void giveOldRowsTo(Transformation<?> step) {
     // On a temporal join's other side, an old row would erase a version.
-    (is(step, TEMPORAL_JOIN) ? step.getInputs().subList(0, 1) : step.getInputs())
-        .forEach(Upstream::takeOldRowsFrom);
+    drivingInputs(step).forEach(Upstream::takeOldRowsFrom);
+  }
+
+  /** All but the versions that a temporal join looks up. */
+  private static List<Transformation<?>> drivingInputs(Transformation<?> step) {
+    return is(step, TEMPORAL_JOIN) ? step.getInputs().subList(0, 1) : step.getInputs();
   }
 
   private static void takeOldRowsFrom(Transformation<?> step) {
@@ -156,6 +169,31 @@ record Upstream(Transformation<?> last) {
       return step.getInputs().subList(0, 1);
     }
     return is(step, NEEDS_ALL_ROWS) ? step.getInputs() : List.of();
+  }
+
+  /**
+   * Fails if a step would ignore a table's deletes. Behind a ChangelogNormalize, the planner takes
+   * a key's values to stay for ever, since no update changes them.
+   */
+  void requireRetractions() {
+    List<String> tables =
+        steps(KEEPS_ONLY_BEST).flatMap(Upstream::normalized).map(Reading::name).distinct().toList();
+    if (!tables.isEmpty()) {
+      throw new InvalidInputException(
+          "Flink's plan for this MIN, MAX or Top-N would ignore deletes."
+              + " Put the hint /*+ OPTIONS('scan.old-rows' = 'true') */ after "
+              + String.join(" and ", tables));
+    }
+  }
+
+  /** The sources whose deletes reach a step through a ChangelogNormalize. */
+  private static Stream<Reading> normalized(Transformation<?> step) {
+    if (is(step, NORMALIZE)) {
+      return new Upstream(step).readings().filter(Reading::isPlannedAsUpserts);
+    }
+    return is(step, WINDOW)
+        ? Stream.empty()
+        : drivingInputs(step).stream().flatMap(Upstream::normalized);
   }
 
   /** Fails if Flink would drop the deletes of the rows that a source has skipped. */

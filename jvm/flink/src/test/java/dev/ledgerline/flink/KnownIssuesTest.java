@@ -76,6 +76,25 @@ class KnownIssuesTest extends WithSql {
   }
 
   @Test
+  void deletedKeysLeaveMaximaAheadOfOtherSinks() throws Exception {
+    elsewhere(
+        "CREATE TABLE t (id BIGINT, n BIGINT, PRIMARY KEY (id, n))",
+        "INSERT INTO t VALUES (1, 1), (1, 2)");
+    var changes = upserts("SELECT id, MAX(n) AS n FROM t GROUP BY id");
+    var seen = new ArrayDeque<Object>();
+    try {
+      seen.add(changes.next().getField(1));
+      elsewhere("DELETE FROM t WHERE n = 2", "INSERT INTO t VALUES (2, 2)");
+      for (Row row = changes.next(); row.getField(0).equals(1L); row = changes.next()) {
+        seen.add(row.getField(1));
+      }
+    } finally {
+      changes.close();
+    }
+    expectedToFail(() -> assertThat(seen.getLast()).isEqualTo(1L));
+  }
+
+  @Test
   void upsertsThatStopMatchingLeaveJoinsAheadOfOtherSinks() throws Exception {
     elsewhere(
         "CREATE TABLE t (id BIGINT PRIMARY KEY, kg BIGINT)",

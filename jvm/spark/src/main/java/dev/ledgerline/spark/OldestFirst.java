@@ -10,9 +10,14 @@ import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.spark.sql.catalyst.expressions.Ascending$;
+import org.apache.spark.sql.catalyst.expressions.AttributeReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.SortOrder$;
+import org.apache.spark.sql.catalyst.plans.logical.EventTimeWatermark;
+import org.apache.spark.sql.catalyst.plans.logical.Filter;
+import org.apache.spark.sql.catalyst.plans.logical.Generate;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.Sort;
@@ -22,6 +27,7 @@ import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRe
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import scala.collection.immutable.Seq;
 
 /**
  * Sorts the rows that a stream begins with by their ids. A sink with a key takes each key's last
@@ -30,6 +36,8 @@ import org.apache.spark.sql.types.StructType;
 final class OldestFirst extends Rule<LogicalPlan> {
   private static final StructField ID =
       DataTypes.createStructField(LakeTable.ROW_ID, DataTypes.LongType, false);
+  private static final List<Class<?>> CARRY_IDS =
+      List.of(Project.class, Filter.class, Generate.class, EventTimeWatermark.class, Join.class);
 
   /** A part whose rows end in their ids. */
   record WithIds(Part part) implements Part {
@@ -43,30 +51,56 @@ final class OldestFirst extends Rule<LogicalPlan> {
     return columns.add(ID);
   }
 
+  /** A join keeps no order, so the sort follows the last one with rows that are no stream's. */
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
-    if (!(plan instanceof StreamingDataSourceV2ScanRelation read
-        && read.stream() instanceof LakeStream stream
-        && read.endOffset().isDefined()
-        && Interrupts.plainly(
-            () -> stream.needsSorting(read.startOffset().get(), read.endOffset().get())))) {
-      return plan.isStreaming() ? plan.mapChildren(this::apply) : plan;
+    if (!plan.isStreaming()) {
+      return plan;
+    } else if (!(plan instanceof Join || plan.children().isEmpty()) || !needsSorting(plan)) {
+      return plan.mapChildren(this::apply);
     }
     var id = DataTypeUtils.toAttribute(ID);
-    var columns = new ArrayList<>(asJava(read.output()));
-    var shown = asScala(List.<NamedExpression>copyOf(columns)).toList();
-    columns.add(id);
-    var numbered =
-        read.copy(
-            read.relation(),
-            read.scan(),
-            asScala(columns).toList(),
-            stream,
-            read.startOffset(),
-            read.endOffset());
     var order =
         SortOrder$.MODULE$.apply(id, Ascending$.MODULE$, asScala(List.<Expression>of()).toList());
     return new Project(
-        shown, new Sort(asScala(List.of(order)).toList(), true, numbered, scala.Option.empty()));
+        asScala(List.<NamedExpression>copyOf(asJava(plan.output()))).toList(),
+        new Sort(asScala(List.of(order)).toList(), true, numbered(plan, id), scala.Option.empty()));
+  }
+
+  /** Whether each of its rows comes from one row of a batch that is out of order. */
+  private static boolean needsSorting(LogicalPlan plan) {
+    if (plan instanceof StreamingDataSourceV2ScanRelation read) {
+      return read.stream() instanceof LakeStream stream
+          && read.endOffset().isDefined()
+          && Interrupts.plainly(
+              () -> stream.needsSorting(read.startOffset().get(), read.endOffset().get()));
+    }
+    var streams = asJava(plan.children()).stream().filter(LogicalPlan::isStreaming).toList();
+    return CARRY_IDS.contains(plan.getClass())
+        && streams.size() == 1
+        && needsSorting(streams.get(0));
+  }
+
+  /** The same rows, each of which ends in its id. */
+  private static LogicalPlan numbered(LogicalPlan plan, AttributeReference id) {
+    if (plan instanceof StreamingDataSourceV2ScanRelation read) {
+      return read.copy(
+          read.relation(),
+          read.scan(),
+          plus(read.output(), id),
+          read.stream(),
+          read.startOffset(),
+          read.endOffset());
+    } else if (plan instanceof Project project) {
+      return new Project(plus(project.projectList(), id), numbered(project.child(), id));
+    }
+    return new Project(
+        plus(plan.output(), id), plan.mapChildren(it -> it.isStreaming() ? numbered(it, id) : it));
+  }
+
+  private static <T> Seq<T> plus(Seq<? extends T> columns, T last) {
+    var all = new ArrayList<T>(asJava(columns));
+    all.add(last);
+    return asScala(all).toList();
   }
 }

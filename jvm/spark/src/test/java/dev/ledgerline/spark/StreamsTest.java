@@ -80,6 +80,27 @@ class StreamsTest extends WithSpark {
     assertThat(sql("SELECT * FROM b")).containsExactly("0 15", "1 24", "2 15");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"inner broadcast", "left merge", "semi shuffle_hash"})
+  void aKeysNewestRowWinsThroughJoins(String join) throws Exception {
+    sql("CREATE TABLE a (id BIGINT, kg BIGINT, depot INT) PARTITIONED BY (depot)");
+    table("b", Fixtures.KEYED);
+    for (int kg = 0; kg < 6; kg++) {
+      sql("INSERT INTO a SELECT id, %1$d, (id + %1$d) %% 3 FROM range(0, 3, 1, 1)".formatted(kg));
+    }
+    command("compact a");
+    String[] how = join.split(" ");
+    Dataset<Row> rows =
+        spark
+            .readStream()
+            .table("a")
+            .selectExpr("id", "kg", "explode(array(depot)) AS depot", "timestamp_seconds(kg) AS at")
+            .withWatermark("at", "1 hour")
+            .join(spark.range(3).toDF("depot").hint(how[1]), "depot", how[0]);
+    drain(writer(spark.range(3).join(rows, "id").select("id", "kg"), "live"));
+    assertThat(sql("SELECT * FROM b")).containsExactly("0 5", "1 5", "2 5");
+  }
+
   @Test
   void aRunShutsOutTheOneBeforeIt() throws Exception {
     Table source = table("a", TableOptions.DEFAULT, 1, 10);
