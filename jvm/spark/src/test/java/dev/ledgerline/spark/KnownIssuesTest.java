@@ -2,15 +2,18 @@ package dev.ledgerline.spark;
 
 import static dev.ledgerline.Fixtures.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
+import dev.ledgerline.TableOptions;
 import java.util.List;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.api.java.UDF0;
+import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.Test;
 
@@ -69,5 +72,21 @@ class KnownIssuesTest extends WithSpark {
     spark.udf().register("known", (UDF0<Long>) kg::value, DataTypes.LongType);
     write(table::upsert, 1, 500);
     expectedToFail(() -> refuses("INSERT OVERWRITE t SELECT 1, known() + 1", "conflicts"));
+  }
+
+  @Test
+  void streamsGiveRowIds() throws Exception {
+    table("a", TableOptions.DEFAULT, 1, 10);
+    table("b", TableOptions.DEFAULT);
+    var query =
+        spark
+            .readStream()
+            .table("a")
+            .selectExpr("id", "_row_id AS kg")
+            .writeStream()
+            .option("checkpointLocation", folder.resolve("ids").toString())
+            .trigger(Trigger.AvailableNow())
+            .toTable("b");
+    expectedToFail(() -> assertThatCode(query::awaitTermination).doesNotThrowAnyException());
   }
 }
