@@ -722,3 +722,6 @@ One that is marked open may be so only in part, and its file says which.
 - [Two empty nodes stopped a healthy store](empty-nodes-passed-for-an-older-store.md)
 - [A second store answered for one that ran the previous release](older-callers-counted-as-one.md)
 - [A folder was set aside with no room for its copy](the-reserve-counted-as-room-for-a-copy.md)
+- [Flink's MIN, MAX and Top-N of a key column ignored deletes](flink-extremes-of-a-key-ignored-deletes.md)
+- [A Flink job that read its own table was left half saved](flink-job-was-left-half-saved.md)
+- [A Spark stream that selects `_row_id` fails](spark-stream-of-row-ids-fails.md)

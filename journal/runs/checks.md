@@ -35,7 +35,7 @@ At `e9a885e5`, each workload ran once on a busy machine, and a new process found
 | `tenfold`, for 20 s | 59,840 | 1,284 |
 
 At `cf0315db`, the short check of subscribers failed 2 of 33 runs under load, and once in CI. The two that were traced showed [a wrong result of a statement](../bugs/a-third-start-missed-rows.md).
-After that fix, 44 short runs of all thirteen checks passed under load, four of them of subscribers.
+After that fix, 44 short runs of all thirteen checks passed under load, four of them of subscribers, and later 20 more of that one.
 
 ## After the fixes of hangs and collapses
 
