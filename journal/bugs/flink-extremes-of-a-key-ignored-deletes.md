@@ -11,3 +11,5 @@
 **Test.** Flink's `ExtremesTest`. `KnownIssuesTest.deletedKeysLeaveMaximaAheadOfOtherSinks` has what is open.
 
 **Cost.** Such a query needs the hint and a start with no state, even if its table never loses a row.
+
+**Open.** Ahead of any other sink, or in a plain `SELECT`, nothing refuses the plan.

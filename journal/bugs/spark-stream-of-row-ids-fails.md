@@ -6,6 +6,6 @@
 
 **Cause.** Spark plans the metadata column, but the stream reads only the table's own columns.
 
-**Fix.** None has been tried.
+**Open.** No fix has been tried.
 
 **Test.** Spark's `KnownIssuesTest.streamsGiveRowIds` is expected to fail.
