@@ -103,12 +103,13 @@ class Overtaker(Director):
         self._kinds = KINDS + random.choice([[], ["bump"]])  # their locks slow a burst down
         with ExitStack() as self._handles:
             subscribers = self._run()
-            # A last append to each table shows where its log is, and leaves no part undecided.
+            # Any write must get past undecided parts. A last append shows where the log is.
             lake = self._handles.enter_context(Client(self._watched, self.recorder, "direct").lake)
-            last, self._kinds = Handle(lake, self.names), ["append"]
+            last = Handle(lake, self.names)
             for name, table in last.tables.items():
-                while not (write := self._write(last, name)).is_saved:
-                    pass
+                for kinds in self._kinds, ["append"]:
+                    while not (write := self._write(last, name, kinds)).is_saved:
+                        pass
                 for poll, batches in subscribers[name]:
                     self._catch_up(poll, batches, write.steps[name][1])
                 patiently(partial(self._scan, {name: table}, "latest"))
@@ -176,9 +177,9 @@ class Overtaker(Director):
 
         self._send(handle, tag, write, commit)
 
-    def _write(self, handle: Handle, name: str) -> Write:
+    def _write(self, handle: Handle, name: str, kinds: list[str] | None = None) -> Write:
         tag, table = next(self._tags), handle.tables[name]
-        step = _step(tag, self._kinds)
+        step = _step(tag, kinds or self._kinds)
         write, more = Write({name: step}), dict[str, Any](labels={"tag": f"<{tag}>"})
         if step[0] == "put" and random.random() < 0.3:
             write.since = more["since"] = patiently(table.version)
