@@ -725,3 +725,8 @@ One that is marked open may be so only in part, and its file says which.
 - [Flink's MIN, MAX and Top-N of a key column ignored deletes](flink-extremes-of-a-key-ignored-deletes.md)
 - [A Flink job that read its own table was left half saved](flink-job-was-left-half-saved.md)
 - [A Spark stream that selects `_row_id` fails](spark-stream-of-row-ids-fails.md)
+- [The purge of a subscriber's output forgot a dropped column](a-purge-forgot-an-untold-drop.md)
+- [A redone statement failed on a row that an overwrite had removed](a-redo-failed-on-a-row-that-was-gone.md)
+- [Transactions that overwrote and appended refused an update of another partition](an-overwrite-with-an-append-refused-updates.md)
+- [One table's damaged history held up the repair of another](damaged-history-held-up-other-repairs.md)
+- [An engine's rewrite swapped the rows of a doubled key](engines-rewrite-swapped-a-keys-rows.md)

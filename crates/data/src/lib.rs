@@ -42,6 +42,7 @@ mod partition;
 mod portable;
 mod properties;
 mod read;
+mod row_hashes;
 mod seal;
 mod shape;
 mod spool;
@@ -75,6 +76,7 @@ pub use portable::{
 };
 pub use properties::check_property_name;
 pub use read::{Batches, FileBatches, Positions, Reader};
+pub use row_hashes::row_hashes;
 pub use seal::{check_seal, seal, seal_parts};
 pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};
 pub use spool::Spool;

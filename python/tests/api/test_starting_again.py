@@ -163,3 +163,23 @@ def test_a_conflict_is_not_taken_for_that_of_a_namesake(lake):
     lake.sql("UPDATE q SET v = 7")
     with pytest.raises(ll.ConflictError):
         transaction.commit()
+
+
+@pytest.mark.parametrize("deletes", [False, True])
+def test_an_update_minds_the_keys_of_a_transaction_that_also_overwrites(uri, overtaken, deletes):
+    schema, lake = pa.schema([(name, pa.int64()) for name in ("id", "day", "v")]), ll.open(uri)
+    table = lake.create_table("t", schema, key=["id"], partition_by=["day"])
+    table.append({"id": [1, 2, 99], "day": [1, 1, 2], "v": [0, 0, 0]})
+
+    def rival():
+        table.append([{"id": 7, "day": 2, "v": 0}])
+        with lake.transaction() as transaction:
+            own = transaction.table(table)
+            own.delete(keys={"id": [2, 7]}) if deletes else own.upsert(
+                {"id": [2, 7], "day": [3, 3], "v": [5, 5]}
+            )
+            own.overwrite([{"id": 98, "day": 2, "v": 0}], where="day = 2")
+
+    overtaken("UPDATE t SET v = v + 1 WHERE id BETWEEN 0 AND 9", rival)
+    found = sorted((it["id"], it["v"]) for it in table.scan().to_arrow().to_pylist())
+    assert found == [(1, 1), *[(2, 6), (7, 6)] * (not deletes), (98, 0)]

@@ -64,16 +64,6 @@ def test_a_row_that_a_transaction_missed_stays_the_newer_of_its_key(lake, table)
     assert values(table, "depot") == ["rome"]
 
 
-@known("an engine's rewrite gives new ids to the rows that it keeps")
-def test_an_engines_delete_of_another_row_keeps_the_order_of_a_doubled_key(catalog):
-    table = catalog.lake.create_table("t", SCHEMA, key=["id"])
-    table.append(rows(1, 2, depot="old"))
-    table.append(rows(1, depot="new"))
-    catalog.load("t").delete("id = 2")
-    table.upsert({"id": [1], "kg": [77]})
-    assert table.scan().to_arrow()["depot"].to_pylist() == ["new"]
-
-
 @known("a batch tells of a dropped column's values only at a restore")
 def test_a_sum_is_right_after_its_column_is_dropped_and_added_again(lake, table):
     table.append({"id": [1], "kg": [20]})

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use ledgerline::{
     Error, LiveFile, Operation, Plan, Reason, Result, Table, TableView, Target, Version,
 };
-use ledgerline_data::Reader;
+use ledgerline_data::{Reader, row_hashes};
 use ledgerline_format::{Bounds, Change, DataFile, Filter};
 
 use super::likely_keys;
@@ -187,7 +187,7 @@ async fn each_hash(
 ) -> Result<()> {
     let mut batches = view.read(Reader::new(view.shape(), columns, None)?, plan);
     while let Some(batch) = batches.try_next().await? {
-        likely_keys::hashes(batch.columns())?.into_iter().for_each(&mut take);
+        row_hashes(batch.columns())?.into_iter().for_each(&mut take);
     }
     Ok(())
 }

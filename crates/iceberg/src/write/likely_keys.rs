@@ -6,13 +6,11 @@
 use std::collections::HashSet;
 
 use arrow::array::{Array, ArrayRef};
-use arrow::row::{RowConverter, SortField};
 use futures::TryStreamExt;
 use itertools::Itertools;
-use ledgerline::{Error, Plan, Result, TableView};
-use ledgerline_data::Reader;
+use ledgerline::{Plan, Result, TableView};
+use ledgerline_data::{Reader, row_hashes};
 use ledgerline_format::Filter;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// The hashes of a write's values and its rivals' are held in memory, if there are no more.
 const MOST_VALUES: u64 = 4 << 20;
@@ -106,18 +104,9 @@ async fn columns(view: &TableView, plan: Plan) -> Result<Vec<Column>> {
 fn unless_null(columns: &[ArrayRef]) -> Result<Column> {
     let nulls = Vec::from_iter(columns.iter().filter_map(Array::logical_nulls));
     let is_whole = |row: usize| nulls.iter().all(|it| it.is_valid(row));
-    Ok(hashes(columns)?
+    Ok(row_hashes(columns)?
         .into_iter()
         .enumerate()
         .map(|(row, it)| is_whole(row).then_some(it))
         .collect())
-}
-
-/// One for each row.
-pub fn hashes(columns: &[ArrayRef]) -> Result<Vec<u64>> {
-    let fields = columns.iter().map(|it| SortField::new(it.data_type().clone()));
-    let rows = RowConverter::new(fields.collect())
-        .and_then(|converter| converter.convert_columns(columns))
-        .map_err(|error| Error::Unsupported(error.to_string()))?;
-    Ok(rows.iter().map(|row| xxh3_64(row.data())).collect())
 }

@@ -34,6 +34,7 @@ pub(crate) use keyed::KeyedWrite;
 use partial::{Given, Keeping};
 use redo::Trail;
 pub(crate) use rows::OrderedWriter;
+pub use rows::copies::InOrder;
 pub use rows::distributed::{EditPlan, StagedEdits};
 
 use crate::grown::Grown;

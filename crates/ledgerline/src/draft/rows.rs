@@ -1,5 +1,6 @@
 //! Writes that take rows away. They name rows by id, so they hold wherever compaction moves them.
 
+pub mod copies;
 pub mod distributed;
 mod doubled;
 mod editor;

@@ -136,7 +136,7 @@ pub(super) async fn require_no_doubles(
 }
 
 /// Gives each row its place in these files for an id.
-fn numbered(files: &[DataFile]) -> Vec<LiveFile> {
+pub(super) fn numbered(files: &[DataFile]) -> Vec<LiveFile> {
     let number = |next: &mut u64, file: &DataFile| {
         let first_row = std::mem::replace(next, *next + file.rows);
         Some(LiveFile { id: first_row, first_row, file: file.clone() })

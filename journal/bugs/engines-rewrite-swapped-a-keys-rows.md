@@ -1,0 +1,15 @@
+# An engine's rewrite swapped the rows of a doubled key
+
+**Found by** an independent test of writes, run by a model.
+
+**Showed.** Appends left a key in two files. PyIceberg deleted another row of the older file, and a partial upsert then kept the older row's values.
+
+**Cause.** An engine copies the rows that it keeps into new files. The copies get new ids, and the highest id counts as a key's newest row.
+
+**Fix.** A written row that equals a taken one is its copy, and keeps its place among its key's rows. Newer rows of that key in other files are written again after it (`draft/rows/copies.rs`). A refusal would have stopped every engine's delete in a table that a stream has doubled.
+
+**Test.** `python/tests/engines/test_iceberg_doubled_keys.py`.
+
+**Cost.** A rewrite of a table with a key reads its own keys back, looks them up in the table, and holds 48 more bytes a row. A row that is written again shows in the change feed as the engine's own copies do, and a racing change of it refuses the rewrite.
+
+**Open.** An engine does not say which row an updated one replaces. So if one statement changes several rows of a key, they are in the order in which it wrote them (a case of `test_sparks_update_keeps_the_order_of_a_keys_rows` is expected to fail).
