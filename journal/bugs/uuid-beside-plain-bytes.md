@@ -6,9 +6,9 @@
 
 **Cause.** `append` stores its 16 bytes, and a parameter is its text. SQL's `INSERT` stored the 36 bytes of that text.
 
-**Fix.** Such a parameter is refused wherever it would become plain bytes, and is followed there through subqueries. A cast to text makes it plain text. To take it for 16 bytes would have missed the rows that SQL has stored.
+**Fix.** Such a parameter is refused wherever it would become plain bytes, and is followed there through subqueries, structs, maps and lists. A cast to text makes it plain text. To take it for 16 bytes would have missed the rows that SQL has stored.
 
-**Test.** `test_a_uuid_is_not_taken_for_its_text_beside_plain_bytes`.
+**Test.** `test_a_uuid_is_not_taken_for_its_text_beside_plain_bytes` and `test_a_wrapped_uuid_is_not_taken_for_its_text_beside_plain_bytes`.
 
 **Cost.** Such a statement must be given `id.bytes` or `str(id)`.
 

@@ -154,3 +154,26 @@ def test_a_merge_finds_a_uuid_key_by_its_text(lake):
         SELECT id, kg, owner.id AS owner FROM k"""
     a, b, c = IDS.values()
     assert answer(lake, f"{SETUP}; {script}") == [(a, 1, c), (b, 20, None), (c, 30, None)]
+
+
+@pytest.mark.parametrize(
+    ("wrapped", "unwrapped"),
+    [
+        ("{'a': $id}", "y.a"),
+        ("{'a': {'b': $id}}", "y['a']['b']"),
+        ("[{'a': $id}]", "y[1]['a']"),
+        ("map(['a'], [$id])", "y['a']"),
+        ("map(['a'], [$id])", "map_values(y)[1]"),
+        ("array_sort([$id])", "y[1]"),
+        ("[[$id]]", "flatten(y)[1]"),
+        ("coalesce($id, $id)", "y"),
+    ],
+)
+def test_a_wrapped_uuid_is_not_taken_for_its_text_beside_plain_bytes(lake, wrapped, unwrapped):
+    id = IDS["a"]
+    lake.create_table("t", pa.schema({"v": pa.binary()})).append({"v": [id.bytes, b"text"]})
+    query = f"SELECT v FROM t, (SELECT {wrapped} AS y) s WHERE v = {unwrapped}"
+    with pytest.raises(ll.InvalidInputError, match="plain bytes"):
+        lake.sql(query, params={"id": id}).to_arrow()
+    for given, found in (id.bytes, id.bytes), ("text", b"text"):
+        assert lake.sql(query, params={"id": given}).to_arrow()["v"].to_pylist() == [found]

@@ -147,7 +147,7 @@ impl UuidText {
             Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
                 if field.data_type().is_string() { Vec::new() } else { Self::origins(expr) }
             }
-            Expr::ScalarFunction(it) if matches!(it.name(), "named_struct" | "struct" | "map") => {
+            Expr::ScalarFunction(it) if passes_on_parts(it.name()) => {
                 it.args.iter().flat_map(Self::origins).collect()
             }
             _ if std::ptr::eq(uncast(origin), origin) => vec![origin],
@@ -177,6 +177,13 @@ impl UuidText {
     pub fn refuse<T>() -> Result<T> {
         plan_err!("a UUID cannot meet plain bytes: give its 16 bytes or its text instead")
     }
+}
+
+/// Whether a function only builds, rearranges or takes apart structs, maps or lists.
+fn passes_on_parts(function: &str) -> bool {
+    matches!(function, "named_struct" | "struct" | "get_field" | "flatten")
+        || function.starts_with("map")
+        || function.starts_with("array_") && function != "array_to_string"
 }
 
 /// Takes the marks off a value whose cast asks for text and no bytes, as in `$ids::TEXT[]`.
