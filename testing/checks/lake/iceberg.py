@@ -187,6 +187,9 @@ def _outcome(reply):
     if reply.status_code >= 500:
         return {"outcome": "unknown", "error": "CommitUnknownError"}
     error = "ConflictError" if reply.status_code == 409 else f"HTTP {reply.status_code}"
+    # The protocol has one answer for both. `kept` judges whether the grace was over.
+    if error == "ConflictError" and "older than the table's grace period" in reply.text:
+        error = "ExpiredError"
     return {"outcome": "refused", "error": error}
 
 
