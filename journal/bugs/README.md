@@ -730,3 +730,4 @@ One that is marked open may be so only in part, and its file says which.
 - [Transactions that overwrote and appended refused an update of another partition](an-overwrite-with-an-append-refused-updates.md)
 - [One table's damaged history held up the repair of another](damaged-history-held-up-other-repairs.md)
 - [An engine's rewrite swapped the rows of a doubled key](engines-rewrite-swapped-a-keys-rows.md)
+- [A redone upsert reached subscribers as an update](a-redone-upsert-came-as-an-update.md)

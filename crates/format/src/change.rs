@@ -282,6 +282,9 @@ pub struct Change {
     /// Its committer's word that it is an append whose writer had read the table. No rule depends on it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_read: bool,
+    /// It was given as a change by key, and was then redone by row ids. No rule depends on it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub was_by_key: bool,
     /// In a request: the lock under which it was finished, and which it need not wait for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lock: Option<u64>,

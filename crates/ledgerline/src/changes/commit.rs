@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
+use itertools::Itertools;
 use ledgerline_data::{Batches, Keys, ROW_ID_COLUMN, Reader, evolve, key_hashes, row_ids};
 use ledgerline_format::{Attached, ByKey, Change, Commit, Definition, Filter, IdSet};
 
@@ -43,6 +44,9 @@ impl Changes {
         if change.undone > 0 {
             let live = before.row_ids(&new.files).await? - self.ids(&change.kill).await?;
             new.ids = Some(Arc::new(live));
+        }
+        if change.was_by_key && !self.old_rows {
+            return self.of_redone_upserts(commit, &before, gone, new).await;
         }
         let by_key =
             self.updates_by_key || matches!(change.operation, Operation::Upsert | Operation::Merge);
@@ -149,13 +153,47 @@ impl Changes {
         let deleted = self.deleted_keys(&[(commit, keys)]).await?.concat();
         let mut gone = stream::empty().boxed();
         if !deleted.is_empty() {
-            let (before, this) = (self.view(mark.version - 1).await?, self.clone());
+            let before = self.view(mark.version - 1).await?;
             let rows = superseded(&before, &commit.change, deleted).await?;
-            let keys = read(&before, self.key_reader()?, rows);
-            gone = keys.map(move |keys| this.label_deleted(&keys?, mark)).boxed();
+            gone = read(&before, self.key_reader()?, rows);
         }
-        let mut upserts = Upserts::new(keys.clone());
-        let new = self.read(self.reader_after(commit).await?, commit.added().collect());
+        let new = Selection { files: commit.added().collect(), ids: None };
+        self.labelled_by_key(commit, Upserts::new(keys.clone()), gone, new).await
+    }
+
+    /// The same for one that lists the rows which it takes away, and not its keys.
+    async fn of_redone_upserts(
+        self,
+        commit: &Commit,
+        before: &TableView,
+        gone: Selection,
+        new: Selection,
+    ) -> Result<Batches> {
+        let mut upserted = new.clone();
+        upserted.files.retain(|live| live.file.amends);
+        let (old, written, upserted) = futures::try_join!(
+            self.keys(gone.clone()),
+            self.keys(new.clone()),
+            self.keys(upserted)
+        )?;
+        let deleted = Keys::new(old.difference(&written).copied().sorted().collect(), Filter::ALL);
+        let gone = read(before, self.key_reader()?.with_keys(Arc::new(deleted)), gone);
+        let upserts = Upserts::new(old.union(&upserted).copied().collect());
+        self.labelled_by_key(commit, upserts, gone, new).await
+    }
+
+    /// The keys that a change by key has `deleted`, and then its new rows.
+    async fn labelled_by_key(
+        self,
+        commit: &Commit,
+        mut upserts: Upserts,
+        deleted: Batches,
+        new: Selection,
+    ) -> Result<Batches> {
+        let (mark, this) = (commit.mark, self.clone());
+        let gone = deleted.map(move |keys| this.label_deleted(&keys?, mark));
+        let reader = new.ids.into_iter().fold(self.reader_after(commit).await?, Reader::only);
+        let new = self.read(reader, new.files);
         Ok(gone.chain(new.map(move |it| self.label_upserts(it?.1, mark, &mut upserts))).boxed())
     }
 

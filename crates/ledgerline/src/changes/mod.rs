@@ -299,6 +299,7 @@ impl Changes {
     fn only_appends(&self, commit: &Commit) -> bool {
         let change = &commit.change;
         let spares_rows = change.by_key.is_none()
+            && !change.was_by_key
             && change.kill.is_none()
             && change.retire.is_none()
             && change.remove.is_empty()

@@ -104,7 +104,11 @@ impl Upsert {
 
     async fn edit(&self, lock: Option<u64>) -> Result<Edit> {
         let reach = reach_of(&self.keys, &self.revised.base);
-        self.revised.edit(lock, |edit| edit.depend_on(reach)).await
+        let mut edit = self.revised.edit(lock, |edit| edit.depend_on(reach)).await?;
+        if let Some(change) = &mut edit.change {
+            Arc::make_mut(change).was_by_key = !self.given.unread.is_empty();
+        }
+        Ok(edit)
     }
 }
 
