@@ -731,3 +731,5 @@ One that is marked open may be so only in part, and its file says which.
 - [One table's damaged history held up the repair of another](damaged-history-held-up-other-repairs.md)
 - [An engine's rewrite swapped the rows of a doubled key](engines-rewrite-swapped-a-keys-rows.md)
 - [A redone upsert reached subscribers as an update](a-redone-upsert-came-as-an-update.md)
+- [A frame's UUIDs became text because of another column](a-frames-uuids-became-text.md)
+- [DuckDB could not join two relations on a UUID](duckdb-could-not-join-on-a-uuid.md)

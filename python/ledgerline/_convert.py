@@ -10,7 +10,7 @@ import numbers
 import re
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping, Sequence, Sized, ValuesView
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized, ValuesView
 from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
@@ -216,8 +216,29 @@ def _with_uuids(to_table: Callable[[Any], Any], columns: Any) -> tuple[Any, Any]
     try:
         return to_table(columns), columns
     except pa.ArrowException:
-        columns = uuids_as_text(columns)
+        spelt = [_spelt_if_needed(values) for _, values in columns.items()]
+    if isinstance(columns, Mapping):
+        columns = dict(zip(columns, spelt, strict=True))
+    else:
+        columns = columns.copy(deep=False)
+        for at, values in enumerate(spelt):
+            columns.isetitem(at, values)
     return to_table(columns), columns
+
+
+class _UuidText(str):
+    """Text that was given as a `UUID`."""
+
+
+def _spelt_if_needed(values: Any) -> Any:
+    import pyarrow as pa
+
+    try:
+        if not isinstance(values, Iterator):  # A trial would use it up.
+            pa.array(values)
+    except (pa.ArrowException, OverflowError):
+        return uuids_as_text(values, _UuidText)
+    return values
 
 
 def uuids_as_text(value: Any, spell: Callable[[Any], str] = str) -> Any:
@@ -229,8 +250,6 @@ def uuids_as_text(value: Any, spell: Callable[[Any], str] = str) -> Any:
         return type(value)(uuids_as_text(item, spell) for item in value)
     if isinstance(value, deque | ValuesView):
         return uuids_as_text(list(value), spell)
-    if is_a(value, "pandas", "DataFrame"):
-        return value.apply(uuids_as_text, spell=spell)
     if is_a(value, "pandas", "Series") and value.dtype == object:
         return type(value)(uuids_as_text(value.tolist(), spell), value.index, dtype=object)
     if is_a(value, "numpy", "ndarray") and value.dtype == object and value.ndim == 1:
@@ -292,6 +311,8 @@ def _check_values(name: str, array: Any, values: list[Any]) -> None:
     kinds = set(map(type, values)) - {type(None)}
     if len(kinds) < 2 and kinds <= _PLAIN:
         return
+    if _UuidText in kinds and pa.types.is_binary(array.type):
+        raise InvalidInputError(f"the column {name!r} has both bytes and UUIDs: give only one kind")
     if str in kinds and is_uuid(array.type):
         # pyarrow takes any 16 letters for the bytes of one.
         raise InvalidInputError(f"the column {name!r} has text that is no UUID")

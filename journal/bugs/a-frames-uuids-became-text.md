@@ -1,0 +1,13 @@
+# A frame's UUIDs became text because of another column
+
+**Found by** an independent test of the clients, run by a model.
+
+**Showed.** On a binary key, `DELETE ... WHERE k NOT IN (SELECT k FROM f)` emptied the table if another column of the frame had nested UUIDs. Keys that were given as bytes and then a `UUID` were doubled by an upsert.
+
+**Cause.** pyarrow takes no `UUID` that is nested or that follows another kind of value. If it refused any, all UUIDs of the frame were spelt as text.
+
+**Fix.** Only a column that pyarrow refuses by itself is spelt. One that would then hold that text as bytes is refused.
+
+**Test.** `python/tests/api/test_uuid_values.py`.
+
+**Open.** UUIDs within a frame's lists and structs are still text to SQL, which is right beside columns of UUIDs or text, and wrong beside plain bytes. To pass them as bytes would refuse the appends to lists of text that work today.

@@ -1,0 +1,60 @@
+"""A `UUID` among Python's values is not taken for its text where bytes are meant."""
+
+from contextlib import suppress
+from uuid import UUID
+
+import ledgerline as ll
+import pandas as pd
+import pytest
+
+ONE, TWO = UUID(int=1), UUID(int=2)
+DELETE_OTHERS = "DELETE FROM t WHERE k NOT IN (SELECT {} FROM f)"
+
+
+def filled(lake, kind="BYTEA"):
+    lake.sql(f"CREATE TABLE t (k {kind} PRIMARY KEY, i INT)")
+    lake.table("t").append({"k": [ONE, TWO], "i": [1, 2]})
+    return lake.table("t")
+
+
+@pytest.mark.parametrize(
+    "form", [dict, pd.DataFrame, lambda it: pd.DataFrame(it).to_dict("records")]
+)
+@pytest.mark.parametrize("other", [[[TWO], []], [str(TWO), TWO], [{"u": ONE}, {"u": TWO}]])
+def test_a_column_of_uuids_stays_one_whatever_the_others_hold(lake, form, other):
+    table = filled(lake)
+    lake.sql(DELETE_OTHERS.format("k"), tables={"f": form({"k": [ONE, TWO], "other": other})})
+    assert table.scan().count() == 2
+
+
+@pytest.mark.parametrize("form", [dict, pd.DataFrame])
+def test_a_uuid_after_bytes_is_refused(lake, form):
+    table, keys = filled(lake), [ONE.bytes, TWO]
+    with pytest.raises(ll.InvalidInputError, match="both bytes and UUIDs"):
+        table.upsert(form({"k": keys, "i": [5, 6]}))
+    with pytest.raises(ll.InvalidInputError, match="both bytes and UUIDs"):
+        table.delete(keys=form({"k": keys}))
+    with pytest.raises(ll.InvalidInputError, match="both bytes and UUIDs"):
+        lake.sql("FROM f", tables={"f": form({"k": [[key] for key in keys]})})
+    assert table.version() == 1
+
+
+@pytest.mark.xfail(reason="a nested UUID is passed as text", raises=AssertionError, strict=True)
+def test_a_frames_nested_uuids_match_their_bytes_or_are_refused(lake):
+    table = filled(lake)
+    with suppress(ll.InvalidInputError):
+        lake.sql(DELETE_OTHERS.format("unnest(k)"), tables={"f": {"k": [[ONE, TWO]]}})
+    assert table.scan().count() == 2
+
+
+def test_duckdb_joins_relations_on_a_uuid(lake):
+    scan = filled(lake, "UUID").scan()
+    joined = scan.to_duckdb().set_alias("a").join(scan.to_duckdb().set_alias("b"), "k")
+    assert sorted(joined.fetchall()) == [(ONE, 1, 1), (TWO, 2, 2)]
+    assert scan.to_duckdb().filter(f"k IN ('{TWO}', '{UUID(int=3)}')").fetchall() == [(TWO, 2)]
+
+
+def test_an_iterator_keeps_its_values_beside_uuids_that_are_spelt(lake):
+    table = filled(lake, "UUID")
+    table.upsert({"k": [str(ONE), TWO], "i": iter([5, 6])})
+    assert table.scan().to_arrow().to_pydict() == {"k": [ONE, TWO], "i": [5, 6]}
