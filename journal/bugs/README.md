@@ -733,3 +733,6 @@ One that is marked open may be so only in part, and its file says which.
 - [A redone upsert reached subscribers as an update](a-redone-upsert-came-as-an-update.md)
 - [A frame's UUIDs became text because of another column](a-frames-uuids-became-text.md)
 - [DuckDB could not join two relations on a UUID](duckdb-could-not-join-on-a-uuid.md)
+- [A handle's backup went to another store](a-backup-went-to-another-store.md)
+- [`adopt` takes a table back to an older copy of its Delta source](adopt-took-an-older-copy.md)
+- [A repair left the name of a released pin](repair-listed-a-released-pin.md)

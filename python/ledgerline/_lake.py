@@ -334,14 +334,18 @@ class Lake:
 
         Once a first call has finished, the copy opens as a lake, and stays whole if a later one is
         interrupted. Once it is written to, it is a backup no longer. `storage_options` are by
-        default this lake's own. The rates are by default 2,000 requests and 100 MB a second.
+        default this lake's own, with the variables of its opening if the store is of its kind.
+        The rates are by default 2,000 requests and 100 MB a second.
 
         Imported and adopted files lie outside the lake, and are not copied. A lake that needs any
         is refused, unless `leave_outside` says to go without them.
         """
         given, *rest = self._options
         options = given if storage_options is None else _as_text(storage_options)
-        place = _native.Lake(None, os.path.expanduser(uri), False, options, *rest)
+        address = os.path.expanduser(uri)
+        is_alike = self._destination and address.partition(":")[0] == self.uri.partition(":")[0]
+        parent = self._handle if is_alike and storage_options is None else None
+        place = _native.Lake(parent, address, False, options, *rest)
         rates = requests_per_second, bytes_per_second
         report = json.loads(self._handle.backup(place, *rates, leave_outside))
         return BackupReport(**report | {"time": _convert.time(report["time"])})
@@ -408,9 +412,12 @@ class Lake:
         self._destination = handle.destination()
 
     def _table(self, id: int, name: str) -> Table:
+        self._remember(id)
+        return Table(self, id, name)
+
+    def _remember(self, id: int) -> None:
         if id not in self._known_tables:
             self._known_tables = (id, *self._known_tables)[:_TABLES_IN_PICKLE]
-        return Table(self, id, name)
 
     def _to_reopen(self) -> tuple[Any, ...]:
         if self.uri.startswith("memory://"):

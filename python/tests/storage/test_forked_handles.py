@@ -81,3 +81,27 @@ def test_a_pickle_works_where_other_variables_name_the_same_store(uri, monkeypat
     sent = pickle.dumps(ll.open(uri, {"endpoint": endpoints}))
     monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://{NO_SERVICE}")
     assert pickle.loads(sent).tables() == ["t"]
+
+
+def test_a_pickled_table_is_known_however_many_were_opened_after_it(uri, monkeypatch):
+    lake = ll.open(uri)
+    table = lake.create_table("t", SCHEMA)
+    for _ in range(9):
+        lake.create_table("scratch", SCHEMA)
+        lake.drop_table("scratch")
+    sent = pickle.dumps(table)
+    alias = os.environ["AWS_ENDPOINT_URL"].replace("127.0.0.1", "localhost")
+    monkeypatch.setenv("AWS_ENDPOINT_URL", alias)
+    assert pickle.loads(sent).append(rows(1)).version == 1
+
+
+def test_a_backup_goes_by_the_variables_of_its_lakes_opening(uri, tmp_path, monkeypatch):
+    lake = ll.open(f"{uri}/lake")
+    lake.create_table("t", SCHEMA).append(rows(1))
+    monkeypatch.chdir(tmp_path)
+    with monkeypatch.context() as later:
+        later.setenv("AWS_ENDPOINT_URL", f"http://{NO_SERVICE}")
+        lake.backup(f"{uri}/vault")
+        lake.backup("vault")
+    for place in f"{uri}/vault", tmp_path / "vault":
+        assert ids(ll.open(place).table("t").scan()) == [1]

@@ -1,0 +1,11 @@
+# A repair left the name of a released pin
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**Showed.** The lake's log lost the record of an unpin. `repair` and `verify` exited with 0, and the pin was listed and could be read, until a vacuum deleted its files.
+
+**Cause.** `repair` took a pin that its tables had released for one that they held.
+
+**Fix.** If the lake's log was shortened, `repair` finishes the unpin of any pin that a table has released, and says so.
+
+**Test.** `test_a_repair_lists_no_pin_that_its_tables_have_released`.
