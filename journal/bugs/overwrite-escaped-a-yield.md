@@ -12,4 +12,4 @@
 
 **Cost.** The log has no conditions, so any delete or update by a condition in that table refuses the job. A change by key refuses it only if their bounds meet.
 
-**Left.** A job that yields a key in a table that it has not read can still overwrite the rest of a later write of that key. A test that is expected to fail shows it. The likely fix is to treat such a table as read from just before the first transaction.
+**Left.** [A later write of a rival's key](yield-overwrote-a-rivals-follower.md) could still be half overwritten.

@@ -122,13 +122,16 @@ pub async fn effect(change: &Change, view: &TableView, engine: &Engine) -> Resul
 }
 
 /// The more is known of the rows that go, the fewer needless conflicts. But a delete should read
-/// little more than its condition needs, and the keys that it claims.
+/// little more than its condition needs, the keys that it claims, and what tells its partitions.
 fn old_columns(change: &Change, view: &TableView) -> Vec<String> {
     let condition = change.filter.as_ref().map(ToString::to_string).unwrap_or_default();
+    let definition = view.definition();
+    let partitions = |id| definition.partition_by.iter().any(|it| it.source == id);
     let is_read = |name: &str| {
         change.operation != Operation::Delete
             || condition.contains(name)
             || view.shape().key().any(|field| field.name == name)
+            || definition.fields.iter().any(|field| field.name == name && partitions(field.id))
     };
     let fields = view.schema().fields().iter();
     let fields = fields.filter(|field| !field.data_type().is_nested() && is_read(field.name()));

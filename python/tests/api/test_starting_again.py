@@ -163,3 +163,104 @@ def test_a_conflict_is_not_taken_for_that_of_a_namesake(lake):
     lake.sql("UPDATE q SET v = 7")
     with pytest.raises(ll.ConflictError):
         transaction.commit()
+
+
+@pytest.fixture
+def shop(uri):
+    lake = ll.open(uri)
+    lake.sql("CREATE TABLE lines (id INT, v INT); INSERT INTO lines VALUES (1, 0), (9, 0)")
+    lake.sql("CREATE TABLE orders (id INT); INSERT INTO orders VALUES (1)")
+    return lake
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)",
+        "UPDATE lines SET v = 1 WHERE id NOT IN (SELECT id FROM orders)",
+        "MERGE INTO lines l USING orders o ON l.id = o.id WHEN NOT MATCHED BY SOURCE THEN DELETE",
+    ],
+)
+def test_a_row_that_came_after_its_parent_is_no_orphan(shop, overtaken, statement):
+    rival = "INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (5, 0), (8, 0)"
+    overtaken(statement, lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan(where="v = 0")) == [1, 5]
+
+
+@pytest.fixture
+def overtaken_thrice(uri, proxy):
+    """Opens the lake so that a rival gets in just ahead of its first three tries at a commit."""
+
+    def open_lake(rival):
+        # A try that has lost makes a second put, of its refusal.
+        turns, turn = iter([True, False] * 3), threading.Lock()
+
+        def overtake(method, path, forward):
+            with turn:
+                if method == "PUT" and "/log/" in path and next(turns, False):
+                    rival()
+            return forward()
+
+        return ll.open(uri, storage_options=proxy(overtake), hedge=False, via="direct")
+
+    return open_lake
+
+
+@pytest.mark.parametrize("deletes", [False, True])
+def test_a_source_that_changes_at_every_start_refuses_only_a_delete(
+    shop, overtaken_thrice, deletes
+):
+    numbers = itertools.count(10)
+
+    def rival():
+        id = next(numbers)
+        shop.sql(f"INSERT INTO orders VALUES ({id}); INSERT INTO lines VALUES ({id}, 0), (1, 0)")
+
+    slow = overtaken_thrice(rival)
+    if deletes:
+        with pytest.raises(ll.ConflictError, match="its sources"):
+            slow.sql("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)")
+        assert shop.table("lines").scan(where="id = 9").count() == 1
+    else:
+        done = slow.sql("UPDATE lines SET v = v + 1 WHERE id IN (SELECT min(id) FROM orders)")
+        version = done.to_arrow()["version"][0].as_py()
+        assert shop.table("lines").scan(where="id = 1 AND v <> 1", version=version).count() == 0
+
+
+@pytest.mark.parametrize("change", ["compact", "append"])
+def test_a_reader_of_a_later_source_leaves_no_row_that_matches(shop, overtaken, change):
+    orders = shop.table("orders")
+    orders.append({"id": [2]})
+
+    def rival():
+        before = orders.version()
+        orders.compact() if change == "compact" else orders.append({"id": [3]})
+        assert orders.version() > before
+        with shop.transaction("serializable") as transaction:
+            transaction.sql("INSERT INTO lines SELECT id, 0 FROM orders")
+
+    overtaken("DELETE FROM lines WHERE id IN (SELECT id FROM orders)", rival)
+    assert ids(shop.table("lines").scan()) == [9]
+
+
+def test_overwrites_of_another_partition_do_not_refuse_a_delete_in_sql(uri, overtaken_thrice):
+    schema = pa.schema([(name, pa.int64()) for name in ("id", "day")])
+    table = ll.open(uri).create_table("t", schema, partition_by=["day"])
+    day = {"id": [-1, 99], "day": [2, 2]}
+    table.append({"id": [1, 20], "day": [1, 1]})
+    table.append(day)
+    slow = overtaken_thrice(lambda: table.overwrite(day, where="day = 2"))
+    slow.sql("DELETE FROM t WHERE id BETWEEN 0 AND 9")
+    assert ids(table.scan()) == [-1, 20, 99]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its last start is as a transaction")
+def test_writers_of_both_tables_at_every_start_leave_no_row_that_matches(shop, overtaken_thrice):
+    def rival():
+        with shop.transaction() as transaction:
+            transaction.table("orders").append({"id": [2]})
+            transaction.table("lines").append({"id": [1], "v": [0]})
+
+    with suppress(ll.ConflictError):
+        overtaken_thrice(rival).sql("DELETE FROM lines WHERE id IN (SELECT id FROM orders)")
+        assert ids(shop.table("lines").scan()) == [9]

@@ -258,3 +258,59 @@ def test_they_are_saved_beside_a_rival_that_names_other_keys(lake, tables, write
 def test_and_beside_the_condition_of_a_write_that_is_no_rival(lake, tables, write):
     found = yield_beside(lake, tables, CLAIMED[write], lambda _: tables[1].delete("id > 5"))
     assert (2, "oslo") in found
+
+
+# Each write shares a key with the one before it, and only the last has the job's key 3.
+CHAINS = {
+    "in the unread table": [([1], [2, 7]), ([], [7, 3])],
+    "with nothing yielded there": [([1], [7]), ([], [7, 3])],
+    "through a third write": [([1], [2, 7]), ([], [7, 8]), ([], [8, 3])],
+    "in the read table": [([1, 7], [2]), ([7], [3])],
+    "after a write of one table": [([1, 7], []), ([7], [3])],
+}
+
+
+@pytest.mark.parametrize("chain", CHAINS)
+def test_a_yield_takes_no_half_of_a_write_that_follows_its_rival(lake, tables, chain):
+    read, unread = tables
+    with lake.transaction(on_conflict="yield") as job:
+        job.table(read).update({"kg": 9})
+        job.table(unread).upsert(rows(2, 3, 4, depot="job"))
+        for write in CHAINS[chain]:
+            with lake.transaction() as other:
+                for table, keys in zip(tables, write, strict=True):
+                    if keys:
+                        other.table(table).upsert(rows(*keys, depot="later"))
+    assert {(3, "later"), (4, "job")} <= set(depots(unread))
+
+
+@pytest.mark.parametrize("has_its_key", [False, True])
+def test_an_update_that_follows_its_rival_refuses_it_only_by_a_key(lake, tables, has_its_key):
+    read, unread = tables
+    job = lake.transaction(on_conflict="yield")
+    job.table(read).update({"kg": 9})
+    job.table(unread).upsert(rows(1, depot="job"))
+    with lake.transaction() as rival:
+        rival.table(read).upsert(rows(1))
+        rival.table(unread).upsert(rows(7))
+    unread.update({"depot": "'later'"}, "id IN (1, 7)" if has_its_key else "id = 7")
+    if has_its_key:
+        with pytest.raises(ll.ConflictError):
+            job.commit()
+    else:
+        job.commit()
+    assert depots(unread) == [(1, "later" if has_its_key else "job"), (7, "later")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads only its own tables' logs")
+def test_a_yield_comes_before_what_follows_its_rival_in_a_third_table(lake, tables):
+    read, unread = tables
+    third = lake.create_table("third", SCHEMA, key=["id"])
+    with lake.transaction(on_conflict="yield") as job:
+        job.table(read).update({"kg": 9})
+        job.table(unread).upsert(rows(1, depot="job"))
+        for table in tables:
+            with lake.transaction() as other:
+                for it in table, third:
+                    other.table(it).upsert(rows(1, depot="later"))
+    assert depots(unread) == [(1, "later")]

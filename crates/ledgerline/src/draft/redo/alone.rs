@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
+use futures::TryStreamExt;
 use futures::future::BoxFuture;
-use futures::{TryFutureExt, TryStreamExt};
 use ledgerline_commit::{Backlog, Edit, Redo, Saved};
 use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
 use ledgerline_format::{Attached, Bounds, Cause, Filter, KeySet, Missed, Reach, feature};
@@ -63,8 +63,14 @@ pub async fn commit(
     let (table, writer) = (draft.table.clone(), draft.table.lake.writer().clone());
     // Writers of 0.1.0 do not wait for a lock, and may write to a table that lacks this feature.
     let is_shared = !draft.base.iter().all(|it| it.definition.has_feature(feature::OWN_KILLS));
-    let mut work =
-        Redoing { statement, table, sources, first: Some((draft, trail)), revised: None };
+    let mut work = Redoing {
+        statement,
+        table,
+        sources,
+        first: Some((draft, trail)),
+        revised: None,
+        is_last: run.is_last,
+    };
     work.claim_its_keys();
     let result = match work.sure_refusal().await {
         Some(refusal) => writer.redo_after(&mut work, refusal).await,
@@ -84,6 +90,12 @@ pub async fn commit(
         Err(error) => return Err(error),
     };
     let revised = work.revised.ok_or_else(never_begun)?;
+    if why == NotRedone::SourceChanged
+        && !run.is_last
+        && revised.can_read_again(work.statement.extent()).await?
+    {
+        return Err(revised.stop(revised.seen + 1, NotRedone::Rewritten));
+    }
     as_it_is(revised.into_draft().await?, work.sources, why).await
 }
 
@@ -98,6 +110,8 @@ struct Redoing {
     /// The draft as it was made, until the first pass. Most statements never need one.
     first: Option<(Draft, Trail)>,
     revised: Option<Revised>,
+    /// Whether the statement will not be started again.
+    is_last: bool,
 }
 
 impl Redo for Redoing {
@@ -115,7 +129,7 @@ impl Redo for Redoing {
             if let Some((draft, trail)) = self.first.take() {
                 self.revised = Some(Revised::begin(draft, trail).await?);
             }
-            self.revised.as_mut().ok_or_else(never_begun)?.redo(statement).await
+            self.revised.as_mut().ok_or_else(never_begun)?.redo(statement, self.is_last).await
         })
     }
 
@@ -240,7 +254,7 @@ impl Revised {
     }
 
     /// One pass. After an error the draft is as it was.
-    async fn redo(&mut self, statement: &dyn Statement) -> Result<u64> {
+    async fn redo(&mut self, statement: &dyn Statement, is_last: bool) -> Result<u64> {
         let reach = reach_of(statement.extent(), &self.base);
         let mut backlog = self.backlog(&|change| reach.minds(change)).await?;
         let removed =
@@ -248,7 +262,7 @@ impl Revised {
         if may_share_rows(&removed, &self.draft.taken) {
             return Err(self.stop(backlog.version, NotRedone::Rewritten));
         }
-        match self.make_up_for(statement, &backlog, &removed).await {
+        match self.make_up_for(statement, &backlog, &removed, is_last).await {
             // The row that it failed on may be gone.
             Err(Error::InvalidInput(_)) if !removed.is_empty() => {
                 Err(self.stop(backlog.version, NotRedone::Rewritten))
@@ -262,6 +276,7 @@ impl Revised {
         statement: &dyn Statement,
         backlog: &Backlog,
         removed: &[Bounds],
+        is_last: bool,
     ) -> Result<u64> {
         let (base, extent) = (self.base.clone(), statement.extent());
         let (shape, reach) = (base.shape(), reach_of(extent, &base));
@@ -313,6 +328,11 @@ impl Revised {
         if may_share_rows(removed, &edited.taken()) {
             return Err(self.stop(backlog.version, NotRedone::Rewritten));
         }
+        // On its last start it goes by its old sources, unless that would cost a row.
+        let needs_sources = if is_last { edited.deletes_rows() } else { edited.changes_rows() };
+        if needs_sources && self.has_stale_source(backlog, extent).await? {
+            return Err(self.stop(backlog.version, NotRedone::Rewritten));
+        }
         for key in edited.gained_keys()? {
             if let Some((batch, row)) = sought.keys.get(&key) {
                 return Err(duplicate_key(&base, &sought.batches[*batch], *row));
@@ -329,27 +349,6 @@ impl Revised {
         self.effects.extend(&killed, taken, &causes);
         self.has_made_up_for(backlog);
         Ok(backlog.weight)
-    }
-
-    /// The sources of which a missed transaction has written or read a later version than the statement did.
-    async fn sources_ahead(&self, missed: &Backlog, extent: &Extent) -> Result<Vec<TableId>> {
-        let (logs, mut ahead) = (self.base.table().lake.logs(), Vec::new());
-        for &(source, read) in &extent.sources {
-            let Some(last) = missed.commits.iter().rfind(|it| it.tables.contains(&source)) else {
-                continue;
-            };
-            let is_later = |at| logs.view(source, at).map_ok(|it| it.mark.version > read);
-            let was_later = async {
-                Ok(is_later(Target::Latest).await?
-                    && is_later(Target::AsOf(last.mark.time)).await?)
-            };
-            match was_later.await {
-                Ok(false) => {}
-                Ok(true) | Err(Error::NotFound(_) | Error::Expired(_)) => ahead.push(source),
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(ahead)
     }
 
     /// Puts all the rows that a version has of some keys in the place of the new rows of those keys.

@@ -5,6 +5,7 @@
 
 pub mod alone;
 mod others;
+mod sources;
 pub mod upserts;
 pub mod yielding;
 
