@@ -736,3 +736,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A handle's backup went to another store](a-backup-went-to-another-store.md)
 - [`adopt` takes a table back to an older copy of its Delta source](adopt-took-an-older-copy.md)
 - [A repair left the name of a released pin](repair-listed-a-released-pin.md)
+- [A late put and a restart make the catalog forget a snapshot](a-late-put-hid-a-snapshot.md)
+- [A delete of orphans took a row whose parent had just come](a-pass-went-by-an-old-source.md)
+- [SQL's `DELETE` was refused beside overwrites of another partition](sql-delete-beside-overwrites.md)
+- [A transaction that yielded overwrote half of a write that followed its rival](yield-overwrote-a-rivals-follower.md)
