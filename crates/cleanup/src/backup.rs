@@ -87,7 +87,7 @@ impl Sweep<'_> {
         let retained = self.retained(retained).await?;
         let LogId::Table(table) = self.log.id() else {
             let Some(retained) = retained else { return Ok(()) };
-            return self.trim(head, &retained, &[]).await;
+            return self.trim(head, &retained, &[], &[]).await;
         };
         // A catalog that serves the backup writes here, and the original knows nothing of that.
         if let Some(definition) = &head.state.table.definition {
@@ -106,7 +106,9 @@ impl Sweep<'_> {
             Cleaning::All => self.delete_every_unused(&round, &oldest).await?,
         }
         match &round.retained {
-            Some(retained) => self.trim(&round.head, retained, &round.pins).await,
+            Some(retained) => {
+                self.trim(&round.head, retained, &round.pins, &oldest.covered_sets).await
+            }
             None => Ok(()),
         }
     }

@@ -5,7 +5,6 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Bounds, Change, Commit, DataFile, Error, FileId, FileName, IdSet, LiveFile, Manifest,
     Result, State, Version,
@@ -24,6 +23,8 @@ pub struct Oldest {
     pub tail: Vec<Commit>,
     /// Whether a released pin could not be read, so that only a listing finds what it held.
     pub has_unread_pin: bool,
+    /// The sets of the commits that the manifest covers, since the floor.
+    pub covered_sets: Vec<FileName>,
 }
 
 /// What the commits from the floor to the oldest retained version did.
@@ -67,7 +68,7 @@ impl Sweep<'_> {
         let Expiry { mut removed, mut gone, added, sets, tail } = self.replay(round).await?;
         let retained = round.retained.as_ref().map(|retained| retained.root.manifest.clone());
         let mut oldest =
-            Oldest { manifest: retained.unwrap_or_default(), tail, has_unread_pin: false };
+            Oldest { manifest: retained.unwrap_or_default(), tail, ..Oldest::default() };
         if round.leaves_only_pins() {
             oldest = Oldest::default();
             gone.extend(added.keys());
@@ -107,9 +108,7 @@ impl Sweep<'_> {
             }
         }
 
-        let key = |name| (layout::file(self.log.id(), Area::Sets, name), 0);
-        self.delete(Kind::Metadata, sets.into_iter().map(key).collect()).await?;
-        Ok(oldest)
+        Ok(Oldest { covered_sets: sets, ..oldest })
     }
 
     async fn replay(&self, round: &Round) -> Result<Expiry> {

@@ -166,7 +166,7 @@ impl Sweep<'_> {
             self.record(Action::Fence(fence)).await?;
             self.delete_taken_slots(head, &retained).await?;
         }
-        self.trim(head, &retained, &[]).await
+        self.trim(head, &retained, &[], &[]).await
     }
 
     /// A part whose verdict is trimmed counts as aborted, unless its table has noted otherwise (R7).

@@ -41,7 +41,7 @@ use std::ops::AddAssign;
 
 use serde::Serialize;
 
-pub use agreement::{check_has_verdicts, verify_agreement, verify_known};
+pub use agreement::{check_has_verdicts, last_transactions, verify_agreement, verify_known};
 pub use backup::{clean_backup, purge_from_backup, table_folders, was_shut_damaged};
 pub use damaged::{DAMAGED, drop_table};
 pub use end::check_reaches;

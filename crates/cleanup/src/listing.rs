@@ -59,6 +59,15 @@ impl Listing {
         Self { folder, is_done: names.is_empty(), names: Some(names), after, end: None }
     }
 
+    /// All the keys that are left.
+    pub async fn keys(mut self, objects: &Objects) -> Result<BTreeSet<String>> {
+        let mut keys = BTreeSet::new();
+        while let Some(page) = self.next(objects).await? {
+            keys.extend(page.into_iter().map(|it| it.key));
+        }
+        Ok(keys)
+    }
+
     /// The next page, which may be empty. None at the end.
     ///
     /// One page often spans all the shards of a small folder. In a large one, each page is followed

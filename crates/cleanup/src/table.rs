@@ -7,7 +7,8 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
-    Action, Checkpoint, Definition, Error, Fence, Mark, Pin, Result, Run, Swept, TableId, Version,
+    Action, Checkpoint, Definition, Error, Fence, FileName, Mark, Pin, Result, Run, Swept, TableId,
+    Time, Version,
 };
 use ledgerline_log::{Head, View};
 
@@ -85,6 +86,12 @@ async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Rep
     Ok(sweep.report)
 }
 
+/// A fence against the uploads whose grace is over.
+pub fn fence_by(definition: &Definition, now: Time) -> Fence {
+    let stamp = now - definition.grace - SKEW;
+    Fence { stamp, revision: Some(definition.revision), ..Fence::default() }
+}
+
 /// What one round works from.
 pub struct Round {
     pub table: TableId,
@@ -124,12 +131,6 @@ impl Sweep<'_> {
         Ok(lapsed)
     }
 
-    /// A fence against the uploads whose grace is over.
-    fn fence_by(&self, definition: &Definition) -> Fence {
-        let stamp = self.now() - definition.grace - SKEW;
-        Fence { stamp, revision: Some(definition.revision), ..Fence::default() }
-    }
-
     /// A log is trimmed only up to a checkpoint, and a table that is slow or idle gets few or none.
     /// The checkpoint that then stays must not hold the values of rows that have gone.
     async fn scrub_if_due(
@@ -160,7 +161,10 @@ impl Sweep<'_> {
         // The fence in a checkpoint dates the files that no later commit can name.
         let oldest = if is_over { due } else { 0 };
         let subscribers = Some(state.table.subscribers_before(oldest));
-        if !self.raise_fence(Fence { oldest, subscribers, ..self.fence_by(definition) }).await? {
+        if !self
+            .raise_fence(Fence { oldest, subscribers, ..fence_by(definition, self.now()) })
+            .await?
+        {
             return Ok(());
         }
         match self.writer.checkpoint(&self.log, &*self.log.refresh().await?).await {
@@ -201,7 +205,7 @@ impl Sweep<'_> {
         let most = state.swept.oldest.saturating_add(VERSIONS_PER_ROUND);
         let oldest = if self.options.dry_run { due } else { due.min(most) }.max(state.fence.oldest);
         let subscribers = Some(weighed.state.table.subscribers_before(oldest));
-        let fence = Fence { subscribers, ..self.fence_by(definition) };
+        let fence = Fence { subscribers, ..fence_by(definition, self.now()) };
         let fence = Fence { stamp: fence.stamp.max(state.fence.stamp), oldest, ..fence };
         let mut released = Vec::from_iter(state.table.released.values().cloned());
         if self.options.dry_run {
@@ -213,10 +217,10 @@ impl Sweep<'_> {
             let Some(round) = self.fence(table, &before, fence, released).await? else {
                 return Ok(None);
             };
-            let swept = self.delete_files(&round, self.is_full(state)).await?;
-            Ok(Some((round, swept)))
+            let (swept, sets) = self.delete_files(&round, self.is_full(state)).await?;
+            Ok(Some((round, swept, sets)))
         };
-        let (round, swept) = match deleted.await {
+        let (round, swept, sets) = match deleted.await {
             Ok(Some(deleted)) => deleted,
             Ok(None) => return Ok(false),
             Err(error) => return self.excuse(error, &before).await.map(|()| false),
@@ -224,7 +228,7 @@ impl Sweep<'_> {
         self.report.versions_expired += oldest.saturating_sub(round.head.state.swept.oldest);
         self.record(Action::Swept(swept)).await?;
         if let Some(retained) = &round.retained {
-            self.trim(&round.head, retained, &round.pins).await?;
+            self.trim(&round.head, retained, &round.pins, &sets).await?;
         }
         if self.is_full(state) {
             self.sweep_inbox(&round.head, round.retained.as_ref()).await?;
@@ -288,7 +292,12 @@ impl Sweep<'_> {
     }
 
     /// Deletes all that is found through the old part of the log, which may then be trimmed.
-    async fn delete_files(&mut self, round: &Round, is_full: bool) -> Result<Swept> {
+    /// Gives the sets that are to go with that part.
+    async fn delete_files(
+        &mut self,
+        round: &Round,
+        is_full: bool,
+    ) -> Result<(Swept, Vec<FileName>)> {
         let oldest = Box::pin(self.delete_expired(round)).await?;
         let orphans = self.delete_orphans(round).await?;
         self.delete_redated(round).await?;
@@ -301,11 +310,12 @@ impl Sweep<'_> {
         if oldest.has_unread_pin {
             Box::pin(self.delete_every_unused(round, &oldest)).await?;
         }
-        Ok(Swept {
+        let swept = Swept {
             oldest: round.fence.oldest,
             orphans,
             full: self.full_time(&round.head.state, is_full),
             pins: round.released.iter().map(|pin| pin.id).collect(),
-        })
+        };
+        Ok((swept, oldest.covered_sets))
     }
 }

@@ -57,9 +57,19 @@ impl Sweep<'_> {
     }
 
     /// Raises the floor to a checkpoint that this cleaner's fence named, and deletes what is under it.
-    pub async fn trim(&mut self, head: &Head, retained: &Retained, pins: &[View]) -> Result<()> {
+    ///
+    /// The `sets` of the commits under it go no sooner, as the log may yet lose that checkpoint's record.
+    pub async fn trim(
+        &mut self,
+        head: &Head,
+        retained: &Retained,
+        pins: &[View],
+        sets: &[FileName],
+    ) -> Result<()> {
         let (log, Retained { checkpoint, root }) = (self.log.id(), retained);
         self.raise_floor(head.floors, Floor::At(*checkpoint)).await?;
+        let key = |name: &FileName| (layout::file(log, Area::Sets, *name), 0);
+        self.delete(Kind::Metadata, sets.iter().map(key).collect()).await?;
         if !self.options.dry_run {
             // It tells of the floor, and erases the summary, which would keep its commits for ever.
             self.log.write_hint(head).await?;
@@ -91,9 +101,12 @@ impl Sweep<'_> {
         }
         self.delete_older(Area::Checkpoints, checkpoint.root.stamp, &used).await?;
 
-        // No later segment can name a set from before this checkpoint's fence.
-        let used = queued(&root.state).flat_map(Change::set_files).collect();
-        self.delete_older(Area::Sets, root.state.fence.stamp, &used).await
+        // No later segment can name a set from before a state's fence. An idle table gets no later
+        // checkpoint, so only its head's fence passes the sets that a cleaner left when it died.
+        let is_idle = head.state.table.mark == checkpoint.mark;
+        let fenced = if is_idle { &head.state } else { &root.state };
+        let used = queued(&root.state).chain(queued(fenced)).flat_map(Change::set_files).collect();
+        self.delete_older(Area::Sets, fenced.fence.stamp, &used).await
     }
 
     /// Finds the posts that the log does not lead to.

@@ -140,7 +140,7 @@ impl Log {
     }
 
     /// The hint, without fetching any summary.
-    pub(crate) async fn hint(&self) -> Result<Option<Hint>> {
+    pub async fn hint(&self) -> Result<Option<Hint>> {
         let (key, start) = (layout::hint(self.id), 0..Hint::BYTES as u64);
         let found = self.objects.get(&key, Some(start), Hedging::Copies(2)).await?;
         Ok(found.and_then(|found| codec::decode(&found.bytes).ok()))

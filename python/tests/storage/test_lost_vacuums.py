@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 
 import ledgerline as ll
 import pyarrow.parquet as pq
@@ -224,3 +225,79 @@ def test_a_backup_whose_first_round_is_damaged_is_not_called_sound(folder):
         ll.open(folder).backup(backup)
     with pytest.raises(ll.CorruptError, match="rounds/0"):
         ll.open(backup).verify()
+
+
+def test_a_handle_cannot_commit_an_upload_that_a_lost_vacuum_deleted(folder):
+    with ll.open(folder) as lake:
+        table = lake.create_table("t", SCHEMA, grace=1, properties={"carry-files": "false"})
+        table.append(rows(1))
+    (log,) = folder.glob("tables/*")
+    before, kept = set(segments(log)), ll.open(folder).table("t")
+    staged = kept.stage(rows(2))
+    with ll.open(folder) as lake:
+        wait_until(lambda: time.sleep(1) or lake.table("t").vacuum().orphan_files)
+    lose_since(log, before)
+    repaired(folder)
+    with pytest.raises(ll.ExpiredError):
+        kept.commit(staged)
+    assert ids(ll.open(folder).table("t").scan()) == [1]
+
+
+def test_an_upload_within_its_grace_outlasts_a_repair(folder):
+    with ll.open(folder) as lake:
+        table, log = create(lake, folder)
+        staged = table.stage(rows(1))
+    lose_a_vacuum(folder, log, set(segments(log)), [])
+    repaired(folder)
+    with ll.open(folder) as lake:
+        lake.table("t").commit(staged)
+    goes_on(folder, [1])
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+@pytest.mark.parametrize("rounds", [1, 3])
+def test_a_floor_that_went_with_its_vacuums_segments_is_written_again(folder, rounds, is_lost):
+    with ll.open(folder) as lake:
+        table, log = create(lake, folder)
+        for id in range(rounds):
+            table.append(rows(id))
+            expire(table)
+    for count in range(1, 1 + len(segments(log))):
+        copy = shutil.copytree(folder, folder.with_name(f"less-{count}"))
+        home = copy / log.relative_to(folder)
+        for file in segments(home)[-count:]:
+            file.unlink()
+        floor = max(home.glob("floor/[0-9]*"))
+        floor.unlink() if is_lost else floor.write_bytes(b"damaged")
+        assert "floor" in repaired(copy)
+        goes_on(copy, list(range(rounds)))
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+@pytest.mark.parametrize("rounds", [0, 2])
+def test_a_purged_tables_floor_is_written_again(folder, rounds, is_lost):
+    with ll.open(folder) as lake:
+        table, log = create(lake, folder)
+        for id in range(rounds):
+            table.append(rows(id))
+            expire(table)
+        lake.drop_table("t")
+        wait_until(lambda: lake.vacuum().tables_purged)
+        lake.create_table("t", SCHEMA).append(rows(7))
+    floor = max(log.glob("floor/[0-9]*"))
+    floor.unlink() if is_lost else floor.write_bytes(b"damaged")
+    assert "floor" in repaired(folder)
+    goes_on(folder, [7])
+
+
+def test_a_backup_gets_back_what_says_that_a_table_was_purged(folder, tmp_path):
+    backup = tmp_path / "backup"
+    with ll.open(folder) as lake:
+        _, log = create(lake, folder)
+        lake.backup(backup)
+        lake.drop_table("t")
+        wait_until(lambda: lake.vacuum().tables_purged)
+        lake.backup(backup)
+    shutil.rmtree(backup / log.relative_to(folder))
+    ll.open(folder).backup(backup)
+    ll.open(backup).verify()

@@ -8,7 +8,8 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Head, Log};
 
-use super::Repair;
+use super::{Repair, another_writer};
+use crate::table::fence_by;
 
 /// The floor's checkpoint, if no fence in the head names it.
 pub fn unfenced_floor(head: &Head) -> Option<Checkpoint> {
@@ -29,6 +30,23 @@ impl Repair {
         let head = self.append(id, &head, self.records_under(floor, &head.state)).await?;
         self.did(format!("the log of {} says again how far it was trimmed", self.label(id)));
         Ok(head)
+    }
+
+    /// Fences off the uploads that a vacuum may have deleted, in each table that has lost segments.
+    ///
+    /// Call it once transactions are whole: a log passes for having all requests from before its fence.
+    pub(super) async fn fence_old_uploads(&self) -> Result<()> {
+        let objects = self.logs.objects();
+        let shortened = self.heads.keys().filter(|it| self.shortened.contains(&(**it).into()));
+        // A record would end a backup, to which nobody has uploaded.
+        for table in Vec::from_iter(shortened.copied().filter(|_| !objects.is_backup())) {
+            let head = self.logs.settled(&self.logs.log(table)).await?;
+            let Some(definition) = &head.state.table.definition else { continue };
+            objects.prepare_to_write().await?;
+            let fence = Action::Fence(fence_by(definition, objects.now_to_expire_by()));
+            self.writer.record(table.into(), fence).await?.map_err(|_| another_writer())?;
+        }
+        Ok(())
     }
 
     /// Gives a log that ends at its floor one more segment, without which nobody can open it.

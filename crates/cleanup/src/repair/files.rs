@@ -11,11 +11,12 @@ use futures::{FutureExt, TryStreamExt};
 use ledgerline_bucket::Hedging::Normal;
 use ledgerline_bucket::Objects;
 use ledgerline_commit::Edit;
+use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Basis, Change, Error, Fence, Filter, IdSet, LiveFile, Mark, Operation, Pin, Result,
-    TableId, Version, layout,
+    Action, Basis, Change, Checkpoint, Commit, Error, Fence, Filter, IdSet, LiveFile, Mark,
+    Operation, Pin, Result, TableId, Version,
 };
-use ledgerline_log::{Head, Logs, Target};
+use ledgerline_log::{Head, Log, Logs, Target};
 
 use super::losses::NAMED_FILES;
 use super::{Repair, each};
@@ -34,6 +35,8 @@ struct Lack {
     live: Vec<LiveFile>,
     /// The last commit that removed any of the others.
     whole_from: Option<Mark>,
+    /// The last commit that lacks a set, and the first checkpoint that does without it.
+    set: Option<(Version, Option<Checkpoint>)>,
     /// The pins that cannot be read.
     pins: Vec<Pin>,
     /// The listed files that no version or pin has. A lost commit may have added them.
@@ -70,6 +73,33 @@ impl Search<'_> {
         Ok(files)
     }
 
+    async fn sets(&mut self, commits: &[Commit]) -> Result<()> {
+        for Commit { mark, change, .. } in commits {
+            let key = |name| layout::file(self.table.into(), Area::Sets, name);
+            for key in Vec::from_iter(change.set_files().map(key)) {
+                if !self.listed.contains(&key)
+                    && self.objects.get(&key, Some(0..1), Normal).await?.is_none()
+                {
+                    self.lack.keys.insert(key);
+                    self.lack.set = Some((mark.version, None));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds the first checkpoint from which no set is missing.
+    async fn pass_lost_sets(&mut self, log: &Log) -> Result<()> {
+        let Some((version, covering)) = &mut self.lack.set else { return Ok(()) };
+        let before = log.checkpoint_where(self.head, |it| it.mark.version < *version).await?;
+        let next = before.map_or(0, |it| it.number) + 1;
+        let next = log.checkpoint_where(self.head, |it| it.number <= next).await?;
+        *covering = next.filter(|it| it.mark.version >= *version);
+        let marks = self.lack.whole_from.into_iter().chain(covering.map(|it| it.mark));
+        self.lack.whole_from = marks.max_by_key(|it| it.version);
+        Ok(())
+    }
+
     async fn versions(&mut self, logs: &Logs) -> Result<()> {
         let (head, log) = (self.head, logs.log(self.table));
         let (oldest, latest) = (head.state.fence.oldest, head.state.table.mark.version);
@@ -82,8 +112,10 @@ impl Search<'_> {
         let tail = log.commits(head, first..=oldest).try_concat().await?;
         let files = logs.manifests().files(self.table, &base.manifest, &tail, &Filter::ALL).await?;
         let mut live = self.gone(files).await?;
+        self.sets(&tail).await?;
         let mut later = pin!(log.commits(head, oldest.saturating_add(1)..=latest));
         while let Some(commits) = later.try_next().await? {
+            self.sets(&commits).await?;
             for commit in commits {
                 if live.extract_if(.., |it| commit.change.remove.contains(it.id)).count() > 0 {
                     self.lack.whole_from = Some(commit.mark);
@@ -93,7 +125,7 @@ impl Search<'_> {
             }
         }
         self.lack.live = live;
-        Ok(())
+        self.pass_lost_sets(&log).await
     }
 
     async fn pins(&mut self, logs: &Logs) -> Result<()> {
@@ -117,13 +149,11 @@ impl Search<'_> {
 }
 
 async fn lack_at(logs: &Logs, table: TableId, head: &Head) -> Result<Lack> {
-    let (objects, mut listed) = (logs.objects(), BTreeSet::new());
-    let mut listing = Listing::all(table.into(), "data/");
-    while let Some(page) = listing.next(objects).await? {
-        listed.extend(page.into_iter().map(|it| it.key));
-    }
+    let objects = logs.objects();
+    let mut listed = Listing::all(table.into(), "data/").keys(objects).await?;
     let waiting = queued(&head.state).flat_map(|it| &it.add);
     let strays = &listed - &waiting.filter_map(|it| it.location.key(table)).collect();
+    listed.extend(Listing::all(table.into(), "sets/").keys(objects).await?);
     let mut search =
         Search { objects, table, head, listed, lack: Lack { strays, ..Lack::default() } };
     search.versions(logs).await?;
@@ -175,9 +205,17 @@ impl Repair {
                 self.report.unrepaired.push(format!("{gone}: run `backup` again"));
                 continue;
             }
+            let id = format!("{}@files-{}", layout::home(table.into()), lack.keys.len());
+            if let Some((version, None)) = lack.set {
+                let what = format!(
+                    "{gone}, and no checkpoint stands in for the sets of its version {version}: put \
+                     them back from a backup, or else drop the table"
+                );
+                self.strand(table, &id, what);
+                continue;
+            }
             let costs = self.costs(&head, &lack).await?;
             if !costs.is_empty() {
-                let id = format!("{}@files-{}", layout::home(table.into()), lack.keys.len());
                 let what = format!(
                     "{gone}. Unless you put them back from a backup, {}",
                     costs.join(", and ")
@@ -244,7 +282,8 @@ impl Repair {
         if let Some(oldest) = oldest {
             let head = self.logs.settled(&log).await?;
             let revision = head.state.table.definition.as_ref().map(|it| it.revision);
-            let fence = Action::Fence(Fence { oldest, revision, ..Fence::default() });
+            let checkpoint = lack.set.and_then(|(_, it)| it).map_or(0, |it| it.number);
+            let fence = Action::Fence(Fence { oldest, checkpoint, revision, ..Fence::default() });
             steps.push((fence, format!("the versions of {label} before {oldest} are expired")));
         }
         for (action, what) in steps {

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use ledgerline_bucket::Hedging::Normal;
-use ledgerline_format::{Error, Floor, LogId, Result, codec, layout};
-use ledgerline_log::Logs;
+use ledgerline_bucket::Objects;
+use ledgerline_format::{Checkpoint, Error, Floor, LogId, Position, Result, codec, layout};
+use ledgerline_log::{Floors, Log, Logs};
 use ledgerline_manifest::Shape;
 
 use super::{Repair, each};
 use crate::listing::Listing;
-use crate::trim::number;
+use crate::trim::{number, segment_at};
 
 impl Repair {
     pub(super) async fn restore_floors(&mut self, ids: Vec<LogId>) -> Result<()> {
@@ -49,30 +50,74 @@ async fn restore(logs: &Logs, id: LogId) -> Result<Vec<String>> {
         let floor = objects.read_named(&layout::floor(id, next)).await?;
         written.extend(write_if_absent(logs, layout::floor(id, next - 1), floor).await?);
     }
-    if let Some((number, floor)) = lost_highest(logs, id).await? {
+    if let Some((number, floor)) = lost_highest(logs, id, damage.is_some()).await? {
         written.extend(write_if_absent(logs, layout::floor(id, number), floor).await?);
     }
     damage.filter(|(key, _)| !written.contains(key)).map_or(Ok(written), |(_, error)| Err(error))
 }
 
-/// The floor at the checkpoint that a cleaner's fence names, if the log has been trimmed up to there.
-async fn lost_highest(logs: &Logs, id: LogId) -> Result<Option<(u64, Floor)>> {
+/// The floor after the last, if the log has been purged, or trimmed up to a later checkpoint.
+async fn lost_highest(logs: &Logs, id: LogId, was_damaged: bool) -> Result<Option<(u64, Floor)>> {
     // Its own, so that nothing remembers a head that later steps change.
-    let log = Logs::new(logs.objects().clone(), Shape::USUAL).log(id);
-    let head = match log.refresh().await {
-        Ok(head) => head,
-        Err(Error::Corrupt { .. } | Error::NotFound(_)) => return Ok(None),
+    let (objects, log) = (logs.objects(), Logs::new(logs.objects().clone(), Shape::USUAL).log(id));
+    let floors = log.floors(Floors::default(), Normal).await?;
+    if floors.last == Some(Floor::Gone) {
+        return Ok(None);
+    } else if is_erased(objects, &log).await? {
+        return Ok(Some((floors.count, Floor::Gone)));
+    }
+    let head = log.refresh().await;
+    let floors = head.as_ref().map_or(floors, |it| it.floors);
+    let fenced = match head {
+        Ok(head) => {
+            log.checkpoint_where(&head, |it| it.number <= head.state.fence.checkpoint).await?
+        }
+        Err(Error::Corrupt { .. }) => oldest_hinted(&log, floors, was_damaged).await?,
+        Err(Error::NotFound(_)) => None,
         Err(error) => return Err(error),
     };
-    let fenced = log.checkpoint_where(&head, |it| it.number <= head.state.fence.checkpoint).await?;
-    let Some(fenced) = fenced.filter(|it| !head.floors.cover(it.position)) else { return Ok(None) };
-    for at in head.floors.checkpoint().map_or(0, |it| it.position) + 1..=fenced.position {
+    let Some(fenced) = fenced.filter(|it| !floors.cover(it.position)) else { return Ok(None) };
+    let trimmed = floors.checkpoint().map_or(0, |it| it.position) + 1..=fenced.position;
+    Ok(are_empty(&log, trimmed).await?.then_some((floors.count, Floor::At(fenced))))
+}
+
+/// The oldest checkpoint that is left, if a floor is known to be lost. The fence may be lost with it.
+async fn oldest_hinted(log: &Log, floors: Floors, was_damaged: bool) -> Result<Option<Checkpoint>> {
+    let hint = log.hint().await?;
+    let mut next =
+        hint.filter(|it| was_damaged || it.floors > floors.count).map(|it| it.checkpoint);
+    let mut oldest = None;
+    while let Some(checkpoint) = next.filter(|it| !floors.cover(it.position))
+        && let Some(root) = log.root(checkpoint).await?
+    {
+        let parent = root.state.checkpoints.newest().filter(|it| it.number < checkpoint.number);
+        (oldest, next) = (next, parent);
+    }
+    Ok(oldest)
+}
+
+/// Whether a purge has left its list of kept positions, and no bookmark or segment.
+async fn is_erased(objects: &Objects, log: &Log) -> Result<bool> {
+    let id = log.id();
+    // A copier writes that list before the round that purges the table.
+    if objects.is_backup()
+        || objects.get(&layout::kept(id), None, Normal).await?.is_none()
+        || objects.get(&layout::bookmark(id), None, Normal).await?.is_some()
+    {
+        return Ok(false);
+    }
+    let listed = Listing::all(id, "log/").keys(objects).await?;
+    are_empty(log, Vec::from_iter(listed.iter().filter_map(|key| segment_at(id, key)))).await
+}
+
+async fn are_empty(log: &Log, positions: impl IntoIterator<Item = Position>) -> Result<bool> {
+    for at in positions {
         // Cleanup leaves a segment with no id in a position that it must keep filled.
         if log.segment(at, Normal).await?.is_some_and(|it| it.id != 0) {
-            return Ok(None);
+            return Ok(false);
         }
     }
-    Ok(Some((head.floors.count, Floor::At(fenced))))
+    Ok(true)
 }
 
 /// A listing may lag, and a cleaner may have published it meanwhile.

@@ -180,6 +180,7 @@ impl Repair {
         // While a transaction is in only some of its tables, `verify` must go on failing.
         if self.torn.is_empty() {
             self.withdraw_lost_parts().await?;
+            Box::pin(self.fence_old_uploads()).await?;
         }
         Box::pin(self.check_files()).await?;
         self.check_pins().await?;

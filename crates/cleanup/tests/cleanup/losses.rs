@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
-use ledgerline_cleanup::{Repaired, repair, repair_giving_up, verify_agreement};
+use ledgerline_cleanup::{
+    Options, Repaired, repair, repair_giving_up, vacuum_table, verify_agreement,
+};
 use ledgerline_format::{Action, Change, Error, LogId, NamespaceEdit, TableId, feature, layout};
 use ledgerline_kit::{on_each_seed, simulate};
 use ledgerline_log::Target;
@@ -239,4 +241,79 @@ async fn a_replay_of_the_lake_logs_fillers_gives_the_namespaces_of_its_later_che
     world.bucket.delete(&[layout::hint(LogId::Lake)]).await.unwrap();
     let head = world.process().logs.lake().refresh().await.unwrap();
     assert_eq!(Vec::from_iter(head.state.catalog.namespaces.keys()), ["b"]);
+}
+
+/// A table whose commits have sets, and are due to expire. Gives the end of its log too.
+async fn with_old_sets(world: &World) -> (TableId, u64) {
+    let me = world.process();
+    let table = me.create("t", MINUTE, HOUR * 48).await;
+    for _ in 0..4 {
+        me.append(table).await.unwrap();
+        me.kill_many(table).await.unwrap();
+    }
+    me.writer.close().await;
+    sleep(HOUR * 30).await;
+    (table, end(&world.process(), table.into()).await)
+}
+
+async fn lose_after(world: &World, table: TableId, kept: u64) {
+    let lost = (kept + 1..kept + 20).map(|at| layout::segment(table.into(), at));
+    world.bucket.delete(&Vec::from_iter(lost)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vacuum_may_die_at_any_write_and_then_lose_its_segments() {
+    for is_lost in [true, false] {
+        for stop in 0.. {
+            let world = World::new(stop).checkpointing_every(100);
+            let (table, kept) = with_old_sets(&world).await;
+            let (cleaner, writes) = (world.process(), AtomicU64::new(0));
+            cleaner.faulty.script(move |verb, _| {
+                let is_write = !matches!(verb, Verb::Get | Verb::List);
+                (is_write && writes.fetch_add(1, Relaxed) >= stop).then_some(Fault::Rejected)
+            });
+            let has_ended = vacuum_table(&cleaner.writer, table, Options::default()).await.is_ok();
+            cleaner.writer.close().await;
+            assert!(!has_ended || world.keys(table, "sets/").await.is_empty());
+            if is_lost {
+                lose_after(&world, table, kept).await;
+                let report = repair(&world.process().writer, false).await;
+                assert_eq!(report.map(|it| it.unrepaired), Ok(Vec::new()), "{stop}");
+            }
+            world.process().verify(table).await.unwrap();
+            sleep(HOUR * 30).await;
+            world.process().vacuum(table).await;
+            assert!(world.keys(table, "sets/").await.is_empty(), "{stop}");
+            if has_ended {
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_expires_the_versions_that_lack_sets_or_else_names_those() {
+    for is_covered in [true, false] {
+        let world = World::new(0).checkpointing_every(100);
+        let ((table, _), me) = (with_old_sets(&world).await, world.process());
+        let log = me.logs.log(table);
+        if is_covered {
+            me.writer.checkpoint(&log, &log.refresh().await.unwrap()).await.unwrap();
+        }
+        let kept = end(&me, table.into()).await;
+        me.append(table).await.unwrap();
+        me.writer.close().await;
+        let sets = world.keys(table, "sets/").await;
+        world.bucket.delete(&sets).await.unwrap();
+        lose_after(&world, table, kept).await;
+        let report = repair(&world.process().writer, false).await.unwrap();
+        if is_covered {
+            assert!(report.unrepaired.is_empty(), "{report:?}");
+            world.process().verify(table).await.unwrap();
+            world.process().vacuum(table).await;
+            assert_eq!(world.process().verify(table).await.unwrap().files, 4);
+        } else {
+            assert!(report.repaired.is_empty() && report.unrepaired[0].contains(&sets[0]));
+        }
+    }
 }
