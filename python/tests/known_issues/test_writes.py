@@ -74,15 +74,6 @@ def test_an_engines_delete_of_another_row_keeps_the_order_of_a_doubled_key(catal
     assert table.scan().to_arrow()["depot"].to_pylist() == ["new"]
 
 
-@known("a batch tells of a dropped column's values only at a restore")
-def test_a_sum_is_right_after_its_column_is_dropped_and_added_again(lake, table):
-    table.append({"id": [1], "kg": [20]})
-    subscription = table.subscribe(1, old_rows=True)
-    lake.sql(f"ALTER TABLE {table.name} DROP COLUMN kg, ADD COLUMN kg BIGINT")
-    table.append({"id": [2], "kg": [5]})
-    assert 20 in subscription.poll(60).to_arrow()["kg"].to_pylist()
-
-
 @known("in a table that it has not read, it follows only the keys that it has yielded")
 def test_a_yield_takes_no_half_of_a_write_that_follows_its_rival(lake):
     a, c = (lake.create_table(name, SCHEMA, key=["id"]) for name in "ac")

@@ -18,6 +18,7 @@ use tokio::sync::Mutex;
 
 pub(crate) use self::named::Done;
 use self::named::Named;
+use self::names::BEGIN_AGAIN;
 use crate::changes::{may_change_rows, new_bytes};
 use crate::{Changes, Error, Operation, Result, Shape, Table, TableView, Target, Version};
 
@@ -57,6 +58,8 @@ pub struct Subscription {
     passed: (Mark, Shape),
     /// The changes of columns that it has passed since `given`, from the first that dropped a field.
     alters: Vec<(Arc<Definition>, Commit)>,
+    /// The version before a drop that it passed with no batch since, if that had expired when it resumed.
+    expired_drop: Option<Version>,
     /// The commits after `passed`, as far as they have been fetched.
     waiting: VecDeque<Commit>,
     /// Where those end. None while `fetching` has it.
@@ -69,12 +72,14 @@ impl Table {
     /// Follows the table, whatever it is renamed to.
     pub async fn subscribe(&self, options: SubscribeOptions) -> Result<Subscription> {
         let table = self.lake.table_by_id(self.id, self.name());
+        let mut expired_drop = None;
         let (start, waiting, named) = match options.name {
             None => (table.start_after(options.after).await?, Vec::new(), None),
             Some(name) => {
                 let (record, start) = Box::pin(table.resume(&name, options.after)).await?;
                 let named = Named::new(table.clone(), name, record, start.version());
                 let (start, waiting) = Box::pin(table.back_to(named.untold(), start)).await?;
+                expired_drop = named.untold().filter(|it| *it < start.version());
                 (start, waiting, Some(Arc::new(named.into())))
             }
         };
@@ -87,6 +92,7 @@ impl Table {
             given: start.version(),
             passed: (start.log_view().mark, start.shape().clone()),
             alters: Vec::new(),
+            expired_drop,
             waiting: waiting.into(),
             follower: None,
             fetching: None,
@@ -94,7 +100,7 @@ impl Table {
     }
 
     /// The table at the version `untold`, and the commits from there to a place, which change no row.
-    /// A subscription passes those again, so that a restore's batch can tell of their drops of fields.
+    /// A subscription passes those again, so that a later batch can tell of their drops of fields.
     async fn back_to(
         &self,
         untold: Option<Version>,
@@ -120,6 +126,15 @@ impl Table {
 
 fn field_ids(definition: &Definition) -> BTreeSet<ColumnId> {
     all_fields(&definition.fields).iter().map(|field| field.id).collect()
+}
+
+/// Whether `next` adds a field that was dropped, or one that has a dropped field's name.
+fn brings_back(before: &Definition, next: &Definition) -> bool {
+    let had = field_ids(before);
+    let was_dropped =
+        |name: &str| before.former_names.iter().any(|it| it.name == name && !had.contains(&it.id));
+    let mut new = all_fields(&next.fields).into_iter().filter(|it| !had.contains(&it.id));
+    new.any(|field| field.id < before.next_column || was_dropped(&field.name))
 }
 
 impl Subscription {
@@ -153,8 +168,18 @@ impl Subscription {
 
     /// The last version that it has dealt with. No row has changed between [`Self::version`] and this,
     /// which is the better place to resume from, since it expires later.
+    ///
+    /// With old rows it stays before the drop of a field until the next changes, which may have to
+    /// tell of that field's values.
     pub fn passed(&self) -> Version {
-        self.passed.0.version
+        self.untold()
+            .filter(|_| self.old_rows)
+            .map_or(self.passed.0.version, |it| it.max(self.given))
+    }
+
+    /// The version before the first drop of a field that it has passed since its last changes.
+    fn untold(&self) -> Option<Version> {
+        self.expired_drop.or(self.alters.first().map(|(_, drop)| drop.mark.version - 1))
     }
 
     /// All that [`Self::next`] gives, up to its first error.
@@ -177,7 +202,7 @@ impl Subscription {
             && named.version() >= given
         {
             let writer = self.table.lake.writer().clone();
-            let untold = self.alters.first().map(|(_, drop)| drop.mark.version - 1);
+            let untold = self.untold();
             // A record would end a backup, which its reader has not asked for.
             let save = async move {
                 if writer.is_at_backup().await? { Ok(()) } else { named.skip(passed, untold).await }
@@ -237,10 +262,20 @@ impl Subscription {
         let (Some(last), count) = (commits.last().cloned(), commits.len()) else { return Ok(None) };
         let quiet = commits.iter().take_while(|it| !may_change_rows(it)).count().min(count - 1);
         last.change.definition.iter().try_for_each(|next| next.check_readable())?;
-        let changes = Changes::of(&self.table, self.given, &self.passed.1, commits)?;
-        let mut changes = changes.map(|it| it.following(&std::mem::take(&mut self.alters)));
         let before = self.passed.1.definition();
+        if let Some((untold, next)) = self.expired_drop.zip(last.change.definition.as_ref())
+            && brings_back(before, next)
+        {
+            return Err(Error::Expired(format!(
+                "version {} brings back a column, or its name, whose values this subscriber has not \
+                 seen go, and version {untold}, which had them, has expired. {BEGIN_AGAIN}",
+                last.mark.version
+            )));
+        }
+        let mut changes =
+            Changes::of(&self.table, self.given, &self.passed.1, &self.alters, commits)?;
         if let Some(changes) = &mut changes {
+            (self.alters, self.expired_drop) = (Vec::new(), None);
             let skipped = (self.given, self.passed.0.version + quiet as u64);
             changes.done =
                 self.named.clone().map(|named| Done { named, skipped, through: last.mark });

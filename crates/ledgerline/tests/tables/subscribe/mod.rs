@@ -126,3 +126,31 @@ async fn an_engine_can_limit_a_range_and_find_what_is_no_append() {
     let splits = all.splits(128 << 10).await.unwrap();
     assert_eq!(Vec::from_iter(splits.iter().map(|it| it.versions())), [1..=2, 4..=4]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_with_no_name_that_resumes_where_it_has_passed_sees_a_restored_columns_values_go() {
+    let table = World::new(1).table("t", &[&[(1, 10)]]).await;
+    let from = |after| SubscribeOptions { after: Some(after), old_rows: true, name: None };
+    let mut first = table.subscribe(from(1)).await.unwrap();
+    table.drop_column("kg").await.unwrap();
+    assert!(is_quiet(&mut first).await);
+    let mut second = table.subscribe(from(first.passed())).await.unwrap();
+    table.restore(1).await.unwrap();
+    assert_eq!(shown(&second.next().await.unwrap()).await[0], "2 update_preimage 1 10");
+    assert_eq!(second.passed(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_is_taken_again_updates_rows_in_splits_too_but_not_for_a_planned_job() {
+    let table = World::new(1).table("t", &[&[(1, 10)]]).await;
+    let planned = table.view(Target::Latest).await.unwrap().destination();
+    table.drop_column("kg").await.unwrap();
+    table.add_column(schema().field_with_name("kg").unwrap()).await.unwrap();
+    let changes = after(&table, 1).await.unwrap().next().await.unwrap();
+    assert_eq!(shown(&changes).await, ["2 update_preimage 1 10", "2 update_postimage 1 null"]);
+    let split = changes.splits(u64::MAX).await.unwrap()[0].read(table.lake()).unwrap();
+    let split: Vec<_> = futures::TryStreamExt::try_collect(split).await.unwrap();
+    assert_eq!(split, changes.collect().await.unwrap());
+    let for_job = changes.planned_by(&planned, &["id".to_owned()]).unwrap();
+    assert!(for_job.splits(1).await.unwrap().is_empty());
+}

@@ -1,0 +1,50 @@
+//! Fields that have taken a dropped field's name. A subscriber sees no ids, so to it the two are one.
+
+use std::mem::discriminant;
+
+use ledgerline_data::evolve::{children, children_mut};
+use ledgerline_data::widens;
+use ledgerline_format::{Definition, Field, Type};
+
+/// `later`, in which each field that has replaced one of `then` has that one's id, and so its values.
+///
+/// A field replaces another only if it has its name and can hold its values.
+pub fn by_name(later: &Definition, then: &Definition) -> Definition {
+    let mut renumbered = later.clone();
+    renumber(renumbered.fields.iter_mut().collect(), &then.fields);
+    renumbered
+}
+
+/// Whether a field of `later` has replaced one of `then`.
+pub fn replaces_any(later: &Definition, then: &Definition) -> bool {
+    by_name(later, then).fields != later.fields
+}
+
+fn renumber(fields: Vec<&mut Field>, then: &[Field]) {
+    let ids = Vec::from_iter(fields.iter().map(|field| field.id));
+    for field in fields {
+        let is_same = |old: &&Field| old.id == field.id;
+        let is_replaced =
+            |old: &&Field| old.name == field.name && !ids.contains(&old.id) && holds(field, old);
+        if let Some(old) = then.iter().find(is_same).or_else(|| then.iter().find(is_replaced)) {
+            field.id = old.id;
+            renumber(children_mut(&mut field.kind), &children(&old.kind));
+        }
+    }
+}
+
+fn holds(new: &Field, old: &Field) -> bool {
+    let (inner, written) = (children(&new.kind), children(&old.kind));
+    if inner.is_empty() {
+        return widens(&old.kind, &new.kind) && old.uuid == new.uuid;
+    }
+    let fits = |new: &Field| match written.iter().find(|old| old.name == new.name) {
+        Some(old) => (new.nullable || !old.nullable) && holds(new, old),
+        None => new.nullable,
+    };
+    let is_alike = match (&new.kind, &old.kind) {
+        (Type::FixedList(_, length), Type::FixedList(_, other)) => length == other,
+        (new, old) => discriminant(new) == discriminant(old),
+    };
+    is_alike && inner.iter().all(fits)
+}
