@@ -138,10 +138,7 @@ def test_catching_up_goes_on_once_the_96_bit_times_have_gone(lake, source):
         lake.adopt("t", source)
 
 
-@pytest.mark.parametrize(
-    "are_kept",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no footer is left"))],
-)
+@pytest.mark.parametrize("are_kept", [True, False])
 def test_listed_files_count_for_a_default_after_a_compaction(lake, source, are_kept):
     older = [put_as_spark(source / f"{it}.parquet", {"id": [it]}) for it in range(6)]
     for path in older:
