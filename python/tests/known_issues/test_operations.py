@@ -34,19 +34,6 @@ def test_a_place_outlasts_an_output_that_is_dropped_as_damaged(folder):
     assert ll.open(folder).table("source").subscribe(name="copy").poll(0.2) is None
 
 
-@known("a run checks only the tables that the lake still knows")
-def test_a_backup_gets_back_what_says_that_a_table_was_purged(folder, tmp_path):
-    backup = tmp_path / "backup"
-    with ll.open(folder) as lake:
-        table = lake.create_table("t", SCHEMA, retention=0)
-        lake.backup(backup)
-        lake.drop_table("t")
-        wait_until(lambda: lake.vacuum().tables_purged)
-        lake.backup(backup)
-    shutil.rmtree(backup / f"tables/{table._id:016x}")
-    assert run(folder, "backup", backup).returncode or run(backup, "verify").returncode == 0
-
-
 @known("the backup has it only within a segment", FileNotFoundError)
 def test_a_small_file_that_a_vacuum_has_copied_out_can_be_put_back_from_a_backup(folder, tmp_path):
     with ll.open(folder) as lake:

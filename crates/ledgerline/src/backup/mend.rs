@@ -3,6 +3,7 @@
 //! Each object that is put back has the bytes that it always had, so a put may land at any time.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -10,15 +11,18 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::Hedging::Idle;
-use ledgerline_cleanup::{Budget, verify_within};
+use ledgerline_cleanup::{Budget, last_transactions, purge_from_backup, verify_within};
+use ledgerline_commit::{Local, Writer};
 use ledgerline_data::{Source, check_file};
 use ledgerline_format::backup::Flagged;
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{DataFile, LogId, Position, Segment, codec};
+use ledgerline_format::{DataFile, Floor, LogId, Position, Segment, codec};
+use ledgerline_log::{Floors, Head, Logs};
+use ledgerline_manifest::Shape;
 
 use super::round::tables;
 use super::soundness::Contents;
-use super::transfer::Transfer;
+use super::transfer::{Transfer, each};
 use crate::{Error, Result, TableId};
 
 const LOGS_AT_ONCE: usize = 64;
@@ -46,6 +50,7 @@ impl Transfer {
                 return Ok(damage);
             }
             let lake = self.copy.logs().lake().refresh().await?;
+            Box::pin(self.mend_purged(&lake, reads)).await?;
             let tables = Vec::from_iter(tables(&lake.state.catalog).map(LogId::from));
             let mends = Vec::from_iter(
                 tables.iter().map(|it| self.mend_log(*it, reads, tables.len() as u64)),
@@ -56,7 +61,43 @@ impl Transfer {
         })
     }
 
-    /// The same for one of so many `logs`, which share the sample.
+    /// Gives a purged table back the floor that says so, if the lake log still has a transaction of it.
+    async fn mend_purged(&self, lake: &Head, reads: Reads) -> Result<()> {
+        let segments =
+            lake.state.position.saturating_sub(lake.floors.last.map_or(0, Floor::position));
+        let most = self.options.requests_per_second.saturating_mul(SECONDS_OF_SEGMENTS);
+        if reads == Reads::Sample && segments > most.max(FEWEST_SEGMENTS) {
+            return Ok(());
+        }
+        drop(self.pace.turn(segments, 0).await);
+        let mut forgotten = last_transactions(self.copy.logs()).await?;
+        // Read afterwards, so a table that it lacks is purged, and not yet to come.
+        for table in tables(&self.copy.logs().lake().refresh().await?.state.catalog) {
+            forgotten.remove(&table);
+        }
+        // Its own, so that nothing remembers a floor that is lost.
+        let copy = &Logs::new(self.copy.objects().clone(), Shape::USUAL);
+        let mend = async |table| {
+            if !self.is_purged(copy, table).await?
+                && self.is_purged(&self.source, table).await?
+                && self.copy.objects().is_still_backup().await?
+            {
+                let writer =
+                    Writer::new(copy.clone(), Arc::new(Local), self.copy.options().clone());
+                purge_from_backup(&writer, table).await?;
+            }
+            Ok(())
+        };
+        each(Vec::from_iter(forgotten.into_keys().map(mend))).await
+    }
+
+    /// Whether a table's log is gone, in the original or in the backup.
+    pub async fn is_purged(&self, logs: &Logs, table: TableId) -> Result<bool> {
+        let _turn = self.pace.turn(2, 0).await;
+        Ok(logs.log(table).floors(Floors::default(), Idle).await?.last == Some(Floor::Gone))
+    }
+
+    /// Like [`Self::mend`], for one of so many `logs`, which share the sample.
     pub fn mend_log(
         &self,
         log: LogId,
@@ -74,6 +115,11 @@ impl Transfer {
             match self.mend_within(log, Budget { pace: &self.pace, segments }, bytes).await {
                 Ok(()) | Err(Error::NotFound(_)) => Ok(None),
                 Err(_) if !self.copy.objects().is_still_backup().await? => Ok(None),
+                Err(Error::Corrupt { key, .. }) if key.contains("/floor/") => {
+                    let problem = "it is lost or damaged in the backup, whose floors are its own and \
+                                   cannot be copied again: back the lake up to a new place";
+                    Ok(Some(Error::corrupt(&key, problem)))
+                }
                 Err(Error::Corrupt { key, .. }) => {
                     let problem = "it is lost or damaged in the backup, and the lake has no sound \
                                    copy of it: mend the lake, or back it up to a new place";

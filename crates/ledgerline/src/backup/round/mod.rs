@@ -13,8 +13,7 @@ use futures::FutureExt;
 use ledgerline_bucket::{Claim, Hedging, Objects};
 use ledgerline_cleanup::{clean_backup, verify_agreement};
 use ledgerline_format::backup::{Cleaning, Flagged, Phase, Round, Step, round_key};
-use ledgerline_format::{Bookmark, Catalog, Floor, LogId, Position, State, codec, layout};
-use ledgerline_log::Floors;
+use ledgerline_format::{Bookmark, Catalog, LogId, Position, State, codec, layout};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -164,7 +163,11 @@ impl Copier {
                     return copy.check_put_if_absent().await.map(|()| (number, last));
                 }
                 // Rounds are read after the look, since a rival may just have begun.
-                None if holds_lake => return Err(taken("there is a lake there that is no backup")),
+                None if holds_lake => {
+                    let why =
+                        "there is a lake there that is no backup, or has lost backup/rounds/0";
+                    return Err(taken(why));
+                }
                 None => {}
             }
             match copy.clone().requiring_lake(String::new(), false).require_lake().await {
@@ -198,10 +201,7 @@ impl Copier {
     }
 
     async fn is_purged(&self, table: TableId) -> Result<bool> {
-        let _turn = self.transfer.pace.turn(2, 0).await;
-        let floors =
-            self.transfer.source.log(table).floors(Floors::default(), Hedging::Idle).await?;
-        Ok(floors.last == Some(Floor::Gone))
+        self.transfer.is_purged(&self.transfer.source, table).await
     }
 
     async fn open(&mut self, mut logs: BTreeSet<LogId>, resumes: bool) -> Result<()> {
