@@ -10,7 +10,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::plain::{Plain, Row, Values, values};
+use super::plain::{Column, Plain, Row, Values, values};
 
 pub struct Replica {
     batches: UnboundedReceiver<(u64, u64, Vec<RecordBatch>)>,
@@ -46,9 +46,9 @@ impl Replica {
         let changes = batches.iter().flat_map(|&(after, through, ref batches)| {
             let mut changes = Vec::from_iter(batches.iter().flat_map(listed));
             for version in after + 1..through {
-                let [before, then, last] =
-                    [version - 1, version, through].map(|it| &versions[it as usize]);
-                if let Some(due) = undone_drop(before, then, last) {
+                let [before, then] = [version - 1, version].map(|it| &versions[it as usize]);
+                let last = columns_of(&versions[after as usize..=through as usize]);
+                if let Some(due) = undone_drop(before, then, &last) {
                     let given = changes.extract_if(.., |it| it.0 == version);
                     let mut given = Vec::from_iter(given.map(|(_, kind, shown)| (kind, shown)));
                     given.sort();
@@ -59,6 +59,11 @@ impl Replica {
         });
         let (mut changes, mut rows) = (changes.peekable(), Vec::new());
         for (version, plain) in versions.iter().enumerate() {
+            if let Some((after, ..)) = batches.iter().find(|it| it.1 == version as u64) {
+                let last = columns_of(&versions[*after as usize..=version]);
+                let carry = |old: &Row| row(plain, shown_in(&last, &versions[version - 1], old));
+                rows = rows.iter().map(carry).collect();
+            }
             while let Some((_, kind, shown)) = changes.next_if(|it| it.0 == version as u64) {
                 match kind.as_str() {
                     "insert" | "update_postimage" => rows.push(row(plain, shown)),
@@ -78,17 +83,38 @@ impl Replica {
     }
 }
 
-/// If `then` dropped a column that `last` has back, the updates that show its values go, in order.
-fn undone_drop(before: &Plain, then: &Plain, last: &Plain) -> Option<Vec<(String, Values)>> {
-    let has = |plain: &Plain, place| plain.columns.iter().any(|it| it.place == place);
-    let dropped = last.columns.iter().find(|it| has(before, it.place) && !has(then, it.place))?;
-    let rows = before.rows.iter().filter(|row| row.get(dropped.place).is_some());
+/// The columns of a batch that spans these versions.
+fn columns_of(versions: &[Plain]) -> Vec<Column> {
+    let was_wide = |place| {
+        versions.iter().flat_map(|it| &it.columns).any(|it| it.place == place && it.is_wide)
+    };
+    let last = versions.last().unwrap().columns.iter();
+    last.map(|it| Column { is_wide: was_wide(it.place), ..it.clone() }).collect()
+}
+
+/// The place in `plain` of one of a batch's columns, or else of the one whose name it has taken.
+fn source(column: &Column, last: &[Column], plain: &Plain) -> Option<usize> {
+    let is_replaced = |old: &&Column| {
+        old.name == column.name
+            && (column.is_wide || !old.is_wide)
+            && last.iter().all(|it| it.place != old.place)
+    };
+    let same = plain.columns.iter().find(|it| it.place == column.place);
+    same.or_else(|| plain.columns.iter().find(is_replaced)).map(|it| it.place)
+}
+
+fn shown_in(last: &[Column], plain: &Plain, row: &Row) -> Values {
+    last.iter().map(|it| row.get(source(it, last, plain)?)).collect()
+}
+
+/// If `then` dropped a column that `last` has back, or whose name, the updates that show its values go.
+fn undone_drop(before: &Plain, then: &Plain, last: &[Column]) -> Option<Vec<(String, Values)>> {
+    let mut places = last.iter().filter_map(|it| source(it, last, before));
+    let dropped = places.find(|place| then.columns.iter().all(|it| it.place != *place))?;
+    let rows = before.rows.iter().filter(|row| row.get(dropped).is_some());
     let mut updates = Vec::from_iter(rows.flat_map(|row| {
-        [("update_preimage", before), ("update_postimage", then)].map(|(kind, plain)| {
-            let shown =
-                last.columns.iter().map(|it| row.get(it.place).filter(|_| has(plain, it.place)));
-            (kind.to_owned(), shown.collect())
-        })
+        [("update_preimage", before), ("update_postimage", then)]
+            .map(|(kind, plain)| (kind.to_owned(), shown_in(last, plain, row)))
     }));
     updates.sort();
     Some(updates)
