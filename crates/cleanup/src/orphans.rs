@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{DataFile, Result, Time};
+use ledgerline_format::{DataFile, FileName, Result, Time};
 
 use crate::expired::{Oldest, batches, queued};
 use crate::listing::Listing;
@@ -41,10 +41,13 @@ impl Sweep<'_> {
     pub async fn delete_all_unused(&mut self, round: &Round, oldest: &Oldest) -> Result<()> {
         self.sweep_permits().await?;
         let (log, unused) = (self.log.id(), self.unused(round, oldest).await?);
-        // Newer names have just been listed.
-        let stamps = Time::default()..unused.before.min(round.head.state.swept.orphans);
+        let (stamps, state) = (Time::default()..unused.before, &round.head.state);
+        // Newer names that were never committed have just been dealt with.
+        let is_left =
+            |name: FileName| name.stamp < state.swept.orphans || state.table.has_committed(name);
         let is_garbage = |key: &str, _| {
-            layout::file_name(log, Area::Data, key).is_some() && !unused.is_referenced(key)
+            layout::file_name(log, Area::Data, key).is_some_and(is_left)
+                && !unused.is_referenced(key)
         };
         self.delete_listed(Kind::Orphan, Listing::stamped(log, Area::Data, stamps), is_garbage)
             .await?;

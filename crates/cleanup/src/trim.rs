@@ -68,8 +68,6 @@ impl Sweep<'_> {
     ) -> Result<()> {
         let (log, Retained { checkpoint, root }) = (self.log.id(), retained);
         self.raise_floor(head.floors, Floor::At(*checkpoint)).await?;
-        let key = |name: &FileName| (layout::file(log, Area::Sets, *name), 0);
-        self.delete(Kind::Metadata, sets.iter().map(key).collect()).await?;
         if !self.options.dry_run {
             // It tells of the floor, and erases the summary, which would keep its commits for ever.
             self.log.write_hint(head).await?;
@@ -77,6 +75,8 @@ impl Sweep<'_> {
                 self.objects.delete(&[layout::second_hint(log)]).await?;
             }
         }
+        let key = |name: &FileName| (layout::file(log, Area::Sets, *name), 0);
+        self.delete(Kind::Metadata, sets.iter().map(key).collect()).await?;
         let fate = |found: &Listed| match segment_at(log, &found.key) {
             Some(position) => trimmed(position, head.state.keeps(position)),
             None => Fate::Stays,

@@ -508,3 +508,20 @@ async fn a_backlog_goes_at_a_thousand_keys_a_second() {
     let took = sent[sent.len() - 1] - sent[0];
     assert!((7_990..10_000).contains(&took.as_millis()), "{took:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_sweep_takes_a_late_copy_of_a_file_with_a_recent_name() {
+    let (world, second) = (World::new(0), MINUTE / 60);
+    let me = world.process();
+    let table = me.create("t", second, second).await;
+    me.append(table).await.unwrap();
+    let key = world.keys(table, "data/").await.remove(0);
+    for _ in 0..8 {
+        me.compact(table).await.unwrap();
+        sleep(second * 15).await;
+        me.vacuum(table).await;
+    }
+    ledgerline_bucket::Bucket::put(&*world.bucket, &key, "rows".into()).await.unwrap();
+    vacuum_table(&me.writer, table, FULL).await.unwrap();
+    world.assert_no_garbage(table).await;
+}
