@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::Hedging::Idle;
-use ledgerline_cleanup::{Budget, last_transactions, purge_from_backup, verify_within};
+use ledgerline_cleanup::{Budget, Verified, last_transactions, purge_from_backup, verify_within};
 use ledgerline_commit::{Local, Writer};
 use ledgerline_data::{Source, check_file};
 use ledgerline_format::backup::Flagged;
@@ -113,7 +113,11 @@ impl Transfer {
         let bytes = share(self.options.bytes_per_second, SECONDS_OF_BYTES);
         Box::pin(async move {
             match self.mend_within(log, Budget { pace: &self.pace, segments }, bytes).await {
-                Ok(()) | Err(Error::NotFound(_)) => Ok(None),
+                Ok(found) if found == Verified::default() && self.is_known(log).await? => {
+                    let problem = "the backup has lost this table's whole log: run `backup` again";
+                    Ok(Some(Error::corrupt(&layout::segment(log, 1), problem)))
+                }
+                Ok(_) | Err(Error::NotFound(_)) => Ok(None),
                 Err(_) if !self.copy.objects().is_still_backup().await? => Ok(None),
                 Err(Error::Corrupt { key, .. }) if key.contains("/floor/") => {
                     let problem = "it is lost or damaged in the backup, whose floors are its own and \
@@ -130,7 +134,13 @@ impl Transfer {
         })
     }
 
-    async fn mend_within(&self, log: LogId, budget: Budget<'_>, bytes: u64) -> Result<()> {
+    /// Whether the backup's lake log has this table.
+    async fn is_known(&self, log: LogId) -> Result<bool> {
+        let lake = self.copy.logs().lake().refresh().await?;
+        Ok(tables(&lake.state.catalog).any(|table| log == table.into()))
+    }
+
+    async fn mend_within(&self, log: LogId, budget: Budget<'_>, bytes: u64) -> Result<Verified> {
         let table = if let LogId::Table(table) = log { table } else { TableId(0) };
         let met = AtomicU64::new(0);
         let mend_file = |file: DataFile| {
@@ -146,7 +156,7 @@ impl Transfer {
                     self.mend_metadata(&key).await?;
                 }
                 Err(error) => return Err(error),
-                Ok(_) => return self.mend_bookmark(log).await,
+                Ok(found) => return self.mend_bookmark(log).await.map(|()| found),
             }
         }
     }

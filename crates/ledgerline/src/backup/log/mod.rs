@@ -89,6 +89,8 @@ pub struct LogCopy {
     snapshots: BTreeSet<FileName>,
     pub told: Told,
     has_imports: bool,
+    /// The snapshots of the pins that `has_imports` has taken in.
+    seen_pins: BTreeSet<FileName>,
     /// Whether the table was found to need none of its imported files, and has gained none since.
     pub is_all_inside: bool,
     /// Whether the original's log was shut while damaged, so that the backup's stays as it is.
@@ -139,6 +141,7 @@ impl LogCopy {
             snapshots,
             told,
             has_imports,
+            seen_pins: BTreeSet::new(),
             is_all_inside: false,
             is_stopped: false,
         })
@@ -155,6 +158,25 @@ impl LogCopy {
         self.has_imports
             || self.state().queue.iter().any(|entry| is_import(&entry.action))
             || self.state().definitions().any(|it| it.has_feature(ADOPTED_FILES))
+    }
+
+    /// A restore makes a table forget its imports, though a pin may still hold them.
+    pub async fn note_pinned_imports(&mut self) -> Result<()> {
+        let pins = Vec::from_iter(self.state().table.pins.values().cloned());
+        for pin in &pins {
+            if self.has_imports || self.seen_pins.contains(&pin.snapshot) {
+                continue;
+            }
+            drop(self.transfer.pace.turn(1, 0).await);
+            match self.transfer.source.pinned(&self.source(), pin).await {
+                Ok(view) => self.has_imports = !view.base.manifest.imported.is_empty(),
+                // The pin has gone since the cut, or the original cannot read it either.
+                Err(error) if is_overtaken(&error) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.seen_pins = pins.iter().map(|it| it.snapshot).collect();
+        Ok(())
     }
 
     /// Whether it takes a look at the table's versions to rule out that they have such a file.

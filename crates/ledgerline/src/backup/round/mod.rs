@@ -121,6 +121,13 @@ impl Copier {
                 Ok(Some(((number, round), cut))) => {
                     self.finish(number, &round).await?;
                     self.tidy(&cut.lake.catalog).await?;
+                    // Only a head that it remembers tells a later check a lost lake log from an empty one.
+                    let lake = self.transfer.copy.logs().lake();
+                    if lake.cached().is_none_or(|head| head.state.position == 0)
+                        && cut.lake.position > 0
+                    {
+                        lake.refresh().await?;
+                    }
                     self.base = Some(number);
                     return Ok(self.report(&cut.lake.catalog, coverage.next));
                 }

@@ -5,8 +5,9 @@ use ledgerline_format::{Catalog, LogId, layout};
 
 use super::{Copier, tables};
 use crate::backup::cut::Cut;
-use crate::backup::log::overtaken;
+use crate::backup::log::{LogCopy, overtaken};
 use crate::backup::outside::{needs_outside, refusal};
+use crate::backup::transfer::each;
 use crate::{Error, Result};
 
 impl Copier {
@@ -35,6 +36,7 @@ impl Copier {
 
     /// Fails if the backup would lack rows that lie outside the lake, unless it was told to leave them.
     pub(super) async fn check_inside(&mut self, catalog: &Catalog) -> Result<()> {
+        each(Vec::from_iter(self.logs.values_mut().map(LogCopy::note_pinned_imports))).await?;
         let mut lacking = Vec::new();
         for table in
             Vec::from_iter(tables(catalog).filter(|_| !self.transfer.options.leave_outside))

@@ -272,3 +272,19 @@ fn a_follower_mends_its_backup_and_ends_if_it_cannot() {
         assert!(matches!(timeout(1000 * SECOND, follower).await, Ok(Error::Corrupt { .. })));
     });
 }
+
+#[test]
+fn a_follower_ends_if_a_log_that_it_began_is_lost_whole() {
+    for folder in ["tables/", "lake/"] {
+        on_seeds(async |sites| {
+            fill(&create(&open(&sites.home), "t", DAY, false).await, 0..3).await;
+            let mut copier = sites.copier();
+            let mut follower = pin!(copier.follow::<Error>(&|_, _| (), |_| Ok(())));
+            timeout(20 * SECOND, &mut follower).await.unwrap_err();
+            sites.away.memory.delete(&keys(&sites.away.memory, folder).await).await.unwrap();
+            assert!(matches!(timeout(300 * SECOND, follower).await, Ok(Error::Corrupt { .. })));
+            sites.back_up().await.unwrap();
+            assert_eq!(count(&sites.away, "t").await, 3);
+        });
+    }
+}

@@ -1,0 +1,21 @@
+"""A pin may be all that still holds an imported file."""
+
+import ledgerline as ll
+import pyarrow.parquet as pq
+import pytest
+from conftest import SCHEMA, rows, wait_until
+
+
+def test_a_backup_is_refused_if_a_pin_holds_an_import_that_a_restore_undid(folder, tmp_path):
+    lake, file = ll.open(folder), tmp_path / "outside.parquet"
+    table = lake.create_table("t", SCHEMA, retention=0)
+    table.append(rows(1))
+    pq.write_table(table.scan().to_arrow(), file)
+    lake.import_files("t", [file])
+    lake.snapshot().pin("p")
+    table.restore(1)
+    table.append(rows(3))
+    wait_until(lambda: table.vacuum().versions_expired)
+    with pytest.raises(ll.InvalidInputError, match="outside the lake"):
+        lake.backup(tmp_path / "backup")
+    assert list(lake.backup(tmp_path / "backup", leave_outside=True).outside) == ["t"]
