@@ -740,3 +740,10 @@ One that is marked open may be so only in part, and its file says which.
 - [A delete of orphans took a row whose parent had just come](a-pass-went-by-an-old-source.md)
 - [SQL's `DELETE` was refused beside overwrites of another partition](sql-delete-beside-overwrites.md)
 - [A transaction that yielded overwrote half of a write that followed its rival](yield-overwrote-a-rivals-follower.md)
+- [A backup passed over imported files that only a pin held](backup-lacked-a-pins-imports.md)
+- [A follower went on after its backup had lost a whole log](follower-missed-a-lost-log.md)
+- [A full sweep missed a late copy with a recent name](full-sweep-missed-a-late-copy.md)
+- [A repair left a table whose commits had no sets](repair-left-commits-without-sets.md)
+- [After a repair, a handle committed an upload that a vacuum had deleted](repair-let-a-deleted-upload-in.md)
+- [A repair refused a floor that no fence told of](repair-refused-a-floor-without-its-fence.md)
+- [A subscriber never saw values go when a new column took their name](subscriber-missed-a-replaced-column.md)
