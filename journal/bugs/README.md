@@ -747,3 +747,5 @@ One that is marked open may be so only in part, and its file says which.
 - [After a repair, a handle committed an upload that a vacuum had deleted](repair-let-a-deleted-upload-in.md)
 - [A repair refused a floor that no fence told of](repair-refused-a-floor-without-its-fence.md)
 - [A subscriber never saw values go when a new column took their name](subscriber-missed-a-replaced-column.md)
+- [A relay whose puts stall only for packs, or only above 1 MiB, is not left](a-relay-whose-packs-stalled.md)
+- [Tens of thousands of new handles overload relays and their callers](new-handles-overload-relays.md)

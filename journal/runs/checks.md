@@ -96,7 +96,7 @@ The bounds on open logs, connections and unread answers were not timed, nor was 
 It ran in turn with the first three runs above. Its medians were 1.7, 6.0 and 20.5 s, with waits for the host of 20, 224 and 226 s, and the last left 16,582 commits unsaved.
 The first had hardly any failed reads, but in the others 12,000 or more single replies took 5 s. So no gain was shown.
 
-Three more have not been tried: getting a watchword before the first call, sharing one get of an echo among a handle's calls, and refusing a read that has timed out instead of sending it to the bucket.
+[A second attempt](../bugs/new-handles-overload-relays.md) cut the proofs of a cold read by more than half, and the workload still fell behind.
 
 ## After the fixes of lost data
 

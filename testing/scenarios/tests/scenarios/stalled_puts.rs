@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_bucket::testing::{Fault, Faulty, Profile, Verb};
 use ledgerline_format::layout::{is_segment, segment_at};
 use ledgerline_kit::World;
 use ledgerline_log::Target;
@@ -152,4 +152,31 @@ fn no_trial_puts_a_segment_again_and_a_reader_makes_none() {
         at_most(0, counts.puts + counts.creates, "puts were a reader's")?;
         at_most(0, *repeats.lock(), "segments were put again")
     });
+}
+
+async fn is_left_under(mix: Mix, rate: f64, strike: impl Fn(&Faulty)) -> Result<(), String> {
+    let load = Load::start(World::new(Profile::S3, 1), &["a"], mix).await;
+    strike(&load.world.wires.bucket("a"));
+    for _ in 0..3 {
+        load.offer(rate, SECOND / 50).await;
+        sleep(SECOND * 15).await;
+    }
+    load.keeps_up(rate, SECOND / 50, SECOND * 10).await
+}
+
+/// A known issue: see `journal/bugs/a-relay-whose-packs-stalled.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "commits took over"]
+async fn a_relay_whose_puts_stall_only_for_packs_is_left() {
+    let mix = Mix { writers: 4, tables: 1, width: 1, bytes: 400_000 };
+    let strike = |it: &Faulty| it.script(of_puts(|key| key.contains("/packs/"), FAULTS[0]));
+    is_left_under(mix, 800.0, strike).await.unwrap();
+}
+
+/// The same issue.
+#[tokio::test(start_paused = true)]
+#[should_panic = "commits took over"]
+async fn a_relay_whose_puts_stall_only_above_a_mebibyte_is_left() {
+    let mix = Mix { writers: 4, tables: 1, width: 1, bytes: 400_000 };
+    is_left_under(mix, 300.0, |it| it.fail_large_puts(Some((1 << 20, FAULTS[0])))).await.unwrap();
 }
