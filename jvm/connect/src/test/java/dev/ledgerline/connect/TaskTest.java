@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -57,6 +58,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TaskTest {
   private static final TopicPartition FIRST = new TopicPartition("t", 0);
   private static final TopicPartition SECOND = new TopicPartition("t", 1);
+  private static final int RIVAL_TURNS = 10;
   @TempDir Path folder;
   private Lake lake;
   private final List<LakeSinkTask> tasks = new ArrayList<>();
@@ -435,9 +437,12 @@ class TaskTest {
     final Table table = lake.createTable("t", new Schema(fields), Fixtures.KEYED);
     LakeSinkTask task = task(true);
     var isDone = new AtomicBoolean();
-    var rival = CompletableFuture.runAsync(() -> deleteAndPutBack(table, isDone));
+    // Each commit of the rival slows the task's next, so their number must not grow with time.
+    var turns = new Semaphore(0);
+    var rival = CompletableFuture.runAsync(() -> deleteAndPutBack(table, turns, isDone));
     try {
       for (long n = 1; n <= 100; n++) {
+        turns.release(RIVAL_TURNS);
         deliver(
             task,
             record(FIRST, 2 * n, 5, 0, Map.of()),
@@ -445,6 +450,7 @@ class TaskTest {
       }
     } finally {
       isDone.set(true);
+      turns.release(RIVAL_TURNS);
       rival.join();
     }
     assertThat(Fixtures.rows(table))
@@ -452,7 +458,7 @@ class TaskTest {
             IntStream.rangeClosed(0, 100).mapToObj(n -> n + " " + n).toList());
   }
 
-  private void deleteAndPutBack(Table table, AtomicBoolean isDone) {
+  private void deleteAndPutBack(Table table, Semaphore turns, AtomicBoolean isDone) {
     Columns columns = Columns.of(lake, table.destination());
     for (boolean deletes = false; !(deletes && isDone.get()); ) {
       try (var transaction = lake.transaction()) {
@@ -460,6 +466,7 @@ class TaskTest {
         Change.write(columns, List.of(change), transaction.join(table));
         transaction.commit();
         deletes = !deletes;
+        turns.acquireUninterruptibly();
       } catch (ConflictException again) {
         // The same change is made again.
       }
