@@ -6,6 +6,6 @@
 
 **Cause.** Spark plans the metadata column, but the stream reads only the table's own columns.
 
-**Open.** No fix has been tried.
+**Fix.** The query is refused by name as it is analyzed, before it has a checkpoint. A table's changes carry no row ids, so to give them would be a new feature of the core.
 
-**Test.** Spark's `KnownIssuesTest.streamsGiveRowIds` is expected to fail.
+**Test.** `StreamsTest.rowIdsAreRefusedBeforeAStreamStarts`.

@@ -55,11 +55,13 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
     extensions.injectCheckRule(
         session ->
             plan -> {
+              LakeStream.refuseRowIds(plan);
               Lineage.noteCheckpoint(session, plan);
               return BoxedUnit.UNIT;
             });
     extensions.injectPlanNormalizationRule(session -> new Analyzed());
     extensions.injectPreCBORule(session -> new OldestFirst());
+    extensions.injectPreCBORule(session -> new KeptOrder());
     extensions.injectPlannerStrategy(session -> new Optimized());
     extensions.injectColumnar(session -> new TracedRows.Inserter());
     extensions.injectHintResolutionRule(OwnOptions::new);

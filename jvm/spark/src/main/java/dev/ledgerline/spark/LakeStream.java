@@ -1,5 +1,7 @@
 package dev.ledgerline.spark;
 
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.ledgerline.Changes;
@@ -13,6 +15,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.spark.network.util.JavaUtils;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.streaming.StreamingRelationV2;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
@@ -42,6 +46,19 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
     this.options = options;
     this.columns = columns;
     this.givesChanges = givesChanges;
+  }
+
+  /** Fails if a stream asks for row ids, which a table's changes do not carry. */
+  static void refuseRowIds(LogicalPlan plan) {
+    if (plan instanceof StreamingRelationV2 read
+        && read.table() instanceof LakeTable table
+        && read.output().exists(it -> it.name().equals(LakeTable.ROW_ID))) {
+      throw new InvalidInputException(
+          "a stream of \"%s\" has no %s: leave that column out, or read the table in a batch query"
+              .formatted(table, LakeTable.ROW_ID));
+    } else if (plan.isStreaming()) {
+      asJava(plan.children()).forEach(LakeStream::refuseRowIds);
+    }
   }
 
   /** Makes it a source of the streaming query that this thread is starting. */

@@ -6,10 +6,12 @@ import static scala.jdk.javaapi.CollectionConverters.asScala;
 import dev.ledgerline.Lake;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.spark.sql.catalyst.expressions.Ascending$;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.AttributeReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
@@ -60,11 +62,17 @@ final class OldestFirst extends Rule<LogicalPlan> {
       return plan.mapChildren(this::apply);
     }
     var id = DataTypeUtils.toAttribute(ID);
+    return sorted(plan, numbered(plan, id), id, true);
+  }
+
+  /** A plan's columns, of its numbered rows in their order: that of all, or of each task's. */
+  static LogicalPlan sorted(LogicalPlan plan, LogicalPlan numbered, Attribute number, boolean all) {
     var order =
-        SortOrder$.MODULE$.apply(id, Ascending$.MODULE$, asScala(List.<Expression>of()).toList());
+        SortOrder$.MODULE$.apply(
+            number, Ascending$.MODULE$, asScala(List.<Expression>of()).toList());
     return new Project(
         asScala(List.<NamedExpression>copyOf(asJava(plan.output()))).toList(),
-        new Sort(asScala(List.of(order)).toList(), true, numbered(plan, id), scala.Option.empty()));
+        new Sort(asScala(List.of(order)).toList(), all, numbered, scala.Option.empty()));
   }
 
   /** Whether each of its rows comes from one row of a batch that is out of order. */
@@ -91,14 +99,20 @@ final class OldestFirst extends Rule<LogicalPlan> {
           read.stream(),
           read.startOffset(),
           read.endOffset());
-    } else if (plan instanceof Project project) {
-      return new Project(plus(project.projectList(), id), numbered(project.child(), id));
     }
-    return new Project(
-        plus(plan.output(), id), plan.mapChildren(it -> it.isStreaming() ? numbered(it, id) : it));
+    return carrying(plan, id, it -> numbered(it, id));
   }
 
-  private static <T> Seq<T> plus(Seq<? extends T> columns, T last) {
+  /** The same step, which passes on a column that is added to the stream beneath it. */
+  static LogicalPlan carrying(LogicalPlan plan, Attribute column, UnaryOperator<LogicalPlan> add) {
+    if (plan instanceof Project project) {
+      return new Project(plus(project.projectList(), column), add.apply(project.child()));
+    }
+    return new Project(
+        plus(plan.output(), column), plan.mapChildren(it -> it.isStreaming() ? add.apply(it) : it));
+  }
+
+  static <T> Seq<T> plus(Seq<? extends T> columns, T last) {
     var all = new ArrayList<T>(asJava(columns));
     all.add(last);
     return asScala(all).toList();

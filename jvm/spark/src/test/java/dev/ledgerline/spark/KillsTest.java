@@ -21,11 +21,16 @@ import org.junit.jupiter.api.io.TempDir;
 class KillsTest {
   @TempDir Path folder;
   private final List<Process> drivers = new ArrayList<>();
+  private int started;
   private long next;
 
   public static void main(String[] arguments) throws Exception {
     Path folder = Path.of(arguments[0]);
     try (SparkSession spark = WithSpark.session(folder)) {
+      spark.table("a");
+      if (System.in.read() < 0) {
+        return;
+      }
       spark
           .readStream()
           .table("a")
@@ -43,11 +48,20 @@ class KillsTest {
     }
   }
 
-  private Process start() throws IOException {
+  /** Spark takes most of the test's time to load, so the drivers do that side by side. */
+  private void load() throws IOException {
     var log = folder.resolve("driver-" + drivers.size()).toFile();
     drivers.add(
         Fixtures.java(KillsTest.class.getName(), folder.toString()).redirectOutput(log).start());
-    return drivers.get(drivers.size() - 1);
+  }
+
+  /** Has the next driver start its query. */
+  private Process start() throws IOException {
+    Process driver = drivers.get(started++);
+    try (var input = driver.getOutputStream()) {
+      input.write(1);
+    }
+    return driver;
   }
 
   /** Adds a row, and returns the moment that the copy has it. */
@@ -69,6 +83,9 @@ class KillsTest {
     try (Lake lake = Lake.open(folder.resolve("lake").toString(), Fixtures.CREATE)) {
       Table source = lake.createTable("a", Fixtures.PAIRS);
       Table copy = lake.createTable("b", Fixtures.PAIRS);
+      for (int driver = 0; driver < 4; driver++) {
+        load();
+      }
       Process first = start();
       copyOne(source, copy);
       first.destroyForcibly().waitFor();

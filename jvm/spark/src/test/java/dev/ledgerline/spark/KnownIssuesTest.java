@@ -2,7 +2,6 @@ package dev.ledgerline.spark;
 
 import static dev.ledgerline.Fixtures.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
@@ -56,6 +55,24 @@ class KnownIssuesTest extends WithSpark {
   }
 
   @Test
+  void aKeysNewestRowWinsThroughJoinsOfTwoStreams() throws Exception {
+    table("a", TableOptions.DEFAULT);
+    sql("INSERT INTO a SELECT id % 5, id FROM range(0, 30, 1, 1)");
+    table("b", Fixtures.KEYED);
+    spark
+        .readStream()
+        .table("a")
+        .join(spark.readStream().table("a").select("kg"), "kg")
+        .writeStream()
+        .option("checkpointLocation", folder.resolve("live").toString())
+        .trigger(Trigger.AvailableNow())
+        .toTable("b")
+        .awaitTermination();
+    List<String> newest = sql("SELECT id, max(kg) FROM a GROUP BY id");
+    expectedToFail(() -> assertThat(sql("SELECT * FROM b")).isEqualTo(newest));
+  }
+
+  @Test
   void rowsThatWereCollectedUndoNoWrite() {
     Table table = table("t", Fixtures.KEYED, 1, 10);
     Dataset<Row> rows = spark.table("t");
@@ -72,21 +89,5 @@ class KnownIssuesTest extends WithSpark {
     spark.udf().register("known", (UDF0<Long>) kg::value, DataTypes.LongType);
     write(table::upsert, 1, 500);
     expectedToFail(() -> refuses("INSERT OVERWRITE t SELECT 1, known() + 1", "conflicts"));
-  }
-
-  @Test
-  void streamsGiveRowIds() throws Exception {
-    table("a", TableOptions.DEFAULT, 1, 10);
-    table("b", TableOptions.DEFAULT);
-    var query =
-        spark
-            .readStream()
-            .table("a")
-            .selectExpr("id", "_row_id AS kg")
-            .writeStream()
-            .option("checkpointLocation", folder.resolve("ids").toString())
-            .trigger(Trigger.AvailableNow())
-            .toTable("b");
-    expectedToFail(() -> assertThatCode(query::awaitTermination).doesNotThrowAnyException());
   }
 }

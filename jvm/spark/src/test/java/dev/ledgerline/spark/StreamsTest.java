@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.commons.io.FileUtils;
+import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.streaming.DataStreamReader;
 import org.apache.spark.sql.streaming.DataStreamWriter;
@@ -99,6 +101,65 @@ class StreamsTest extends WithSpark {
             .join(spark.range(3).toDF("depot").hint(how[1]), "depot", how[0]);
     drain(writer(spark.range(3).join(rows, "id").select("id", "kg"), "live"));
     assertThat(sql("SELECT * FROM b")).containsExactly("0 5", "1 5", "2 5");
+  }
+
+  private Dataset<Row> shuffled(Dataset<Row> rows, String step) {
+    Dataset<Row> weights = spark.range(999).toDF("kg");
+    return switch (step) {
+      case "repartition" -> rows.repartition(3);
+      case "coalesce" -> rows.coalesce(2);
+      case "distinct" -> rows.dropDuplicates("kg");
+      case "recent" ->
+          rows.selectExpr("*", "timestamp_seconds(kg + 1) AS at")
+              .withWatermark("at", "1 day")
+              .dropDuplicatesWithinWatermark("kg")
+              .drop("at");
+      case "map" -> rows.map((MapFunction<Row, Row>) it -> it, Encoders.row(rows.schema()));
+      case "union" -> rows.unionByName(spark.readStream().table("a").where("id < 0"));
+      case "join" -> weights.join(rows, "kg");
+      default -> rows.join(weights.hint(step), "kg");
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "merge",
+        "join",
+        "broadcast",
+        "repartition broadcast coalesce",
+        "distinct",
+        "recent",
+        "map repartition map shuffle_hash",
+        "merge union"
+      })
+  void aKeysNewestRowWinsThroughShuffles(String steps) throws Exception {
+    Table source = table("a", TableOptions.DEFAULT);
+    table("b", Fixtures.KEYED);
+    Dataset<Row> rows = spark.readStream().table("a");
+    for (String step : steps.split(" ")) {
+      rows = shuffled(rows, step);
+    }
+    for (long kg = 0; kg < 60; kg += 3) {
+      write(source::append, kg % 5, kg, (kg + 1) % 5, kg + 1, kg % 5, kg + 2);
+      if (kg % 30 == 27) {
+        StreamingQuery query = writer(rows, "live").trigger(Trigger.AvailableNow()).toTable("b");
+        query.awaitTermination();
+        assertThat(sql("SELECT * FROM b")).isEqualTo(sql("SELECT id, max(kg) FROM a GROUP BY id"));
+        assertThat(query.recentProgress()[0].numInputRows())
+            .isEqualTo(steps.contains("union") ? 60 : 30);
+      }
+    }
+  }
+
+  @Test
+  void rowIdsAreRefusedBeforeAStreamStarts() {
+    table("a", TableOptions.DEFAULT, 1, 10);
+    Dataset<Row> rows = spark.readStream().table("a");
+    assertThatThrownBy(() -> rows.select("_row_id")).hasMessageContaining("has no _row_id");
+    assertThatThrownBy(() -> rows.where("_row_id > 0")).hasMessageContaining("has no _row_id");
+    Dataset<Row> joined = rows.crossJoin(spark.table("a").as("t"));
+    assertThat(joined.select("t._row_id").columns()).containsExactly("_row_id");
   }
 
   @Test

@@ -1,0 +1,15 @@
+# A shuffle in a Spark stream gave a keyed table a key's older row
+
+**Found by** a review of the known issues, by a model.
+
+**Showed.** After a join that was not broadcast, `repartition` or `dropDuplicates`, a key got an older row of the same batch.
+
+**Cause.** The sink takes a key's last row, and a shuffle keeps no order.
+
+**Fix.** `KeptOrder` numbers the rows ahead of their first shuffle, whatever their source. After the last it shuffles them by the sink's key, and sorts each task's by that number. Beneath a step that cannot carry the number, such as a typed `map`, it sorts them all.
+
+**Test.** `StreamsTest.aKeysNewestRowWinsThroughShuffles`.
+
+**Cost.** One more shuffle and a sort in each such batch, also for a join that Spark broadcasts without a hint. A sort of all rows samples them first, and so may read them twice.
+
+**Open.** A join of two streams, an aggregate or a function with state gives its rows in no order. To carry the number through would change the state that checkpoints hold. To refuse them would stop the usual jobs, which give one row for each key. `KnownIssuesTest` has the join.

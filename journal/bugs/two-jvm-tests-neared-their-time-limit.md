@@ -1,0 +1,11 @@
+# Two tests of the connectors neared their time limit under load
+
+**Found by** one run of the tests on a very loaded machine.
+
+**Showed.** Connect's `TaskTest` and Spark's `KillsTest` failed once. With a load of about 200 on 32 cores they passed, but took 200 and 123 seconds of their 300.
+
+**Cause.** Most likely that limit. In `TaskTest` a rival committed without pause, and each commit made the task's partial upsert slower to redo, so their number grew with time. `KillsTest` loaded Spark four times, one after another.
+
+**Fix.** The rival makes ten commits for each delivery. The four drivers load side by side, and start their queries when they are told. No limit or assertion has changed.
+
+**Test.** `rowsThatOthersDeleteAndPutBackDoNotStopTheTask` still fails without [its fix](connect-stopped-at-a-row-that-came-back.md).
