@@ -6,8 +6,8 @@
 
 **Cause.** The hint implies old rows, and the sink's check knew only two of the operators that cannot take the retraction of a row that they have not seen.
 
-**Fix.** A lake's sink also refuses aggregates, ranks, limits, sorts and the side of a join whose matches are counted. The source cannot see the plan, so ahead of other sinks this stays open.
+**Fix.** A lake's sink also refuses aggregates, ranks, limits, sorts and the side of a join whose matches are counted. Ahead of other sinks, they are refused [as the job is submitted](flink-other-sinks-lost-retractions.md).
 
-**Test.** `PlansTest.skippedRowsAreNotTakenFromResultsThatNeverHadThem`. `KnownIssuesTest` has the other sinks.
+**Test.** `PlansTest.skippedRowsAreNotTakenFromResultsThatNeverHadThem`. `OtherSinksTest` has the other sinks.
 
 **Cost.** Such a query must follow from `scan.version`.

@@ -6,10 +6,8 @@
 
 **Cause.** Behind a `ChangelogNormalize`, Flink's planner calls a key's columns constant, and overlooks deletes. It then chooses operators that keep only the best rows so far.
 
-**Fix.** A lake's sink refuses such a plan, and names `scan.old-rows`, with which the planner chooses operators that retract. Old rows alone would not help, since the planned operators have no next best row. To make that hint the default would change the graph of every job that follows a keyed table, and their savepoints would no longer fit. A source cannot see its plan, so this stays open ahead of other sinks.
+**Fix.** A lake's sink refuses such a plan, and names `scan.old-rows`, with which the planner chooses operators that retract. Old rows alone would not help, since the planned operators have no next best row. To make that hint the default would change the graph of every job that follows a keyed table, and their savepoints would no longer fit. Other sinks and a plain `SELECT` have [their own fix](flink-other-sinks-lost-retractions.md).
 
-**Test.** Flink's `ExtremesTest`. `KnownIssuesTest.deletedKeysLeaveMaximaAheadOfOtherSinks` has what is open.
+**Test.** Flink's `ExtremesTest`.
 
 **Cost.** Such a query needs the hint and a start with no state, even if its table never loses a row.
-
-**Open.** Ahead of any other sink, or in a plain `SELECT`, nothing refuses the plan.

@@ -6,8 +6,8 @@
 
 **Cause.** Flink's planner gives a join on the key no `UPDATE_BEFORE`. A new row that fails the rest of the condition then retracts nothing. That was hidden while the source gave updates as deletes and inserts.
 
-**Fix.** A lake's sink has the steps ahead of such a join give old rows, or the source if no step decides that. For other sinks, a SQL source gives deletes and inserts again. To do that everywhere would have wiped unlisted columns, and missed upserts. Ahead of another sink, such a join still needs `scan.old-rows`, and a source that no lake's sink shares.
+**Fix.** A lake's sink has the steps ahead of such a join give old rows, or the source if no step decides that. For other sinks, a SQL source gives deletes and inserts again. To do that everywhere would have wiped unlisted columns, and missed upserts. Upserts ahead of other sinks have [their own fix](flink-other-sinks-lost-retractions.md).
 
-**Test.** `PlansTest.rowsThatStopMatchingLeaveJoins` and `rowsThatStopMatchingLeaveJoinsAheadOfOtherSinks`. `KnownIssuesTest` has the upsert ahead of another sink.
+**Test.** `PlansTest.rowsThatStopMatchingLeaveJoins` and `rowsThatStopMatchingLeaveJoinsAheadOfOtherSinks`.
 
 **Cost.** The search for old rows, and two more private fields of Flink's. An older savepoint that was taken amid a split of such a source is refused.

@@ -1,5 +1,6 @@
 package dev.ledgerline.flink;
 
+import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.flink.Messages.Answer;
 import dev.ledgerline.flink.Messages.Status;
 import java.io.ByteArrayOutputStream;
@@ -32,6 +33,7 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
   private final OwnRead read;
 
   private final JobSnapshot snapshot;
+  private JointEnd end;
   private Committer committer;
 
   /** The last checkpoint or savepoint that was begun in the sink's attempt, or zero. */
@@ -39,7 +41,8 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
 
   private record Key(String address) {}
 
-  CommitCoordinator(Context context, Target target, OwnRead read) {
+  CommitCoordinator(Context context, Target target, OwnRead read, JointEnd end) {
+    this.end = end;
     this.context = context;
     this.target = target;
     this.read = read;
@@ -48,6 +51,7 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
 
   @Override
   public void start() {
+    end = end.on(context);
     committer =
         (Committer)
             context
@@ -57,7 +61,11 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
                     (key, shared) -> {
                       Committer found =
                           shared == null ? new Committer(new Saver(target)) : (Committer) shared;
-                      found.join(context.getOperatorId(), target.destination(), readsItsTable());
+                      found.join(
+                          context.getOperatorId(),
+                          target.destination(),
+                          readsItsTable(),
+                          end.sinks());
                       return found;
                     });
   }
@@ -95,7 +103,8 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
     }
     Answer answer = Answer.of(Status.DONE);
     if (request instanceof Messages.Offer offer) {
-      answer = take(offer);
+      answer =
+          end.objection().map(it -> new Answer(Status.REFUSED, it)).orElseGet(() -> take(offer));
     } else {
       gather((Messages.Piece) request);
     }
@@ -144,6 +153,13 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
   @Override
   public void checkpointCoordinator(long checkpoint, CompletableFuture<byte[]> result)
       throws IOException {
+    if (end.sinks() > 1) {
+      result.completeExceptionally(
+          new InvalidInputException(
+              "this job reads a table that it writes, and saves its tables together at its end,"
+                  + " so it takes no savepoint. Let it end, or cancel it"));
+      return;
+    }
     begun = checkpoint;
     result.complete(snapshot == null ? new byte[0] : VERSIONS.serialize(snapshot.versions()));
   }
@@ -153,13 +169,23 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
 
   @Override
   public void resetToCheckpoint(long checkpoint, byte[] state) throws IOException {
+    forgetEnd();
     if (snapshot != null && state != null && state.length > 0) {
       snapshot.restore(VERSIONS.deserialize(VERSIONS.getVersion(), state));
     }
   }
 
   @Override
-  public void subtaskReset(int subtask, long checkpoint) {}
+  public void subtaskReset(int subtask, long checkpoint) {
+    forgetEnd();
+  }
+
+  /** The sink's next attempt may read a later snapshot. */
+  private void forgetEnd() {
+    if (committer != null) {
+      committer.forgetEnd(context.getOperatorId());
+    }
+  }
 
   @Override
   public void executionAttemptReady(int subtask, int attempt, SubtaskGateway gateway) {}

@@ -23,6 +23,8 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
   private final OwnRead read;
   private final Long replayFrom;
   private final boolean onlyResumes;
+  private final boolean isBounded;
+  private JointEnd end = JointEnd.ALONE;
 
   /** A job's id alone will not do for a new writer's name, as a deployment may fix it. */
   private final UUID plan = UUID.randomUUID();
@@ -36,13 +38,31 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
       OwnRead read,
       Long replayFrom,
       boolean onlyResumes,
+      boolean isBounded,
       JobSinks sinks) {
     this.target = target;
     this.made = made;
     this.read = read;
     this.replayFrom = replayFrom;
     this.onlyResumes = onlyResumes;
+    this.isBounded = isBounded;
     this.sinks = sinks;
+  }
+
+  Target target() {
+    return target;
+  }
+
+  boolean readsItsTable() {
+    return read != null;
+  }
+
+  boolean endsInExistingTable() {
+    return isBounded && made == null;
+  }
+
+  void endWith(JointEnd others) {
+    end = others;
   }
 
   private void writeObject(ObjectOutputStream out) throws IOException {
@@ -68,14 +88,14 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
 
   @Override
   public OperatorCoordinator.Provider getCoordinatorProvider(String name, OperatorID id) {
-    return new Provider(id, target, read);
+    return new Provider(id, target, read, end);
   }
 
-  private record Provider(OperatorID getOperatorId, Target target, OwnRead read)
+  private record Provider(OperatorID getOperatorId, Target target, OwnRead read, JointEnd end)
       implements OperatorCoordinator.Provider {
     @Override
     public OperatorCoordinator create(OperatorCoordinator.Context context) {
-      return new CommitCoordinator(context, target, read);
+      return new CommitCoordinator(context, target, read, end);
     }
   }
 }

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Committer {
   /** The most that one transaction takes. A job with more must be refused before it stages rows. */
-  private static final int MOST_TABLES = 100;
+  static final int MOST_TABLES = 100;
 
   private static final Logger LOG = LoggerFactory.getLogger(Committer.class);
 
@@ -35,6 +35,7 @@ final class Committer {
   private final Map<OperatorID, Destination> sinks = new HashMap<>();
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
   private final Map<OperatorID, Round> endings = new HashMap<>();
+  private final Round jointEnd = new Round();
   private long saved = Long.MIN_VALUE;
 
   /** A table whose sink has an {@link OwnRead}, and so holds its rows until its end, or null. */
@@ -47,6 +48,9 @@ final class Committer {
     /** Whether its checkpoint was taken here, so that every sink which took part has offered. */
     boolean wasTakenHere;
 
+    /** How many sinks must have offered. Batch mode starts a sink only when its input is ready. */
+    int awaited;
+
     CompletableFuture<Answer> outcome;
   }
 
@@ -54,8 +58,13 @@ final class Committer {
     this.saver = saver;
   }
 
-  synchronized void join(OperatorID sink, Destination destination, boolean readsItsTable) {
+  synchronized void join(
+      OperatorID sink, Destination destination, boolean readsItsTable, int jointSinks) {
     sinks.put(sink, destination);
+    if (jointSinks > 1) {
+      jointEnd.awaited = jointSinks;
+      endings.put(sink, jointEnd);
+    }
     if (readsItsTable) {
       savedLast = destination;
     }
@@ -77,7 +86,10 @@ final class Committer {
   synchronized Answer offer(OperatorID sink, long checkpoint, boolean isRestored, Saver.Part part) {
     Destination destination = sinks.get(sink);
     Round round = new Round();
-    if (checkpoint == Messages.END) {
+    if (checkpoint == Messages.END && endings.get(sink) == jointEnd) {
+      round = jointEnd;
+      round.outcome = null;
+    } else if (checkpoint == Messages.END) {
       endings.put(sink, round);
     } else if (sinks.values().stream().filter(it -> it.id() == destination.id()).count() > 1) {
       return new Answer(
@@ -105,6 +117,10 @@ final class Committer {
     return Answer.of(Status.DONE);
   }
 
+  synchronized void forgetEnd(OperatorID sink) {
+    jointEnd.parts.remove(sink);
+  }
+
   synchronized void forget(long checkpoint) {
     rounds.remove(checkpoint);
   }
@@ -119,6 +135,10 @@ final class Committer {
     Round round = checkpoint == Messages.END ? endings.get(sink) : rounds.get(checkpoint);
     if (round == null || !round.wasTakenHere && !round.parts.keySet().containsAll(sinks.keySet())) {
       return CompletableFuture.completedFuture(Answer.of(Status.EARLY));
+    }
+    if (round.parts.size() < round.awaited) {
+      // The last sink to end waits for the commit. This one may hold the slot that it needs.
+      return CompletableFuture.completedFuture(Answer.of(Status.DONE));
     }
     if (round.outcome == null) {
       List<Saver.Part> parts = List.copyOf(round.parts.values());
@@ -142,7 +162,9 @@ final class Committer {
   private Answer run(long checkpoint, List<Saver.Part> parts) {
     try {
       if (!isSaved(checkpoint)) {
-        saver.save(checkpoint, parts);
+        for (List<Saver.Part> transaction : JointEnd.transactions(parts)) {
+          saver.save(checkpoint, transaction);
+        }
         noteSaved(checkpoint);
       }
       return Answer.of(Status.DONE);

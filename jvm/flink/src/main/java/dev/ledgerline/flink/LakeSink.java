@@ -130,7 +130,10 @@ public final class LakeSink {
     }
     var query = new Upstream(rows.getTransformation());
     NewTable made = settings == null ? null : newTable(target, query);
-    // An endless query's later rows do not rest on what it read at its start.
+    if (made == null && layout.isKeyed() && !query.isBounded()) {
+      OwnRead.refuseInEndless(query, target);
+    }
+    Submission.watch(rows.getExecutionEnvironment());
     OwnRead read =
         made != null || query.isBounded() ? OwnRead.of(query, target.address(), table) : null;
     SingleOutputStreamOperator<byte[]> staged = stage(rows, target, layout, schema);
@@ -151,6 +154,7 @@ public final class LakeSink {
                     read,
                     replayFrom,
                     onlyResumes,
+                    query.isBounded(),
                     JobSinks.of(rows.getExecutionEnvironment())))
             .forceNonParallel();
     DataStreamSink<Void> end = saved.sinkTo(new DiscardingSink<>()).name(table).setParallelism(1);
@@ -191,14 +195,15 @@ public final class LakeSink {
             ? new DataStream<>(env, rows.keyBy(key::hash, Types.INT).getTransformation())
             : rows;
     var upstream = new Upstream(input.getTransformation());
-    upstream.requireAllDeletes();
-    upstream.requireRetractions();
+    var changelog = new Changelog(new Step.Planned(input.getTransformation()));
+    changelog.requireAllDeletes();
+    changelog.requireRetractions();
     if (layout.isKeyed()) {
-      upstream.giveOldRows();
+      changelog.giveOldRows();
       upstream.keepUpdatesWhole();
       if (!layout.covers(schema)) {
         upstream.alignCheckpoints();
-        upstream.keepDeletes();
+        changelog.keepDeletes();
       }
     }
     var updates =

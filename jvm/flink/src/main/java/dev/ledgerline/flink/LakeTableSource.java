@@ -17,6 +17,7 @@ import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSource;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.ValidationException;
+import org.apache.flink.table.api.internal.TableEnvironmentImpl;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.Projection;
 import org.apache.flink.table.connector.ProviderContext;
@@ -29,6 +30,7 @@ import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.expressions.ResolvedExpression;
 import org.apache.flink.table.factories.DynamicTableFactory;
 import org.apache.flink.table.factories.FactoryUtil;
+import org.apache.flink.table.operations.Operation;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.RowKind;
@@ -110,10 +112,36 @@ final class LakeTableSource
 
   @Override
   public ChangelogMode getChangelogMode() {
-    if (follows && oldRows) {
+    if (follows && oldRows || isSelectedWithOldRows()) {
       return ChangelogMode.all();
     }
     return follows && isKeyed ? ChangelogMode.upsert(true) : ChangelogMode.insertOnly();
+  }
+
+  /**
+   * Whether a plain SELECT is being planned, which gets old rows by default so that its MIN, MAX
+   * and Top-N retract. For other jobs that would change the graph that their savepoints fit. Only
+   * the stack tells a source what it is planned for.
+   */
+  private boolean isSelectedWithOldRows() {
+    return follows
+        && isKeyed
+        && !oldRows
+        && !options.contains(OLD_ROWS)
+        && StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+            .walk(LakeTableSource::plansSelect);
+  }
+
+  /** Of the callers of the planner, only that for a SELECT takes a single operation. */
+  private static boolean plansSelect(Stream<StackWalker.StackFrame> calls) {
+    return calls
+        .dropWhile(
+            it ->
+                it.getDeclaringClass() != TableEnvironmentImpl.class
+                    || !it.getMethodName().equals("translate"))
+        .skip(1)
+        .limit(1)
+        .anyMatch(it -> it.getMethodType().parameterList().equals(List.of(Operation.class)));
   }
 
   private boolean isChangelog() {
@@ -150,6 +178,8 @@ final class LakeTableSource
       @Override
       public DataStream<RowData> produceDataStream(
           ProviderContext provider, StreamExecutionEnvironment env) {
+        var demands = new Demands();
+        demands.wholeUpdates = isSelectedWithOldRows();
         var reading =
             new Reading(
                 target,
@@ -159,9 +189,9 @@ final class LakeTableSource
                 true,
                 follows,
                 isKeyed,
-                oldRows,
+                oldRows || isSelectedWithOldRows(),
                 env.getCheckpointConfig().isCheckpointingEnabled(),
-                new Demands(),
+                demands,
                 follows || !start.equals(Start.LATEST) ? null : Scans.join(env, target));
         DataStreamSource<RowData> rows = reading.addTo(env, WatermarkStrategy.noWatermarks());
         provider.generateUid("source").ifPresent(rows::uid);

@@ -1,18 +1,17 @@
 package dev.ledgerline.flink;
 
+import static dev.ledgerline.flink.Step.operator;
+
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.flink.api.common.functions.FilterFunction;
-import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
 import org.apache.flink.streaming.api.operators.UserFunctionProvider;
-import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.operators.bundle.KeyedMapBundleOperator;
 import org.apache.flink.table.runtime.operators.bundle.MapBundleFunction;
 import org.apache.flink.table.runtime.operators.bundle.trigger.CountBundleTrigger;
 import org.apache.flink.table.runtime.operators.misc.DropUpdateBeforeFunction;
-import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 
 /** Changes to operators that Flink's planner has made, for which it has no setting or interface. */
 final class Operators {
@@ -22,43 +21,54 @@ final class Operators {
   private Operators() {}
 
   /**
-   * Has a step give the old row of each update, if that is for it to decide, and tells whether it
-   * is. So it is for a DropUpdateBefore, a ChangelogNormalize, an aggregate, a rank and the like.
+   * Whether it is for a step to give the old row of each update or not. So it is for a
+   * DropUpdateBefore, a ChangelogNormalize, an aggregate, a rank and the like.
    */
-  static boolean giveOldRows(Transformation<?> step) {
-    if (!(step instanceof OneInputTransformation<?, ?> single
-        && single.getOperatorFactory() instanceof SimpleOperatorFactory<?> factory)) {
+  static boolean decidesOldRows(Step step) {
+    if (step.inputs().size() != 1 || !(step.factory() instanceof SimpleOperatorFactory)) {
       return false;
     }
-    Object function = function(factory.getOperator());
-    if (function instanceof DropUpdateBeforeFunction || function == KEEP_ALL) {
-      write(factory.getOperator(), "userFunction", KEEP_ALL);
-    } else if (decidesOldRows(function)) {
-      write(function, GIVES_OLD_ROWS, true);
+    Object function = function(operator(step));
+    return isFilterOfOldRows(function)
+        || FieldUtils.getField(function.getClass(), GIVES_OLD_ROWS, true) != null;
+  }
+
+  private static boolean isFilterOfOldRows(Object function) {
+    return function instanceof DropUpdateBeforeFunction || function == KEEP_ALL;
+  }
+
+  /** Whether a step decides that, and gives none. */
+  static boolean withholdsOldRows(Step step) {
+    if (!decidesOldRows(step)) {
+      return false;
+    }
+    Object function = function(operator(step));
+    return isFilterOfOldRows(function)
+        ? function != KEEP_ALL
+        : !(boolean) read(function, GIVES_OLD_ROWS);
+  }
+
+  /** Has a step that decides that give them. */
+  static void giveOldRows(Step step) {
+    Object function = function(operator(step));
+    if (isFilterOfOldRows(function)) {
+      write(operator(step), "userFunction", KEEP_ALL);
     } else {
-      return false;
+      write(function, GIVES_OLD_ROWS, true);
     }
-    return true;
   }
 
   /** The same for a deduplication by event time, which becomes a {@link VersionedView}. */
-  @SuppressWarnings("unchecked")
-  static void giveOldVersions(Transformation<?> step) {
-    var single = (OneInputTransformation<?, RowData>) step;
-    var planned = (SimpleOperatorFactory<RowData>) single.getOperatorFactory();
-    Object function = function(planned.getOperator());
-    if (decidesOldRows(function) && !(boolean) read(function, GIVES_OLD_ROWS)) {
-      write(function, GIVES_OLD_ROWS, true);
-      var type = ((InternalTypeInfo<RowData>) single.getOutputType()).toRowType();
-      write(
-          step,
-          "operatorFactory",
-          new VersionedView(planned, type, (int) read(function, "rowtimeIndex")));
+  static void giveOldVersions(Step step) {
+    if (withholdsOldRows(step)) {
+      giveOldRows(step);
+      int timeField = (int) read(function(operator(step)), "rowtimeIndex");
+      step.replaceFactory(new VersionedView(step, timeField));
     }
   }
 
-  private static boolean decidesOldRows(Object function) {
-    return FieldUtils.getField(function.getClass(), GIVES_OLD_ROWS, true) != null;
+  static Object operator(Step step) {
+    return ((SimpleOperatorFactory<?>) step.factory()).getOperator();
   }
 
   private static Object function(Object operator) {
@@ -75,8 +85,8 @@ final class Operators {
 
   /** Has a ChangelogNormalize pass over old rows, which it would take for deletes. */
   @SuppressWarnings("unchecked")
-  static void ignoreOldRows(Transformation<?> step) {
-    Object operator = ((OneInputTransformation<?, ?>) step).getOperator();
+  static void ignoreOldRows(Step step) {
+    Object operator = operator(step);
     Object function = outerFunction(operator);
     if (function instanceof WithoutOldRows) {
       return;
@@ -91,8 +101,8 @@ final class Operators {
   }
 
   /** Has a ChangelogNormalize take rows one by one, even if mini-batches are on. */
-  static void unbatch(Transformation<?> step) {
-    Object operator = ((OneInputTransformation<?, ?>) step).getOperator();
+  static void unbatch(Step step) {
+    Object operator = operator(step);
     if (operator instanceof KeyedMapBundleOperator) {
       write(operator, "bundleTrigger", new CountBundleTrigger<>(1));
     }

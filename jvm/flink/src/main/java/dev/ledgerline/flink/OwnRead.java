@@ -2,6 +2,7 @@ package dev.ledgerline.flink;
 
 import dev.ledgerline.ConflictException;
 import dev.ledgerline.Destination;
+import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Lake;
 import dev.ledgerline.TableView;
 import dev.ledgerline.TransactionTable;
@@ -23,6 +24,30 @@ record OwnRead(List<Reading> scans) implements Serializable {
             .filter(it -> it.target().destination().name().equals(table))
             .toList();
     return scans.isEmpty() ? null : new OwnRead(scans);
+  }
+
+  /**
+   * Fails if an endless query reads the latest rows of the table that it upserts. Its commits
+   * cannot be checked, since they would conflict with each other.
+   */
+  static void refuseInEndless(Upstream query, Target written) {
+    boolean readsIt =
+        query
+            .readings()
+            .filter(it -> it.follows() || it.scans() != null)
+            .map(Reading::target)
+            .anyMatch(
+                it ->
+                    it.address().equals(written.address())
+                        && it.destination().id() == written.destination().id());
+    if (readsIt) {
+      throw new InvalidInputException(
+          "this query never ends, and both reads and writes \""
+              + written.destination().name()
+              + "\", so it could undo others' writes. Write to another table, have every source"
+              + " end, or read a 'scan.version' without following it,"
+              + " which is not checked for conflicts");
+    }
   }
 
   Destination table() {

@@ -56,6 +56,7 @@ record Reading(
 
   DataStreamSource<RowData> addTo(
       StreamExecutionEnvironment env, WatermarkStrategy<RowData> watermarks) {
+    Submission.watch(env);
     return env.fromSource(this, watermarks, target.destination().name(), InternalTypeInfo.of(type));
   }
 

@@ -1,6 +1,7 @@
 package dev.ledgerline.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Rows;
@@ -18,6 +19,7 @@ import org.apache.flink.table.api.TableResult;
 import org.apache.flink.table.functions.ScalarFunction;
 import org.apache.flink.types.Row;
 import org.apache.flink.util.CollectionUtil;
+import org.apache.flink.util.ExceptionUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,6 +121,110 @@ class IsolationTest extends WithSql {
     meanwhile("compact");
     run("CREATE OR REPLACE TABLE t AS " + ADD);
     assertThat(rows("t")).containsExactly(left.split(", "));
+  }
+
+  @Test
+  void endlessQueriesMayNotUpsertWhatTheyRead() throws Exception {
+    create("checkpoints", "PRIMARY KEY", "write-serializable");
+    elsewhere(
+        "CREATE TABLE events (id BIGINT NOT NULL, kg BIGINT)", "INSERT INTO events VALUES (1, 5)");
+    String join = "INSERT INTO t SELECT e.id, e.kg + t.kg FROM events e JOIN t%s ON e.id = t.id";
+    for (String insert :
+        List.of(
+            "INSERT INTO t SELECT id, ABS(kg) FROM t",
+            join.formatted(ONCE),
+            join.formatted(" /*+ OPTIONS('scan.version' = '1', 'scan.follow' = 'true') */"))) {
+      assertThatThrownBy(() -> start(insert)).hasStackTraceContaining("could undo others' writes");
+    }
+    assertThat(lake.table("t").version()).isEqualTo(2);
+    TableResult named = start(join.formatted(" /*+ OPTIONS('scan.version' = '1') */"));
+    await(named, () -> rows("t").contains("1 15"));
+    TableResult appends = start("INSERT INTO events SELECT 9, kg FROM events WHERE id = 1");
+    await(appends, () -> rows("events").contains("9 5"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"batch", "stream"})
+  void jobsThatConflictSaveNoOtherTable(String mode) throws Exception {
+    create(mode, "PRIMARY KEY", "write-serializable");
+    lake.createTable("audit", Fixtures.PAIRS);
+    meanwhile("UPDATE t SET kg = 50 WHERE id = 1");
+    String both =
+        "EXECUTE STATEMENT SET BEGIN INSERT INTO t %s; INSERT INTO audit VALUES (1, 1); INSERT INTO audit (id) VALUES (2); END"
+            .formatted(ADD);
+    refuses(both, MISSED);
+    assertThat(rows("audit")).isEmpty();
+    run(both);
+    assertThat(rows("audit")).containsExactly("1 1", "2 null");
+    assertThat(rows("t")).containsExactly("1 51", "2 21", "7 71");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, region", "fixed-delay, region", "fixed-delay, full"})
+  void batchJobsThatFailSaveAllOrNothing(String restarts, String failover) throws Exception {
+    create("batch", "PRIMARY KEY", "write-serializable");
+    sql.getConfig()
+        .set("parallelism.default", "1")
+        .set("taskmanager.numberOfTaskSlots", "1")
+        .set("restart-strategy.type", restarts)
+        .set("jobmanager.execution.failover-strategy", failover);
+    List.of("a", "b").forEach(it -> lake.createTable(it, Fixtures.PAIRS));
+    MEANWHILE.set(
+        () -> {
+          throw new IllegalStateException("a late failure");
+        });
+    String both =
+        "EXECUTE STATEMENT SET BEGIN INSERT INTO a VALUES (1, 1); INSERT INTO b SELECT n, meanwhile(SUM(kg))"
+            + " FROM (SELECT kg, COUNT(*) AS n FROM t GROUP BY kg) GROUP BY n; END";
+    if (restarts.equals("none")) {
+      refuses(both, "a late failure");
+      assertThat(rows("a")).isEmpty();
+    }
+    run(both);
+    assertThat(rows("a")).containsExactly("1 1");
+    assertThat(rows("b")).containsExactly("1 100");
+  }
+
+  @Test
+  void clustersThatRecoverBatchJobsRefuseThoseThatCouldBeHalfSaved() throws Exception {
+    create("batch", "PRIMARY KEY", "write-serializable");
+    sql.getConfig()
+        .set("execution.batch.job-recovery.enabled", "true")
+        .set("high-availability.storageDir", folder.resolve("recovery").toUri().toString());
+    lake.createTable("audit", Fixtures.PAIRS);
+    String both =
+        "EXECUTE STATEMENT SET BEGIN INSERT INTO t %s; INSERT INTO audit VALUES (1, 1); END";
+    refuses(both.formatted(ADD), "could leave it half saved");
+    run(both.formatted("VALUES (1, 5)"));
+    assertThat(rows("audit")).containsExactly("1 1");
+    assertThat(rows("t")).containsExactly("1 5", "2 20", "7 70");
+  }
+
+  @Test
+  void jobsThatSaveTheirTablesTogetherTakeNoSavepoint() throws Exception {
+    create("stream", "PRIMARY KEY", "write-serializable");
+    lake.createTable("audit", Fixtures.PAIRS);
+    run(
+        "CREATE TEMPORARY TABLE slow (n BIGINT) WITH ('connector' = 'datagen', 'number-of-rows' = '99999', 'rows-per-second' = '10')");
+    MEANWHILE.set(() -> null);
+    TableResult job =
+        start(
+            "EXECUTE STATEMENT SET BEGIN INSERT INTO t %s; INSERT INTO audit SELECT n, n FROM slow; END"
+                .formatted(ADD));
+    await(job, () -> MEANWHILE.get() == null);
+    // A savepoint fails for another reason if a task is just starting or finishing.
+    await(
+        job,
+        () ->
+            job.getJobClient()
+                .orElseThrow()
+                .triggerSavepoint(folder.resolve("stop").toString(), SavepointFormatType.CANONICAL)
+                .handle(
+                    (path, error) ->
+                        ExceptionUtils.stringifyException(error).contains("takes no savepoint"))
+                .get());
+    assertThat(rows("t")).containsExactly("1 10", "2 20", "7 70");
+    assertThat(rows("audit")).isEmpty();
   }
 
   @Test

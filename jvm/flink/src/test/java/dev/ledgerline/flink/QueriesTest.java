@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Streaming queries of tables that change at random, against the lake's SQL on their last rows. */
 class QueriesTest extends WithSql {
   private static final String SUMS = "(SELECT id / 2 AS id, SUM(kg) AS kg FROM r GROUP BY id / 2)";
-  private static final List<String> QUERIES =
+  static final List<String> QUERIES =
       List.of(
           "SELECT s.id, r.kg FROM s JOIN r ON s.id = r.id",
           "SELECT s.id, r.kg FROM s LEFT JOIN r ON s.id = r.id",
@@ -95,21 +95,25 @@ class QueriesTest extends WithSql {
     TableResult job = start("EXECUTE STATEMENT SET BEGIN " + inserts + " END");
     for (int round = 0; round < 4; round++) {
       await(job, () -> rows("got0").equals(rows("s")));
-      elsewhere("UPDATE s SET kg = kg + 1 WHERE id < 4", "DELETE FROM r WHERE kg = " + round);
-      for (int change = 0; change < 40; change++) {
-        Table table = lake.table(random.nextBoolean() ? "s" : "r");
-        Pipeline.write(
-            table,
-            random.nextInt(3) == 0 ? Table::deleteKeys : Table::upsert,
-            random.nextInt(KEYS),
-            random.nextInt(KEYS));
-      }
+      change(this, random, round);
     }
     elsewhere(answers.toArray(String[]::new));
     try {
       await(job, () -> differences(queries).isEmpty());
     } catch (AssertionError late) {
       assertThat(differences(queries)).isEmpty();
+    }
+  }
+
+  static void change(WithSql test, Random random, int round) throws Exception {
+    test.elsewhere("UPDATE s SET kg = kg + 1 WHERE id < 4", "DELETE FROM r WHERE kg = " + round);
+    for (int change = 0; change < 40; change++) {
+      Table table = test.lake.table(random.nextBoolean() ? "s" : "r");
+      Pipeline.write(
+          table,
+          random.nextInt(3) == 0 ? Table::deleteKeys : Table::upsert,
+          random.nextInt(KEYS),
+          random.nextInt(KEYS));
     }
   }
 

@@ -144,7 +144,7 @@ class SourceTest extends WithSql {
       Pipeline.write(lake.table("t"), Table::deleteKeys, 1, 0);
       Pipeline.write(lake.table("t"), Table::upsert, 2, 99);
       assertThat(take(rows, 5))
-          .containsExactly("-U[1, 10]", "+U[1, 11]", "+I[2, 20]", "-D[1, 11]", "-D[2, 20]");
+          .containsExactly("-U[1, 10]", "+U[1, 11]", "+I[2, 20]", "-D[1, 11]", "-U[2, 20]");
       String later =
           "SELECT kg FROM t /*+ OPTIONS('scan.after-version' = '2', 'scan.old-rows' = 'true') */";
       try (CloseableIterator<Row> changes = sql.executeSql(later).collect()) {

@@ -1,0 +1,166 @@
+package dev.ledgerline.flink;
+
+import static dev.ledgerline.flink.Step.operator;
+
+import dev.ledgerline.InvalidInputException;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The changes that reach a step. It mends or refuses a plan that would lose a retraction. */
+record Changelog(Step last) {
+  /** Those that drop or miscount the retraction of a row that they have not seen. */
+  private static final Pattern NEEDS_ALL_ROWS =
+      operator(
+          "SinkMaterializer|ChangelogNormalize|\\w*(Aggregate|Rank|Limit|Sort|Deduplicate)|"
+              + "MultiJoin|Join(?=\\(joinType=\\[Full)");
+
+  /**
+   * Those that keep only the best rows so far, and so have none to put in a deleted one's place.
+   */
+  private static final Pattern KEEPS_ONLY_BEST =
+      operator(
+          "(Rank|SortLimit)(?=\\(.*strategy=\\[UpdateFastStrategy)|"
+              + "(Local)?GroupAggregate(?=\\(.*[\\[ ](MIN|MAX)\\([^()]*\\) (AS|FILTER) )");
+
+  private static final Pattern WINDOW = operator("\\w*WindowAggregate");
+  private static final Pattern NORMALIZE = operator("ChangelogNormalize");
+  private static final Pattern JOIN = operator("(Multi|Lookup|Temporal)?Join");
+  private static final Pattern LEFT_JOIN = operator("Join(?=\\(joinType=\\[Left)");
+  private static final Pattern RIGHT_JOIN = operator("Join(?=\\(joinType=\\[Right)");
+  private static final Pattern TEMPORAL_JOIN = operator("TemporalJoin");
+  private static final Pattern VERSIONED_VIEW = operator("Deduplicate(?=\\(.*order=\\[ROWTIME)");
+
+  /** Where a program takes a table's rows, of the kinds that it has asked for. */
+  private static final Pattern TO_PROGRAM = operator("TableToDataSt\\w+");
+
+  private Stream<Step> steps(Pattern operator) {
+    return last.upstream().filter(it -> it.is(operator));
+  }
+
+  /**
+   * Gives the old row of each update to every step that keeps state. The planner leaves it out
+   * wherever a key is unique. But a join then counts each update as one more match, a mini-batch
+   * cancels an update against a delete, and a row that stops matching retracts nothing.
+   */
+  void giveOldRows() {
+    giveOldRows(
+        last.upstream().filter(Changelog::needsOldRows).flatMap(it -> drivingInputs(it).stream()));
+  }
+
+  /** Has each update of these steps come with its old row. */
+  void giveOldRows(Stream<Step> steps) {
+    steps.flatMap(Changelog::deciders).distinct().toList().forEach(Changelog::takeOldRowsFrom);
+    // Their sources may be shared with a step that needs old rows, even ahead of a later sink.
+    steps(NORMALIZE)
+        .filter(it -> it.readings().anyMatch(Reading::isPlannedAsUpserts))
+        .forEach(Operators::ignoreOldRows);
+  }
+
+  /** A ChangelogNormalize works them out itself. */
+  private static boolean needsOldRows(Step step) {
+    return step.keepsState() && !step.is(NORMALIZE) || step.is(JOIN);
+  }
+
+  /** All but the versions that a temporal join looks up, which an old row would erase. */
+  private static List<Step> drivingInputs(Step step) {
+    return step.is(TEMPORAL_JOIN) ? step.inputs().subList(0, 1) : step.inputs();
+  }
+
+  /** The steps that decide whether this one's updates come with their old rows. */
+  private static Stream<Step> deciders(Step step) {
+    if (step.inputs().isEmpty() || step.is(VERSIONED_VIEW) || Operators.decidesOldRows(step)) {
+      return Stream.of(step);
+    }
+    return step.is(TO_PROGRAM)
+        ? Stream.empty()
+        : drivingInputs(step).stream().flatMap(Changelog::deciders);
+  }
+
+  /** Whether a step may give an update with no old row. */
+  static boolean lacksOldRows(Step step) {
+    return deciders(step)
+        .anyMatch(
+            it ->
+                it.reading()
+                    .map(source -> source.isPlannedAsUpserts() && !source.oldRows())
+                    .orElseGet(() -> Operators.withholdsOldRows(it)));
+  }
+
+  private static void takeOldRowsFrom(Step decider) {
+    if (decider.is(VERSIONED_VIEW)) {
+      Operators.giveOldVersions(decider);
+    } else if (decider.inputs().isEmpty()) {
+      decider
+          .reading()
+          .filter(Reading::isPlannedAsUpserts)
+          .ifPresent(it -> it.demands().oldRows = true);
+    } else {
+      Operators.giveOldRows(decider);
+    }
+  }
+
+  /** Has no mini-batch make an update of a source's delete and insert. */
+  void keepDeletes() {
+    steps(NORMALIZE).forEach(Operators::unbatch);
+  }
+
+  /** The inputs of a step in which it cannot take the retraction of a row that it has not seen. */
+  static List<Step> neededWhole(Step step) {
+    if (step.is(LEFT_JOIN)) {
+      return step.inputs().subList(1, 2);
+    } else if (step.is(RIGHT_JOIN)) {
+      return step.inputs().subList(0, 1);
+    }
+    return step.is(NEEDS_ALL_ROWS) ? step.inputs() : List.of();
+  }
+
+  /**
+   * Fails if a step would ignore a table's deletes. Behind a ChangelogNormalize, the planner takes
+   * a key's values to stay for ever, since no update changes them.
+   */
+  void requireRetractions() {
+    List<String> tables =
+        steps(KEEPS_ONLY_BEST)
+            .flatMap(Changelog::normalized)
+            .map(Reading::name)
+            .distinct()
+            .toList();
+    if (!tables.isEmpty()) {
+      throw new InvalidInputException(
+          "Flink's plan for this MIN, MAX or Top-N would ignore deletes."
+              + " Put the hint /*+ OPTIONS('scan.old-rows' = 'true') */ after "
+              + String.join(" and ", tables));
+    }
+  }
+
+  /** The sources whose deletes reach a step through a ChangelogNormalize. */
+  private static Stream<Reading> normalized(Step step) {
+    if (step.is(NORMALIZE)) {
+      return step.readings().filter(Reading::isPlannedAsUpserts);
+    }
+    return step.is(WINDOW)
+        ? Stream.empty()
+        : drivingInputs(step).stream().flatMap(Changelog::normalized);
+  }
+
+  /** Fails if Flink would drop the deletes of the rows that a source has skipped. */
+  void requireAllDeletes() {
+    last.upstream()
+        .flatMap(it -> neededWhole(it).stream())
+        .flatMap(it -> it.readings())
+        .filter(it -> it.start().skipsRows() && it.start().version() > 0 && it.oldRows())
+        .findAny()
+        .ifPresent(
+            it -> {
+              throw new InvalidInputException(
+                  "with 'scan.after-version', Flink's plan would drop the deletes"
+                      + " of the older rows of "
+                      + it.name()
+                      + ", or take them from a result that never had them."
+                      + " Follow from 'scan.version' instead, or"
+                      + " select the source's key unchanged as the sink's,"
+                      + " with no aggregate, rank or outer join");
+            });
+  }
+}
