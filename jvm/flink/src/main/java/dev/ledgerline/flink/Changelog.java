@@ -26,6 +26,7 @@ record Changelog(Step last) {
   private static final Pattern WINDOW = operator("\\w*WindowAggregate");
   private static final Pattern NORMALIZE = operator("ChangelogNormalize");
   private static final Pattern JOIN = operator("(Multi|Lookup|Temporal)?Join");
+  private static final Pattern OUTER_JOIN = operator("Join(?=\\(joinType=\\[\\w+Outer)");
   private static final Pattern LEFT_JOIN = operator("Join(?=\\(joinType=\\[Left)");
   private static final Pattern RIGHT_JOIN = operator("Join(?=\\(joinType=\\[Right)");
   private static final Pattern TEMPORAL_JOIN = operator("TemporalJoin");
@@ -51,6 +52,8 @@ record Changelog(Step last) {
   /** Has each update of these steps come with its old row. */
   void giveOldRows(Stream<Step> steps) {
     steps.flatMap(Changelog::deciders).distinct().toList().forEach(Changelog::takeOldRowsFrom);
+    // A mini-batch takes an update's new row to match whatever its old row did.
+    steps(OUTER_JOIN).forEach(Operators::unbatchJoin);
     // Their sources may be shared with a step that needs old rows, even ahead of a later sink.
     steps(NORMALIZE)
         .filter(it -> it.readings().anyMatch(Reading::isPlannedAsUpserts))

@@ -11,6 +11,8 @@ import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.operators.bundle.KeyedMapBundleOperator;
 import org.apache.flink.table.runtime.operators.bundle.MapBundleFunction;
 import org.apache.flink.table.runtime.operators.bundle.trigger.CountBundleTrigger;
+import org.apache.flink.table.runtime.operators.bundle.trigger.CountCoBundleTrigger;
+import org.apache.flink.table.runtime.operators.join.stream.MiniBatchStreamingJoinOperator;
 import org.apache.flink.table.runtime.operators.misc.DropUpdateBeforeFunction;
 
 /** Changes to operators that Flink's planner has made, for which it has no setting or interface. */
@@ -105,6 +107,14 @@ final class Operators {
     Object operator = operator(step);
     if (operator instanceof KeyedMapBundleOperator) {
       write(operator, "bundleTrigger", new CountBundleTrigger<>(1));
+    }
+  }
+
+  /** Has a join take rows one by one, even if mini-batches are on. */
+  static void unbatchJoin(Step step) {
+    if (step.factory() instanceof SimpleOperatorFactory
+        && operator(step) instanceof MiniBatchStreamingJoinOperator join) {
+      write(join, "coBundleTrigger", new CountCoBundleTrigger<>(1));
     }
   }
 

@@ -74,6 +74,17 @@ class PlansTest extends WithSql {
   }
 
   @Test
+  void outerJoinsPadRowsThatStopMatchingInMiniBatches() throws Exception {
+    useMiniBatches();
+    TableResult job =
+        start("INSERT INTO o (id, kg) SELECT s.id, cap FROM s LEFT " + JOIN.formatted(""));
+    await(job, () -> rows("o").stream().filter(it -> it.contains(" 50 ")).count() == 5);
+    elsewhere("UPDATE caps SET cap = 0 WHERE id = 1", "UPDATE caps SET cap = 9 WHERE id = 5");
+    await(job, () -> rows("o").stream().anyMatch(it -> it.startsWith("5 9")));
+    assertThat(rows("o")).anyMatch(it -> it.startsWith("1 null"));
+  }
+
+  @Test
   void joinsShareTheirSourceWithAggregates() throws Exception {
     elsewhere(
         "CREATE TABLE sums (id BIGINT PRIMARY KEY, kg BIGINT, owner VARCHAR)",
