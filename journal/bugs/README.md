@@ -749,3 +749,11 @@ One that is marked open may be so only in part, and its file says which.
 - [A subscriber never saw values go when a new column took their name](subscriber-missed-a-replaced-column.md)
 - [A relay whose puts stall only for packs, or only above 1 MiB, is not left](a-relay-whose-packs-stalled.md)
 - [Tens of thousands of new handles overload relays and their callers](new-handles-overload-relays.md)
+- [A Flink job with no checkpoints was left half saved](flink-batch-job-was-left-half-saved.md)
+- [An endless Flink query that read its own table could undo other writes](flink-endless-query-undid-writes.md)
+- [A Flink outer join with mini-batches lost rows](flink-mini-batch-outer-join-lost-rows.md)
+- [Flink's joins, MIN, MAX and Top-N were wrong ahead of other sinks](flink-other-sinks-lost-retractions.md)
+- [A Flink Top-N keeps rows that have lost their rank](flink-top-n-kept-displaced-rows.md)
+- [A shuffle in a Spark stream gave a keyed table a key's older row](spark-shuffle-gave-an-older-row.md)
+- [Two tests of the connectors neared their time limit under load](two-jvm-tests-neared-their-time-limit.md)
+- [Damage in a dropped table stops backups](a-damaged-dropped-table-stops-backups.md)

@@ -154,7 +154,8 @@ fn no_trial_puts_a_segment_again_and_a_reader_makes_none() {
     });
 }
 
-async fn is_left_under(mix: Mix, rate: f64, strike: impl Fn(&Faulty)) -> Result<(), String> {
+async fn keeps_up_under(rate: f64, strike: impl Fn(&Faulty)) -> Result<(), String> {
+    let mix = Mix { writers: 4, tables: 1, width: 1, bytes: 400_000 };
     let load = Load::start(World::new(Profile::S3, 1), &["a"], mix).await;
     strike(&load.world.wires.bucket("a"));
     for _ in 0..3 {
@@ -164,19 +165,24 @@ async fn is_left_under(mix: Mix, rate: f64, strike: impl Fn(&Faulty)) -> Result<
     load.keeps_up(rate, SECOND / 50, SECOND * 10).await
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_sound_relay_keeps_up_with_bursts_of_large_commits() {
+    for rate in [300.0, 800.0] {
+        keeps_up_under(rate, |_| {}).await.unwrap();
+    }
+}
+
 /// A known issue: see `journal/bugs/a-relay-whose-packs-stalled.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic = "commits took over"]
 async fn a_relay_whose_puts_stall_only_for_packs_is_left() {
-    let mix = Mix { writers: 4, tables: 1, width: 1, bytes: 400_000 };
     let strike = |it: &Faulty| it.script(of_puts(|key| key.contains("/packs/"), FAULTS[0]));
-    is_left_under(mix, 800.0, strike).await.unwrap();
+    keeps_up_under(800.0, strike).await.unwrap();
 }
 
 /// The same issue.
 #[tokio::test(start_paused = true)]
 #[should_panic = "commits took over"]
 async fn a_relay_whose_puts_stall_only_above_a_mebibyte_is_left() {
-    let mix = Mix { writers: 4, tables: 1, width: 1, bytes: 400_000 };
-    is_left_under(mix, 300.0, |it| it.fail_large_puts(Some((1 << 20, FAULTS[0])))).await.unwrap();
+    keeps_up_under(300.0, |it| it.fail_large_puts(Some((1 << 20, FAULTS[0])))).await.unwrap();
 }
