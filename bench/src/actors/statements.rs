@@ -116,7 +116,13 @@ async fn merge(
     let old = view.read(reader, view.plan(keys.filter()).await?);
 
     let (filter, keys) = (keys.filter().clone(), Some(keys));
-    let extent = Extent { filter, only: keys.clone(), inserts: keys, sources: Vec::new() };
+    let extent = Extent {
+        filter,
+        only: keys.clone(),
+        inserts: keys,
+        sources: Vec::new(),
+        minds_absence: false,
+    };
     let edits = edits(old, numbers.clone().collect(), tag);
     let statement = Arc::new(Merge { extent, numbers, tag, by_hash: OnceLock::new() });
     let (operation, named_keys) = (Operation::Merge, Named::Keys(Vec::new()));

@@ -23,11 +23,9 @@ pub enum NotRedone {
     Varies,
     #[error("its source, or a list of the rows that it changes, does not fit in memory")]
     TooLarge,
-    #[error("one transaction changed both its source and its table")]
+    #[error("others changed both its source and its table")]
     SourceChanged,
-    #[error(
-        "restores, overwrites, or changes of columns or of its sources kept making it start again"
-    )]
+    #[error("restores, overwrites or changes of columns kept making it start again")]
     Rewritten,
     #[error("the table's other writers did not wait for its last pass")]
     Overtaken,

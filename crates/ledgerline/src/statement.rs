@@ -49,6 +49,8 @@ pub struct Extent {
     pub inserts: Option<Arc<Keys>>,
     /// The other tables that it has read, and at which versions.
     pub sources: Vec<(TableId, Version)>,
+    /// Whether it may change a row for what those tables lack, as a delete of orphans does.
+    pub minds_absence: bool,
 }
 
 /// Says that a write is all that its transaction does.
@@ -146,7 +148,8 @@ impl Draft {
         let only = predicate.as_ref().filter(|_| !view.definition().key.is_empty());
         let only = only.and_then(|it| it.only_keys(view.shape()));
         let only = only.map(|hashes| Arc::new(Keys::new(hashes, filter.clone())));
-        let extent = Extent { filter, only, inserts: None, sources: Vec::new() };
+        let extent =
+            Extent { filter, only, inserts: None, sources: Vec::new(), minds_absence: false };
         let statement = Arc::new(ByCondition { extent, predicate, assignments });
         let sets_key = statement.assignments.as_ref().is_some_and(Assignments::sets_key);
         let redo = if sets_key { Err(NotRedone::SetsKey) } else { Ok(statement.clone() as _) };

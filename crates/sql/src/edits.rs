@@ -48,6 +48,7 @@ pub async fn apply(
     let (planned, shape) = (plan(&change, &view, &old, &new, engine).await?, view.shape());
     let (answer, mut plan) = (engine.answer(planned.clone())?, engine.optimize(&planned).await?);
     let (key, join) = (shape.key_names(), KeyJoin::of(&plan, shape));
+    let minds_absence = redo::minds_absence(&plan)?;
     let inserts =
         change.has(Side::SourceOnly) && (join.is_some() || !has_no_source(&change, engine).await?);
     let named_keys = match !key.is_empty() && change.may_pass_over_a_key(&key) {
@@ -96,7 +97,14 @@ pub async fn apply(
             .iter()
             .map(|it| (it.table().id(), it.version()))
             .filter(|it| it.0 != view.table().id());
-        let extent = redo::extent_of(&plan, shape, source.as_ref(), inserts, others.collect());
+        let extent = redo::extent_of(
+            &plan,
+            shape,
+            source.as_ref(),
+            inserts,
+            others.collect(),
+            minds_absence,
+        );
         let (shape, layout, engine) = (shape.clone(), layout.clone(), engine.clone());
         Arc::new(Rerun { plan, source, extent, shape, layout, answer, engine }) as _
     };

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::TreeNodeRecursion::{Jump, Stop};
+use datafusion::logical_expr::{JoinType, LogicalPlan};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -36,6 +38,22 @@ pub fn filter_of(plan: &LogicalPlan, shape: &Shape) -> Filter {
     let each =
         scans.map(|it| Filter::And(it.filters.iter().map(|it| filter_for(shape, it)).collect()));
     Filter::Or(each.collect())
+}
+
+/// Whether an optimized plan goes on with a row of its target that matches no row of a source.
+pub fn minds_absence(plan: &LogicalPlan) -> Result<bool> {
+    use JoinType::{Full, Left, LeftAnti, LeftMark, Right, RightAnti, RightMark};
+    let has_target = |plan: &LogicalPlan| !kept::scans_of(plan, TARGET).is_empty();
+    let search = plan.apply(|step| match step {
+        _ if !has_target(step) => Ok(Jump),
+        LogicalPlan::Join(join) => match (join.join_type, has_target(&join.left)) {
+            (Full, _) | (Left | LeftAnti | LeftMark, true) => Ok(Stop),
+            (Right | RightAnti | RightMark, false) => Ok(Stop),
+            _ => step.apply_subqueries(|_| Ok(Stop)),
+        },
+        _ => step.apply_subqueries(|_| Ok(Stop)),
+    });
+    Ok(search.map_err(failed)? == Stop)
 }
 
 /// Keeps the other sides of a plan, as far as they fit. Fails if what is left may vary.
@@ -89,13 +107,14 @@ pub fn extent_of(
     source: Option<&Source>,
     inserts: bool,
     sources: Vec<(TableId, ledgerline::Version)>,
+    minds_absence: bool,
 ) -> Extent {
     let joined = source.filter(|it| it.drops_the_rest).map(|it| it.keys.clone());
     let by_key = joined.as_ref().map_or(Filter::ALL, |keys| keys.filter().clone());
     if inserts {
         // A row that it does not match may still have a key that it would insert.
         let inserts = source.map(|it| it.keys.clone());
-        return Extent { filter: by_key, only: joined, inserts, sources };
+        return Extent { filter: by_key, only: joined, inserts, sources, minds_absence };
     }
     let filter = Filter::And(vec![filter_of(plan, shape), by_key]);
     let named = || match &kept::scans_of(plan, TARGET)[..] {
@@ -105,7 +124,7 @@ pub fn extent_of(
         _ => None,
     };
     let only = joined.or_else(|| Some(Arc::new(Keys::new(named()?, filter.clone()))));
-    Extent { filter, only, inserts: None, sources }
+    Extent { filter, only, inserts: None, sources, minds_absence }
 }
 
 impl Statement for Rerun {

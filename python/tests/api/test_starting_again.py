@@ -226,25 +226,54 @@ def overtaken_thrice(uri, proxy):
     return open_lake
 
 
-@pytest.mark.parametrize("deletes", [False, True])
-def test_a_source_that_changes_at_every_start_refuses_only_a_delete(
-    shop, overtaken_thrice, deletes
-):
+@pytest.mark.parametrize("change", ["DELETE FROM lines", "UPDATE lines SET v = 1"])
+@pytest.mark.parametrize(
+    "orphans",
+    [
+        "id NOT IN (SELECT id FROM orders)",
+        "NOT EXISTS (SELECT 1 FROM orders o WHERE o.id = lines.id)",
+        "(SELECT count(*) FROM orders o WHERE o.id = lines.id) = 0",
+        "id = 9 OR id > (SELECT max(id) FROM orders)",
+        "v = 7 OR id NOT IN (SELECT id FROM orders)",
+    ],
+)
+def test_parents_that_come_at_every_start_leave_no_orphan(shop, overtaken_thrice, change, orphans):
     numbers = itertools.count(10)
 
     def rival():
         id = next(numbers)
-        shop.sql(f"INSERT INTO orders VALUES ({id}); INSERT INTO lines VALUES ({id}, 0), (1, 0)")
+        shop.sql(f"INSERT INTO orders VALUES ({id}); INSERT INTO lines VALUES ({id}, 0)")
 
-    slow = overtaken_thrice(rival)
-    if deletes:
-        with pytest.raises(ll.ConflictError, match="its sources"):
-            slow.sql("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)")
-        assert shop.table("lines").scan(where="id = 9").count() == 1
-    else:
-        done = slow.sql("UPDATE lines SET v = v + 1 WHERE id IN (SELECT min(id) FROM orders)")
-        version = done.to_arrow()["version"][0].as_py()
-        assert shop.table("lines").scan(where="id = 1 AND v <> 1", version=version).count() == 0
+    overtaken_thrice(rival).sql(f"{change} WHERE {orphans}")
+    assert ids(shop.table("lines").scan(where="v = 0")) == [1, 10, 11, 12]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DELETE FROM t WHERE id IN (SELECT id FROM orders)",
+        "MERGE INTO t USING (SELECT id, count(*) AS n FROM orders GROUP BY id) o ON t.id = o.id "
+        "WHEN MATCHED THEN DELETE WHEN NOT MATCHED AND n > 99 THEN INSERT VALUES (o.id, 0)",
+    ],
+)
+def test_streams_into_both_tables_do_not_refuse_a_delete_of_matches(
+    shop, overtaken_thrice, statement
+):
+    shop.sql("CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 0), (9, 0)")
+
+    def rival():
+        shop.table("orders").append({"id": [2]})
+        shop.table("t").upsert({"id": [1], "v": [5]})
+
+    overtaken_thrice(rival).sql(statement)
+    assert ids(shop.table("t").scan()) == [9]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pass goes by the old source")
+def test_a_row_that_came_after_its_match_had_gone_is_not_deleted(shop, overtaken):
+    rival = "DELETE FROM orders; INSERT INTO lines VALUES (1, 5)"
+    overtaken("DELETE FROM lines WHERE id IN (SELECT id FROM orders)", lambda: shop.sql(rival))
+    assert shop.table("lines").scan(where="v = 5").count() == 1
 
 
 @pytest.mark.parametrize("change", ["compact", "append"])

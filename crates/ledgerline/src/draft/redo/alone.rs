@@ -63,14 +63,8 @@ pub async fn commit(
     let (table, writer) = (draft.table.clone(), draft.table.lake.writer().clone());
     // Writers of 0.1.0 do not wait for a lock, and may write to a table that lacks this feature.
     let is_shared = !draft.base.iter().all(|it| it.definition.has_feature(feature::OWN_KILLS));
-    let mut work = Redoing {
-        statement,
-        table,
-        sources,
-        first: Some((draft, trail)),
-        revised: None,
-        is_last: run.is_last,
-    };
+    let mut work =
+        Redoing { statement, table, sources, first: Some((draft, trail)), revised: None };
     work.claim_its_keys();
     let result = match work.sure_refusal().await {
         Some(refusal) => writer.redo_after(&mut work, refusal).await,
@@ -110,8 +104,6 @@ struct Redoing {
     /// The draft as it was made, until the first pass. Most statements never need one.
     first: Option<(Draft, Trail)>,
     revised: Option<Revised>,
-    /// Whether the statement will not be started again.
-    is_last: bool,
 }
 
 impl Redo for Redoing {
@@ -129,7 +121,7 @@ impl Redo for Redoing {
             if let Some((draft, trail)) = self.first.take() {
                 self.revised = Some(Revised::begin(draft, trail).await?);
             }
-            self.revised.as_mut().ok_or_else(never_begun)?.redo(statement, self.is_last).await
+            self.revised.as_mut().ok_or_else(never_begun)?.redo(statement).await
         })
     }
 
@@ -254,7 +246,7 @@ impl Revised {
     }
 
     /// One pass. After an error the draft is as it was.
-    async fn redo(&mut self, statement: &dyn Statement, is_last: bool) -> Result<u64> {
+    async fn redo(&mut self, statement: &dyn Statement) -> Result<u64> {
         let reach = reach_of(statement.extent(), &self.base);
         let mut backlog = self.backlog(&|change| reach.minds(change)).await?;
         let removed =
@@ -262,7 +254,7 @@ impl Revised {
         if may_share_rows(&removed, &self.draft.taken) {
             return Err(self.stop(backlog.version, NotRedone::Rewritten));
         }
-        match self.make_up_for(statement, &backlog, &removed, is_last).await {
+        match self.make_up_for(statement, &backlog, &removed).await {
             // The row that it failed on may be gone.
             Err(Error::InvalidInput(_)) if !removed.is_empty() => {
                 Err(self.stop(backlog.version, NotRedone::Rewritten))
@@ -276,7 +268,6 @@ impl Revised {
         statement: &dyn Statement,
         backlog: &Backlog,
         removed: &[Bounds],
-        is_last: bool,
     ) -> Result<u64> {
         let (base, extent) = (self.base.clone(), statement.extent());
         let (shape, reach) = (base.shape(), reach_of(extent, &base));
@@ -328,10 +319,9 @@ impl Revised {
         if may_share_rows(removed, &edited.taken()) {
             return Err(self.stop(backlog.version, NotRedone::Rewritten));
         }
-        // On its last start it goes by its old sources, unless that would cost a row.
-        let needs_sources = if is_last { edited.deletes_rows() } else { edited.changes_rows() };
+        let needs_sources = extent.minds_absence && edited.changes_rows();
         if needs_sources && self.has_stale_source(backlog, extent).await? {
-            return Err(self.stop(backlog.version, NotRedone::Rewritten));
+            return Err(self.stop(backlog.version, NotRedone::SourceChanged));
         }
         for key in edited.gained_keys()? {
             if let Some((batch, row)) = sought.keys.get(&key) {

@@ -206,12 +206,6 @@ impl Edited {
         !self.removals.ids.is_empty() || !self.files.is_empty()
     }
 
-    /// Whether it takes away a row and writes none in its place.
-    pub fn deletes_rows(&self) -> bool {
-        let successors = self.causes.iter().flatten().filter(|it| matches!(it, Cause::Row(_)));
-        self.removals.ids.len() > successors.count() as u64
-    }
-
     /// The keys that get a row and lose none, ascending. Fails if any would get two.
     pub fn gained_keys(&mut self) -> Result<Vec<u128>> {
         let shape = self.removals.view.shape();
