@@ -9,3 +9,5 @@
 **Fix.** With no `storage_options`, a place in the same kind of store goes by the variables of the lake's opening. A table's pickle includes its own id.
 
 **Test.** `test_a_backup_goes_by_the_variables_of_its_lakes_opening` and `test_a_pickled_table_is_known_however_many_were_opened_after_it`.
+
+**Open.** A place whose scheme is spelt otherwise, as `s3a://` for a lake at `s3://`, goes by the present variables.

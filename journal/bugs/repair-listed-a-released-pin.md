@@ -6,6 +6,6 @@
 
 **Cause.** `repair` took a pin that its tables had released for one that they held.
 
-**Fix.** If the lake's log was shortened, `repair` finishes the unpin of any pin that a table has released, and says so.
+**Fix.** If the lake's log was shortened, `repair` finishes the unpin of any pin that a table has released and that none still holds, and says so.
 
 **Test.** `test_a_repair_lists_no_pin_that_its_tables_have_released`.

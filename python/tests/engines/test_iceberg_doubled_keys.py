@@ -71,6 +71,26 @@ def test_a_newer_row_that_was_removed_meanwhile_does_not_come_back(catalog, how)
     assert tags_by_key(table) == {1: [1]}
 
 
+def test_an_overwrite_that_corrects_the_older_row_keeps_its_own_order(catalog):
+    table = catalog.lake.create_table("t", COLUMNS, key=["id"])
+    given = {"id": [1, 1], "tag": [1, 2], "day": [1, 1]}
+    table.append(given | {"kg": [0, 5]})
+    catalog.load("t").overwrite(pa.table(given | {"kg": [5, 5]}, table.schema))
+    assert tags_by_key(table) == {1: [1, 2]}
+
+
+def test_a_key_in_hundreds_of_rows_refuses_no_delete(catalog):
+    table = catalog.lake.create_table("t", COLUMNS, key=["id"], partition_by=["day"])
+    table.append({"id": [2], "tag": [-1], "day": [0], "kg": [0]})
+    for tag in range(540):
+        table.append({"id": [1], "tag": [tag], "day": [tag % 2], "kg": [0]})
+    table.compact(effort="full")
+    catalog.load("t").delete("id = 2")
+    (tags,) = tags_by_key(table).values()
+    assert (sorted(tags), tags[-16:]) == (list(range(540)), list(range(524, 540)))
+    assert len(table.scan().files()) <= 32
+
+
 def test_rows_with_nested_values_keep_their_order(catalog):
     nested = {"m": pa.map_(pa.string(), pa.int64()), "l": pa.list_(pa.float64())}
     schema = pa.schema({"id": pa.int64(), "tag": pa.int64(), **nested})

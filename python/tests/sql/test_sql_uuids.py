@@ -167,6 +167,7 @@ def test_a_merge_finds_a_uuid_key_by_its_text(lake):
         ("array_sort([$id])", "y[1]"),
         ("[[$id]]", "flatten(y)[1]"),
         ("coalesce($id, $id)", "y"),
+        ("[$id]", "arrays_zip(y, y)[1]['1']"),
     ],
 )
 def test_a_wrapped_uuid_is_not_taken_for_its_text_beside_plain_bytes(lake, wrapped, unwrapped):

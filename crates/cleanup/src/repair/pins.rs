@@ -12,14 +12,17 @@ use crate::{pins, view_of_pin};
 impl Repair {
     pub(super) async fn check_pins(&mut self) -> Result<()> {
         for (pin, named) in pins(&self.logs).await? {
+            let holds = |head: &Arc<Head>| head.state.table.pins.contains_key(&named.id);
             let has_released = |head: &Arc<Head>| head.state.table.released.contains_key(&named.id);
-            if self.shortened.contains(&LogId::Lake) && self.heads.values().any(has_released) {
+            if self.shortened.contains(&LogId::Lake)
+                && self.heads.values().any(has_released)
+                && !self.heads.values().any(holds)
+            {
                 pins::unpin(&self.writer, &pin).await?;
                 self.did(format!("the pin {pin:?} had been released, and has lost its name again"));
                 continue;
             }
             for (name, &(table, version)) in &named.tables {
-                let holds = |head: &Arc<Head>| head.state.table.pins.contains_key(&named.id);
                 if self.heads.get(&table).is_some_and(holds) {
                     continue;
                 }

@@ -183,7 +183,7 @@ impl UuidText {
 fn passes_on_parts(function: &str) -> bool {
     matches!(function, "named_struct" | "struct" | "get_field" | "flatten")
         || function.starts_with("map")
-        || function.starts_with("array_") && function != "array_to_string"
+        || function.starts_with("array") && function != "array_to_string"
 }
 
 /// Takes the marks off a value whose cast asks for text and no bytes, as in `$ids::TEXT[]`.

@@ -13,7 +13,7 @@ use ledgerline_data::{
 };
 use ledgerline_format::{Bounds, DataFile, IdSet, KeySet, RowId};
 
-use super::doubled::{Successor, keep_order, numbered};
+use super::doubled::{Successor, keep_last_in_order, numbered};
 use crate::stage::Stager;
 use crate::{Result, TableView};
 
@@ -66,7 +66,7 @@ impl TableView {
 
         let new = rows(shape, self.read_new(whole()?, &files)).await?;
         let successors = successors(&old, &new, &(taken | &moved));
-        let (files, _) = keep_order(&stager, files, successors).await?;
+        let files = keep_last_in_order(&stager, files, successors).await?;
         Ok(InOrder { files, moved, moved_bounds })
     }
 
@@ -118,16 +118,17 @@ async fn rows(shape: &Shape, mut batches: Batches) -> Result<Vec<Row>> {
     Ok(rows)
 }
 
-/// A new row replaces an equal one that is taken. If there is none, it is newer than all.
+/// Each new row replaces an equal one that is taken. A key that has any other new row is left out,
+/// since the engine has written it on purpose, and in an order of its own.
 fn successors(old: &[Row], new: &[Row], taken: &IdSet) -> Vec<Successor> {
     let taken = old.iter().filter(|row| taken.contains(row.id));
     let mut originals = taken.map(|row| ((row.key, row.values), row.id)).into_group_map();
-    let follow = |row: &Row| {
-        let original = originals.get_mut(&(row.key, row.values)).and_then(Vec::pop);
-        let replaces = original.unwrap_or(RowId::MAX);
-        Successor { claim: KeySet::claim(row.key), replaces, place: row.id }
+    let mut follow = |row: &Row| {
+        let replaces = originals.get_mut(&(row.key, row.values))?.pop()?;
+        Some(Successor { claim: KeySet::claim(row.key), replaces, place: row.id })
     };
-    new.iter().rev().map(follow).collect()
+    let copies = |rows: &[Row]| rows.iter().rev().map(&mut follow).collect::<Option<Vec<_>>>();
+    new.chunk_by(|a, b| a.key == b.key).filter_map(copies).flatten().collect()
 }
 
 /// The rows that are newer than a copied one of their key, unless all its rows are equal.

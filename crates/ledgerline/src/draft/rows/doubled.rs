@@ -87,9 +87,18 @@ impl OrderedWriter {
             return Ok(concat([self.closed, files]));
         };
         locate(&mut all, order, &files);
-        let layers = layers(all, &files, MOST_APPENDED_LAYERS);
-        Ok(concat([self.closed, Box::pin(write_layers(&stager, files, &layers)).await?]))
+        Ok(concat([self.closed, keep_last_in_order(&stager, files, all).await?]))
     }
+}
+
+/// The same rows, in files that have at least the last 16 of each key in order.
+pub(super) async fn keep_last_in_order(
+    stager: &Stager,
+    files: Vec<DataFile>,
+    successors: Vec<Successor>,
+) -> Result<Vec<DataFile>> {
+    let layers = layers(successors, &files, MOST_APPENDED_LAYERS);
+    Box::pin(write_layers(stager, files, &layers)).await
 }
 
 /// The same rows, in files that have those of each key in the order of the rows that they replace.
