@@ -140,9 +140,21 @@ impl Draft {
     async fn replace(&mut self, mut write: KeyedWrite) -> Result<()> {
         // Each chunk must see the values and the deletes of those before it.
         for chunk in std::mem::take(&mut write.chunks) {
-            self.replace_chunk(KeyedWrite { chunks: vec![chunk], ..write.clone() }).await?;
+            let sought = chunk.omissions.lacks_required.then(|| chunk.keys.clone());
+            let made =
+                self.replace_chunk(KeyedWrite { chunks: vec![chunk], ..write.clone() }).await;
+            // The error tells its caller that a key has no row.
+            if let (Err(crate::Error::InvalidInput(_)), Some(keys)) = (&made, sought) {
+                Box::pin(self.peek()).await?.note_read(keys.filter());
+            }
+            made?;
         }
         Ok(())
+    }
+
+    /// Whether a write that failed has made a serializable read, of no version that it is bound to.
+    pub fn has_unbound_reads(&self) -> bool {
+        !self.has_read() && !self.reads.lock().is_empty()
     }
 
     async fn replace_chunk(&mut self, write: KeyedWrite) -> Result<()> {

@@ -134,7 +134,14 @@ impl Member {
         if kept.is_none() {
             self.settle().await?;
         }
-        add_to(&mut self.draft, made, terms).await?;
+        let added = add_to(&mut self.draft, made.clone(), terms).await;
+        if added.is_err() && self.draft.has_unbound_reads() {
+            // Only an error that comes from the version read can be checked at the commit.
+            self.settle().await?;
+            Box::pin(self.draft.view()).await?;
+            return add_to(&mut self.draft, made, terms).await;
+        }
+        added?;
         if let Some(Kept::Rows(_, copied)) = &kept {
             self.kept_bytes += copied.batches.iter().map(Bytes::len).sum::<usize>();
         }
