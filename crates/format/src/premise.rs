@@ -101,6 +101,9 @@ pub struct Seen {
     /// The table still has this name, by which the transaction found it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
+    /// These columns, which its conditions compared with rounded numbers, are no wider than `float32`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub rounded: BTreeSet<ColumnId>,
 }
 
 impl Seen {
@@ -109,7 +112,8 @@ impl Seen {
         let now = table.definition.as_ref().ok_or(Refusal::NoTable)?;
         let former = now.former_names.iter().filter(|it| it.until > self.revision);
         let (filled, names_of) = (former.map(|it| it.id).collect(), Some(self.revision));
-        if !(Premise { filled, names_of, ..Premise::default() }).holds_in(now) {
+        let rounded = self.rounded.clone();
+        if !(Premise { filled, names_of, rounded, ..Premise::default() }).holds_in(now) {
             return Err(Refusal::Conflict(table.defined_at, Reason::Definition));
         }
         match self.name.as_deref().zip(table.name.as_deref()) {

@@ -1,5 +1,6 @@
 //! Gathers what a write takes from its table's definition, for the committer to check.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -7,7 +8,7 @@ use futures::future::try_join_all;
 use ledgerline_commit::Edit;
 use ledgerline_data::evolve::{all_fields, children_mut};
 use ledgerline_data::{Shape, narrowed};
-use ledgerline_format::{ColumnId, Field, Premise, Seen, Type};
+use ledgerline_format::{ColumnId, Field, Filter, Premise, Seen, Type};
 
 use super::Draft;
 use crate::{Definition, Isolation, Result};
@@ -22,7 +23,7 @@ impl Draft {
             let written = if self.overlay.added.is_empty() { &[] } else { &seen.fields[..] };
             premise.extend(Premise {
                 names_of: Some(seen.revision),
-                rounded: narrow_floats(written).collect(),
+                rounded: narrow_floats(written).chain(self.compared_floats(seen)).collect(),
                 reads_unchecked: self.has_unchecked_reads(),
                 ..Premise::default()
             });
@@ -34,7 +35,17 @@ impl Draft {
     /// If it has serializable reads, has it refused once the table loses a field, or this name.
     pub fn depend_on_names(&mut self, name: Option<String>) {
         let base = self.base.as_ref().filter(|_| !self.reads.lock().is_empty());
-        self.seen = base.map(|base| Box::new(Seen { revision: base.definition.revision, name }));
+        self.seen = base.map(|base| {
+            let rounded = self.compared_floats(&base.definition);
+            Box::new(Seen { revision: base.definition.revision, name, rounded })
+        });
+    }
+
+    /// The `float32` columns that its reads and ranges compare with numbers, which were rounded for it.
+    fn compared_floats(&self, seen: &Definition) -> BTreeSet<ColumnId> {
+        let reads = self.reads.lock();
+        let filters = || reads.iter().chain(&self.replaces);
+        narrow_floats(&seen.fields).filter(|id| filters().any(|it| compares(it, *id))).collect()
     }
 
     /// Has it refused unless the table still has just the fields that it read.
@@ -109,6 +120,14 @@ pub(crate) fn rounded(shape: &Shape, given: &RecordBatch, shaped: &RecordBatch) 
         }
     }
     ids
+}
+
+fn compares(filter: &Filter, column: ColumnId) -> bool {
+    match filter {
+        Filter::And(parts) | Filter::Or(parts) => parts.iter().any(|it| compares(it, column)),
+        Filter::Between(id, ..) => *id == column,
+        Filter::Null(_) => false,
+    }
 }
 
 fn has_narrow_floats(field: &Field) -> bool {
