@@ -17,7 +17,7 @@ use super::partial::{Refilling, Tries};
 use super::premise::check_only_read;
 use super::redo::{alone, upserts, yielding};
 use super::rows::MOST_BOUNDS;
-use super::since::commit_in_doubt;
+use super::since::{catch_up_with_reads, commit_in_doubt};
 use crate::alter::is_out_of_date;
 use crate::stage::Stager;
 use crate::view::Overlay;
@@ -124,6 +124,11 @@ pub(super) fn commit_as_they_are(
             if Box::pin(upgrade_again(&mut drafts, &error)).await? {
                 continue;
             }
+            let error = match Box::pin(catch_up_with_reads(&writer, &mut drafts, &error)).await {
+                Ok(true) => continue,
+                Ok(false) => error,
+                Err(other) => other,
+            };
             match error {
                 Error::Conflict { reason: Reason::NewRows, .. } if way != Way::InDoubt => {
                     way = Way::InDoubt;

@@ -26,9 +26,7 @@ pub async fn commit_in_doubt(
 ) -> Result<Saved> {
     let versions = edits.iter().map(|edit| edit.basis.as_ref().map_or(0, |basis| basis.version));
     let looked = Vec::from_iter(versions.map(AtomicU64::new));
-    for change in edits.iter_mut().filter_map(|edit| edit.change.as_mut()) {
-        Arc::make_mut(change).guard.iter_mut().for_each(|guard| guard.minds_new_rows = false);
-    }
+    edits.iter_mut().for_each(pass_over_new_rows);
     let look = || {
         let looks = drafts.iter().zip(&looked).map(|(draft, from)| draft.look_at_new_rows(from));
         try_join_all(looks).map_ok(drop).boxed()
@@ -38,6 +36,40 @@ pub async fn commit_in_doubt(
         Ok(()) => writer.commit_if(edits, &look).await,
         Err(error) => writer.unless_repeated(&edits, error).await,
     }
+}
+
+/// A committer judges reads and keys from one version, so `since` can have a read refused for a
+/// commit that it saw. This checks the keys itself, and moves `since` up to the version read.
+///
+/// Says whether the error may have been such a refusal.
+pub async fn catch_up_with_reads(
+    writer: &Writer,
+    drafts: &mut [Draft],
+    error: &Error,
+) -> Result<bool> {
+    let Error::Conflict { table, version, reason: Reason::ReadChanged, .. } = error else {
+        return Ok(false);
+    };
+    let mut has_moved = false;
+    for draft in drafts.iter_mut().filter(|it| it.table.name() == table) {
+        let read = draft.base.as_ref().map(|base| base.mark.version);
+        let Some((since, read)) = draft.since.zip(read) else { continue };
+        if since < *version && *version <= read {
+            let mut edit = draft.edit()?;
+            edit.basis.iter_mut().for_each(|basis| basis.read = None);
+            pass_over_new_rows(&mut edit);
+            writer.validate_reads(vec![edit]).await?;
+            draft.look_at_new_rows(&AtomicU64::new(since)).await?;
+            (draft.since, has_moved) = (Some(read), true);
+        }
+    }
+    Ok(has_moved)
+}
+
+/// Leaves the keys of new rows for the draft to look at.
+fn pass_over_new_rows(edit: &mut Edit) {
+    let guard = edit.change.as_mut().and_then(|change| Arc::make_mut(change).guard.as_mut());
+    guard.into_iter().for_each(|guard| guard.minds_new_rows = false);
 }
 
 impl Draft {
