@@ -27,7 +27,7 @@ pub struct Answer {
     begun: Begun,
     report: Option<RecordBatch>,
     /// Present if the report tells a transaction's caller how many rows a change found.
-    count: Option<RowCount>,
+    count: Option<Box<RowCount>>,
     /// Whether its script has saved something, which an error of its query must then say.
     follows_writes: bool,
 }
@@ -57,7 +57,7 @@ impl Answer {
     }
 
     pub(crate) fn showing(self, count: Option<RowCount>) -> Self {
-        Self { count, ..self }
+        Self { count: count.map(Box::new), ..self }
     }
 
     pub(crate) fn after_writes(self) -> Self {
