@@ -83,7 +83,7 @@ impl Answer {
     /// Its rows.
     pub fn stream(&self) -> Batches {
         let Some(frame) = with_room(|| self.query.as_deref().cloned()) else {
-            self.count.iter().for_each(RowCount::show);
+            self.count.iter().for_each(|count| count.show());
             return stream::iter(self.report.clone().map(Ok)).boxed();
         };
         let start = aside(async move {
