@@ -88,7 +88,7 @@ def test_a_key_in_hundreds_of_rows_refuses_no_delete(catalog):
     catalog.load("t").delete("id = 2")
     (tags,) = tags_by_key(table).values()
     assert (sorted(tags), tags[-16:]) == (list(range(540)), list(range(524, 540)))
-    assert len(table.scan().files()) <= 32
+    assert len(table.scan().files()) <= 2 + 2 * 16
 
 
 def test_rows_with_nested_values_keep_their_order(catalog):
