@@ -3,7 +3,8 @@
 //! Its log is shut, as a purge would shut it, and only then does the lake free its name. So no
 //! process that still holds the table can commit to it under a name that has passed to another.
 //!
-//! A table that is damaged after its drop is purged by what the lake log says of it.
+//! A table that is damaged after its drop is purged by what the lake log says of it. Until then a
+//! repair can shut its log.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -68,9 +69,17 @@ pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
     })
 }
 
+/// Shuts the log of the table that was dropped at this time, as if it had been dropped while damaged.
+pub async fn shut_dropped(writer: &Writer, table: TableId, dropped: Time) -> Result<()> {
+    // This bars an undrop as a purge would (R22), but leaves the files their retention.
+    let naming = Naming { retention: None, ..Naming::before_purge(table, dropped) };
+    writer.name_without_parts(naming, &table.to_string()).await?;
+    Sweep::begin(writer, table.into(), Options::default()).await?.shut().await
+}
+
 /// Fails if a cleaner could not read the table, whatever this process remembers of it. To shut a log
 /// cannot be undone, so damage counts only if it is found again and again.
-async fn check_readable(logs: &Logs, table: TableId) -> Result<()> {
+pub async fn check_readable(logs: &Logs, table: TableId) -> Result<()> {
     let look = async || {
         let logs = Logs::new(logs.objects().clone(), Shape::USUAL);
         match logs.settled_or_stopped(&logs.log(table)).await?.state.table.definition {

@@ -12,8 +12,6 @@ from known_issues import run
 
 from storage.test_damaged_tables import lose_log, spoil_log
 
-pytestmark = pytest.mark.xfail(reason="nothing gives up a dropped table", strict=True)
-
 
 def spoil_segment(home, index):
     segment = sorted(home.glob("log/*/*"), key=lambda it: it.name)[index]

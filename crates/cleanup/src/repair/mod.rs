@@ -7,6 +7,7 @@
 //! A repair is first rehearsed in memory, so one that cannot leave the lake whole changes nothing.
 
 mod catalog;
+mod dropped;
 mod ends;
 mod fences;
 mod files;
@@ -36,6 +37,7 @@ use ledgerline_log::{Head, Logs};
 use ledgerline_manifest::Shape;
 use serde::Serialize;
 
+use self::dropped::dropped_owner;
 use self::gaps::find_gap;
 use self::rehearsal::Rehearsal;
 use crate::listing::Folders;
@@ -69,15 +71,20 @@ pub async fn repair_giving_up(
     let real = writer.objects();
     real.require_lake().await?;
     Sent::begin_steps();
-    let Repair { torn, gap, report, .. } = rehearse(writer, accept_dates, give_up).await?;
-    match gap {
+    let Repair { torn, gap, report, damaged, .. } = rehearse(writer, accept_dates, give_up).await?;
+    match (gap, damaged.values().next()) {
         _ if torn.is_empty() && report.repaired.is_empty() => return Ok(report),
         _ if torn.is_empty() => {}
-        Some(key) => return Err(Error::corrupt(&key, format!("it is lost: {}", torn.join("; ")))),
-        None => return Ok(Repaired { repaired: Vec::new(), unrepaired: torn }),
+        (Some(key), _) => {
+            return Err(Error::corrupt(&key, format!("it is lost: {}", torn.join("; "))));
+        }
+        (None, Some(Damage { key, problem })) => {
+            return Err(Error::corrupt(key, format!("{problem}: {}", torn.join("; "))));
+        }
+        (None, None) => return Ok(Repaired { repaired: Vec::new(), unrepaired: torn }),
     }
 
-    let mut repair = Repair::new(writer, real.clone(), give_up);
+    let mut repair = Repair { damaged, ..Repair::new(writer, real.clone(), give_up) };
     let outcome = Box::pin(repair.run(accept_dates)).await;
     repair.writer.close().await;
     let mut report = repair.report;
@@ -91,20 +98,37 @@ pub async fn repair_giving_up(
     Ok(report)
 }
 
-/// Runs a repair in memory, and begins again if a cleaner overtakes it.
+/// Runs a repair in memory, and begins again if a cleaner overtakes it or a dropped table stops it.
 async fn rehearse(writer: &Writer, accept_dates: bool, give_up: &[String]) -> Result<Repair> {
     let real = writer.objects();
-    for _ in 0..REHEARSALS {
+    let (mut damaged, mut overtaken) = (BTreeMap::new(), 0);
+    while overtaken < REHEARSALS {
         let bucket = Arc::new(Rehearsal::of(real.clone()));
         let objects = Objects::new(bucket, real.env().clone(), real.policy());
         let mut rehearsal = Repair { is_rehearsal: true, ..Repair::new(writer, objects, give_up) };
+        rehearsal.damaged.clone_from(&damaged);
         let outcome = Box::pin(rehearsal.run(accept_dates)).await;
         rehearsal.writer.close().await;
-        if !matches!(outcome, Err(Error::Expired(_))) {
-            return outcome.map(|()| rehearsal);
+        match outcome {
+            Err(Error::Expired(_)) => overtaken += 1,
+            Err(Error::Corrupt { key, problem }) => {
+                let table = dropped_owner(real, &key).await?;
+                let Some(table) = table.filter(|it| !damaged.contains_key(it)) else {
+                    return Err(Error::Corrupt { key, problem });
+                };
+                damaged.insert(table, Damage { key, problem });
+            }
+            outcome => return outcome.map(|()| rehearsal),
         }
     }
     Err(another_writer())
+}
+
+/// An object that no repair can mend, and what is wrong with it.
+#[derive(Clone)]
+struct Damage {
+    key: String,
+    problem: String,
 }
 
 struct Repair {
@@ -114,6 +138,8 @@ struct Repair {
     heads: BTreeMap<TableId, Arc<Head>>,
     /// Of a backup's stopped copies. What they have was saved, but what they lack is no loss.
     stopped: BTreeMap<TableId, Arc<Head>>,
+    /// The dropped tables at which a rehearsal has failed. They can only be given up.
+    damaged: BTreeMap<TableId, Damage>,
     report: Repaired,
     give_up: Vec<String>,
     /// What cannot be made whole, and has not been given up.
@@ -138,6 +164,7 @@ impl Repair {
             writer,
             heads,
             stopped,
+            damaged: BTreeMap::new(),
             report,
             give_up: give_up.to_vec(),
             torn,
@@ -175,7 +202,7 @@ impl Repair {
         self.copy_notes(true).await?;
         self.lengthen_lake().await?;
         self.restore_names().await?;
-        self.redo_namings().await?;
+        Box::pin(self.redo_namings()).await?;
         self.complete_transactions().await?;
         // While a transaction is in only some of its tables, `verify` must go on failing.
         if self.torn.is_empty() {
@@ -189,7 +216,8 @@ impl Repair {
         if accept_dates { self.accept_dates().await } else { Ok(()) }
     }
 
-    async fn open_tables(&mut self, tables: BTreeSet<TableId>) -> Result<()> {
+    async fn open_tables(&mut self, mut tables: BTreeSet<TableId>) -> Result<()> {
+        tables.retain(|table| !self.damaged.contains_key(table));
         self.restore_floors(tables.iter().copied().map(LogId::from).collect()).await?;
         let logs = &self.logs.clone();
         let gaps = each(tables.iter().map(|table| find_gap(logs, (*table).into()))).await?;

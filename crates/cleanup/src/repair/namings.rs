@@ -10,7 +10,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::Head;
 
-use super::{Repair, each};
+use super::{Damage, Repair, each};
 use crate::agreement::saved_transactions;
 
 impl Repair {
@@ -31,6 +31,14 @@ impl Repair {
         // A name that changed while the tables were read is not judged.
         let later = &logs.lake().refresh().await?.state.catalog;
         for (table, head) in heads {
+            if let Some(Damage { key, problem }) = self.damaged.get(&table).cloned() {
+                // It may have been undropped since the rehearsal that failed.
+                if catalog.name_of(table).is_some() {
+                    return Err(Error::Corrupt { key, problem });
+                }
+                self.give_up_dropped(table, catalog, &format!("lacks a sound {key}")).await?;
+                continue;
+            }
             match (head, catalog.name_of(table)) {
                 _ if later.named_at(table) != catalog.named_at(table) => {}
                 (Ok(head), _) if head.state.table.definition.is_some() => {
@@ -45,7 +53,8 @@ impl Repair {
                     self.writer.free_name(table, name).await?;
                     self.did(format!("table {name:?} is dropped again"));
                 }
-                (Ok(_) | Err(Error::NotFound(_)), None) => {}
+                (Ok(_), None) => self.give_up_if_lost(table, catalog).await?,
+                (Err(Error::NotFound(_)), None) => {}
                 (Err(error), _) => return Err(error),
             }
         }
