@@ -6,6 +6,10 @@
 
 **Cause.** Only `drop` could shut a damaged log before its purge, and it needs a name. `repair` passed over a dropped table with an empty log, as if that had been purged.
 
-**Open.** Nothing gives up a dropped table.
+**Fix.** `repair` refuses, and offers `--give-up` with the table's id, and with that of each pin and subscriber that needs it. It then dates the drop anew, which bars an undrop, and shuts the log as a drop of a damaged table does. The files, and a backup's sound copy, stay for one more retention. Given the id, it also verifies the table, so one with a damaged data file can be given up too. A sound table is left alone.
+
+**Cost.** A repair rehearses once more for each damaged dropped table, and takes over a second to be sure that a log is wholly lost.
+
+**Open.** If the lake log has lost segments too, `repair` still fails at a dropped table's damaged log. The lost segments may have held an undrop, so neither log can show that the table is dropped. Without the id, `repair` does not notice a damaged data file or receipt, as in any table; `verify` does.
 
 **Test.** `python/tests/storage/test_damaged_after_a_drop.py`.

@@ -1,10 +1,12 @@
 //! Cleanup and verification.
 
+use std::collections::BTreeMap;
+
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use ledgerline_cleanup as cleanup;
 use ledgerline_data::check_file;
-use ledgerline_format::{DataFile, LogId};
+use ledgerline_format::{DataFile, LogId, TableId, layout};
 
 use crate::{Error, Lake, Result, Table, Target, VacuumOptions, VacuumReport, Verified};
 
@@ -64,12 +66,41 @@ impl Lake {
     }
 
     /// The same, with leave to give up what cannot be made whole, by the ids that a refusal has given.
+    /// A dropped table's id also gives it up if it fails to verify.
     pub fn repair_giving_up(
         &self,
         accept_dates: bool,
         ids: Vec<String>,
     ) -> BoxFuture<'_, Result<cleanup::Repaired>> {
-        Box::pin(async move { cleanup::repair_giving_up(self.writer(), accept_dates, &ids).await })
+        Box::pin(async move {
+            let damaged = self.damage_in_dropped(&ids).await?;
+            cleanup::repair_with_damage(self.writer(), accept_dates, &ids, damaged).await
+        })
+    }
+
+    /// Verifies the dropped tables with these ids, since a repair by itself reads no data file.
+    async fn damage_in_dropped(
+        &self,
+        ids: &[String],
+    ) -> Result<BTreeMap<TableId, cleanup::Damage>> {
+        let mut damaged = BTreeMap::new();
+        for id in ids {
+            let lake = match self.logs().lake().refresh().await {
+                // The repair may yet mend this log.
+                Err(Error::Corrupt { .. }) => break,
+                lake => lake?,
+            };
+            let mut dropped = lake.state.catalog.dropped.keys().copied();
+            let Some(table) = dropped.find(|it| it.to_string() == *id) else { continue };
+            match self.table_by_id(table, id).verify().await {
+                Err(Error::Corrupt { key, problem }) if layout::table_of(&key) == Some(table) => {
+                    damaged.insert(table, cleanup::Damage { key, problem });
+                }
+                Ok(_) | Err(Error::Corrupt { .. } | Error::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(damaged)
     }
 
     /// Checks the lake's own log, every table that is not purged, and that they tell of each other.

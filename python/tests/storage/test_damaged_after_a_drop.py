@@ -8,7 +8,7 @@ import time
 import ledgerline as ll
 import pytest
 from conftest import SCHEMA, UPLOADING, ids, rows
-from known_issues import run
+from known_issues import known, run
 
 from storage.test_damaged_tables import lose_log, spoil_log
 
@@ -141,3 +141,30 @@ def test_one_that_has_been_mended_is_not_given_up(folder, home, tmp_path, damage
     before = stored(folder)
     assert run(folder, "repair", *arguments).returncode != 0
     assert stored(folder) == before
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_one_that_lacks_a_sound_data_file_can_be_given_up(folder, home, tmp_path, is_lost):
+    with ll.open(folder) as lake:
+        lake.drop_table("t")
+    [file] = home.glob("data/*/*")
+    file.unlink()
+    if not is_lost:
+        file.write_bytes(b"damaged")
+    assert f"tables/{home.name}/" in run(folder, "verify").stderr
+    succeeds(folder, "repair", "--give-up", home.name)
+    succeeds(folder, "verify")
+    succeeds(folder, "backup", tmp_path / "backup")
+
+
+@known("only the lake log can show that the table is dropped")
+def test_it_can_be_given_up_if_the_lake_log_has_lost_segments_too(folder, home):
+    with ll.open(folder) as lake:
+        lake.drop_table("t")
+        before = set(folder.glob("lake/log/*/*"))
+        for name in "abc":
+            lake.create_table(name, SCHEMA)
+    for segment in set(folder.glob("lake/log/*/*")) - before:
+        segment.unlink()
+    spoil_log(home)
+    succeeds(folder, "repair", "--give-up", home.name)

@@ -68,10 +68,21 @@ pub async fn repair_giving_up(
     accept_dates: bool,
     give_up: &[String],
 ) -> Result<Repaired> {
+    repair_with_damage(writer, accept_dates, give_up, BTreeMap::new()).await
+}
+
+/// The same, given some dropped tables in which the caller has found damage, as in their data files.
+pub async fn repair_with_damage(
+    writer: &Writer,
+    accept_dates: bool,
+    give_up: &[String],
+    damaged: BTreeMap<TableId, Damage>,
+) -> Result<Repaired> {
     let real = writer.objects();
     real.require_lake().await?;
     Sent::begin_steps();
-    let Repair { torn, gap, report, damaged, .. } = rehearse(writer, accept_dates, give_up).await?;
+    let Repair { torn, gap, report, damaged, .. } =
+        rehearse(writer, accept_dates, give_up, damaged).await?;
     match (gap, damaged.values().next()) {
         _ if torn.is_empty() && report.repaired.is_empty() => return Ok(report),
         _ if torn.is_empty() => {}
@@ -99,9 +110,14 @@ pub async fn repair_giving_up(
 }
 
 /// Runs a repair in memory, and begins again if a cleaner overtakes it or a dropped table stops it.
-async fn rehearse(writer: &Writer, accept_dates: bool, give_up: &[String]) -> Result<Repair> {
+async fn rehearse(
+    writer: &Writer,
+    accept_dates: bool,
+    give_up: &[String],
+    mut damaged: BTreeMap<TableId, Damage>,
+) -> Result<Repair> {
     let real = writer.objects();
-    let (mut damaged, mut overtaken) = (BTreeMap::new(), 0);
+    let mut overtaken = 0;
     while overtaken < REHEARSALS {
         let bucket = Arc::new(Rehearsal::of(real.clone()));
         let objects = Objects::new(bucket, real.env().clone(), real.policy());
@@ -124,11 +140,13 @@ async fn rehearse(writer: &Writer, accept_dates: bool, give_up: &[String]) -> Re
     Err(another_writer())
 }
 
-/// An object that no repair can mend, and what is wrong with it.
-#[derive(Clone)]
-struct Damage {
-    key: String,
-    problem: String,
+/// An object that no repair can mend.
+#[derive(Clone, Debug)]
+pub struct Damage {
+    /// The object's key.
+    pub key: String,
+    /// What is wrong with it.
+    pub problem: String,
 }
 
 struct Repair {
@@ -138,7 +156,7 @@ struct Repair {
     heads: BTreeMap<TableId, Arc<Head>>,
     /// Of a backup's stopped copies. What they have was saved, but what they lack is no loss.
     stopped: BTreeMap<TableId, Arc<Head>>,
-    /// The dropped tables at which a rehearsal has failed. They can only be given up.
+    /// The dropped tables that are not read, and can only be given up.
     damaged: BTreeMap<TableId, Damage>,
     report: Repaired,
     give_up: Vec<String>,

@@ -32,7 +32,7 @@ impl Repair {
         let later = &logs.lake().refresh().await?.state.catalog;
         for (table, head) in heads {
             if let Some(Damage { key, problem }) = self.damaged.get(&table).cloned() {
-                // It may have been undropped since the rehearsal that failed.
+                // It may have been undropped since its damage was found.
                 if catalog.name_of(table).is_some() {
                     return Err(Error::Corrupt { key, problem });
                 }
