@@ -756,4 +756,9 @@ One that is marked open may be so only in part, and its file says which.
 - [A Flink Top-N keeps rows that have lost their rank](flink-top-n-kept-displaced-rows.md)
 - [A shuffle in a Spark stream gave a keyed table a key's older row](spark-shuffle-gave-an-older-row.md)
 - [Two tests of the connectors neared their time limit under load](two-jvm-tests-neared-their-time-limit.md)
-- [Damage in a dropped table stops backups](a-damaged-dropped-table-stops-backups.md)
+- [A damaged dropped table stopped backups](a-damaged-dropped-table-stops-backups.md)
+- [A condition on a float missed a row that widened its column](condition-outlived-its-float.md)
+- [A transaction went by an update's count, and deleted a later row as an orphan](count-was-of-another-snapshot.md)
+- [A serializable transaction learned from a failed upsert that a key had no row](failed-upsert-noted-no-read.md)
+- [With `since`, a serializable transaction was refused for a change that it had seen](since-refused-what-was-read.md)
+- [The specification said that `since` guards a transaction's appends](since-was-said-to-guard-appends.md)
