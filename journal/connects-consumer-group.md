@@ -16,3 +16,17 @@ So if the group names a table that has some set aside, the change which set them
 
 That costs one request to Kafka when a table first gets a partition's records. Each assignment costs another, and a read of each named table's offsets.
 Metadata holds about a hundred tables. Beyond that, those with the oldest records are left out.
+
+## A copy of the group that was not kept
+
+To outlast the expiry of its group, each connector kept a copy of the group's offsets in a table of its own. That fixed every known case.
+An independent test with a real broker, run by a model, then found six new faults, so the change was undone:
+
+- A connector that may not create a table showed as running, and saved nothing.
+- Records were skipped after going back to a backup from before a partition's first record.
+- An offset that had been set held in a topic that was made again.
+- A connector that was deleted with its group and made again did not fill its new table.
+- A connector that changed its `group.id` lost its copy.
+- Starts that the build before had kept in tables were ignored.
+
+The copy is a third place, beside the group and the tables, and each way in which the three can differ needs a rule. A smaller version, which kept only first starts, also needed a table of its own, and went with it.

@@ -762,3 +762,6 @@ One that is marked open may be so only in part, and its file says which.
 - [A serializable transaction learned from a failed upsert that a key had no row](failed-upsert-noted-no-read.md)
 - [With `since`, a serializable transaction was refused for a change that it had seen](since-refused-what-was-read.md)
 - [The specification said that `since` guards a transaction's appends](since-was-said-to-guard-appends.md)
+- [Without its group, Connect doubled rows by default](connect-doubled-rows-without-its-group.md)
+- [Without its group, Connect forgot an offset that was set before its first start](connect-forgot-an-offset-set-before-its-start.md)
+- [Without its group, Connect skipped one table's records when another was ahead](connect-skipped-a-routed-tables-records.md)

@@ -6,8 +6,10 @@
 
 **Cause.** A change of offsets set the table's aside, and only the group had the new one. Only a record made a task look for a new table. Any transform was taken to route records elsewhere.
 
-**Fix.** The table keeps the offset that was asked for. A task checks its tables' names as it stops, and at a commit of offsets if it has not for 30 seconds. With transforms and no table in use, the table with the topic's name keeps the start. A task that is killed before that check leaves [its first start](connect-skipped-records-without-its-group.md) to stop the next from going by time.
+**Fix.** The table keeps the offset that was asked for. A task checks its tables' names as it stops, and at a commit of offsets if it has not for 30 seconds. With transforms and no table in use, the table with the topic's name keeps the start.
 
 **Test.** `StartsTest`.
 
 **Cost.** One look-up for each table at those checks. A table with a topic's name gets one commit with no rows, though transforms may route that topic elsewhere.
+
+**Open.** A task that is killed between the table's replacement and its next check leaves no start in the new table.

@@ -6,8 +6,10 @@
 
 **Cause.** Only the group held the start. And by duration, Kafka's consumer takes no position until a record comes, so there was no start to commit.
 
-**Fix.** The consumer resets to the earliest record, and `Starts` finds the start: from the tables' offsets, or else from a start that a table keeps, or else by time. A table can be replaced, and routes may have used none, so `FirstStarts` also keeps each start in a table of the connector's own. Routes go on from there. Any other task then cannot know how far it had got, and fails until its offsets are set. A second consumer group would expire like the first, and Connect's list of active topics outlives a reset.
+**Fix.** The consumer resets to the earliest record, and `Starts` finds the start: from the tables' offsets, or else from a start that a table keeps, or else by time.
 
-**Test.** `OffsetsTest.onlyTheFirstStartGoesByTime` and `routedRecordsResumeWithoutTheirGroup`. `StartsTest.tablesThatAreReplacedWhileItIsStoppedSkipNothingUnasked` and `routesThatHaveHadNoRecordKeepTheStart`.
+**Test.** `OffsetsTest.onlyTheFirstStartGoesByTime` and `routedRecordsResumeWithoutTheirGroup`.
 
-**Cost.** With those two settings, a table gets one commit with no rows for a task's new partitions. If transforms choose tables, a start with no group reads the offsets of every table in the lake. Each such connector adds a table with no rows for every 2,000 partitions, and reads it at each assignment.
+**Cost.** With those two settings, a table gets one commit with no rows for a task's new partitions. If transforms choose tables, a start with no group reads the offsets of every table in the lake.
+
+**Open.** If the group is gone and no table that the connector writes has a start, it looks new. So it is if its table was replaced while it was stopped, or if transforms choose tables, none has the topic's name, and its task had written to none.

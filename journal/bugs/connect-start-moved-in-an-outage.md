@@ -6,8 +6,10 @@
 
 **Cause.** `Starts.find` asked Kafka for the end again at each attempt to read the tables' offsets.
 
-**Fix.** The task keeps Kafka's first answer. Before it asks the lake, it commits that start to the group, marked as tentative, for any later task. A task has started once that commit is made. The tables' offsets still overrule it, since the group may have been lost.
+**Fix.** The task keeps Kafka's first answer. If the lake does not answer, it commits that start to the group, marked as tentative, for any later task. The tables' offsets still overrule it, since the group may have been lost.
 
-**Test.** `StartsTest.partitionsThatComeInAnOutageSkipNothing`, `tasksThatDieBeforeTheLakeHasAnsweredLeaveTheirStart` and `tablesOverruleTentativeStarts`.
+**Test.** `StartsTest.partitionsThatComeInAnOutageSkipNothing` and `tablesOverruleTentativeStarts`.
 
-**Cost.** One commit to the group for each attempt.
+**Cost.** One commit to the group for each failed attempt.
+
+**Open.** A task that is killed before its first attempt ends has saved no start, so the next one goes by the time.

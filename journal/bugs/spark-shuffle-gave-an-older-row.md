@@ -13,3 +13,5 @@
 **Cost.** One more shuffle and a sort in each such batch, also for a join that Spark broadcasts without a hint. A sort of all rows samples them first, and so may read them twice.
 
 **Open.** A join of two streams, an aggregate or a function with state gives its rows in no order. To carry the number through would change the state that checkpoints hold. To refuse them would stop the usual jobs, which give one row for each key. `KnownIssuesTest` has the join.
+
+An independent test of the fix, run by a model, found that `IN` and `NOT EXISTS` on a static table still give the oldest row if they are not broadcast. `KeptOrder` probably runs before Spark makes joins of them.

@@ -4,8 +4,8 @@
 
 **Showed.** Connect's `TaskTest` and Spark's `KillsTest` failed once. With a load of about 200 on 32 cores they passed, but took 200 and 123 seconds of their 300.
 
-**Cause.** Most likely that limit. In `TaskTest` a rival committed without pause, and each commit made the task's partial upsert slower to redo, so their number grew with time. `KillsTest` loaded Spark four times, one after another.
+**Cause.** Most likely that limit. In `TaskTest` a rival commits without pause, and each commit makes the task's partial upsert slower to redo. `KillsTest` loaded Spark four times, one after another.
 
-**Fix.** The rival makes ten commits for each delivery. The four drivers load side by side, and start their queries when they are told. No limit or assertion has changed.
+**Fix.** The four drivers load side by side, and start their queries when they are told. No limit or assertion has changed.
 
-**Test.** `rowsThatOthersDeleteAndPutBackDoNotStopTheTask` still fails without [its fix](connect-stopped-at-a-row-that-came-back.md).
+**Tried.** To bound the rival's commits made `TaskTest` weaker, so it is unchanged.

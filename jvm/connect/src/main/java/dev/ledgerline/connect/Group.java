@@ -97,12 +97,23 @@ final class Group {
     committed.entrySet().removeIf(it -> starts.adopt(it.getKey(), it.getValue()));
     var lacking = new HashSet<>(unread);
     lacking.removeAll(committed.keySet());
+    try {
+      resume(consumer, committed, lacking);
+    } catch (UnavailableException | CommitUnknownException outage) {
+      starts.saveTentative(consumer, lacking);
+      throw outage;
+    }
+  }
+
+  private void resume(
+      Consumer<?, ?> consumer,
+      Map<TopicPartition, OffsetAndMetadata> committed,
+      Set<TopicPartition> lacking) {
     Map<TopicPartition, Long> found = starts.find(consumer, lacking);
     found.forEach((it, at) -> offsets.put(it, new GroupOffset(at)));
     var held = new HashMap<Long, Map<TopicPartition, Place>>();
     committed.forEach((it, at) -> offsets.put(it, inherit(it, at, held)));
     starts.keep(each(unread, GroupOffset::offset), List.of());
-    starts.keepFirst(each(unread, GroupOffset::offset));
     if (starts.goByTime()) {
       worker.seek(found);
       unsaved.addAll(lacking);

@@ -76,7 +76,6 @@ public final class LakeSinkConnector extends SinkConnector {
           .filter(name -> named.contains(name) || config.mayWrite(name))
           .map(lake::table)
           .forEach(table -> places.move(table, places.of(table).values(), alter));
-      new FirstStarts(lake, config).alter(alter);
     }
     return true;
   }

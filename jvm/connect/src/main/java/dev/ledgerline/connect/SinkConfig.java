@@ -2,7 +2,6 @@ package dev.ledgerline.connect;
 
 import dev.ledgerline.Lake;
 import dev.ledgerline.LakeOptions;
-import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -123,10 +122,6 @@ final class SinkConfig extends AbstractConfig {
   /** One of Connect's own settings, or nothing. */
   private String setting(String name) {
     return Objects.toString(originals().get(name), "").strip();
-  }
-
-  String name() {
-    return setting("name");
   }
 
   String writer() {

@@ -10,18 +10,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
-import org.apache.kafka.connect.errors.ConnectException;
 
 /**
  * Where a task starts a partition that its consumer group lacks. With {@code auto.offset.reset} set
@@ -30,7 +25,7 @@ import org.apache.kafka.connect.errors.ConnectException;
  */
 final class Starts {
   /** The metadata of a group's offset that holds only if no table says otherwise. */
-  private static final Pattern TENTATIVE = Pattern.compile("tentative(?: (\\d{1,18}))?");
+  private static final String TENTATIVE = "tentative";
 
   /** The least time between two looks at whether other tables have taken the keepers' names. */
   private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(30);
@@ -41,7 +36,6 @@ final class Starts {
   private final Worker worker;
   private final SinkConfig config;
   private final Places places;
-  private final FirstStarts firsts;
 
   /** How old the first records may be. It is empty if the consumer does not start by time. */
   private final Optional<Duration> age;
@@ -59,7 +53,6 @@ final class Starts {
     this.worker = worker;
     this.config = config;
     places = new Places(lake, config.writer());
-    firsts = new FirstStarts(lake, config);
     age = config.ageOfFirstRecords(worker.consumerSettings());
     if (goByTime()) {
       // By duration, the consumer would take no position until a record came.
@@ -73,22 +66,21 @@ final class Starts {
 
   /** Takes over a group's offset if it is a tentative start, and tells whether it was. */
   boolean adopt(TopicPartition partition, OffsetAndMetadata committed) {
-    Matcher tentative = TENTATIVE.matcher(committed.metadata());
-    if (!tentative.matches()) {
-      return false;
+    boolean isTentative = TENTATIVE.equals(committed.metadata());
+    if (isTentative) {
+      byTime.put(inTopic(partition), committed.offset());
     }
-    String start = tentative.group(1);
-    byTime.put(inTopic(partition), start == null ? committed.offset() : Long.parseLong(start));
-    return true;
+    return isTentative;
   }
 
-  /**
-   * Leaves starts with the group, for any task that gets their partitions before the lake has
-   * answered. They go in the metadata, so that the group passes no record which a table may need.
-   */
-  private void saveTentative(Consumer<?, ?> consumer, Map<TopicPartition, Long> starts) {
+  /** Leaves these partitions' starts with the group, for any task that gets them in an outage. */
+  void saveTentative(Consumer<?, ?> consumer, Set<TopicPartition> partitions) {
     var tentative = new HashMap<TopicPartition, OffsetAndMetadata>();
-    starts.forEach((it, at) -> tentative.put(it, new OffsetAndMetadata(0, "tentative " + at)));
+    partitions.stream()
+        .map(this::inTopic)
+        .filter(byTime::containsKey)
+        .forEach(
+            it -> tentative.put(it.partition, new OffsetAndMetadata(byTime.get(it), TENTATIVE)));
     try {
       consumer.commitSync(tentative);
     } catch (WakeupException stopping) {
@@ -107,46 +99,14 @@ final class Starts {
     }
     var starts = new HashMap<>(startsNow(consumer, partitions));
     starts.replaceAll((it, now) -> byTime.computeIfAbsent(inTopic(it), absent -> now));
-    saveTentative(consumer, starts);
-    List<Place> first = firsts.all();
     List<Place> held =
         lake.tables().parallelStream()
             .filter(config::mayWrite)
             .flatMap(name -> table(name).stream())
             .flatMap(table -> places.ofAny(table).values().stream())
             .toList();
-    var lost = new HashMap<TopicPartition, Long>();
-    for (TopicPartition partition : partitions) {
-      String topicId = worker.topicId(partition.topic());
-      OptionalLong reached = Place.resume(held, partition, topicId);
-      OptionalLong began = Place.resume(first, partition, topicId);
-      // With routes it has read every table, so no table has any record since its first start.
-      if (reached.isEmpty()
-          && !config.mayRoute()
-          && began.orElse(Long.MAX_VALUE) < starts.get(partition)) {
-        lost.put(partition, began.getAsLong());
-      }
-      starts.put(partition, reached.orElse(began.orElse(starts.get(partition))));
-    }
-    if (!lost.isEmpty()) {
-      throw new ConnectException(
-          ("this connector first started at %s, but neither its consumer group nor its table says"
-                  + " how far it got, so to start by time would skip records. %seach of those"
-                  + " partitions to the offset at which to go on, or to null to start by time")
-              .formatted(lost, Place.HOW_TO_SET));
-    }
+    starts.replaceAll((it, at) -> Place.resume(held, it, worker.topicId(it.topic())).orElse(at));
     return starts;
-  }
-
-  /** Records that the connector has started in these partitions, unless it had before. */
-  void keepFirst(Map<TopicPartition, Long> offsets) {
-    if (age.isPresent()) {
-      firsts.keep(offsets.keySet(), startedAt(offsets));
-    }
-  }
-
-  private UnaryOperator<Place> startedAt(Map<TopicPartition, Long> offsets) {
-    return it -> it.startedAt(offsets.get(it.partition()), worker.topicId(it.partition().topic()));
   }
 
   private InTopic inTopic(TopicPartition partition) {
@@ -214,7 +174,7 @@ final class Starts {
     places.move(
         table,
         partitions.stream().map(it -> held.getOrDefault(it, Place.none(it))).toList(),
-        startedAt(offsets));
+        it -> it.startedAt(offsets.get(it.partition()), worker.topicId(it.partition().topic())));
     partitions.forEach(it -> keepers.put(it, table));
   }
 

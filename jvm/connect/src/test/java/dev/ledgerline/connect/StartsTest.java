@@ -1,7 +1,6 @@
 package dev.ledgerline.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Lake;
@@ -140,68 +139,6 @@ class StartsTest extends WithWorker {
     send(name, 3);
     resumeWithoutGroup();
     assertThat(ids(lake)).isEqualTo("3");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"latest, false, 2 3", "by_duration:PT1H, true, 3"})
-  void tablesThatAreReplacedWhileItIsStoppedSkipNothingUnasked(
-      String reset, boolean resets, String expected) throws Exception {
-    start(Map.of(RESET, reset));
-    send(name, 1);
-    drain();
-    stop();
-    lake.dropTable(name);
-    lake.createTable(name, Fixtures.PAIRS);
-    send(name, 2);
-    assertThatThrownBy(this::resumeWithoutGroup).hasMessageContaining("would skip records");
-    stop();
-    var partition = Map.of("kafka_topic", name, "kafka_partition", 0);
-    var change = Map.of("partition", partition, "offset", Map.of("kafka_offset", 2));
-    rest(
-        resets ? "DELETE" : "PATCH", "offsets", resets ? null : Map.of("offsets", List.of(change)));
-    rest("PUT", "resume", null);
-    drain();
-    send(name, 3);
-    drain();
-    assertThat(ids(lake)).isEqualTo(expected);
-  }
-
-  @Test
-  void routesThatHaveHadNoRecordKeepTheStart() throws Exception {
-    send(name, 0);
-    lake.createTable("routed", Fixtures.PAIRS);
-    connect(
-        Map.of(
-            RESET,
-            "latest",
-            "transforms",
-            "route",
-            "transforms.route.type",
-            "org.apache.kafka.connect.transforms.RegexRouter",
-            "transforms.route.regex",
-            ".+",
-            "transforms.route.replacement",
-            "routed"));
-    drain();
-    stop();
-    send(name, 1);
-    resumeWithoutGroup();
-    assertThat(Fixtures.rows(lake.table("routed"))).containsExactly("1 null");
-  }
-
-  @Test
-  void tasksThatDieBeforeTheLakeHasAnsweredLeaveTheirStart() throws Exception {
-    lake.createTable(name, Fixtures.PAIRS);
-    send(name, 0);
-    // No writer may have this name, which ends the task amid its first attempt.
-    connect(Map.of(RESET, "latest", "lake.writer", "w".repeat(9999)));
-    awaitFailure();
-    stop();
-    send(name, 1);
-    connect(Map.of(RESET, "latest"));
-    rest("PUT", "resume", null);
-    drain();
-    assertThat(ids(lake)).isEqualTo("1");
   }
 
   @Test

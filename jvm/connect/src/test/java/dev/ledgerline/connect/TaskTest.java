@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -58,7 +57,6 @@ import org.junit.jupiter.api.io.TempDir;
 class TaskTest {
   private static final TopicPartition FIRST = new TopicPartition("t", 0);
   private static final TopicPartition SECOND = new TopicPartition("t", 1);
-  private static final int RIVAL_TURNS = 10;
   @TempDir Path folder;
   private Lake lake;
   private final List<LakeSinkTask> tasks = new ArrayList<>();
@@ -437,12 +435,9 @@ class TaskTest {
     final Table table = lake.createTable("t", new Schema(fields), Fixtures.KEYED);
     LakeSinkTask task = task(true);
     var isDone = new AtomicBoolean();
-    // Each commit of the rival slows the task's next, so their number must not grow with time.
-    var turns = new Semaphore(0);
-    var rival = CompletableFuture.runAsync(() -> deleteAndPutBack(table, turns, isDone));
+    var rival = CompletableFuture.runAsync(() -> deleteAndPutBack(table, isDone));
     try {
       for (long n = 1; n <= 100; n++) {
-        turns.release(RIVAL_TURNS);
         deliver(
             task,
             record(FIRST, 2 * n, 5, 0, Map.of()),
@@ -450,7 +445,6 @@ class TaskTest {
       }
     } finally {
       isDone.set(true);
-      turns.release(RIVAL_TURNS);
       rival.join();
     }
     assertThat(Fixtures.rows(table))
@@ -458,7 +452,7 @@ class TaskTest {
             IntStream.rangeClosed(0, 100).mapToObj(n -> n + " " + n).toList());
   }
 
-  private void deleteAndPutBack(Table table, Semaphore turns, AtomicBoolean isDone) {
+  private void deleteAndPutBack(Table table, AtomicBoolean isDone) {
     Columns columns = Columns.of(lake, table.destination());
     for (boolean deletes = false; !(deletes && isDone.get()); ) {
       try (var transaction = lake.transaction()) {
@@ -466,7 +460,6 @@ class TaskTest {
         Change.write(columns, List.of(change), transaction.join(table));
         transaction.commit();
         deletes = !deletes;
-        turns.acquireUninterruptibly();
       } catch (ConflictException again) {
         // The same change is made again.
       }
