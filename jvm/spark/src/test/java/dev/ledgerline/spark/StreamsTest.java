@@ -116,6 +116,7 @@ class StreamsTest extends WithSpark {
               .drop("at");
       case "map" -> rows.map((MapFunction<Row, Row>) it -> it, Encoders.row(rows.schema()));
       case "union" -> rows.unionByName(spark.readStream().table("a").where("id < 0"));
+      case "in" -> rows.where("kg IN (SELECT /*+ MERGE(w) */ id FROM range(999) w)");
       case "join" -> weights.join(rows, "kg");
       default -> rows.join(weights.hint(step), "kg");
     };
@@ -126,6 +127,7 @@ class StreamsTest extends WithSpark {
       strings = {
         "merge",
         "join",
+        "in",
         "broadcast",
         "repartition broadcast coalesce",
         "distinct",
