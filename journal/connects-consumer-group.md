@@ -20,7 +20,7 @@ Metadata holds about a hundred tables. Beyond that, those with the oldest record
 ## A copy of the group that was not kept
 
 To outlast the expiry of its group, each connector kept a copy of the group's offsets in a table of its own. That fixed every known case.
-An independent test with a real broker, run by a model, then found six new faults, so the change was undone:
+An independent test with a real broker, run by a model, then found six new faults, of which most need an operator's action too. It judged the change better on the whole, but the faults were not mended, so the change was undone:
 
 - A connector that may not create a table showed as running, and saved nothing.
 - Records were skipped after going back to a backup from before a partition's first record.

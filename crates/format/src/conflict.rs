@@ -198,7 +198,7 @@ fn is_resolve(change: &Change) -> bool {
 }
 
 /// Whether `change` may add or take away a row that meets `filter`.
-pub fn touches(change: &Change, filter: &Filter) -> bool {
+pub(crate) fn touches(change: &Change, filter: &Filter) -> bool {
     let mut rows = rows_touched(change);
     is_restore(change)
         || !change.operation.keeps_rows() && rows.any(|bounds| filter.may_match(bounds))

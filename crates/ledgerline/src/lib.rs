@@ -71,7 +71,6 @@ pub use cached::parse_size;
 pub use changes::{ChangeSplit, Changes};
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
 pub use destination::Destination;
-pub use draft::counts::RowCount;
 pub use draft::omissions::Missing;
 pub use draft::redo::yielding::OnConflict;
 pub use draft::together::Apart;

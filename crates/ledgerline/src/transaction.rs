@@ -20,7 +20,6 @@ use self::names::Names;
 pub(crate) use self::reads::RecentTables;
 use self::reads::fit_to_reads;
 use crate::alter::is_out_of_date;
-use crate::draft::counts::{self, RowCount};
 use crate::draft::{self, Draft, SharedCut, Terms, together};
 use crate::stage::Stager;
 use crate::subscribe::Done;
@@ -197,11 +196,6 @@ impl Transaction {
         Ok((views, apart))
     }
 
-    /// Call it before a statement searches this view of its target, if the caller can learn its count.
-    pub fn count_in(&self, view: &mut TableView) -> Option<RowCount> {
-        RowCount::of(view, &self.cut)
-    }
-
     /// Its writes to these tables, laid over one of the snapshots [around](Apart::around) what it
     /// read. None if a table had other columns then, or is not retained.
     pub async fn views_at(&self, names: &[String], time: Time) -> Result<Option<Vec<TableView>>> {
@@ -302,11 +296,7 @@ impl Transaction {
         }
         let drafts = Vec::from_iter(members.iter().map(|it| &it.draft));
         let repeats = Vec::from_iter(drafts.iter().filter_map(|it| it.as_repeat()));
-        let checks = async {
-            counts::check(&self.cut, &drafts).await?;
-            together::check_one_snapshot(&self.cut, drafts).await
-        };
-        let result = match Box::pin(checks).await {
+        let result = match Box::pin(together::check_one_snapshot(&self.cut, drafts)).await {
             Ok(()) => commit_members(members).await,
             Err(error) => Err(error),
         };
@@ -442,7 +432,6 @@ impl TransactionTable {
     }
 
     async fn write(&self, write: impl Future<Output = Result<()>>) -> Result<()> {
-        self.cut.note_write(self.table.id);
         self.or_repeat(Box::pin(write).await).await
     }
 
@@ -542,7 +531,6 @@ impl TransactionTable {
     /// Takes away rows by their ids and writes others, all or none. Counts the rows affected.
     pub async fn edit(&self, how: Editing, edits: BoxStream<'_, Result<Edit>>) -> Result<u64> {
         let mut draft = self.draft_to_write().await?;
-        self.cut.note_write(self.table.id);
         draft.edit_rows(how, edits).await.inspect(|_| draft.set_terms(&self.terms))
     }
 

@@ -10,7 +10,7 @@ use datafusion::logical_expr::dml::InsertOp;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use ledgerline::{
-    Batches, Commit, Error, Lake, Reason, Result, RowCount, Rows, Run, Snapshot, Transaction,
+    Batches, Commit, Error, Lake, Reason, Result, Rows, Run, Snapshot, Transaction,
     TransactionTable,
 };
 
@@ -179,9 +179,8 @@ impl Session {
                 dropped => dropped.map(|()| Answer::nothing()),
             },
             (write, Scope::Transaction(transaction)) => {
-                let (rows, count) =
-                    stage(write, &wanted, terms, transaction, None, &engine).await?;
-                Ok(Answer::report([("rows", numbers([rows]))])?.showing(count))
+                let rows = stage(write, &wanted, terms, transaction, None, &engine).await?;
+                Answer::report([("rows", numbers([rows]))])
             }
             (Kind::Insert(insert), Scope::Latest) if insert.how != InsertOp::Overwrite => {
                 insert_alone(insert, &wanted, terms, lake, engine).await
@@ -240,7 +239,7 @@ async fn write_alone(
 ) -> Result<Answer> {
     let (staged, transaction) = match (wanted.transaction(lake).await, write.target()) {
         (Ok(within), _) => {
-            (stage(write, wanted, terms, &within, run.clone(), engine).await?.0, within)
+            (stage(write, wanted, terms, &within, run.clone(), engine).await?, within)
         }
         // The source of a repeat may have been dropped since its first run.
         (Err(error @ Error::NotFound(_)), Some(name)) if terms.token.is_some() => {
@@ -274,16 +273,11 @@ async fn stage(
     within: &Transaction,
     run: Option<Run>,
     engine: &Engine,
-) -> Result<(u64, Option<RowCount>)> {
+) -> Result<u64> {
     let not_ours = || invalid("this transaction is ended by whoever began it, not by SQL");
     let name = write.target().ok_or_else(not_ours)?.clone();
-    let mut count = None;
     let made = async {
-        let mut sources = Box::pin(Sources::of(&write, wanted, within, engine)).await?;
-        if matches!(write, Kind::Change(_)) && run.is_none() {
-            let target = sources.views.iter_mut().zip(wanted.names()).find(|it| it.1 == name);
-            count = target.and_then(|(view, _)| within.count_in(view));
-        }
+        let sources = Box::pin(Sources::of(&write, wanted, within, engine)).await?;
         wanted
             .load_with(within.lake(), &Scope::Transaction(within.clone()), &sources.views, engine)
             .await?;
@@ -300,14 +294,13 @@ async fn stage(
             _ => Err(not_ours()),
         }
     };
-    let rows = match made.await {
+    match made.await {
         // A repeat may fail on what its first run wrote, as an insert does on its own keys.
         Err(error) if terms.token.is_some() => {
             Box::pin(terms.target(within, &name).await?.or_repeat(Err(error))).await.map(|()| 0)
         }
         made => made,
-    };
-    Ok((rows?, count))
+    }
 }
 
 async fn insert(

@@ -1,6 +1,6 @@
 //! What the drafts of one transaction share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_format::LogId;
@@ -8,8 +8,7 @@ use ledgerline_log::Cut;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::counts::Counted;
-use crate::{Lake, Result, TableId, Version};
+use crate::{Lake, Result, TableId};
 
 /// The instant at which a transaction sees the lake, fixed by the first to ask.
 #[derive(Clone, Debug, Default)]
@@ -25,9 +24,6 @@ struct InTurn {
     joined: BTreeSet<TableId>,
     /// Those whose rows its caller has been given.
     shown: BTreeSet<TableId>,
-    counted: BTreeMap<(TableId, Version), Counted>,
-    /// Those written to since its caller was first given a count.
-    after_counts: BTreeSet<TableId>,
 }
 
 impl InTurn {
@@ -72,30 +68,6 @@ impl SharedCut {
 
     pub fn shown(&self) -> BTreeSet<TableId> {
         self.in_turn.as_ref().map(|it| it.lock().shown.clone()).unwrap_or_default()
-    }
-
-    pub fn note_counted(&self, mut more: Counted) {
-        let Some(mut all) = self.in_turn.as_ref().map(|it| it.lock()) else { return };
-        let entry = all.counted.entry((more.table.id, more.version));
-        entry.and_modify(|it| it.searched.append(&mut more.searched)).or_insert(more);
-    }
-
-    pub fn counted(&self) -> Vec<Counted> {
-        self.in_turn.iter().flat_map(|it| it.lock().counted.clone().into_values()).collect()
-    }
-
-    pub fn has_counted(&self) -> bool {
-        self.in_turn.iter().any(|it| !it.lock().counted.is_empty())
-    }
-
-    pub fn note_write(&self, table: TableId) {
-        let table = self.has_counted().then_some(table);
-        self.in_turn.iter().for_each(|it| it.lock().after_counts.extend(table));
-    }
-
-    /// Whether a write to this table may rest on a count.
-    pub fn follows_count(&self, table: TableId) -> bool {
-        self.in_turn.iter().any(|it| it.lock().after_counts.contains(&table))
     }
 
     /// Whether the next table has to fit any that have been read.

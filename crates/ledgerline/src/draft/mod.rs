@@ -4,7 +4,6 @@
 //! with the earlier writes laid over it, and changes the draft only once nothing more can fail.
 
 mod commit;
-pub mod counts;
 mod cut;
 mod fill;
 mod grow;

@@ -63,16 +63,8 @@ impl Draft {
 
     /// From now on it is refused if it takes away a row that came after `version`.
     pub async fn spare_rows_after(&mut self, version: Version, conflict: &Error) -> Result<()> {
-        let Some(first) = self.first_row_after(version).await? else { return Ok(()) };
-        let (taken, conflict) = (self.taken_from(first), conflict.clone());
-        self.spared.push(Spared { first, taken, conflict });
-        Ok(())
-    }
-
-    /// The lowest id of the rows that came after `version`. None if it has read no later one.
-    pub(super) async fn first_row_after(&self, version: Version) -> Result<Option<RowId>> {
         let read = self.fixed().map(|view| view.mark.version);
-        let Some(read) = read.filter(|read| *read > version) else { return Ok(None) };
+        let Some(read) = read.filter(|read| *read > version) else { return Ok(()) };
         let (log, head) = (self.table.lake.logs().log(self.table.id), self.table.head().await?);
         let (mut batches, mut first) =
             (log.commits(&head, version + 1..=read).boxed(), Overlay::FIRST_ID);
@@ -84,7 +76,9 @@ impl Draft {
             };
             first = commits.iter().map(first_of).fold(first, RowId::min);
         }
-        Ok(Some(first))
+        let (taken, conflict) = (self.taken_from(first), conflict.clone());
+        self.spared.push(Spared { first, taken, conflict });
+        Ok(())
     }
 
     pub(super) fn check_spared(&self) -> Result<()> {
@@ -92,7 +86,7 @@ impl Draft {
         broken.map_or(Ok(()), |it| Err(it.conflict.clone()))
     }
 
-    pub(super) fn taken_from(&self, first: RowId) -> u64 {
+    fn taken_from(&self, first: RowId) -> u64 {
         (&self.overlay.killed | &self.removed_live).range_cardinality(first..Overlay::FIRST_ID)
     }
 }

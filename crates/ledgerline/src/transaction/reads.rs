@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 use parking_lot::Mutex;
 
 use super::TransactionTable;
-use crate::draft::{counts, together};
+use crate::draft::together;
 use crate::{Result, TableId};
 
 /// Each costs a transaction that reads one look at a head.
@@ -35,23 +35,17 @@ impl RecentTables {
 
 /// Chooses versions for those of these tables that have none, to fit what has been read.
 ///
-/// It matters only once rows have been shown, or a count that no longer holds, or if some of these
-/// `will_be_shown`.
+/// It matters only once rows have been shown, or if some of these `will_be_shown`.
 pub(super) async fn fit_to_reads(wanted: &[TransactionTable], will_be_shown: bool) -> Result<()> {
     let mut unread = BTreeSet::new();
     for table in wanted {
         unread.extend((!table.draft().await?.is_fixed()).then_some(table.table.id));
     }
-    let Some(first) = wanted.first().filter(|_| !unread.is_empty()) else { return Ok(()) };
-    let may_be_fresh = match wanted {
-        _ if first.cut.must_fit(will_be_shown) => false,
-        _ if !first.cut.has_counted() => true,
-        [only] => Box::pin(only.draft().await?.start_if_counts_hold(&only.cut)).await?,
-        _ => Box::pin(counts::all_hold(&first.cut)).await?,
-    };
-    if may_be_fresh {
+    let Some(first) =
+        wanted.first().filter(|it| !unread.is_empty() && it.cut.must_fit(will_be_shown))
+    else {
         return Ok(());
-    }
+    };
     let (slots, mut members) = (first.slots.lock().clone().unwrap_or_default(), Vec::new());
     for slot in slots.values() {
         members.push(slot.lock().await);

@@ -8,6 +8,7 @@ import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.MonotonicallyIncreasingID;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.BROADCAST$;
 import org.apache.spark.sql.catalyst.plans.logical.Deduplicate;
@@ -91,6 +92,9 @@ final class KeptOrder extends Rule<LogicalPlan> {
     if (plan instanceof Join join) {
       var other = join.left().isStreaming() ? join.hint().rightHint() : join.hint().leftHint();
       return !other.exists(it -> it.strategy().contains(BROADCAST$.MODULE$));
+    } else if (plan instanceof Filter filter) {
+      // Spark makes joins of these only later.
+      return SubqueryExpression.hasInOrCorrelatedExistsSubquery(filter.condition());
     }
     return plan instanceof RepartitionOperation it && it.shuffle()
         || plan instanceof RebalancePartitions
