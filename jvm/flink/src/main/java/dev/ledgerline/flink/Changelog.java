@@ -42,11 +42,14 @@ record Changelog(Step last) {
   /**
    * Gives the old row of each update to every step that keeps state. The planner leaves it out
    * wherever a key is unique. But a join then counts each update as one more match, a mini-batch
-   * cancels an update against a delete, and a row that stops matching retracts nothing.
+   * cancels an update against a delete, and a row that stops matching retracts nothing. The last
+   * step gets those of {@link Ranks}, since nothing else tells it of a displaced row.
    */
   void giveOldRows() {
     giveOldRows(
         last.upstream().filter(Changelog::needsOldRows).flatMap(it -> drivingInputs(it).stream()));
+    deciders(last).filter(Ranks::updatesRanks).forEach(Operators::giveOldRows);
+    last.upstream().forEach(Ranks::order);
   }
 
   /** Has each update of these steps come with its old row. */

@@ -73,8 +73,11 @@ final class Operators {
     return ((SimpleOperatorFactory<?>) step.factory()).getOperator();
   }
 
-  private static Object function(Object operator) {
+  static Object function(Object operator) {
     Object function = outerFunction(operator);
+    if (function instanceof WrappedFunction wrapper) {
+      return wrapper.planned();
+    }
     return function instanceof WithoutOldRows wrapper ? wrapper.planned() : function;
   }
 

@@ -38,6 +38,9 @@ final class OtherSinks {
             .filter(it -> it.factory() instanceof CommitOperatorFactory)
             .flatMap(Step::upstream)
             .collect(Collectors.toSet());
+    steps.stream()
+        .filter(it -> Ranks.updatesRanks(it) && it.readings().findAny().isPresent())
+        .forEach(OtherSinks::mendRanks);
     List<Step> joins =
         steps.stream()
             .filter(it -> needingOldRows(it).stream().anyMatch(Changelog::lacksOldRows))
@@ -47,6 +50,15 @@ final class OtherSinks {
     joins.stream()
         .filter(it -> !aheadOfLakes.contains(it) && it.factory() instanceof SimpleOperatorFactory)
         .forEach(it -> it.replaceFactory(new Deleting(it)));
+  }
+
+  /** The sink's key is unknown here. It may be the rank, or any key of the input. */
+  private static void mendRanks(Step top) {
+    Ranks.order(top);
+    if (Operators.withholdsOldRows(top) && Ranks.mayHaveKey(top)) {
+      Operators.giveOldRows(top);
+      top.replaceFactory(new Deleting(top));
+    }
   }
 
   /** The inputs of a join whose rows may stop matching, or whose matches it counts or folds. */
@@ -73,12 +85,12 @@ final class OtherSinks {
         && ALWAYS.matcher(it.getCode()).find();
   }
 
-  /** A join that gives old rows as deletes, since a sink that asked for none may pass over them. */
+  /** A step that gives old rows as deletes, since a sink that asked for none may pass over them. */
   private static final class Deleting extends Rewriting {
     private static final long serialVersionUID = 1L;
 
-    Deleting(Step join) {
-      super(join);
+    Deleting(Step planned) {
+      super(planned);
     }
 
     @Override

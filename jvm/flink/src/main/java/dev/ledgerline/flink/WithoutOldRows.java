@@ -2,7 +2,6 @@ package dev.ledgerline.flink;
 
 import java.util.Map;
 import java.util.Objects;
-import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.context.ExecutionContext;
@@ -19,37 +18,19 @@ interface WithoutOldRows {
   Object planned();
 
   /** For rows that come one by one. */
-  final class Single extends KeyedProcessFunction<RowData, RowData, RowData>
-      implements WithoutOldRows {
+  final class Single extends WrappedFunction implements WithoutOldRows {
     private static final long serialVersionUID = 1L;
-    private final KeyedProcessFunction<RowData, RowData, RowData> planned;
 
     Single(KeyedProcessFunction<RowData, RowData, RowData> planned) {
-      this.planned = planned;
-    }
-
-    @Override
-    public Object planned() {
-      return planned;
-    }
-
-    @Override
-    public void open(OpenContext context) throws Exception {
-      planned.setRuntimeContext(getRuntimeContext());
-      planned.open(context);
+      super(planned);
     }
 
     @Override
     public void processElement(RowData row, Context context, Collector<RowData> out)
         throws Exception {
       if (row.getRowKind() != RowKind.UPDATE_BEFORE) {
-        planned.processElement(row, context, out);
+        planned().processElement(row, context, out);
       }
-    }
-
-    @Override
-    public void close() throws Exception {
-      planned.close();
     }
   }
 

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.TableResult;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each asserts what should hold, and is expected to fail. Move it to its subject once it holds. */
 class KnownIssuesTest extends WithSql {
@@ -66,28 +64,5 @@ class KnownIssuesTest extends WithSql {
             "INSERT INTO u (id, kg) SELECT ABS(id), SUM(kg) FROM t /*+ OPTIONS('scan.version' = '1', 'scan.follow' = 'true') */ GROUP BY ABS(id)");
     await(job, () -> rows("u").stream().anyMatch(it -> it.startsWith("5 2")));
     expectedToFail(() -> assertThat(rows("u")).allMatch(it -> it.endsWith(" 2 null")));
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "SELECT id, rn FROM %s WHERE rn <= 2 | 4 1,5 2",
-        "SELECT id, kg FROM %s WHERE rn = 2 | 5 7",
-        "SELECT id, kg FROM s ORDER BY kg, id LIMIT 2 OFFSET 1 | 2 20,5 7"
-      })
-  void displacedRowsLeave(String query, String kept) throws Exception {
-    sql.getConfig().set("execution.checkpointing.interval", "100 ms");
-    elsewhere(
-        "CREATE TABLE s (id BIGINT PRIMARY KEY, kg BIGINT)",
-        "CREATE TABLE o (id BIGINT PRIMARY KEY, kg BIGINT)",
-        "INSERT INTO s VALUES (1, 10), (2, 20), (3, 30)");
-    String ranked = "(SELECT *, ROW_NUMBER() OVER (ORDER BY kg, id) AS rn FROM s) a";
-    TableResult job = start("INSERT INTO o " + query.formatted(ranked));
-    await(job, () -> !rows("o").isEmpty());
-    elsewhere(
-        "INSERT INTO s VALUES (4, 5)", "DELETE FROM s WHERE id = 1", "INSERT INTO s VALUES (5, 7)");
-    await(job, () -> rows("o").stream().anyMatch(it -> it.startsWith("5 ")));
-    expectedToFail(() -> assertThat(rows("o")).containsExactly(kept.split(",")));
   }
 }

@@ -148,8 +148,19 @@ class OtherSinksTest extends WithSql {
 
   @ParameterizedTest
   @CsvSource({"0, false, false", "1, true, false", "2, false, true", "3, true, true"})
-  @SuppressWarnings("deprecation") // Only that call takes a catalog that has no factory.
   void queriesAgreeWithPlainRows(long seed, String miniBatches, boolean shares) throws Exception {
+    compare(QueriesTest.QUERIES, seed, miniBatches, shares);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, false", "1, true, true"})
+  void ranksAgreeWithPlainRows(long seed, String miniBatches, boolean shares) throws Exception {
+    compare(RanksTest.QUERIES, seed, miniBatches, shares);
+  }
+
+  @SuppressWarnings("deprecation") // Only that call takes a catalog that has no factory.
+  private void compare(List<String> queries, long seed, String miniBatches, boolean shares)
+      throws Exception {
     sql.getConfig()
         .set("parallelism.default", "1")
         .set("table.optimizer.reuse-sub-plan-enabled", String.valueOf(shares))
@@ -169,7 +180,6 @@ class OtherSinksTest extends WithSql {
           3,
           1);
     }
-    List<String> queries = QueriesTest.QUERIES;
     var inserts = new StringBuilder("INSERT INTO `copy` SELECT * FROM s;");
     sql.registerCatalog("other", new Upserts());
     var answers = new ArrayList<String>();

@@ -63,6 +63,10 @@ class QueriesTest extends WithSql {
         jobs.add(arguments(jobs.size(), queries, Math.min(miniBatch, 3), "true"));
       }
     }
+    var ranks = new ArrayList<>(List.of("SELECT id, kg FROM s"));
+    ranks.addAll(RanksTest.QUERIES);
+    jobs.add(arguments(jobs.size(), ranks, 0, "false"));
+    jobs.add(arguments(jobs.size(), ranks, 1000, "true"));
     return jobs.stream();
   }
 
