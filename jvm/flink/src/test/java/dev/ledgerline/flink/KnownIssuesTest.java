@@ -49,6 +49,18 @@ class KnownIssuesTest extends WithSql {
   }
 
   @Test
+  void theFirstRowIsUpdatedThoughItsSortKeyStays() throws Exception {
+    elsewhere(
+        "CREATE TABLE t (id BIGINT NOT NULL)",
+        "CREATE TABLE u (id BIGINT PRIMARY KEY, n BIGINT)",
+        "INSERT INTO t VALUES (3), (3)");
+    run(
+        "INSERT INTO u SELECT id, COUNT(*) FROM t /*+ OPTIONS('scan.follow' = 'false') */"
+            + " GROUP BY id ORDER BY id DESC LIMIT 1");
+    expectedToFail(() -> assertThat(rows("u")).containsExactly("3 2"));
+  }
+
+  @Test
   void deletesTakeUnlistedColumnsAwayThroughAggregates() throws Exception {
     sql.getConfig().set("execution.checkpointing.interval", "3 s");
     elsewhere(

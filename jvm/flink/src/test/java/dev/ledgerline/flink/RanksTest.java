@@ -84,14 +84,14 @@ class RanksTest extends WithSql {
             + COUNTS
             + ")) WHERE rn <= 2";
     return Stream.of(
-        arguments(LAST_COUNT, "false", List.of("3 3")),
-        arguments(LAST_COUNT, "true", List.of("3 3")),
-        arguments(ranked, "false", List.of("1 2", "3 1")));
+        arguments(LAST_COUNT, "false", "(3)", List.of("3 1")),
+        arguments(LAST_COUNT, "true", "(3)", List.of("3 1")),
+        arguments(ranked, "false", "(3), (3), (3)", List.of("1 2", "3 1")));
   }
 
   @ParameterizedTest
   @MethodSource("topCounts")
-  void displacedCountsLeave(String query, String isAsynchronous, List<String> kept)
+  void displacedCountsLeave(String query, String isAsynchronous, String added, List<String> kept)
       throws Exception {
     sql.getConfig()
         .set("execution.checkpointing.interval", "100 ms")
@@ -102,7 +102,7 @@ class RanksTest extends WithSql {
         "INSERT INTO s VALUES (1), (1), (2)");
     TableResult job = start("INSERT INTO o " + query);
     await(job, () -> !rows("o").isEmpty());
-    elsewhere("INSERT INTO s VALUES (3), (3), (3)");
+    elsewhere("INSERT INTO s VALUES " + added);
     await(job, () -> rows("o").containsAll(kept));
     assertThat(rows("o")).isEqualTo(kept);
   }
