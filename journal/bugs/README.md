@@ -765,3 +765,4 @@ One that is marked open may be so only in part, and its file says which.
 - [Without its group, Connect doubled rows by default](connect-doubled-rows-without-its-group.md)
 - [Without its group, Connect forgot an offset that was set before its first start](connect-forgot-an-offset-set-before-its-start.md)
 - [Without its group, Connect skipped one table's records when another was ahead](connect-skipped-a-routed-tables-records.md)
+- [A Flink Top-1 misses updates that leave its sort key as it was](flink-top-1-misses-updates.md)
