@@ -6,10 +6,12 @@
 
 **Cause.** Only the files of one call were held against each other.
 
-**Fix.** They are also held against the folder's other files and those that any retained version of the table imported. The first file that tells of a default is refused until the older rows have been updated. If their files are gone, the retained log still shows whether the column was added after the last import.
+**Fix.** They are also held against the folder's other files and those that any retained version of the table imported. The first file that tells of a default is refused until the older rows have been updated.
 
 **Test.** `test_a_later_import_leaves_no_older_row_without_its_default` and `test_listed_files_count_for_a_default_after_a_compaction`. Their files are made in Spark's form, and not by Spark.
 
 **Cost.** The earlier files' footers are read again if a file of Spark's lacks a column of the table, or gives a default to one that has nulls. If they tell of no default, the retained log is read too.
 
-**Left.** Until a file tells of the default, only Spark's metastore knows it. A file that was compacted away is not seen once it has left the history and is not in the folder. Nor is a deleted one, if there has been an import since the column was added. To refuse whenever a file is unseen would stop all later imports into a column that has true nulls, so a fix needs a record in the table.
+**Left.** Until a file tells of the default, only Spark's metastore knows it. A file that was compacted away is not seen once it is deleted, or once it has left the history and is not in the folder. To refuse whenever a file is unseen would stop all later imports into a column that has true nulls, so a fix needs a record in the table.
+
+**Tried.** A refusal whenever the log shows that the column was added after the last import also stopped tables whose older rows had been updated or deleted, if they had one true null. It was undone. `test_a_true_null_stops_no_import_once_the_older_files_are_deleted` holds that case.

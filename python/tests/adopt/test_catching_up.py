@@ -138,7 +138,10 @@ def test_catching_up_goes_on_once_the_96_bit_times_have_gone(lake, source):
         lake.adopt("t", source)
 
 
-@pytest.mark.parametrize("are_kept", [True, False])
+@pytest.mark.parametrize(
+    "are_kept",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no footer is left"))],
+)
 def test_listed_files_count_for_a_default_after_a_compaction(lake, source, are_kept):
     older = [put_as_spark(source / f"{it}.parquet", {"id": [it]}) for it in range(6)]
     for path in older:
@@ -164,3 +167,14 @@ def test_imports_with_nulls_go_on_after_earlier_files_were_rewritten(lake, sourc
             path.unlink()
         elif fate == "replaced":
             path.write_text("no Parquet")
+
+
+@pytest.mark.parametrize("mending", ["UPDATE t SET state = 'open'", "DELETE FROM t"])
+def test_a_true_null_stops_no_import_once_the_older_files_are_deleted(lake, source, mending):
+    older = put_as_spark(source / "0.parquet", {"id": [1]})
+    lake.import_files("t", [older])
+    lake.table("t").overwrite(lake.table("t").scan().to_arrow())
+    older.unlink()
+    lake.sql(f"ALTER TABLE t ADD COLUMN state TEXT; {mending}; INSERT INTO t VALUES (9, NULL)")
+    newer = put_as_spark(source / "1.parquet", {"id": [2], "state": ["shut"]})
+    assert lake.import_files("t", [newer]).rows == 1

@@ -36,10 +36,7 @@ pub async fn check(view: &TableView, new: &Defaults, old: &[&Found]) -> Result<(
             return Err(invalid(Defaults::lost(name)));
         }
         // Once a default has been imported, a null may be one that Spark has too.
-        if new.has_default(name)
-            && !earlier.has_default(name)
-            && (earlier.is_lacking(name) || is_newer_than_imports(view, name).await?)
-        {
+        if new.has_default(name) && !earlier.has_default(name) && earlier.is_lacking(name) {
             return Err(invalid(format!(
                 "the files that were imported before lack {name:?}, whose default for older rows \
                  is null here: update those rows to that default, and import again"
@@ -47,16 +44,6 @@ pub async fn check(view: &TableView, new: &Defaults, old: &[&Found]) -> Result<(
         }
     }
     Ok(())
-}
-
-/// Whether the log shows that a column was added after all imports, whose files may be gone.
-async fn is_newer_than_imports(view: &TableView, name: &str) -> Result<bool> {
-    let definition = view.definition();
-    let column = definition.fields.iter().find(|it| it.name == name).map(|it| it.id);
-    let Some(&(_, added)) = definition.added_at.iter().find(|(id, _)| Some(*id) == column) else {
-        return Ok(false);
-    };
-    Ok(in_history(view).await?.1.is_some_and(|last| last < added))
 }
 
 async fn has_nulls(view: &TableView, column: &Field) -> Result<bool> {
@@ -77,7 +64,7 @@ async fn of_earlier_files(view: &TableView, old: &[&Found], names: &[&String]) -
     }
     let mut said = Defaults::default();
     if !note_footers(view, &files, names, &mut said, |_| false).await? {
-        let (mut former, _) = in_history(view).await?;
+        let mut former = in_history(view).await?;
         former.retain(|uri, _| !files.contains_key(uri));
         // The table has let go of these, so their owner is free to delete or replace them.
         let is_gone = |it: &Error| matches!(it, Error::InvalidInput(_) | Error::NotFound(_));
@@ -109,23 +96,16 @@ async fn note_footers(
     Ok(false)
 }
 
-/// The imported files of all the versions that are retained, and the last revision that any is of.
-async fn in_history(view: &TableView) -> Result<(Sizes, Option<u32>)> {
+/// The imported files of all the versions that are retained.
+async fn in_history(view: &TableView) -> Result<Sizes> {
     let oldest = view.table().head().await?.state.fence.oldest.min(view.version());
     let first = view.table().view(Target::Version(oldest)).await?.files(&Filter::ALL).await?;
-    let (mut files, mut last) = (Sizes::new(), None);
-    let mut note = |file: &DataFile| {
-        if let Some((uri, bytes)) = imported(file) {
-            files.insert(uri, bytes);
-            last = last.max(Some(file.revision));
-        }
-    };
-    first.iter().map(|it| &it.file).for_each(&mut note);
+    let mut files = Sizes::from_iter(first.iter().filter_map(|it| imported(&it.file)));
     let mut batches = pin!(view.log_view().commits_after(oldest).await?);
     while let Some(commits) = batches.try_next().await? {
-        commits.iter().flat_map(|it| it.change.add.iter()).for_each(&mut note);
+        files.extend(commits.iter().flat_map(|it| it.change.add.iter()).filter_map(imported));
     }
-    Ok((files, last))
+    Ok(files)
 }
 
 fn imported(file: &DataFile) -> Option<(String, u64)> {
