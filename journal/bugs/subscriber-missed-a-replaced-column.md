@@ -6,9 +6,13 @@
 
 **Cause.** Changes go by the ids of fields, and a subscriber sees only names. No batch lacked the column.
 
-**Fix.** The commit that gives a dropped field's name to one that can hold its values makes a batch, in which old rows show those values under that name. A job that was planned for its columns, as Flink's are, goes by ids and gets no such rows.
+**Fix.** For a subscriber with old rows, the commit that gives a dropped field's name to one that can hold its values makes a batch, in which old rows show those values under that name. A job that was planned for its columns, as Flink's are, goes by ids and gets no such rows.
 
 **Left.** A rename of a column that the subscriber already knows to the dropped one's name makes no batch. The next one lacks the old name of the renamed column.
+
+A subscriber without old rows is not told. That was tried, and a stage that copies an append-only table then copied each old row twice more.
+
+Nor is one told if the dropped column was renamed since its last batch, since the values would leave a sum that never had them. Until its first batch, a named subscription takes every rename for such a one. Both cases have tests that are expected to fail.
 
 **Test.** `python/tests/api/test_subscribe_columns.py`.
 

@@ -136,12 +136,14 @@ impl Changes {
     /// The changes of some commits that follow the definition `before`, unless they can have none.
     /// One that brings a definition must be alone. No other commit since `after` may change rows.
     ///
-    /// `alters` are the changes of columns since `after`, each with the definition before it.
+    /// `alters` are the changes of columns since `after`, each with the definition before it. If the
+    /// reader keeps sums under the `names_of` a revision, a name that is taken again changes rows too.
     pub(crate) fn of(
         table: &Table,
         after: Version,
         before: &Shape,
         alters: &[(Arc<Definition>, Commit)],
+        names_of: Option<u32>,
         commits: Vec<Commit>,
     ) -> Result<Option<Self>> {
         let Some(Commit { mark, change, .. }) = commits.last() else { return Ok(None) };
@@ -149,9 +151,9 @@ impl Changes {
             matches!(change.operation, Operation::Restore(_))
                 && next.fields != before.definition().fields
         });
-        let mut earlier = alters.iter().map(|(then, _)| then).chain([before.definition()]);
-        let by_name = (change.definition.as_ref())
-            .is_some_and(|next| earlier.any(|then| namesakes::replaces_any(next, then)));
+        let earlier = alters.iter().map(|(then, _)| then).chain([before.definition()]);
+        let by_name = (change.definition.as_ref().zip(names_of))
+            .is_some_and(|(next, known)| namesakes::replaces_known(next, earlier, known));
         let reverts = restored.is_some() || by_name;
         if !reverts && !commits.iter().any(may_change_rows) {
             return Ok(None);

@@ -1,6 +1,7 @@
 //! Fields that have taken a dropped field's name. A subscriber sees no ids, so to it the two are one.
 
 use std::mem::discriminant;
+use std::sync::Arc;
 
 use ledgerline_data::evolve::{children, children_mut};
 use ledgerline_data::widens;
@@ -15,9 +16,26 @@ pub fn by_name(later: &Definition, then: &Definition) -> Definition {
     renumbered
 }
 
-/// Whether a field of `later` has replaced one of `then`.
-pub fn replaces_any(later: &Definition, then: &Definition) -> bool {
-    by_name(later, then).fields != later.fields
+/// Whether `later` has replaced fields of `earlier` definitions, and none that was renamed after the
+/// revision `known`. A subscriber has never counted such a field's values under its last name.
+pub fn replaces_known<'a>(
+    later: &Definition,
+    earlier: impl Iterator<Item = &'a Arc<Definition>>,
+    known: u32,
+) -> bool {
+    let mut replaces = false;
+    for then in earlier {
+        let renumbered = by_name(later, then);
+        for (column, _) in renumbered.fields.iter().zip(&later.fields).filter(|(a, b)| a != b) {
+            let mut unseen = then.former_names.iter().filter(|it| it.until > known);
+            if unseen.any(|former| column.find(former.id).is_some_and(|it| it.name != former.name))
+            {
+                return false;
+            }
+            replaces = true;
+        }
+    }
+    replaces
 }
 
 fn renumber(fields: Vec<&mut Field>, then: &[Field]) {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::Task;
-use ledgerline_data::evolve::all_fields;
+use ledgerline_data::evolve::{all_fields, children};
 use ledgerline_format::{ColumnId, Commit, Definition, Mark};
 use ledgerline_log::{Follower, purged_under_follower};
 use tokio::sync::Mutex;
@@ -60,6 +60,8 @@ pub struct Subscription {
     alters: Vec<(Arc<Definition>, Commit)>,
     /// The version before a drop that it passed with no batch since, if that had expired when it resumed.
     expired_drop: Option<Version>,
+    /// The last revision whose names its reader is sure to know.
+    known_revision: u32,
     /// The commits after `passed`, as far as they have been fetched.
     waiting: VecDeque<Commit>,
     /// Where those end. None while `fetching` has it.
@@ -83,6 +85,8 @@ impl Table {
                 (start, waiting, Some(Arc::new(named.into())))
             }
         };
+        // A name's place may have moved past a rename that no batch has shown.
+        let known_revision = if named.is_some() { 0 } else { start.definition().revision };
         Ok(Subscription {
             table,
             old_rows: options.old_rows,
@@ -93,6 +97,7 @@ impl Table {
             passed: (start.log_view().mark, start.shape().clone()),
             alters: Vec::new(),
             expired_drop,
+            known_revision,
             waiting: waiting.into(),
             follower: None,
             fetching: None,
@@ -128,13 +133,16 @@ fn field_ids(definition: &Definition) -> BTreeSet<ColumnId> {
     all_fields(&definition.fields).iter().map(|field| field.id).collect()
 }
 
-/// Whether `next` adds a field that was dropped, or one that has a dropped field's name.
+/// Whether `next` adds a field that was dropped, or one that has a dropped field's path.
 fn brings_back(before: &Definition, next: &Definition) -> bool {
     let had = field_ids(before);
-    let was_dropped =
-        |name: &str| before.former_names.iter().any(|it| it.name == name && !had.contains(&it.id));
-    let mut new = all_fields(&next.fields).into_iter().filter(|it| !had.contains(&it.id));
-    new.any(|field| field.id < before.next_column || was_dropped(&field.name))
+    let fields = all_fields(&next.fields);
+    fields.iter().filter(|it| !had.contains(&it.id)).any(|new| {
+        let parent = fields.iter().find(|it| children(&it.kind).iter().any(|it| it.id == new.id));
+        let parent = parent.map_or(0, |it| it.id);
+        let mut dropped = before.former_names.iter().filter(|it| !had.contains(&it.id));
+        new.id < before.next_column || dropped.any(|it| it.parent == parent && it.name == new.name)
+    })
 }
 
 impl Subscription {
@@ -168,13 +176,8 @@ impl Subscription {
 
     /// The last version that it has dealt with. No row has changed between [`Self::version`] and this,
     /// which is the better place to resume from, since it expires later.
-    ///
-    /// With old rows it stays before the drop of a field until the next changes, which may have to
-    /// tell of that field's values.
     pub fn passed(&self) -> Version {
-        self.untold()
-            .filter(|_| self.old_rows)
-            .map_or(self.passed.0.version, |it| it.max(self.given))
+        self.passed.0.version
     }
 
     /// The version before the first drop of a field that it has passed since its last changes.
@@ -264,6 +267,7 @@ impl Subscription {
         last.change.definition.iter().try_for_each(|next| next.check_readable())?;
         let before = self.passed.1.definition();
         if let Some((untold, next)) = self.expired_drop.zip(last.change.definition.as_ref())
+            && self.old_rows
             && brings_back(before, next)
         {
             return Err(Error::Expired(format!(
@@ -272,14 +276,16 @@ impl Subscription {
                 last.mark.version
             )));
         }
+        let names_of = self.old_rows.then_some(self.known_revision);
         let mut changes =
-            Changes::of(&self.table, self.given, &self.passed.1, &self.alters, commits)?;
+            Changes::of(&self.table, self.given, &self.passed.1, &self.alters, names_of, commits)?;
         if let Some(changes) = &mut changes {
             (self.alters, self.expired_drop) = (Vec::new(), None);
             let skipped = (self.given, self.passed.0.version + quiet as u64);
             changes.done =
                 self.named.clone().map(|named| Done { named, skipped, through: last.mark });
             self.given = last.mark.version;
+            self.known_revision = last.change.definition.as_ref().unwrap_or(before).revision;
         } else if let Some(next) = &last.change.definition
             && (!self.alters.is_empty() || !field_ids(before).is_subset(&field_ids(next)))
         {
