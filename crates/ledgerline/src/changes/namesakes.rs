@@ -3,7 +3,7 @@
 use std::mem::discriminant;
 use std::sync::Arc;
 
-use ledgerline_data::evolve::{children, children_mut};
+use ledgerline_data::evolve::{all_fields, children, children_mut};
 use ledgerline_data::widens;
 use ledgerline_format::{Definition, Field, Type};
 
@@ -27,9 +27,9 @@ pub fn replaces_known<'a>(
     for then in earlier {
         let renumbered = by_name(later, then);
         for (column, _) in renumbered.fields.iter().zip(&later.fields).filter(|(a, b)| a != b) {
+            let fields = all_fields(std::slice::from_ref(column));
             let mut unseen = then.former_names.iter().filter(|it| it.until > known);
-            if unseen.any(|former| column.find(former.id).is_some_and(|it| it.name != former.name))
-            {
+            if unseen.any(|old| fields.iter().any(|it| it.id == old.id && it.name != old.name)) {
                 return false;
             }
             replaces = true;
