@@ -19,3 +19,17 @@ def test_a_backup_is_refused_if_a_pin_holds_an_import_that_a_restore_undid(folde
     with pytest.raises(ll.InvalidInputError, match="outside the lake"):
         lake.backup(tmp_path / "backup")
     assert list(lake.backup(tmp_path / "backup", leave_outside=True).outside) == ["t"]
+
+
+@pytest.mark.xfail(strict=True, reason="the newest checkpoint has forgotten the import")
+def test_a_later_backup_names_an_import_that_only_a_retained_version_holds(folder, tmp_path):
+    lake, file = ll.open(folder), tmp_path / "outside.parquet"
+    table = lake.create_table("t", SCHEMA)
+    table.append(rows(1))
+    pq.write_table(table.scan().to_arrow(), file)
+    lake.import_files("t", [file])
+    table.restore(1)
+    for _ in range(600):
+        table.append(rows(3))
+    lake.backup(tmp_path / "backup", leave_outside=True)
+    assert list(lake.backup(tmp_path / "backup", leave_outside=True).outside) == ["t"]
