@@ -14,4 +14,4 @@
 
 **Cost.** If both tables are busy, a statement with `NOT IN`, `NOT EXISTS`, a subquery's value or `NOT MATCHED BY SOURCE` can run three times, and then conflicts with any racing change of its rows.
 
-**Open.** A statement that goes only by matches still judges new rows by its old source. So does one whose source itself tests for absence, or whose subquery the planner makes an inner join. One that is saved as a transaction can leave a row that has just come to match. Each has a test that is expected to fail. A full fix must run a pass with the newer source.
+**Open.** A statement that goes only by matches still judges new rows by its old source. So does an update or a merge whose source itself tests for absence, or whose subquery the planner makes an inner join. One that is saved as a transaction can leave a row that has just come to match. Each has a test that is expected to fail. A full fix must run a pass with the newer source.

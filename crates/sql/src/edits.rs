@@ -48,7 +48,7 @@ pub async fn apply(
     let (planned, shape) = (plan(&change, &view, &old, &new, engine).await?, view.shape());
     let (answer, mut plan) = (engine.answer(planned.clone())?, engine.optimize(&planned).await?);
     let (key, join) = (shape.key_names(), KeyJoin::of(&plan, shape));
-    let minds_absence = redo::minds_absence(&plan)?;
+    let minds_absence = redo::minds_absence(&plan, change.operation == Operation::Delete)?;
     let inserts =
         change.has(Side::SourceOnly) && (join.is_some() || !has_no_source(&change, engine).await?);
     let named_keys = match !key.is_empty() && change.may_pass_over_a_key(&key) {

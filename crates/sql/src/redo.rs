@@ -41,11 +41,20 @@ pub fn filter_of(plan: &LogicalPlan, shape: &Shape) -> Filter {
 }
 
 /// Whether an optimized plan goes on with a row of its target that matches no row of a source.
-pub fn minds_absence(plan: &LogicalPlan) -> Result<bool> {
-    use JoinType::{Full, Left, LeftAnti, LeftMark, Right, RightAnti, RightMark};
+/// For a delete, it is enough that a source's own rows depend on what their tables lack.
+pub fn minds_absence(plan: &LogicalPlan, is_delete: bool) -> Result<bool> {
+    use JoinType::{
+        Full, Inner, Left, LeftAnti, LeftMark, LeftSemi, Right, RightAnti, RightMark, RightSemi,
+    };
     let has_target = |plan: &LogicalPlan| !kept::scans_of(plan, TARGET).is_empty();
     let search = plan.apply(|step| match step {
-        _ if !has_target(step) => Ok(Jump),
+        _ if !is_delete && !has_target(step) => Ok(Jump),
+        LogicalPlan::Aggregate(it) if !it.aggr_expr.is_empty() && !has_target(step) => Ok(Stop),
+        LogicalPlan::Join(join)
+            if !matches!(join.join_type, Inner | LeftSemi | RightSemi) && !has_target(step) =>
+        {
+            Ok(Stop)
+        }
         LogicalPlan::Join(join) => match (join.join_type, has_target(&join.left)) {
             (Full, _) | (Left | LeftAnti | LeftMark, true) => Ok(Stop),
             (Right | RightAnti | RightMark, false) => Ok(Stop),

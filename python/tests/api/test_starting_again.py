@@ -313,3 +313,33 @@ def test_writers_of_both_tables_at_every_start_leave_no_row_that_matches(shop, o
     with suppress(ll.ConflictError):
         overtaken_thrice(rival).sql("DELETE FROM lines WHERE id IN (SELECT id FROM orders)")
         assert ids(shop.table("lines").scan()) == [9]
+
+
+@pytest.mark.parametrize(
+    "orphans",
+    [
+        "WHERE id IN (SELECT value FROM range(30) EXCEPT SELECT id FROM orders)",
+        "WHERE id IN (SELECT value FROM range(30) LEFT JOIN orders ON id = value WHERE id IS NULL)",
+        "USING (SELECT max(id) AS last FROM orders) o WHERE id > last",
+    ],
+)
+def test_a_source_that_finds_orphans_itself_spares_a_new_parents_row(shop, overtaken, orphans):
+    rival = "INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (5, 0)"
+    overtaken(f"DELETE FROM lines {orphans}", lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan()) == [1, 5]
+
+
+def test_an_update_of_matches_catches_the_rows_of_every_rival(shop, overtaken_thrice):
+    rival = "INSERT INTO orders VALUES (7); INSERT INTO lines VALUES (1, 0)"
+    slow = overtaken_thrice(lambda: shop.sql(rival))
+    done = slow.sql("UPDATE lines SET v = v + 1 WHERE id IN (SELECT min(id) FROM orders)")
+    version = done.to_arrow()["version"][0].as_py()
+    assert shop.table("lines").scan(where="id = 1 AND v <> 1", version=version).count() == 0
+
+
+def test_an_orphan_that_changes_at_every_start_refuses_its_delete(shop, overtaken_thrice):
+    rival = "INSERT INTO orders VALUES (7); UPDATE lines SET v = v + 1 WHERE id = 9"
+    slow = overtaken_thrice(lambda: shop.sql(rival))
+    with pytest.raises(ll.ConflictError, match="both its source and its table"):
+        slow.sql("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)")
+    assert ids(shop.table("lines").scan()) == [1, 9]
