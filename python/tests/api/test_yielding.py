@@ -314,3 +314,16 @@ def test_a_yield_comes_before_what_follows_its_rival_in_a_third_table(lake, tabl
                 for it in table, third:
                     other.table(it).upsert(rows(1, depot="later"))
     assert depots(unread) == [(1, "later")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an overwrite lists no keys")
+def test_a_yield_takes_no_half_of_an_overwrite_that_follows_its_rival(lake, tables):
+    read, unread = tables
+    with lake.transaction(on_conflict="yield") as job:
+        job.table(read).update({"kg": 9})
+        job.table(unread).upsert(rows(1, depot="job"))
+        with lake.transaction() as rival:
+            rival.table(read).upsert(rows(1))
+            rival.table(unread).upsert(rows(7))
+        unread.overwrite(rows(1, 7, depot="later"))
+    assert depots(unread) == [(1, "later"), (7, "later")]
