@@ -2,6 +2,41 @@
 
 ## The latest checks
 
+**They did not all pass.** A model that wrote none of the fixes ran them at `66cd2095`, and a part of them again at `7eefd631`. Other work kept the load between 70 and 440 on 32 cores.
+
+| Check | At `66cd2095` | At `7eefd631` |
+|---|---|---|
+| An independent black-box check, with relays | Passed (seed 853100) | Passed (286684) |
+| The same with no relay | Passed (873394) | **Failed** (757203): a read never ended, and processes ended by themselves 115 times, a maintainer among them. The cause is not known. The disk was nearly full |
+| The same for 800 s | **Failed** (792242) on [a forgotten snapshot](../bugs/a-late-put-hid-a-snapshot.md) | Not run |
+| Its load of streams | **Failed** four times (525007, 679305, 74530, 996102) | **Failed** twice (842159, 243735) |
+| The project's black-box checks | 20 of 21 passed. `faces` failed on a mistake of its judge, since mended | `faces`, `races`, `subscribers` and `backups` passed |
+| Independent cases of the bugs of `7a2b1bb6` | 283 of 286 passed. Two are open bugs of `resolve`, and one copies a floor that `repair` now writes | The same |
+| Those of older bugs | 321 passed | 307 passed. 14 **failed** as the disk filled: their stores answered 507, or did not start |
+| The golden lakes, and the examples of `7a2b1bb6` | Passed. Trino's example did not run | Those in Python passed |
+| The whole model | Passed: 47 searches and 97 removals | Not run |
+| The simulation, every kind, with carried files and without | 3 of 100,100 seeds **failed** | None of 22,350 failed |
+| The mutants | 174 of 176 ran, and two were **not caught** | Not run |
+
+At first the load of streams met [a redone upsert](../bugs/a-redone-upsert-came-as-an-update.md), a backup that saved transactions which its original later refused, a round of 274 s, and three cases in which its judge seems wrong.
+At `7eefd631` it failed on [the fix for reused names of columns](../bugs/subscriber-missed-a-replaced-column.md): it expects no updates there, and a named subscriber kept getting `ExpiredError`. Its failures to recover and to use a backup were not traced.
+With relays it demands open parts, so three runs set `open-parts=true`.
+
+Seed 72092780684360845 expired a version 2.08 s early. Seeds 81064795567012264 and 72057604902208099 left a file that no version has; the first led to [a fix](../bugs/full-sweep-missed-a-late-copy.md), and the second was not examined.
+The mutant `receipt-waits-for-close` was stale, and its replacement is caught. `backup-cut-passes-the-lake` was not examined.
+
+Under that load, `make test` failed twice. Four tests of the store and Connect's `TaskTest` timed out, and `test_no_write_is_saved_from_a_table_that_was_held_back` got another error than it expects.
+
+These workloads ran in turn on a quiet machine, with `--duration 20 --set history.commits=50000`. Everything was saved. `changes` refuses that setting, and was not timed.
+
+| | Appends' p99 at `7a2b1bb6`, ms | At `1d36710e` | $ a million at `7a2b1bb6` | At `1d36710e` |
+|---|---|---|---|---|
+| `storm` | 182, 162, 165 | 333, 379, 342 | 3.59, 3.62, 3.91 | 4.24, 4.26, 4.25 |
+| `corvid` | 175, 210, 196 | 421, 428, 434 | 11.42, 11.21, 11.34 | 16.29, 16.03, 16.88 |
+| `tenfold` | 260, 247, 249 | 481, 430, 413 | 2.06, 2.05, 2.08 | 2.71, 2.72, 2.72 |
+
+## The checks of `ce99ea86`
+
 Someone who wrote none of the code ran the black-box checks on an optimised build of `ce99ea86`. The model, the simulation and the mutants ran on builds with the same log and cleanup code.
 **One change of tactics, [the coordinator's turns](../open-parts.md#a-coordinators-turns), was taken out afterwards.** Since then only `make test` and [the loss of a zone](../fleet.md#losing-a-zone) have run.
 
