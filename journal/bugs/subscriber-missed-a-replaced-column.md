@@ -6,14 +6,10 @@
 
 **Cause.** Changes go by the ids of fields, and a subscriber sees only names. No batch lacked the column.
 
-**Fix.** For a subscriber with old rows, the commit that gives a dropped field's name to one that can hold its values makes a batch, in which old rows show those values under that name. A job that was planned for its columns, as Flink's are, goes by ids and gets no such rows.
+**Tried.** The commit that took the name made a batch, in which each old value was updated to null (`c4925a32`). A stage that copies an append-only table then copied each old row twice more, so that was kept only for subscribers with old rows (`6958c711`).
 
-**Left.** A rename of a column that the subscriber already knows to the dropped one's name makes no batch. The next one lacks the old name of the renamed column.
+An independent black-box check, run by a model, then showed two new bugs. The updates came in the columns of a later version, which breaks a promise. And a named subscriber that had passed the drop got `ExpiredError` for good, once the version before it had expired, though its place was retained. Plain use was enough for both, so the fix was undone.
 
-A subscriber without old rows is not told. That was tried, and a stage that copies an append-only table then copied each old row twice more.
+**Open.** An empty batch that lacks the column would need no old version. It was not built: a program that selects the column would stop at that batch, and a write with `merge_schema` leaves no version for it if the subscriber's place is just before that write.
 
-Nor is one told if the dropped column was renamed since its last batch, since the values would leave a sum that never had them. Until its first batch, a named subscription takes every rename for such a one. Both cases have tests that are expected to fail.
-
-**Test.** `python/tests/api/test_subscribe_columns.py`.
-
-**Cost.** Such a batch reads the column, and has each row with a value twice. It raises `ExpiredError` if the version before the drop has expired, with no batch since.
+**Test.** `test_values_are_seen_to_go_when_a_new_column_takes_their_name` is expected to fail. `test_a_copy_gets_no_row_again_when_a_new_column_takes_a_name` and `test_one_that_can_no_longer_be_told_is_refused_only_if_the_column_returns` fail with the fix that was undone.

@@ -5,7 +5,6 @@
 mod by_key;
 mod commit;
 mod label;
-mod namesakes;
 mod split;
 mod unique;
 
@@ -55,8 +54,6 @@ pub struct Changes {
     commits: Option<Arc<[Commit]>>,
     /// Whether a restore among them may have brought back a column, or an adoption have remapped one.
     reverts: bool,
-    /// Whether an old row shows a dropped field's value in the field that has taken its name.
-    by_name: bool,
     /// Present if a named subscriber was given it.
     pub(crate) done: Option<Done>,
 }
@@ -128,22 +125,16 @@ impl Changes {
             updates_by_key: false,
             commits,
             reverts,
-            by_name: false,
             done,
         })
     }
 
     /// The changes of some commits that follow the definition `before`, unless they can have none.
     /// One that brings a definition must be alone. No other commit since `after` may change rows.
-    ///
-    /// `alters` are the changes of columns since `after`, each with the definition before it. If the
-    /// reader keeps sums under the `names_of` a revision, a name that is taken again changes rows too.
     pub(crate) fn of(
         table: &Table,
         after: Version,
         before: &Shape,
-        alters: &[(Arc<Definition>, Commit)],
-        names_of: Option<u32>,
         commits: Vec<Commit>,
     ) -> Result<Option<Self>> {
         let Some(Commit { mark, change, .. }) = commits.last() else { return Ok(None) };
@@ -151,24 +142,19 @@ impl Changes {
             matches!(change.operation, Operation::Restore(_))
                 && next.fields != before.definition().fields
         });
-        let earlier = alters.iter().map(|(then, _)| then).chain([before.definition()]);
-        let by_name = (change.definition.as_ref().zip(names_of))
-            .is_some_and(|(next, known)| namesakes::replaces_known(next, earlier, known));
-        let reverts = restored.is_some() || by_name;
-        if !reverts && !commits.iter().any(may_change_rows) {
+        if restored.is_none() && !commits.iter().any(may_change_rows) {
             return Ok(None);
         }
-        let next = change.definition.as_ref().filter(|_| reverts);
-        let holding_both = next.map(|it| Arc::new(evolve::holding(it, before.definition())));
+        let holding_both = restored.map(|it| Arc::new(evolve::holding(it, before.definition())));
         let shape = holding_both.or(change.definition.clone()).map_or(before.clone(), Shape::new);
-        let changes = Self::new(table, after, mark.version, shape)?;
-        let changes = Self { commits: Some(commits.into()), reverts, by_name, ..changes };
-        Ok(Some(changes.following(alters)))
+        let (changes, reverts) =
+            (Self::new(table, after, mark.version, shape)?, restored.is_some());
+        Ok(Some(Self { commits: Some(commits.into()), reverts, ..changes }))
     }
 
-    /// If these bring back a field or its name, they gain those of the `alters`. Its values have then
-    /// been seen to go.
-    fn following(mut self, alters: &[(Arc<Definition>, Commit)]) -> Self {
+    /// If these are a restore's, they gain those of the changes of columns that came since `after`,
+    /// each with the definition before it. Values that it brings back have then been seen to go.
+    pub(crate) fn following(mut self, alters: &[(Arc<Definition>, Commit)]) -> Self {
         let Some(restore) = self.commits.clone().filter(|_| self.reverts) else { return self };
         let mut held = self.shape.definition().clone();
         for (before, _) in alters {
@@ -323,9 +309,7 @@ impl Changes {
 
     /// Its columns, for reading rows as a version with this definition showed them.
     fn as_shown(&self, then: &Definition) -> Shape {
-        let own = self.shape.definition();
-        let by_name = self.by_name.then(|| namesakes::by_name(own, then));
-        Shape::new(Arc::new(evolve::as_shown(by_name.as_ref().unwrap_or(own), then)))
+        Shape::new(Arc::new(evolve::as_shown(self.shape.definition(), then)))
     }
 
     /// Whether a commit may take away or bring back a column that the last version has.

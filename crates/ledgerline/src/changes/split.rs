@@ -11,7 +11,7 @@ use ledgerline_format::{Change, Commit, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Changes, label, may_change_rows};
-use crate::{Definition, Lake, Operation, Result, TableId, Version, invalid};
+use crate::{Definition, Lake, Result, TableId, Version, invalid};
 
 /// Fresh files mostly share their requests, so each costs less than one that is opened alone.
 const LEAST_FILE_BYTES: u64 = 64 << 10;
@@ -26,8 +26,6 @@ pub struct ChangeSplit {
     definition: Arc<Definition>,
     old_rows: bool,
     reverts: bool,
-    #[serde(default)]
-    by_name: bool,
     commits: Vec<Commit>,
 }
 
@@ -43,7 +41,6 @@ impl Changes {
             definition: self.shape.definition().clone(),
             old_rows: self.old_rows,
             reverts: self.reverts,
-            by_name: self.by_name,
             commits: Vec::new(),
         };
         let (mut splits, mut room) = (Vec::<ChangeSplit>::new(), 0);
@@ -70,11 +67,7 @@ impl Changes {
         let shape = planned.shape_for(&self.table, &self.shape, columns)?;
         let shape = shape.unwrap_or_else(|| self.shape.clone());
         label::check_names(&shape)?;
-        // A job knows its columns by their ids, so a name that is taken again changes none of them.
-        let is_restore = |it: &Commit| matches!(it.change.operation, Operation::Restore(_));
-        let restores = self.commits.as_ref().is_some_and(|all| all.iter().any(is_restore));
-        let reverts = self.reverts && (restores || !self.by_name);
-        Ok(Self { shape, reverts, by_name: false, ..self.clone() }.with_old_rows(self.old_rows))
+        Ok(Self { shape, ..self.clone() }.with_old_rows(self.old_rows))
     }
 
     /// An append, as one commit of the same version for each of its files.
@@ -168,8 +161,7 @@ impl ChangeSplit {
         let shape = Shape::new(self.definition.clone());
         let changes = Changes::new(&table, first.saturating_sub(1), last, shape)?;
         let (commits, reverts) = (Some(self.commits.as_slice().into()), self.reverts);
-        Ok(Changes { commits, reverts, by_name: self.by_name, ..changes }
-            .with_old_rows(self.old_rows))
+        Ok(Changes { commits, reverts, ..changes }.with_old_rows(self.old_rows))
     }
 
     /// A form to send to a worker. It holds no address and no credentials.

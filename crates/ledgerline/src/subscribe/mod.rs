@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::Task;
-use ledgerline_data::evolve::{all_fields, children};
+use ledgerline_data::evolve::all_fields;
 use ledgerline_format::{ColumnId, Commit, Definition, Mark};
 use ledgerline_log::{Follower, purged_under_follower};
 use tokio::sync::Mutex;
@@ -60,8 +60,6 @@ pub struct Subscription {
     alters: Vec<(Arc<Definition>, Commit)>,
     /// The version before a drop that it passed with no batch since, if that had expired when it resumed.
     expired_drop: Option<Version>,
-    /// The last revision whose names its reader is sure to know.
-    known_revision: u32,
     /// The commits after `passed`, as far as they have been fetched.
     waiting: VecDeque<Commit>,
     /// Where those end. None while `fetching` has it.
@@ -85,8 +83,6 @@ impl Table {
                 (start, waiting, Some(Arc::new(named.into())))
             }
         };
-        // A name's place may have moved past a rename that no batch has shown.
-        let known_revision = if named.is_some() { 0 } else { start.definition().revision };
         Ok(Subscription {
             table,
             old_rows: options.old_rows,
@@ -97,7 +93,6 @@ impl Table {
             passed: (start.log_view().mark, start.shape().clone()),
             alters: Vec::new(),
             expired_drop,
-            known_revision,
             waiting: waiting.into(),
             follower: None,
             fetching: None,
@@ -105,7 +100,7 @@ impl Table {
     }
 
     /// The table at the version `untold`, and the commits from there to a place, which change no row.
-    /// A subscription passes those again, so that a later batch can tell of their drops of fields.
+    /// A subscription passes those again, so that a restore's batch can tell of their drops of fields.
     async fn back_to(
         &self,
         untold: Option<Version>,
@@ -133,16 +128,9 @@ fn field_ids(definition: &Definition) -> BTreeSet<ColumnId> {
     all_fields(&definition.fields).iter().map(|field| field.id).collect()
 }
 
-/// Whether `next` adds a field that was dropped, or one that has a dropped field's path.
+/// Whether `next` adds a field that was dropped.
 fn brings_back(before: &Definition, next: &Definition) -> bool {
-    let had = field_ids(before);
-    let fields = all_fields(&next.fields);
-    fields.iter().filter(|it| !had.contains(&it.id)).any(|new| {
-        let parent = fields.iter().find(|it| children(&it.kind).iter().any(|it| it.id == new.id));
-        let parent = parent.map_or(0, |it| it.id);
-        let mut dropped = before.former_names.iter().filter(|it| !had.contains(&it.id));
-        new.id < before.next_column || dropped.any(|it| it.parent == parent && it.name == new.name)
-    })
+    field_ids(next).difference(&field_ids(before)).any(|id| *id < before.next_column)
 }
 
 impl Subscription {
@@ -271,21 +259,19 @@ impl Subscription {
             && brings_back(before, next)
         {
             return Err(Error::Expired(format!(
-                "version {} brings back a column, or its name, whose values this subscriber has not \
-                 seen go, and version {untold}, which had them, has expired. {BEGIN_AGAIN}",
+                "version {} brings back a column whose values this subscriber has not seen go, and \
+                 version {untold}, which had them, has expired. {BEGIN_AGAIN}",
                 last.mark.version
             )));
         }
-        let names_of = self.old_rows.then_some(self.known_revision);
-        let mut changes =
-            Changes::of(&self.table, self.given, &self.passed.1, &self.alters, names_of, commits)?;
+        let changes = Changes::of(&self.table, self.given, &self.passed.1, commits)?;
+        let mut changes = changes.map(|it| it.following(&std::mem::take(&mut self.alters)));
         if let Some(changes) = &mut changes {
-            (self.alters, self.expired_drop) = (Vec::new(), None);
+            self.expired_drop = None;
             let skipped = (self.given, self.passed.0.version + quiet as u64);
             changes.done =
                 self.named.clone().map(|named| Done { named, skipped, through: last.mark });
             self.given = last.mark.version;
-            self.known_revision = last.change.definition.as_ref().unwrap_or(before).revision;
         } else if let Some(next) = &last.change.definition
             && (!self.alters.is_empty() || !field_ids(before).is_subset(&field_ids(next)))
         {

@@ -10,10 +10,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::plain::{Column, Plain, Row, Values, values};
+use super::plain::{Plain, Row, Values, values};
 
 pub struct Replica {
-    old_rows: bool,
     batches: UnboundedReceiver<(u64, u64, Vec<RecordBatch>)>,
     task: AbortOnDropHandle<()>,
 }
@@ -37,21 +36,19 @@ impl Replica {
                 }
             }
         });
-        Self { old_rows, batches, task: AbortOnDropHandle::new(task) }
+        Self { batches, task: AbortOnDropHandle::new(task) }
     }
 
     /// Applies all that it was given, and compares the result with each version.
     pub fn check(mut self, versions: &[Plain]) {
         assert!(!self.task.is_finished(), "a subscriber failed");
         let batches = Vec::from_iter(std::iter::from_fn(|| self.batches.try_recv().ok()));
-        let old_rows = self.old_rows;
         let changes = batches.iter().flat_map(|&(after, through, ref batches)| {
             let mut changes = Vec::from_iter(batches.iter().flat_map(listed));
             for version in after + 1..through {
-                let [before, then] = [version - 1, version].map(|it| &versions[it as usize]);
-                let span = &versions[after as usize..=through as usize];
-                let (last, by_name) = (columns_of(span), old_rows && !replaces_renamed(span));
-                if let Some(due) = undone_drop(before, then, &last, by_name) {
+                let [before, then, last] =
+                    [version - 1, version, through].map(|it| &versions[it as usize]);
+                if let Some(due) = undone_drop(before, then, last) {
                     let given = changes.extract_if(.., |it| it.0 == version);
                     let mut given = Vec::from_iter(given.map(|(_, kind, shown)| (kind, shown)));
                     given.sort();
@@ -62,13 +59,6 @@ impl Replica {
         });
         let (mut changes, mut rows) = (changes.peekable(), Vec::new());
         for (version, plain) in versions.iter().enumerate() {
-            if let Some((after, ..)) = batches.iter().find(|it| it.1 == version as u64) {
-                let span = &versions[*after as usize..=version];
-                let (last, by_name) = (columns_of(span), old_rows && !replaces_renamed(span));
-                let carry =
-                    |old: &Row| row(plain, shown_in(&last, &versions[version - 1], old, by_name));
-                rows = rows.iter().map(carry).collect();
-            }
             while let Some((_, kind, shown)) = changes.next_if(|it| it.0 == version as u64) {
                 match kind.as_str() {
                     "insert" | "update_postimage" => rows.push(row(plain, shown)),
@@ -88,56 +78,17 @@ impl Replica {
     }
 }
 
-/// The columns of a batch that spans these versions.
-fn columns_of(versions: &[Plain]) -> Vec<Column> {
-    let was_wide = |place| {
-        versions.iter().flat_map(|it| &it.columns).any(|it| it.place == place && it.is_wide)
-    };
-    let last = versions.last().unwrap().columns.iter();
-    last.map(|it| Column { is_wide: was_wide(it.place), ..it.clone() }).collect()
-}
-
-/// Whether the last of these versions has replaced a column that was renamed among them.
-fn replaces_renamed(versions: &[Plain]) -> bool {
-    let last = columns_of(versions);
-    versions.iter().enumerate().any(|(at, then)| {
-        last.iter().any(|new| {
-            let replaced = source(new, &last, then, true).filter(|it| *it != new.place);
-            let mut earlier = versions[..at].iter().flat_map(|it| &it.columns);
-            earlier.any(|it| Some(it.place) == replaced && it.name != new.name)
-        })
-    })
-}
-
-/// The place in `plain` of one of a batch's columns, or else of the one whose name it has taken.
-fn source(column: &Column, last: &[Column], plain: &Plain, by_name: bool) -> Option<usize> {
-    let is_replaced = |old: &&Column| {
-        by_name
-            && old.name == column.name
-            && (column.is_wide || !old.is_wide)
-            && last.iter().all(|it| it.place != old.place)
-    };
-    let same = plain.columns.iter().find(|it| it.place == column.place);
-    same.or_else(|| plain.columns.iter().find(is_replaced)).map(|it| it.place)
-}
-
-fn shown_in(last: &[Column], plain: &Plain, row: &Row, by_name: bool) -> Values {
-    last.iter().map(|it| row.get(source(it, last, plain, by_name)?)).collect()
-}
-
-/// If `then` dropped a column that `last` has back, or whose name, the updates that show its values go.
-fn undone_drop(
-    before: &Plain,
-    then: &Plain,
-    last: &[Column],
-    by_name: bool,
-) -> Option<Vec<(String, Values)>> {
-    let mut places = last.iter().filter_map(|it| source(it, last, before, by_name));
-    let dropped = places.find(|place| then.columns.iter().all(|it| it.place != *place))?;
-    let rows = before.rows.iter().filter(|row| row.get(dropped).is_some());
+/// If `then` dropped a column that `last` has back, the updates that show its values go, in order.
+fn undone_drop(before: &Plain, then: &Plain, last: &Plain) -> Option<Vec<(String, Values)>> {
+    let has = |plain: &Plain, place| plain.columns.iter().any(|it| it.place == place);
+    let dropped = last.columns.iter().find(|it| has(before, it.place) && !has(then, it.place))?;
+    let rows = before.rows.iter().filter(|row| row.get(dropped.place).is_some());
     let mut updates = Vec::from_iter(rows.flat_map(|row| {
-        [("update_preimage", before), ("update_postimage", then)]
-            .map(|(kind, plain)| (kind.to_owned(), shown_in(last, plain, row, by_name)))
+        [("update_preimage", before), ("update_postimage", then)].map(|(kind, plain)| {
+            let shown =
+                last.columns.iter().map(|it| row.get(it.place).filter(|_| has(plain, it.place)));
+            (kind.to_owned(), shown.collect())
+        })
     }));
     updates.sort();
     Some(updates)

@@ -154,19 +154,3 @@ async fn one_with_no_name_that_resumes_where_it_has_passed_sees_a_restored_colum
     );
     assert_eq!(second.passed(), 3);
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_name_that_is_taken_again_updates_rows_in_splits_too_but_not_for_a_planned_job() {
-    let table = World::new(1).table("t", &[&[(1, 10)]]).await;
-    let planned = table.view(Target::Latest).await.unwrap().destination();
-    table.drop_column("kg").await.unwrap();
-    table.add_column(schema().field_with_name("kg").unwrap()).await.unwrap();
-    let options = SubscribeOptions { after: Some(1), old_rows: true, name: None };
-    let changes = table.subscribe(options).await.unwrap().next().await.unwrap();
-    assert_eq!(shown(&changes).await, ["2 update_preimage 1 10", "2 update_postimage 1 null"]);
-    let split = changes.splits(u64::MAX).await.unwrap()[0].read(table.lake()).unwrap();
-    let split: Vec<_> = futures::TryStreamExt::try_collect(split).await.unwrap();
-    assert_eq!(split, changes.collect().await.unwrap());
-    let for_job = changes.planned_by(&planned, &["id".to_owned()]).unwrap();
-    assert!(for_job.splits(1).await.unwrap().is_empty());
-}
