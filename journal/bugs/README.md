@@ -767,3 +767,4 @@ One that is marked open may be so only in part, and its file says which.
 - [Without its group, Connect skipped one table's records when another was ahead](connect-skipped-a-routed-tables-records.md)
 - [A Flink Top-1 misses updates that leave its sort key as it was](flink-top-1-misses-updates.md)
 - [A later backup forgets imported files that only a retained version holds](backup-forgot-a-retained-import.md)
+- [A delete took a new row whose match had just been displaced](a-delete-went-by-a-displaced-match.md)

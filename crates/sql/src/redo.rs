@@ -43,18 +43,11 @@ pub fn filter_of(plan: &LogicalPlan, shape: &Shape) -> Filter {
 /// Whether an optimized plan goes on with a row of its target that matches no row of a source.
 /// For a delete, it is enough that a source's own rows depend on what their tables lack.
 pub fn minds_absence(plan: &LogicalPlan, is_delete: bool) -> Result<bool> {
-    use JoinType::{
-        Full, Inner, Left, LeftAnti, LeftMark, LeftSemi, Right, RightAnti, RightMark, RightSemi,
-    };
+    use JoinType::{Full, Left, LeftAnti, LeftMark, Right, RightAnti, RightMark};
     let has_target = |plan: &LogicalPlan| !kept::scans_of(plan, TARGET).is_empty();
     let search = plan.apply(|step| match step {
         _ if !is_delete && !has_target(step) => Ok(Jump),
-        LogicalPlan::Aggregate(it) if !it.aggr_expr.is_empty() && !has_target(step) => Ok(Stop),
-        LogicalPlan::Join(join)
-            if !matches!(join.join_type, Inner | LeftSemi | RightSemi) && !has_target(step) =>
-        {
-            Ok(Stop)
-        }
+        _ if !has_target(step) && may_lose_rows(step) => Ok(Stop),
         LogicalPlan::Join(join) => match (join.join_type, has_target(&join.left)) {
             (Full, _) | (Left | LeftAnti | LeftMark, true) => Ok(Stop),
             (Right | RightAnti | RightMark, false) => Ok(Stop),
@@ -63,6 +56,18 @@ pub fn minds_absence(plan: &LogicalPlan, is_delete: bool) -> Result<bool> {
         _ => step.apply_subqueries(|_| Ok(Stop)),
     });
     Ok(search.map_err(failed)? == Stop)
+}
+
+/// Whether a new row of a step's input can take away or change a row that the step gave.
+fn may_lose_rows(step: &LogicalPlan) -> bool {
+    use JoinType::{Inner, LeftSemi, RightSemi};
+    match step {
+        LogicalPlan::Aggregate(it) => !it.aggr_expr.is_empty(),
+        LogicalPlan::Join(it) => !matches!(it.join_type, Inner | LeftSemi | RightSemi),
+        LogicalPlan::Sort(it) => it.fetch.is_some(),
+        LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
+        _ => false,
+    }
 }
 
 /// Keeps the other sides of a plan, as far as they fit. Fails if what is left may vary.

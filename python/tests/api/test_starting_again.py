@@ -329,6 +329,22 @@ def test_a_source_that_finds_orphans_itself_spares_a_new_parents_row(shop, overt
     assert ids(shop.table("lines").scan()) == [1, 5]
 
 
+@pytest.mark.parametrize(
+    "newest",
+    [
+        "SELECT id FROM orders ORDER BY id DESC LIMIT 1",
+        "SELECT id FROM (SELECT id, rank() OVER (ORDER BY id DESC) r FROM orders) WHERE r = 1",
+        "SELECT id FROM orders QUALIFY id = max(id) OVER ()",
+    ],
+)
+def test_a_source_that_ranks_its_rows_spares_a_row_whose_match_was_displaced(
+    shop, overtaken, newest
+):
+    rival = "INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (1, 7)"
+    overtaken(f"DELETE FROM lines WHERE id IN ({newest})", lambda: shop.sql(rival))
+    assert shop.table("lines").scan(where="v = 7").count() == 1
+
+
 def test_an_update_of_matches_catches_the_rows_of_every_rival(shop, overtaken_thrice):
     rival = "INSERT INTO orders VALUES (7); INSERT INTO lines VALUES (1, 0)"
     slow = overtaken_thrice(lambda: shop.sql(rival))
