@@ -768,3 +768,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A Flink Top-1 misses updates that leave its sort key as it was](flink-top-1-misses-updates.md)
 - [A later backup forgets imported files that only a retained version holds](backup-forgot-a-retained-import.md)
 - [A delete took a new row whose match had just been displaced](a-delete-went-by-a-displaced-match.md)
+- [Spark's overwrite from an old frame erased a later column](spark-old-frame-erased-a-column.md)

@@ -26,6 +26,7 @@ import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceTableAsSelect;
 import org.apache.spark.sql.catalyst.plans.logical.TruncateTable;
 import org.apache.spark.sql.catalyst.plans.logical.UpdateTable;
+import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.catalyst.plans.logical.WriteDelta;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
@@ -82,6 +83,10 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
       ViewWrites.check(plan);
       if (plan instanceof AppendData append) {
         append.setTagValue(INSERT, new Insert(leftOut(append), isMerge(append)));
+      } else if (plan instanceof OverwriteByExpression overwrite) {
+        OldFrames.check(overwrite, leftOut(overwrite));
+      } else if (plan instanceof OverwritePartitionsDynamic overwrite) {
+        OldFrames.check(overwrite, leftOut(overwrite));
       } else if (plan instanceof DeleteFromTable delete
           && delete.table().collectLeaves().head() instanceof DataSourceV2Relation target
           && target.table() instanceof LakeTable table) {
@@ -121,9 +126,9 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
     }
 
     /** Unlike a null that the job selects, one that is filled in has its column's metadata. */
-    private static Set<String> leftOut(AppendData append) {
+    private static Set<String> leftOut(V2WriteCommand write) {
       var names = new HashSet<String>();
-      if (append.isByName() && append.query() instanceof Project project) {
+      if (write.isByName() && write.query() instanceof Project project) {
         for (var column : asJava(project.projectList())) {
           if (column instanceof Alias alias
               && alias.explicitMetadata().isDefined()

@@ -134,6 +134,14 @@ final class LakeTable
     return true;
   }
 
+  boolean isPresentOf(LakeTable other) {
+    return id().equals(other.id()) && isPresentBeside(other);
+  }
+
+  boolean isPresentBeside(LakeTable other) {
+    return !isPast && address.lake().address().equals(other.address.lake().address());
+  }
+
   void requirePresent() {
     if (isPast) {
       throw new InvalidInputException(

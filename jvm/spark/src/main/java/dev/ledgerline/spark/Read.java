@@ -17,11 +17,11 @@ record Read(LakeTable table, Query query, Where range) {
 
   /** Whether it meant the present rows of this table, through whichever catalog. */
   boolean isOf(LakeTable other) {
-    return table.id().equals(other.id()) && isBeside(other);
+    return table.isPresentOf(other);
   }
 
   /** Whether it meant the present rows of any table in the lake of this one. */
   boolean isBeside(LakeTable other) {
-    return !table.isPast && table.address.lake().address().equals(other.address.lake().address());
+    return table.isPresentBeside(other);
   }
 }
