@@ -62,10 +62,12 @@ def relation(scan: Scan, connection: duckdb.DuckDBPyConnection) -> duckdb.DuckDB
 
 
 def _is_misfiltered(kind: pyarrow.DataType) -> bool:
-    """pyarrow orders NaN and -0.0 otherwise, is given times cut to microseconds, and no UUIDs."""
+    """pyarrow orders NaN and -0.0 otherwise, is given times cut to microseconds, and no UUIDs.
+    It takes a list of integers for signed ones."""
     children = (kind.field(at).type for at in range(kind.num_fields))
     is_fine = not pyarrow.types.is_floating(kind) and getattr(kind, "unit", None) != "ns"
-    return not is_fine or isinstance(kind, pyarrow.UuidType) or any(map(_is_misfiltered, children))
+    is_refused = isinstance(kind, pyarrow.UuidType) or pyarrow.types.is_uint64(kind)
+    return not is_fine or is_refused or any(map(_is_misfiltered, children))
 
 
 class Dataset(pyarrow.dataset.Dataset):  # type: ignore[misc]

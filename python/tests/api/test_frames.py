@@ -153,6 +153,17 @@ def test_duckdb_filters_floats_as_in_a_table_of_its_own():
             assert next(found) == next(found), condition
 
 
+def test_duckdb_joins_on_the_largest_unsigned_integers(lake):
+    data = pa.table({"n": pa.array([0, 2**63, 2**64 - 1], pa.uint64())})
+    table = lake.create_table("t", data.schema)
+    table.append(data)
+    with duckdb.connect() as connection:
+        table.scan().to_duckdb(connection).create_view("t")
+        connection.from_arrow(data).create("own")
+        for query in "t JOIN own USING (n)", f"t WHERE n IN (0, 7, {2**63}, {2**64 - 1})":
+            assert connection.sql(f"SELECT count(*) FROM {query}").fetchall() == [(3,)]
+
+
 @pytest.mark.parametrize("kind", [pa.timestamp("ns"), pa.time64("ns")])
 def test_duckdb_joins_on_nanoseconds(lake, kind):
     times = pa.table({"t": pa.array([n * 1_000_000_007 for n in range(1, 101)], kind)})
