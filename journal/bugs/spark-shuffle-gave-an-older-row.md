@@ -14,4 +14,4 @@
 
 **Open.** A join of two streams, an aggregate or a function with state gives its rows in no order. To carry the number through would change the state that checkpoints hold. To refuse them would stop the usual jobs, which give one row for each key. `KnownIssuesTest` has the join.
 
-An independent test of the fix, run by a model, found that `IN` and `NOT EXISTS` on a static table gave the oldest row if they were not broadcast. `KeptOrder` runs before Spark makes joins of them, so it now takes such a filter for a shuffle.
+An independent test of the fix, run by a model, found that `IN` and `NOT EXISTS` on a static table gave the oldest row if they were not broadcast. `KeptOrder` runs before Spark makes joins of them, so it now takes such a filter for a shuffle. A later test found the same of a subquery in the select list, so it takes that too, and one in a join's condition.

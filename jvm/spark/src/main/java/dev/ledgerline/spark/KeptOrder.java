@@ -89,12 +89,15 @@ final class KeptOrder extends Rule<LogicalPlan> {
   }
 
   private static boolean shuffles(LogicalPlan plan) {
-    if (plan instanceof Join join) {
+    boolean mayHaveSubqueries =
+        plan instanceof Filter || plan instanceof Project || plan instanceof Join;
+    // Spark makes joins of these only later.
+    if (mayHaveSubqueries
+        && plan.expressions().exists(SubqueryExpression::hasInOrCorrelatedExistsSubquery)) {
+      return true;
+    } else if (plan instanceof Join join) {
       var other = join.left().isStreaming() ? join.hint().rightHint() : join.hint().leftHint();
       return !other.exists(it -> it.strategy().contains(BROADCAST$.MODULE$));
-    } else if (plan instanceof Filter filter) {
-      // Spark makes joins of these only later.
-      return SubqueryExpression.hasInOrCorrelatedExistsSubquery(filter.condition());
     }
     return plan instanceof RepartitionOperation it && it.shuffle()
         || plan instanceof RebalancePartitions

@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamsTest extends WithSpark {
+  private static final String ALL_WEIGHTS = "SELECT /*+ MERGE(w) */ id FROM range(999) w";
+
   private DataStreamWriter<Row> writer(Dataset<Row> rows, String checkpoint) {
     return rows.writeStream().option("checkpointLocation", folder.resolve(checkpoint).toString());
   }
@@ -116,7 +119,15 @@ class StreamsTest extends WithSpark {
               .drop("at");
       case "map" -> rows.map((MapFunction<Row, Row>) it -> it, Encoders.row(rows.schema()));
       case "union" -> rows.unionByName(spark.readStream().table("a").where("id < 0"));
-      case "in" -> rows.where("kg IN (SELECT /*+ MERGE(w) */ id FROM range(999) w)");
+      case "in" -> rows.where("kg IN (%s)".formatted(ALL_WEIGHTS));
+      case "case" ->
+          rows.selectExpr("id", "if(998 - kg IN (%s), kg, -1) AS kg".formatted(ALL_WEIGHTS));
+      case "on" ->
+          rows.join(
+                  spark.range(1).toDF("zero").hint("broadcast"),
+                  expr("zero <= kg AND 998 - kg IN (%s)".formatted(ALL_WEIGHTS)),
+                  "left")
+              .drop("zero");
       case "join" -> weights.join(rows, "kg");
       default -> rows.join(weights.hint(step), "kg");
     };
@@ -128,6 +139,9 @@ class StreamsTest extends WithSpark {
         "merge",
         "join",
         "in",
+        "case",
+        "case in repartition case",
+        "on",
         "broadcast",
         "repartition broadcast coalesce",
         "distinct",
