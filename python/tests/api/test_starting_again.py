@@ -345,6 +345,32 @@ def test_a_source_that_ranks_its_rows_spares_a_row_whose_match_was_displaced(
     assert shop.table("lines").scan(where="v = 7").count() == 1
 
 
+@pytest.mark.parametrize(
+    "match",
+    ["id IN (SELECT id FROM orders)", "EXISTS (SELECT 1 FROM orders o WHERE o.id = lines.id)"],
+)
+def test_a_match_beside_another_condition_is_not_refused(shop, overtaken_thrice, match):
+    rival = "INSERT INTO orders VALUES (7); UPDATE lines SET v = v + 1 WHERE id = 1"
+    slow = overtaken_thrice(lambda: shop.sql(rival))
+    slow.sql(f"DELETE FROM lines WHERE {match} OR v < 0")
+    assert ids(shop.table("lines").scan()) == [9]
+
+
+@pytest.mark.parametrize(
+    "orphan",
+    [
+        "id NOT IN (SELECT id FROM orders)",
+        "NOT EXISTS (SELECT 1 FROM orders o WHERE o.id = lines.id)",
+        "EXISTS (SELECT 1 FROM orders o WHERE o.id = lines.id) = false",
+        "CASE WHEN id IN (SELECT id FROM orders) THEN false ELSE true END",
+    ],
+)
+def test_an_orphan_beside_another_condition_is_no_match(shop, overtaken, orphan):
+    rival = "INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (5, 0)"
+    overtaken(f"DELETE FROM lines WHERE {orphan} OR v < 0", lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan()) == [1, 5]
+
+
 def test_an_update_of_matches_catches_the_rows_of_every_rival(shop, overtaken_thrice):
     rival = "INSERT INTO orders VALUES (7); INSERT INTO lines VALUES (1, 0)"
     slow = overtaken_thrice(lambda: shop.sql(rival))
