@@ -769,3 +769,5 @@ One that is marked open may be so only in part, and its file says which.
 - [A later backup forgets imported files that only a retained version holds](backup-forgot-a-retained-import.md)
 - [A delete took a new row whose match had just been displaced](a-delete-went-by-a-displaced-match.md)
 - [Spark's overwrite from an old frame erased a later column](spark-old-frame-erased-a-column.md)
+- [A statement with a match under an `OR` was refused beside streams](a-match-under-an-or-was-refused.md)
+- [A join in DuckDB failed on a large `uint64`](duckdb-overflowed-on-a-large-uint64.md)

@@ -6,8 +6,6 @@
 
 **Cause.** The place was opened with the lake's options, but with the present variables. A pickle knew only the last eight tables that were opened.
 
-**Fix.** With no `storage_options`, a place in the same kind of store goes by the variables of the lake's opening. A table's pickle includes its own id.
+**Fix.** With no `storage_options`, a place in the same kind of store goes by the variables of the lake's opening, however its scheme is spelt. A table's pickle includes its own id.
 
 **Test.** `test_a_backup_goes_by_the_variables_of_its_lakes_opening` and `test_a_pickled_table_is_known_however_many_were_opened_after_it`.
-
-**Open.** A place whose scheme is spelt otherwise, as `s3a://` for a lake at `s3://`, goes by the present variables.

@@ -343,7 +343,8 @@ class Lake:
         given, *rest = self._options
         options = given if storage_options is None else _as_text(storage_options)
         address = os.path.expanduser(uri)
-        is_alike = self._destination and address.partition(":")[0] == self.uri.partition(":")[0]
+        schemes = {_native.address(it).partition(":")[0] for it in (address, self.uri)}
+        is_alike = self._destination and len(schemes) == 1
         parent = self._handle if is_alike and storage_options is None else None
         place = _native.Lake(parent, address, False, options, *rest)
         rates = requests_per_second, bytes_per_second

@@ -371,3 +371,9 @@ impl Snapshot {
         self.0.get()?.table(name).cloned().map(View::new).map_err(raise)
     }
 }
+
+/// What all spellings of a lake's address have in common.
+#[pyfunction]
+pub fn address(uri: &str) -> PyResult<String> {
+    ledgerline::address(uri).map_err(raise)
+}

@@ -31,7 +31,7 @@ mod _native {
     #[pymodule_export]
     use crate::interrupt::end_reads;
     #[pymodule_export]
-    use crate::lake::{Lake, Snapshot, Transaction, wait_for_closing};
+    use crate::lake::{Lake, Snapshot, Transaction, address, wait_for_closing};
     #[pymodule_export]
     use crate::read::{Cursor, Source, View, schema_metadata, spell_uuids};
     #[pymodule_export]

@@ -126,7 +126,7 @@ impl Options {
 }
 
 /// What all spellings of a lake's address have in common, ending in a slash.
-fn address(uri: &str) -> Result<String> {
+pub fn address(uri: &str) -> Result<String> {
     let address = ledgerline_bucket::address(uri)?;
     let mounted = address.starts_with('/').then(|| first_mount_of(address.as_ref()));
     Ok(with_slash(mounted.and_then(|it| it.to_str().map(str::to_owned)).unwrap_or(address)))

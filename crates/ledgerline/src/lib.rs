@@ -80,7 +80,7 @@ pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;
 pub use import::{ImportOptions, ImportReport, sources};
 pub use input::Rows;
-pub use lake::{Lake, Options};
+pub use lake::{Lake, Options, address};
 pub use ledgerline_bucket::Surroundings;
 pub use ledgerline_cleanup::{
     Options as VacuumOptions, Repaired, Report as VacuumReport, Verified,

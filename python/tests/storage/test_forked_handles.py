@@ -95,13 +95,15 @@ def test_a_pickled_table_is_known_however_many_were_opened_after_it(uri, monkeyp
     assert pickle.loads(sent).append(rows(1)).version == 1
 
 
-def test_a_backup_goes_by_the_variables_of_its_lakes_opening(uri, tmp_path, monkeypatch):
-    lake = ll.open(f"{uri}/lake")
+@pytest.mark.parametrize("scheme", ["s3:", "s3a:", "S3:"])
+def test_a_backup_goes_by_the_variables_of_its_lakes_opening(uri, tmp_path, monkeypatch, scheme):
+    lake = ll.open(f"{uri}/lake".replace("s3:", scheme))
     lake.create_table("t", SCHEMA).append(rows(1))
     monkeypatch.chdir(tmp_path)
     with monkeypatch.context() as later:
         later.setenv("AWS_ENDPOINT_URL", f"http://{NO_SERVICE}")
         lake.backup(f"{uri}/vault")
+        lake.backup(f"{uri}/other".replace("s3:", "s3a:"))
         lake.backup("vault")
-    for place in f"{uri}/vault", tmp_path / "vault":
+    for place in f"{uri}/vault", f"{uri}/other", tmp_path / "vault":
         assert ids(ll.open(place).table("t").scan()) == [1]
