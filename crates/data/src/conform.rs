@@ -211,6 +211,10 @@ impl Conform<'_> {
             (given, _) if field.uuid && given.is_string() => masked(array, hidden)
                 .and_then(|texts| uuids::from_texts(&texts, |text| uuids::parse(text).map(Some)))
                 .map_err(misfit),
+            // Under a null struct, pyarrow leaves bytes of no length.
+            (given, Type::FixedBinary(_)) if given.is_binary() => {
+                self.leaf(&masked(array, hidden).map_err(misfit)?, field)
+            }
             _ => self.leaf(array, field),
         }
     }

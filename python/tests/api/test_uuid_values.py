@@ -5,6 +5,7 @@ from uuid import UUID
 
 import ledgerline as ll
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 ONE, TWO = UUID(int=1), UUID(int=2)
@@ -58,3 +59,15 @@ def test_an_iterator_keeps_its_values_beside_uuids_that_are_spelt(lake):
     table = filled(lake, "UUID")
     table.upsert({"k": [str(ONE), TWO], "i": iter([5, 6])})
     assert table.scan().to_arrow().to_pydict() == {"k": [ONE, TWO], "i": [5, 6]}
+
+
+@pytest.mark.parametrize("kind", [pa.uuid(), pa.binary(16)])
+@pytest.mark.parametrize("nullable", [True, False])
+def test_a_null_struct_may_stand_beside_one_with_bytes_of_a_fixed_length(lake, kind, nullable):
+    schema = pa.schema({"id": pa.int64(), "s": pa.struct([pa.field("x", kind, nullable)])})
+    table, value = lake.create_table("t", schema), ONE
+    table.append([{"id": 1, "s": {"x": value.bytes}}, {"id": 2, "s": None}])
+    with pytest.raises(ll.InvalidInputError, match='"x" must be'):
+        table.append([{"id": 3, "s": {"x": b""}}, {"id": 4, "s": None}])
+    saved = table.scan().to_arrow().sort_by("id")["s"].to_pylist()
+    assert saved == [{"x": value if kind == pa.uuid() else value.bytes}, None]
