@@ -4,12 +4,12 @@
 
 **Showed.** A job yielded to a transaction that wrote keys 1 and 2 of a table which the job had not read. A later upsert wrote keys 1 and 3. The job overwrote key 3, which no order gives.
 
-**Cause.** It followed only the keys that it had yielded.
+**Cause.** It follows only the keys that it has yielded.
 
-**Fix.** It follows every key of a rival, and of each write that changes such a key. Such a write is yielded to if it has one of the job's keys, and refuses the job if it is of a kind that nothing yields to. Treating the whole table as read was rejected, since unrelated writes would refuse the job.
+**Tried.** It followed every key of a rival, and of each write that changed such a key, and yielded to those that had one of its own (`e0842df3`). Beside streams such chains soon reach most writes. In an independent black-box check, run by a model, 2 of 30 jobs then dropped a key of an unread table for a plain upsert that was two or three writes away from the rival. Users are promised that a job drops only the keys that it missed, so the check took those rows for lost. Another independent test found a chain across two tables that was still not followed. The fix was undone.
 
-**Test.** `test_a_yield_takes_no_half_of_a_write_that_follows_its_rival`, and the one after it.
+Treating the whole table as read was rejected, since unrelated writes would refuse the job.
 
-**Cost.** It holds those keys in memory, and may take the lock of an unread table in which it has yielded nothing.
+**Open.** A full fix would follow every table's log. Yielding is documented as not serializable, and a transaction that does not yield is safe.
 
-**Open.** A chain of writes is not followed through a table that the job does not write to: `test_a_yield_comes_before_what_follows_its_rival_in_a_third_table`. From reading, nor is it followed from another table into one that the job has read, or through a write that does not list its keys.
+**Test.** `test_a_yield_takes_no_half_of_a_write_that_follows_its_rival` is expected to fail, as are the three after it, or cases of them.

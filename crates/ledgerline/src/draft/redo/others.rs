@@ -2,8 +2,6 @@
 //!
 //! A transaction that it has yielded to elsewhere, a *rival*, must follow it here too, or the tables
 //! would be what neither order gives. So must whatever then changes a key that it has yielded here.
-//! A write that changes any key of a rival's is a *follower*, as is one that changes a follower's. It
-//! becomes a rival only if it also changes one of the transaction's keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,26 +29,6 @@ impl Rival {
     pub fn conflict(&self) -> Error {
         Error::conflict(&self.table, self.commit.mark.version, Reason::SameKey)
     }
-}
-
-/// The keys that rivals and followers have changed in one table.
-#[derive(Clone, Default)]
-pub(super) struct LaterKeys(BTreeSet<u64>);
-
-impl LaterKeys {
-    pub fn add(&mut self, change: &Change) {
-        self.0.extend(claims_of(change));
-    }
-
-    pub fn meets(&self, change: &Change) -> bool {
-        !self.0.is_empty() && claims_of(change).any(|it| self.0.contains(&it))
-    }
-}
-
-fn claims_of(change: &Change) -> impl Iterator<Item = u64> {
-    let by_key = change.by_key.as_ref().and_then(|it| it.keys.get()).map(|it| it.claims());
-    let sets = [by_key, change.keys.as_ref().and_then(|it| it.get()), change.appended.as_ref()];
-    sets.into_iter().flatten().flat_map(|it| it.as_slice().iter().copied())
 }
 
 /// Whether it may have had a condition, which the log lacks and which any new row may meet.
@@ -83,10 +61,6 @@ pub(super) struct Followed {
     first: Change,
     /// The keys that it can yield.
     keys: BTreeSet<u128>,
-    /// Their claims.
-    claims: BTreeSet<u64>,
-    /// Whether a write that is yet to come here may follow a rival and change one of those keys.
-    pub is_watched: bool,
 }
 
 /// Has drafts yield the keys that rivals have changed in their tables, and gives all the rivals that
@@ -95,13 +69,11 @@ pub(super) async fn come_before(
     drafts: &mut [Draft],
     followed: &mut [Followed],
     mut rivals: Rivals,
-    followers: &Rivals,
 ) -> Result<Rivals> {
     let mut tables =
         Vec::from_iter(drafts.iter_mut().zip(followed).filter(|it| it.0.has_written()));
     let is_ours = |id: &TableId| tables.iter().any(|(draft, _)| draft.table.id == *id);
-    let here =
-        rivals.values().chain(followers.values()).filter(|it| it.commit.tables.iter().any(is_ours));
+    let here = rivals.values().filter(|it| it.commit.tables.iter().any(is_ours));
     let Some(from) = here.map(|it| it.commit.mark.time).min() else { return Ok(rivals) };
     fetch_all(&mut tables, from).await?;
     tables.iter_mut().for_each(|(_, it)| it.searched = it.fetched);
@@ -109,9 +81,8 @@ pub(super) async fn come_before(
         // This has the other parts of every transaction that the first read showed.
         fetch_all(&mut tables, from).await?;
     }
-    let (mut drafts, mut followed): (Vec<_>, Vec<_>) = tables.into_iter().unzip();
+    let (mut drafts, followed): (Vec<_>, Vec<_>) = tables.into_iter().unzip();
     let mut claims = vec![BTreeSet::new(); drafts.len()];
-    let mut later = vec![LaterKeys::default(); drafts.len()];
     let parts = followed.iter().enumerate();
     let parts = parts.map(|(index, it)| it.commits.iter().map(move |part| (index, part)));
     // A transaction has one time in all its tables (R8).
@@ -119,33 +90,19 @@ pub(super) async fn come_before(
         &parts.kmerge_by(|a, b| a.1.mark.time < b.1.mark.time).chunk_by(|it| it.1.mark.time)
     {
         let parts = Vec::from_iter(parts);
-        let follows = |(index, part): &&(usize, &Commit)| {
-            part.mark.version <= followed[*index].searched
-                && (followers.contains_key(&part.request) || later[*index].meets(&part.change))
-        };
-        let following = BTreeSet::from_iter(parts.iter().filter(follows).map(|it| it.1.request));
         for &(index, part) in &parts {
-            let is_own = |claim| followed[index].claims.contains(&claim);
-            if followed[index].changes_any(part, &claims[index])
-                || following.contains(&part.request) && claims_of(&part.change).any(is_own)
-            {
+            if followed[index].changes_any(part, &claims[index]) {
                 let table = drafts[index].table.name().to_owned();
                 rivals.entry(part.request).or_insert(Rival { table, commit: part.clone() });
             }
         }
         for (index, part) in parts {
-            if following.contains(&part.request) || rivals.contains_key(&part.request) {
-                later[index].add(&part.change);
-            }
             let Some(rival) = rivals.get(&part.request) else { continue };
             let keys = followed[index].to_yield(drafts[index], &part.change, &claims[index]);
             let keys = keys.ok_or_else(|| rival.conflict())?;
             claims[index].extend(keys.iter().copied().map(KeySet::claim));
             drafts[index].yielded.extend(keys);
         }
-    }
-    for ((draft, it), later) in drafts.iter().zip(&mut followed).zip(later) {
-        it.is_watched = !draft.yielded.is_empty() || !later.0.is_empty() && !it.keys.is_empty();
     }
     Ok(rivals)
 }
@@ -165,7 +122,6 @@ impl Followed {
             let first = draft.edit()?.change.map(Arc::unwrap_or_clone).unwrap_or_default();
             self.first = Change { copied: None, guard: None, ..first };
             self.keys = draft.keys_to_yield().await?;
-            self.claims = self.keys.iter().copied().map(KeySet::claim).collect();
         }
         if self.from.is_none_or(|known| from < known) {
             let before = Target::AsOf(from - Duration::from_micros(1));

@@ -5,11 +5,11 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join_all};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use ledgerline_commit::{Edit, Redo, Saved};
 use ledgerline_format::{Basis, Cause, Change, Filter, IdSet, KeySet, RequestId, conflict};
 
-use super::others::{Followed, LaterKeys, Rival, Rivals, come_before, may_have_condition};
+use super::others::{Followed, Rival, Rivals, come_before, may_have_condition};
 use super::{Revised, Trail};
 use crate::alter::is_out_of_date;
 use crate::draft::Draft;
@@ -108,7 +108,6 @@ pub fn may_answer(drafts: &[Draft], error: &Error) -> bool {
 /// Commits drafts that are ready, and that have been refused once.
 pub async fn commit(drafts: Vec<Draft>, refusal: Error) -> Result<Vec<(Table, Commit)>> {
     let (yielding, others): (Vec<_>, Vec<_>) = drafts.into_iter().partition(Draft::may_yield);
-    let writes_others = others.iter().any(Draft::has_written);
     let begin = async |draft: Draft| {
         let revised = draft.revised().await?;
         let mut whole = revised.as_it_stands();
@@ -118,8 +117,6 @@ pub async fn commit(drafts: Vec<Draft>, refusal: Error) -> Result<Vec<(Table, Co
             revised,
             dropped: 0,
             rivals: Rivals::new(),
-            followers: Rivals::new(),
-            later: writes_others.then(LaterKeys::default),
             conditional: Vec::new(),
         })
     };
@@ -150,10 +147,6 @@ struct Giving {
     dropped: u64,
     /// The transactions that it has yielded to here.
     rivals: Rivals,
-    /// Those that follow, by a key of this table, a write that it has yielded to.
-    followers: Rivals,
-    /// None if it writes to no table in which a follower could be overwritten.
-    later: Option<LaterKeys>,
     /// Those that it missed whose conditions its new rows may meet, so that it cannot come before them.
     conditional: Vec<RequestId>,
 }
@@ -165,19 +158,11 @@ impl Giving {
             let check = conflict::check(self.first.as_deref(), None, &commit.change);
             let (reason, table) =
                 (check.unwrap_or(Some(Reason::SameKey)), self.revised.draft.table.name());
-            let rival = || Rival { table: table.to_owned(), commit: commit.clone() };
-            if let Some(later) = &mut self.later
-                && (reason.is_some() || later.meets(&commit.change))
-            {
-                later.add(&commit.change);
-                if reason.is_none() && commit.tables.len() > 1 {
-                    self.followers.insert(commit.request, rival());
-                }
-            }
             if let Some(dropped) = self.revised.effects.yield_to(&commit.change) {
                 self.dropped += dropped;
                 if reason.is_some() && commit.tables.len() > 1 {
-                    self.rivals.insert(commit.request, rival());
+                    let rival = Rival { table: table.to_owned(), commit: commit.clone() };
+                    self.rivals.insert(commit.request, rival);
                 }
             } else if let Some(reason) = reason {
                 return Err(Error::conflict(table, commit.mark.version, reason));
@@ -225,8 +210,7 @@ struct Yielding {
 impl Yielding {
     /// The drafts that a pass brings up to date.
     fn passing(&self) -> impl Iterator<Item = &Draft> {
-        let others = self.others.iter().zip(&self.followed);
-        let others = others.filter(|it| it.0.may_fill_again() || it.1.is_watched).map(|it| it.0);
+        let others = self.others.iter().filter(|it| it.may_fill_again() || !it.yielded.is_empty());
         self.tables.iter().map(|it| &it.revised.draft).chain(others)
     }
 
@@ -246,8 +230,8 @@ impl Yielding {
         for change in edits.iter_mut().filter_map(|edit| edit.change.as_mut()) {
             Arc::make_mut(change).lock = lock;
         }
-        for (edit, followed) in edits.iter_mut().zip(&self.followed) {
-            if followed.is_watched {
+        for (edit, draft, followed) in izip!(&mut edits, &self.others, &self.followed) {
+            if !draft.yielded.is_empty() {
                 watch(edit, followed.searched);
             }
         }
@@ -293,9 +277,7 @@ impl Redo for Yielding {
             let weights =
                 try_join_all(Vec::from_iter(self.tables.iter_mut().map(Giving::pass))).await?;
             let rivals = self.tables.iter().flat_map(|it| it.rivals.clone()).collect();
-            let followers = self.tables.iter().flat_map(|it| it.followers.clone()).collect();
-            let rivals =
-                come_before(&mut self.others, &mut self.followed, rivals, &followers).await?;
+            let rivals = come_before(&mut self.others, &mut self.followed, rivals).await?;
             try_join_all(Vec::from_iter(self.tables.iter().map(|it| it.check_conditions(&rivals))))
                 .await?;
             let stale = self.others.iter_mut().filter(|it| it.may_fill_again());
