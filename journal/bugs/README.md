@@ -772,3 +772,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A statement with a match under an `OR` was refused beside streams](a-match-under-an-or-was-refused.md)
 - [A join in DuckDB failed on a large `uint64`](duckdb-overflowed-on-a-large-uint64.md)
 - [A null struct was refused beside one with bytes of a fixed length](a-null-struct-refused-fixed-bytes.md)
+- [A statement started again on an emptied source, and deleted every row](a-statement-started-again-on-an-emptied-source.md)

@@ -13,7 +13,7 @@ use ledgerline_data::{Assignments, Keys};
 use crate::draft::Draft;
 use crate::view::filter_of;
 use crate::{
-    Commit, Edit, Error, Expression, Filter, NotRedone, Predicate, Result, Table, TableId, Version,
+    Commit, Edit, Error, Expression, Filter, NotRedone, Predicate, Result, Table, Version,
 };
 
 /// A statement is run from the start this many times at most.
@@ -48,7 +48,7 @@ pub struct Extent {
     /// The keys that it may insert.
     pub inserts: Option<Arc<Keys>>,
     /// The other tables that it has read, and at which versions.
-    pub sources: Vec<(TableId, Version)>,
+    pub sources: Vec<(Table, Version)>,
     /// Whether it may change a row for what those tables lack, as a delete of orphans does.
     pub minds_absence: bool,
 }

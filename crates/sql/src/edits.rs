@@ -95,8 +95,8 @@ pub async fn apply(
         let others = sources
             .views
             .iter()
-            .map(|it| (it.table().id(), it.version()))
-            .filter(|it| it.0 != view.table().id());
+            .map(|it| (it.table().clone(), it.version()))
+            .filter(|it| it.0.id() != view.table().id());
         let extent = redo::extent_of(
             &plan,
             shape,

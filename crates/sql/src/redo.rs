@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, Operator};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use ledgerline::{Edit, Extent, Filter, NotRedone, Result, Statement, TableId};
+use ledgerline::{Edit, Extent, Filter, NotRedone, Result, Statement, Table};
 use ledgerline_data::memory::Allowance;
 use ledgerline_data::{Keys, Shape, key_hashes};
 use ledgerline_expr::language::{may_vary, with_one_nan};
@@ -146,7 +146,7 @@ pub fn extent_of(
     shape: &Shape,
     source: Option<&Source>,
     inserts: bool,
-    sources: Vec<(TableId, ledgerline::Version)>,
+    sources: Vec<(Table, ledgerline::Version)>,
     minds_absence: bool,
 ) -> Extent {
     let joined = source.filter(|it| it.drops_the_rest).map(|it| it.keys.clone());

@@ -371,6 +371,45 @@ def test_an_orphan_beside_another_condition_is_no_match(shop, overtaken, orphan)
     assert ids(shop.table("lines").scan()) == [1, 5]
 
 
+def test_a_sync_goes_by_its_source_as_it_was_though_that_is_emptied(shop, overtaken):
+    shop.sql("CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 0), (9, 0)")
+
+    def rival():
+        shop.sql("DELETE FROM orders")
+        shop.table("t").upsert({"id": [1], "v": [9]})
+
+    overtaken(
+        "MERGE INTO t USING orders o ON t.id = o.id WHEN MATCHED THEN UPDATE SET v = v + 1 "
+        "WHEN NOT MATCHED BY SOURCE THEN DELETE",
+        rival,
+    )
+    assert shop.table("t").scan().to_arrow().to_pylist() == [{"id": 1, "v": 10}]
+
+
+@pytest.mark.parametrize(
+    "reload",
+    [
+        "DELETE FROM orders; INSERT INTO orders VALUES (5)",
+        "INSERT OVERWRITE orders VALUES (5)",
+        "UPDATE orders SET id = 5",
+        "ALTER TABLE orders RENAME COLUMN id TO old, ADD COLUMN id INT",
+        "INSERT INTO orders VALUES (5); ALTER TABLE orders RENAME TO old; "
+        "CREATE TABLE orders (id INT)",
+    ],
+)
+def test_a_statement_does_not_start_again_on_a_source_that_was_reloaded(shop, overtaken, reload):
+    rival = f"{reload}; INSERT INTO lines VALUES (5, 0)"
+    overtaken("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)", lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan()) == [1, 5]
+
+
+def test_nor_does_it_on_another_table_that_has_taken_its_tables_name(shop, overtaken):
+    rival = """INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (5, 0);
+        ALTER TABLE lines RENAME TO old; CREATE TABLE lines AS SELECT 7 AS id"""
+    overtaken("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)", lambda: shop.sql(rival))
+    assert [ids(shop.table(name).scan()) for name in ("old", "lines")] == [[1, 5], [7]]
+
+
 def test_an_update_of_matches_catches_the_rows_of_every_rival(shop, overtaken_thrice):
     rival = "INSERT INTO orders VALUES (7); INSERT INTO lines VALUES (1, 0)"
     slow = overtaken_thrice(lambda: shop.sql(rival))

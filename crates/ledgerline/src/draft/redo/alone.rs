@@ -86,7 +86,7 @@ pub async fn commit(
     let revised = work.revised.ok_or_else(never_begun)?;
     if why == NotRedone::SourceChanged
         && !run.is_last
-        && revised.can_read_again(work.statement.extent()).await?
+        && revised.can_start_again(work.statement.extent()).await?
     {
         return Err(revised.stop(revised.seen + 1, NotRedone::Rewritten));
     }

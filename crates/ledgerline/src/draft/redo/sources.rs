@@ -4,9 +4,10 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use ledgerline_commit::Backlog;
+use ledgerline_format::Change;
 
 use super::Revised;
-use crate::{Error, Extent, Result, TableId, Target, Time, Version};
+use crate::{Error, Extent, Operation, Result, Table, TableId, Target, Time, Version};
 
 impl Revised {
     /// The sources of which a missed transaction has written or read other rows than the statement did.
@@ -16,9 +17,9 @@ impl Revised {
         extent: &Extent,
     ) -> Result<Vec<TableId>> {
         let mut ahead = Vec::new();
-        for &(source, read) in &extent.sources {
+        for &(Table { id: source, .. }, read) in &extent.sources {
             if let Some(last) = missed.commits.iter().rfind(|it| it.tables.contains(&source))
-                && self.may_have_changed(source, read, last.mark.time).await?
+                && self.may_have_had(may_change_rows, source, read, Some(last.mark.time)).await?
             {
                 ahead.push(source);
             }
@@ -26,42 +27,68 @@ impl Revised {
         Ok(ahead)
     }
 
-    /// Whether a source changed before one of the missed commits, whose writer may have relied on that.
+    /// Whether a source gained or changed rows before one of the missed commits, whose writer may have
+    /// relied on them.
     pub(super) async fn has_stale_source(&self, missed: &Backlog, extent: &Extent) -> Result<bool> {
         let Some(last) = missed.commits.last() else { return Ok(false) };
-        for &(source, read) in &extent.sources {
-            if self.may_have_changed(source, read, last.mark.time).await? {
+        let may_bring_rows = |it: &Change| match it.operation {
+            Operation::Delete => false,
+            Operation::Overwrite => !it.add.is_empty(),
+            _ => may_change_rows(it),
+        };
+        for &(Table { id: source, .. }, read) in &extent.sources {
+            if self.may_have_had(may_bring_rows, source, read, Some(last.mark.time)).await? {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Whether all the sources still exist.
-    pub(super) async fn can_read_again(&self, extent: &Extent) -> Result<bool> {
-        for &(source, _) in &extent.sources {
-            match self.base.table().lake.logs().view(source, Target::Latest).await {
-                Err(Error::NotFound(_)) => return Ok(false),
-                view => view?,
-            };
+    /// Whether a new start would find the same tables by their names, and its sources only grown.
+    /// On a source that is being loaded anew, it would take every row for an orphan.
+    pub(super) async fn can_start_again(&self, extent: &Extent) -> Result<bool> {
+        for table in extent.sources.iter().map(|it| &it.0).chain([&self.draft.table]) {
+            match table.lake.writer().table_id(table.name()).await {
+                Ok(id) if id == table.id => {}
+                Ok(_) | Err(Error::NotFound(_)) => return Ok(false),
+                Err(error) => return Err(error),
+            }
+        }
+        let may_take_rows = |it: &Change| {
+            may_change_rows(it)
+                && !matches!(
+                    it.operation,
+                    Operation::Append | Operation::Import | Operation::Upsert
+                )
+        };
+        for &(Table { id: source, .. }, read) in &extent.sources {
+            if self.may_have_had(may_take_rows, source, read, None).await? {
+                return Ok(false);
+            }
         }
         Ok(true)
     }
 
-    /// Whether a table may have had other rows at `time` than in the version `read`.
-    async fn may_have_changed(&self, source: TableId, read: Version, time: Time) -> Result<bool> {
+    /// Whether a table may have had such a change after the version `read`, by `time` or else by now.
+    async fn may_have_had(
+        &self,
+        is_such: impl Fn(&Change) -> bool,
+        source: TableId,
+        read: Version,
+        time: Option<Time>,
+    ) -> Result<bool> {
         let logs = self.base.table().lake.logs();
         let search = async {
-            if logs.view(source, Target::Latest).await?.mark.version <= read {
-                return Ok(false);
+            let mut then = logs.view(source, Target::Latest).await?;
+            if let Some(time) = time.filter(|_| then.mark.version > read) {
+                then = logs.view(source, Target::AsOf(time)).await?;
             }
-            let then = logs.view(source, Target::AsOf(time)).await?;
             if then.mark.version <= read {
                 return Ok(false);
             }
             let mut batches = pin!(then.commits_in(read + 1..=then.mark.version).await?);
             while let Some(commits) = batches.try_next().await? {
-                if commits.iter().any(|it| !it.change.operation.keeps_rows()) {
+                if commits.iter().any(|it| is_such(&it.change)) {
                     return Ok(true);
                 }
             }
@@ -72,4 +99,8 @@ impl Revised {
             result => result,
         }
     }
+}
+
+fn may_change_rows(change: &Change) -> bool {
+    !change.operation.keeps_rows()
 }
