@@ -31,7 +31,7 @@ const CLAIMS: u64 = 64;
 /// A date that is further ahead came from a wrong node.
 const MISDATED: Duration = Duration::from_hours(1);
 /// Between one look at a log that seems damaged and the next.
-const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(1)];
+pub const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(1)];
 
 /// Drops the table that has this name, also if its log cannot be read.
 pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
@@ -77,16 +77,20 @@ pub async fn shut_dropped(writer: &Writer, table: TableId, dropped: Time) -> Res
     Sweep::begin(writer, table.into(), Options::default()).await?.shut().await
 }
 
-/// Fails if a cleaner could not read the table, whatever this process remembers of it. To shut a log
-/// cannot be undone, so damage counts only if it is found again and again.
+/// Fails if a cleaner could not read the table, whatever this process remembers of it.
 pub async fn check_readable(logs: &Logs, table: TableId) -> Result<()> {
-    let look = async || {
+    let look = || async {
         let logs = Logs::new(logs.objects().clone(), Shape::USUAL);
         match logs.settled_or_stopped(&logs.log(table)).await?.state.table.definition {
             Some(_) => Ok(()),
             None => verify_known(&logs, table).await,
         }
     };
+    confirmed(look).await
+}
+
+/// To shut a log cannot be undone, so damage counts only if it is found again and again.
+pub async fn confirmed<F: Future<Output = Result<()>>>(look: impl Fn() -> F) -> Result<()> {
     for pause in PAUSES {
         match look().await {
             Err(Error::Corrupt { .. }) => tokio::time::sleep(pause).await,

@@ -49,7 +49,7 @@ pub use failures::Failures;
 pub use lake::{vacuum_lake, vacuum_lake_log};
 pub use late_copies::withdraw_late_copies;
 pub use pins::{pin, pin_named, pins, unpin, view_of_pin};
-pub use repair::{Damage, Repaired, repair, repair_giving_up, repair_with_damage};
+pub use repair::{CheckFileOf, Repaired, repair, repair_giving_up, repair_verifying};
 pub use subscribers::copy_places;
 pub use table::vacuum_table;
 pub use verify::{Budget, CheckFile, Verified, verify, verify_within};

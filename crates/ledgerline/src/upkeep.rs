@@ -1,12 +1,10 @@
 //! Cleanup and verification.
 
-use std::collections::BTreeMap;
-
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use ledgerline_cleanup as cleanup;
 use ledgerline_data::check_file;
-use ledgerline_format::{DataFile, LogId, TableId, layout};
+use ledgerline_format::{DataFile, LogId, TableId};
 
 use crate::{Error, Lake, Result, Table, Target, VacuumOptions, VacuumReport, Verified};
 
@@ -66,41 +64,18 @@ impl Lake {
     }
 
     /// The same, with leave to give up what cannot be made whole, by the ids that a refusal has given.
-    /// A dropped table's id also gives it up if it fails to verify.
+    /// A dropped table's id also gives it up if it fails to verify after the repair.
     pub fn repair_giving_up(
         &self,
         accept_dates: bool,
         ids: Vec<String>,
     ) -> BoxFuture<'_, Result<cleanup::Repaired>> {
         Box::pin(async move {
-            let damaged = self.damage_in_dropped(&ids).await?;
-            cleanup::repair_with_damage(self.writer(), accept_dates, &ids, damaged).await
-        })
-    }
-
-    /// Verifies the dropped tables with these ids, since a repair by itself reads no data file.
-    async fn damage_in_dropped(
-        &self,
-        ids: &[String],
-    ) -> Result<BTreeMap<TableId, cleanup::Damage>> {
-        let mut damaged = BTreeMap::new();
-        for id in ids {
-            let lake = match self.logs().lake().refresh().await {
-                // The repair may yet mend this log.
-                Err(Error::Corrupt { .. }) => break,
-                lake => lake?,
+            let check = |id: TableId, file| {
+                async move { self.table_by_id(id, &id.to_string()).verify_file(file).await }.boxed()
             };
-            let mut dropped = lake.state.catalog.dropped.keys().copied();
-            let Some(table) = dropped.find(|it| it.to_string() == *id) else { continue };
-            match self.table_by_id(table, id).verify().await {
-                Err(Error::Corrupt { key, problem }) if layout::table_of(&key) == Some(table) => {
-                    damaged.insert(table, cleanup::Damage { key, problem });
-                }
-                Ok(_) | Err(Error::Corrupt { .. } | Error::NotFound(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(damaged)
+            cleanup::repair_verifying(self.writer(), accept_dates, &ids, &check).await
+        })
     }
 
     /// Checks the lake's own log, every table that is not purged, and that they tell of each other.

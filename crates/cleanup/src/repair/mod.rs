@@ -37,9 +37,11 @@ use ledgerline_log::{Head, Logs};
 use ledgerline_manifest::Shape;
 use serde::Serialize;
 
-use self::dropped::dropped_owner;
+pub use self::dropped::CheckFileOf;
+use self::dropped::{dropped_owner, failing_to_verify, tells_of_undrop};
 use self::gaps::find_gap;
 use self::rehearsal::Rehearsal;
+use crate::damaged::PAUSES;
 use crate::listing::Folders;
 
 const TABLES_AT_ONCE: usize = 16;
@@ -52,6 +54,17 @@ pub struct Repaired {
     pub repaired: Vec<String>,
     /// What is still wrong, and what to do about it.
     pub unrepaired: Vec<String>,
+}
+
+impl Repaired {
+    /// Fails only if nothing was changed. The next run would not tell of what this one has done.
+    fn stop_at(&mut self, error: Error) -> Result<()> {
+        if self.repaired.is_empty() {
+            return Err(error);
+        }
+        self.unrepaired.push(format!("it stopped, so run it again: {error}"));
+        Ok(())
+    }
 }
 
 /// Has every log go on without the segments that it has lost, and makes the others agree.
@@ -68,23 +81,63 @@ pub async fn repair_giving_up(
     accept_dates: bool,
     give_up: &[String],
 ) -> Result<Repaired> {
-    repair_with_damage(writer, accept_dates, give_up, BTreeMap::new()).await
+    let (Ended::Done(report) | Ended::Short(report)) =
+        mend(writer, accept_dates, give_up, BTreeMap::new()).await?;
+    Ok(report)
 }
 
-/// The same, given some dropped tables in which the caller has found damage, as in their data files.
-pub async fn repair_with_damage(
+/// The same, and then gives up each dropped table whose id is given, if it still fails to verify.
+///
+/// The repair comes first, since it may mend such a table, find it to be live, or need its notes.
+pub async fn repair_verifying(
+    writer: &Writer,
+    accept_dates: bool,
+    give_up: &[String],
+    check_file: &CheckFileOf<'_>,
+) -> Result<Repaired> {
+    let mut report = match mend(writer, accept_dates, give_up, BTreeMap::new()).await? {
+        Ended::Done(report) if !give_up.is_empty() => report,
+        Ended::Done(report) | Ended::Short(report) => return Ok(report),
+    };
+    let rest = async {
+        let damaged = failing_to_verify(writer.objects(), give_up, check_file).await?;
+        if damaged.is_empty() {
+            return Ok(());
+        }
+        let (Ended::Done(later) | Ended::Short(later)) =
+            mend(writer, false, give_up, damaged).await?;
+        report.repaired.extend(later.repaired);
+        report.unrepaired = later.unrepaired;
+        Ok(())
+    };
+    if let Err(error) = Box::pin(rest).await {
+        report.stop_at(error)?;
+    }
+    Ok(report)
+}
+
+/// How far a repair has got.
+enum Ended {
+    /// It has taken every step.
+    Done(Repaired),
+    /// It was refused, or stopped half-way.
+    Short(Repaired),
+}
+
+/// Rehearses a repair, and then does it. The `damaged` tables are dropped ones that are not to be read.
+async fn mend(
     writer: &Writer,
     accept_dates: bool,
     give_up: &[String],
     damaged: BTreeMap<TableId, Damage>,
-) -> Result<Repaired> {
+) -> Result<Ended> {
     let real = writer.objects();
     real.require_lake().await?;
     Sent::begin_steps();
     let Repair { torn, gap, report, damaged, .. } =
         rehearse(writer, accept_dates, give_up, damaged).await?;
     match (gap, damaged.values().next()) {
-        _ if torn.is_empty() && report.repaired.is_empty() => return Ok(report),
+        _ if torn.is_empty() && report.repaired.is_empty() => return Ok(Ended::Done(report)),
         _ if torn.is_empty() => {}
         (Some(key), _) => {
             return Err(Error::corrupt(&key, format!("it is lost: {}", torn.join("; "))));
@@ -92,21 +145,16 @@ pub async fn repair_with_damage(
         (None, Some(Damage { key, problem })) => {
             return Err(Error::corrupt(key, format!("{problem}: {}", torn.join("; "))));
         }
-        (None, None) => return Ok(Repaired { repaired: Vec::new(), unrepaired: torn }),
+        (None, None) => return Ok(Ended::Short(Repaired { repaired: Vec::new(), unrepaired: torn })),
     }
 
     let mut repair = Repair { damaged, ..Repair::new(writer, real.clone(), give_up) };
     let outcome = Box::pin(repair.run(accept_dates)).await;
     repair.writer.close().await;
-    let mut report = repair.report;
+    let (mut report, is_done) = (repair.report, outcome.is_ok() && repair.torn.is_empty());
     report.unrepaired.extend(repair.torn);
-    match outcome {
-        Err(error) if report.repaired.is_empty() => return Err(error),
-        // The next run would not tell of what this one has done.
-        Err(error) => report.unrepaired.push(format!("it stopped, so run it again: {error}")),
-        Ok(()) => {}
-    }
-    Ok(report)
+    outcome.or_else(|error| report.stop_at(error))?;
+    Ok(if is_done { Ended::Done(report) } else { Ended::Short(report) })
 }
 
 /// Runs a repair in memory, and begins again if a cleaner overtakes it or a dropped table stops it.
@@ -117,7 +165,7 @@ async fn rehearse(
     mut damaged: BTreeMap<TableId, Damage>,
 ) -> Result<Repair> {
     let real = writer.objects();
-    let mut overtaken = 0;
+    let (mut overtaken, mut pauses) = (0, BTreeMap::new());
     while overtaken < REHEARSALS {
         let bucket = Arc::new(Rehearsal::of(real.clone()));
         let objects = Objects::new(bucket, real.env().clone(), real.policy());
@@ -132,7 +180,17 @@ async fn rehearse(
                 let Some(table) = table.filter(|it| !damaged.contains_key(it)) else {
                     return Err(Error::Corrupt { key, problem });
                 };
-                damaged.insert(table, Damage { key, problem });
+                // One bad read is enough to offer a table, but not to shut it.
+                if give_up.contains(&table.to_string())
+                    && let Some(pause) = pauses.entry(table).or_insert(PAUSES.iter()).next()
+                {
+                    tokio::time::sleep(*pause).await;
+                } else if tells_of_undrop(real, table).await? {
+                    let why = "its table is live, by an undrop that the lake's log has lost";
+                    return Err(Error::corrupt(&key, format!("{problem}: put it back, as {why}")));
+                } else {
+                    damaged.insert(table, Damage { key, problem });
+                }
             }
             outcome => return outcome.map(|()| rehearsal),
         }
@@ -140,13 +198,11 @@ async fn rehearse(
     Err(another_writer())
 }
 
-/// An object that no repair can mend.
-#[derive(Clone, Debug)]
-pub struct Damage {
-    /// The object's key.
-    pub key: String,
-    /// What is wrong with it.
-    pub problem: String,
+/// An object that no repair can mend, and what is wrong with it.
+#[derive(Clone)]
+struct Damage {
+    key: String,
+    problem: String,
 }
 
 struct Repair {

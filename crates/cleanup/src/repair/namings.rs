@@ -36,6 +36,9 @@ impl Repair {
                 if catalog.name_of(table).is_some() {
                     return Err(Error::Corrupt { key, problem });
                 }
+                if let Ok(head) = head {
+                    self.give_up_subscribers(table, &head.state.table).await?;
+                }
                 self.give_up_dropped(table, catalog, &format!("lacks a sound {key}")).await?;
                 continue;
             }

@@ -210,10 +210,15 @@ impl Repair {
             };
             let loser =
                 record.output.filter(|_| place.standing() == Standing::Lost).unwrap_or(table);
-            self.strand(loser, &format!("subscriber-{:016x}", record.id), format!(
+            self.strand(loser, &subscriber_id(record), format!(
                 "the subscriber {name:?} {why}: unsubscribe it, and say where it is to begin again"
             ));
         }
         Ok(())
     }
+}
+
+/// What a user names a subscriber by.
+pub fn subscriber_id(record: &Subscriber) -> String {
+    format!("subscriber-{:016x}", record.id)
 }
