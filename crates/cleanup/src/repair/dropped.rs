@@ -36,7 +36,8 @@ pub async fn dropped_owner(objects: &Objects, key: &str) -> Result<Option<TableI
 /// Whether what can still be read of a table's log shows it in use after the drop that the lake has.
 pub async fn tells_of_undrop(objects: &Objects, table: TableId) -> Result<bool> {
     let logs = Logs::new(objects.clone(), Shape::USUAL);
-    let (log, dropped) = (logs.log(table), logs.lake().refresh().await?.state.catalog.named_at(table));
+    let (log, dropped) =
+        (logs.log(table), logs.lake().refresh().await?.state.catalog.named_at(table));
     let keys = Listing::all(log.id(), "log/").keys(objects).await?;
     let positions = BTreeSet::from_iter(keys.iter().filter_map(|key| segment_at(log.id(), key)));
     for position in positions.into_iter().rev() {

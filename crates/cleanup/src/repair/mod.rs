@@ -145,7 +145,9 @@ async fn mend(
         (None, Some(Damage { key, problem })) => {
             return Err(Error::corrupt(key, format!("{problem}: {}", torn.join("; "))));
         }
-        (None, None) => return Ok(Ended::Short(Repaired { repaired: Vec::new(), unrepaired: torn })),
+        (None, None) => {
+            return Ok(Ended::Short(Repaired { repaired: Vec::new(), unrepaired: torn }));
+        }
     }
 
     let mut repair = Repair { damaged, ..Repair::new(writer, real.clone(), give_up) };

@@ -6,6 +6,7 @@ mod damaged;
 mod early;
 mod frozen;
 mod gaps;
+mod giving_up;
 mod lifetimes;
 mod losses;
 mod open_parts;
