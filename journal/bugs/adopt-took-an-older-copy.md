@@ -4,8 +4,12 @@
 
 **Showed.** A table had caught up with its source. Adopting an older copy of that source, in another folder, took the newer rows away with no warning. The table's history still had them.
 
-**Cause.** A copy has its original's id, and the table does not record which version it adopted.
+**Cause.** A copy has its original's id, and the table did not record which version it adopted.
 
-**Open.** A refusal needs that version in the format. It was not built.
+**Fix.** The property `adopted-metadata`, which already orders Iceberg's metadata files, now notes the Delta version too, and an earlier one is refused.
 
-**Test.** `test_an_older_copy_of_a_delta_table_does_not_take_a_table_backwards` is expected to fail.
+**Cost.** A catch-up with a later Delta version makes a version here even if no row has changed. So does the first one after an upgrade.
+
+**Open.** A table that an earlier release adopted has no note until its next catch-up. A copy that has been written to, and has got as far as its original, passes for the source that has moved.
+
+**Test.** `test_an_older_copy_of_a_delta_table_does_not_take_a_table_backwards`.

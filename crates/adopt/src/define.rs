@@ -18,7 +18,7 @@ use crate::inventory::{Format, Inventory, is_comparable, refuse};
 
 /// A source's id is not taken beyond this, so that the table never runs out of them.
 const HIGHEST_ID: ColumnId = 1 << 20;
-/// The property that has the [order](Inventory::order) of the last metadata file.
+/// The property that has the [order](Inventory::order) of the last source that was read.
 const ORDER: &str = "adopted-metadata";
 const ANEW: &str = "drop the table, and adopt the source anew";
 
@@ -46,7 +46,7 @@ pub fn definition(
         if !needed.all(|id| next.fields.iter().any(|field| field.id == *id)) {
             return Err(refuse(format!("the loss of a key's or a partition's column: {ANEW}")));
         }
-        inventory.order.map_or(Ok(()), |order| move_on_to(next, order))?;
+        inventory.order.map_or(Ok(()), |order| move_on_to(next, inventory.format, order))?;
         next.properties.extend(inventory.notes.iter().cloned());
         inventory.defaulted.retain_mut(|id| ids.get(id).map(|own| *id = *own).is_some());
         for entry in &mut inventory.files {
@@ -56,16 +56,19 @@ pub fn definition(
     })
 }
 
-/// Fails if the table has followed a later metadata file.
-fn move_on_to(next: &mut Definition, order: (i64, i64)) -> Result<()> {
+/// Fails if the table has followed a later state of its source.
+fn move_on_to(next: &mut Definition, format: Format, order: (i64, i64)) -> Result<()> {
     let last = next.properties.insert(ORDER.to_owned(), format!("{} {}", order.0, order.1));
-    let last = last.and_then(|it| it.split(' ').filter_map(|it| it.parse().ok()).collect_tuple());
-    if last <= Some(order) {
-        return Ok(());
-    }
-    Err(Error::InvalidInput(format!(
-        "the table has followed a later metadata file than this: name the newest, or {ANEW}"
-    )))
+    let last: Option<(i64, i64)> =
+        last.and_then(|it| it.split(' ').filter_map(|it| it.parse().ok()).collect_tuple());
+    let Some((later, _)) = last.filter(|last| *last > order) else { return Ok(()) };
+    let what = match format {
+        Format::Delta => {
+            format!("version {later} of its source, and this copy ends at {}", order.0)
+        }
+        _ => "a later metadata file than this".to_owned(),
+    };
+    Err(Error::InvalidInput(format!("the table has followed {what}: name the newest, or {ANEW}")))
 }
 
 /// Whether the next definition would say nothing new.

@@ -35,7 +35,8 @@ pub struct Inventory {
     /// Tells it from any other source.
     pub source: String,
     pub version: Option<i64>,
-    /// The sequence number and the time of an Iceberg metadata file, which a caller may name out of order.
+    /// The sequence number and the time of an Iceberg metadata file, or a Delta version and 0. A caller
+    /// may name an older file or copy after a newer one.
     pub order: Option<(i64, i64)>,
     /// An id above zero is the source's own, and its files may have it. Others are provisional.
     pub fields: Vec<Field>,

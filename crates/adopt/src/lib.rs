@@ -48,7 +48,7 @@ pub struct AdoptOptions {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct AdoptReport {
     /// The version that has the source's rows. If the table had them already, one is made only to note
-    /// a later Iceberg metadata file.
+    /// a later Delta version or Iceberg metadata file.
     pub version: Version,
     /// Whether it created the table.
     pub created: bool,

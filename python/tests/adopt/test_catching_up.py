@@ -1,12 +1,14 @@
 """Sources whose files, folders or metadata disagree with each other."""
 
 import json
+import shutil
 
 import ledgerline as ll
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from conftest import ids
+from deltalake import DeltaTable, write_deltalake
 
 from adopt import iceberg_table, put
 
@@ -26,6 +28,24 @@ def test_an_older_iceberg_metadata_file_does_not_take_a_table_backwards(lake, so
     theirs.append(pa.table({"id": [2]}))
     lake.adopt("t", theirs.metadata_location)
     assert ids(lake.table("t").scan()) == [1, 2]
+
+
+def test_an_older_copy_of_a_delta_table_does_not_take_a_table_backwards(lake, source, tmp_path):
+    copy = tmp_path / "copy"
+    write_deltalake(source, pa.table({"id": [1]}))
+    shutil.copytree(source, copy)
+    write_deltalake(source, pa.table({"id": [2]}), mode="append")
+    version = lake.adopt("t", source).version
+    with pytest.raises(ll.InvalidInputError, match="version 1 of its source"):
+        lake.adopt("t", copy)
+    assert lake.adopt("t", source).version == version
+    assert ids(lake.table("t").scan()) == [1, 2]
+
+    shutil.copytree(source, copy, dirs_exist_ok=True)
+    assert lake.adopt("t", copy).rows == 2
+    DeltaTable(copy).restore(0)
+    lake.adopt("t", copy)
+    assert ids(lake.table("t").scan()) == [1]
 
 
 def test_the_default_that_spark_gave_a_parquet_table_does_not_become_null(lake, source):

@@ -2,15 +2,12 @@
 
 import contextlib
 import re
-import shutil
 
 import ledgerline as ll
-import pyarrow as pa
 import pyarrow.fs
 import pytest
 from adopt import put
-from conftest import endpoint, ids
-from deltalake import write_deltalake
+from conftest import endpoint
 
 from known_issues import known, or_refused, values
 
@@ -59,14 +56,3 @@ def test_an_import_misses_no_file_that_alone_is_hidden(uri, proxy, source):
             stream.write(put(source / "a.parquet", {"id": [id]}).read_bytes())
     with or_refused():
         assert lake.import_files("t", f"{uri}-old").rows == 2
-
-
-@known("a table does not record which version of its source it has")
-def test_an_older_copy_of_a_delta_table_does_not_take_a_table_backwards(lake, tmp_path):
-    write_deltalake(tmp_path / "live", pa.table({"id": [1]}))
-    shutil.copytree(tmp_path / "live", tmp_path / "copy")
-    write_deltalake(tmp_path / "live", pa.table({"id": [2]}), mode="append")
-    lake.adopt("t", tmp_path / "live")
-    with or_refused():
-        lake.adopt("t", tmp_path / "copy")
-    assert ids(lake.table("t").scan()) == [1, 2]

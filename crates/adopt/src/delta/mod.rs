@@ -69,6 +69,7 @@ pub async fn read(store: Store<'_>, root: &str) -> Result<Option<Inventory>> {
         root: root.to_owned(),
         source: metadata.id.clone(),
         version: Some(version.cast_signed()),
+        order: Some((version.cast_signed(), 0)),
         stored: schema.names.iter().map(stored).collect(),
         partitions: partitions.iter().map(|field| (field.id, Transform::Identity)).collect(),
         warnings: rules.chain(zoned).collect(),
