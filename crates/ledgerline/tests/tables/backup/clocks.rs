@@ -112,3 +112,36 @@ fn a_copier_whose_clock_is_fast_claims_no_time_to_come() {
         assert!(matches!(later, Err(Error::Unavailable(_))));
     });
 }
+
+/// A fast clock elsewhere dates the cut after the transaction, so only its verdict's position bars it.
+#[test]
+fn a_round_has_no_note_of_a_verdict_that_its_lake_log_lacks() {
+    let runs = on_each_seed(0..48, |seed| {
+        simulate(Box::pin(async move {
+            let sites = Sites::new(Profile::S3, seed);
+            let (lake, fast) = (open(&sites.home), open_ahead(&sites.home, 60 * SECOND));
+            for name in ["a", "b", "ahead"] {
+                create(&lake, name, DAY, true).await;
+            }
+            sites.back_up().await.unwrap();
+            fill(&fast.table("ahead").await.unwrap(), 0..1).await;
+            amid_a_round(&sites, seed, async {
+                // The second one's parts bring the notes of the first.
+                for id in 0..2 {
+                    let transaction = lake.transaction(Isolation::default());
+                    for name in ["a", "b"] {
+                        let table = transaction.table(name).await.unwrap();
+                        table.append(rows(&[(id, id)])).await.unwrap();
+                    }
+                    transaction.commit().await.unwrap();
+                }
+            })
+            .await;
+            open(&sites.away).verify(|_, _| ()).await.unwrap();
+            let saved = count(&sites.away, "a").await;
+            assert_eq!(count(&sites.away, "b").await, saved);
+            saved
+        }))
+    });
+    assert!([0, 2].iter().all(|rows| runs.iter().any(|(_, saved)| saved == rows)), "{runs:?}");
+}
