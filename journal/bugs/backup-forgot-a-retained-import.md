@@ -6,6 +6,8 @@
 
 **Cause.** A copier that starts goes by the newest checkpoint that the backup has, and a restore empties its record of imports.
 
-**Open.** No fix was tried. It takes a record in the backup, or a search of every table's retained log at each start.
+**Fix.** Each round lists the tables whose imports no newest checkpoint tells of, and the next copier goes by that. After a round that has no such list, it searches the backup's retained versions once. A search at every start was rejected, since it would read every table's whole retained log.
 
-**Test.** `test_a_later_backup_names_an_import_that_only_a_retained_version_holds` is expected to fail.
+**Cost.** A round is a few bytes longer for each such table. The first run on an earlier release's backup reads the retained logs once more. Such a table stays among those that `leave_outside` names, like any that has had an import, but it is refused only while a version needs the file.
+
+**Test.** `test_a_later_backup_names_an_import_that_only_a_retained_version_holds`.

@@ -1,5 +1,7 @@
 //! The records by which a backup moves all its logs on at once. `spec/backup.md` has the rules.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Bookmark, Floor, Hint, LogId, Position, TableId, Time, codec, layout};
@@ -46,13 +48,17 @@ pub struct Round {
     /// round that copied it. Their logs stay as that round left them.
     #[serde(default)]
     pub stopped: Vec<(TableId, Time)>,
+    /// The tables that have had imported files, though their newest checkpoints tell of none, as after a
+    /// restore. Earlier releases did not say.
+    #[serde(default)]
+    pub imports: Option<BTreeSet<TableId>>,
 }
 
 impl Round {
     /// One that says nothing but its phase.
     pub fn new(id: u64, phase: Phase) -> Self {
-        let (witnesses, steps, stopped) = Default::default();
-        Self { id, phase, witnesses, steps, origin: None, checked: false, time: None, stopped }
+        let (witnesses, steps, origin, time, stopped, imports) = Default::default();
+        Self { id, phase, witnesses, steps, origin, checked: false, time, stopped, imports }
     }
 
     /// The time at which the backup's copy of a log stops, if it goes no further.

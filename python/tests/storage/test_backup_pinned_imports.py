@@ -1,4 +1,4 @@
-"""A pin may be all that still holds an imported file."""
+"""A pin or an earlier version may be all that still holds an imported file."""
 
 import ledgerline as ll
 import pyarrow.parquet as pq
@@ -21,7 +21,6 @@ def test_a_backup_is_refused_if_a_pin_holds_an_import_that_a_restore_undid(folde
     assert list(lake.backup(tmp_path / "backup", leave_outside=True).outside) == ["t"]
 
 
-@pytest.mark.xfail(strict=True, reason="the newest checkpoint has forgotten the import")
 def test_a_later_backup_names_an_import_that_only_a_retained_version_holds(folder, tmp_path):
     lake, file = ll.open(folder), tmp_path / "outside.parquet"
     table = lake.create_table("t", SCHEMA)
@@ -33,3 +32,5 @@ def test_a_later_backup_names_an_import_that_only_a_retained_version_holds(folde
         table.append(rows(3))
     lake.backup(tmp_path / "backup", leave_outside=True)
     assert list(lake.backup(tmp_path / "backup", leave_outside=True).outside) == ["t"]
+    with pytest.raises(ll.InvalidInputError, match="outside the lake"):
+        lake.backup(tmp_path / "backup")

@@ -1,5 +1,6 @@
 //! Staging one log's new segments.
 
+mod imports;
 mod original;
 mod referred;
 mod samples;
@@ -12,7 +13,6 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::backup::{Cleaning, Step, progress_key, staged_key};
-use ledgerline_format::feature::ADOPTED_FILES;
 use ledgerline_format::layout;
 use ledgerline_format::{
     Action, Checkpoint, Commit, FileName, Floor, Hint, IdSet, LogId, Position, Proposal, Record,
@@ -22,6 +22,7 @@ use ledgerline_log::{Floors, Head, Log};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use self::imports::if_it_imports;
 use self::referred::snapshots;
 use super::cut::Cut;
 use super::descent::Descent;
@@ -89,6 +90,8 @@ pub struct LogCopy {
     snapshots: BTreeSet<FileName>,
     pub told: Told,
     has_imports: bool,
+    /// The last checkpoint that was seen to tell of an import.
+    imports_at: Option<Checkpoint>,
     /// The snapshots of the pins that `has_imports` has taken in.
     seen_pins: BTreeSet<FileName>,
     /// Whether the table was found to need none of its imported files, and has gained none since.
@@ -114,7 +117,8 @@ impl LogCopy {
         let (state, newest) = (head.state.clone(), head.state.checkpoints.newest());
         let files = Some(state.table.mark.version.max(state.fence.oldest));
         let mut staged = Progress { state, files, checked: true, ..Progress::default() };
-        let mut has_imports = !log.base(newest).await?.manifest.imported.is_empty()
+        let mut imports_at = if_it_imports(&log, newest).await?;
+        let mut has_imports = imports_at.is_some()
             || head.tail.commits().iter().any(|commit| imports(&commit.change));
         if resumes
             && let Some(noted) =
@@ -122,9 +126,8 @@ impl LogCopy {
             && noted.checked
             && noted.state.position > end
         {
-            let newest = noted.state.checkpoints.newest();
-            has_imports |=
-                noted.has_imports || !log.base(newest).await?.manifest.imported.is_empty();
+            imports_at = if_it_imports(&log, noted.state.checkpoints.newest()).await?;
+            has_imports |= noted.has_imports || imports_at.is_some();
             staged = Progress { floor: noted.floor.filter(|it| it.position() > end), ..noted };
         }
         let (floors, files, pieces, told) = Default::default();
@@ -141,6 +144,7 @@ impl LogCopy {
             snapshots,
             told,
             has_imports,
+            imports_at,
             seen_pins: BTreeSet::new(),
             is_all_inside: false,
             is_stopped: false,
@@ -150,40 +154,6 @@ impl LogCopy {
     /// Its state, as far as it is staged.
     pub fn state(&self) -> &State {
         &self.staged.state
-    }
-
-    /// Whether the table has ever had a file outside the lake.
-    pub fn has_imports(&self) -> bool {
-        let is_import = |it: &Action| matches!(it, Action::Change(it) if imports(it));
-        self.has_imports
-            || self.state().queue.iter().any(|entry| is_import(&entry.action))
-            || self.state().definitions().any(|it| it.has_feature(ADOPTED_FILES))
-    }
-
-    /// A restore makes a table forget its imports, though a pin may still hold them.
-    pub async fn note_pinned_imports(&mut self) -> Result<()> {
-        let pins = Vec::from_iter(self.state().table.pins.values().cloned());
-        for pin in &pins {
-            if self.has_imports || self.seen_pins.contains(&pin.snapshot) {
-                continue;
-            }
-            drop(self.transfer.pace.turn(1, 0).await);
-            match self.transfer.source.pinned(&self.source(), pin).await {
-                Ok(view) => self.has_imports = !view.base.manifest.imported.is_empty(),
-                // The pin has gone since the cut, or the original cannot read it either.
-                Err(error) if is_overtaken(&error) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        self.seen_pins = pins.iter().map(|it| it.snapshot).collect();
-        Ok(())
-    }
-
-    /// Whether it takes a look at the table's versions to rule out that they have such a file.
-    pub fn may_need_outside(&self) -> bool {
-        let is_import = |it: &Action| matches!(it, Action::Change(it) if imports(it));
-        self.has_imports() && !self.is_all_inside
-            || self.state().queue.iter().any(|entry| is_import(&entry.action))
     }
 
     /// Its last position in the last round.

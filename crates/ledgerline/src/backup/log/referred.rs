@@ -78,7 +78,9 @@ impl LogCopy {
         let pieces = BTreeSet::from_iter(root.manifest.pieces().chain(own));
         let new = Vec::from_iter(pieces.difference(&self.pieces).map(|name| self.piece(*name)));
         self.transfer.ensure(new).await?;
-        self.has_imports |= !root.manifest.imported.is_empty();
+        if !root.manifest.imported.is_empty() {
+            (self.has_imports, self.imports_at) = (true, Some(checkpoint));
+        }
         self.pieces = pieces;
         Ok(root.state)
     }

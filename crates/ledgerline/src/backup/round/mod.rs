@@ -108,7 +108,7 @@ impl Copier {
                 let lake = self.transfer.copy.logs().lake().refresh().await?;
                 self.open(tables(&lake.state.catalog).map(LogId::from).collect(), false).await?;
                 self.base = None;
-                self.check_inside(&lake.state.catalog).boxed().await?;
+                self.check_inside(&lake.state.catalog, &last).boxed().await?;
                 return Ok(self.report(&lake.state.catalog, coverage.next.min(coverage.last)));
             }
             let saved = match self.stage(&last).boxed().await {
@@ -227,7 +227,7 @@ impl Copier {
         if self.logs[&LogId::Lake].saved() == 0 || !last.checked {
             verify_agreement(&self.transfer.source).await?;
         }
-        self.check_inside(&cut.lake.catalog).await?;
+        self.check_inside(&cut.lake.catalog, last).await?;
         if Descent::of(&self.transfer, Some(last)).await? != self.descent {
             let why = "the lake was a backup, and was taken over while it was copied: try again";
             return Err(Error::Unavailable(why.to_owned()));
@@ -368,7 +368,9 @@ impl Copier {
         let claimed = last.time.filter(|time| *time <= latest);
         let is_recent = claimed.is_some_and(|last| coverage.next.since(last) < IDLE_EVERY);
         let time = claimed.max(Some(coverage.next.max(cut.newest)));
-        let round = Round { steps, stopped, time, ..self.round(Phase::Saved, &cut.lake.catalog) };
+        let imports = Some(self.logs.values().filter_map(LogCopy::with_hidden_imports).collect());
+        let round =
+            Round { steps, stopped, time, imports, ..self.round(Phase::Saved, &cut.lake.catalog) };
         let is_same = round.steps.is_empty() && round.origin == last.origin;
         if is_same && is_recent && self.base == Some(number) {
             return Ok((self.last_round().await?.0 == number).then_some((number, round)));

@@ -1,6 +1,7 @@
 //! What must hold before a round is saved, beyond each log being sound by itself.
 
 use ledgerline_cleanup::check_has_verdicts;
+use ledgerline_format::backup::Round;
 use ledgerline_format::{Catalog, LogId, layout};
 
 use super::{Copier, tables};
@@ -35,7 +36,8 @@ impl Copier {
     }
 
     /// Fails if the backup would lack rows that lie outside the lake, unless it was told to leave them.
-    pub(super) async fn check_inside(&mut self, catalog: &Catalog) -> Result<()> {
+    pub(super) async fn check_inside(&mut self, catalog: &Catalog, last: &Round) -> Result<()> {
+        each(Vec::from_iter(self.logs.values_mut().map(|log| log.recall_imports(last)))).await?;
         each(Vec::from_iter(self.logs.values_mut().map(LogCopy::note_pinned_imports))).await?;
         let mut lacking = Vec::new();
         for table in
