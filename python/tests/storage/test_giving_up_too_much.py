@@ -1,4 +1,4 @@
-"""`repair --give-up` with a dropped table's id takes no more than it must, and says what it takes."""
+"""Giving up a dropped table takes no more than it must, and says what it takes."""
 
 import shutil
 
