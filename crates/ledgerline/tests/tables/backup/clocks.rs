@@ -113,35 +113,43 @@ fn a_copier_whose_clock_is_fast_claims_no_time_to_come() {
     });
 }
 
-/// A fast clock elsewhere dates the cut after the transaction, so only its verdict's position bars it.
+/// A fast clock elsewhere dates the cut after every transaction, so only their positions bar them.
 #[test]
-fn a_round_has_no_note_of_a_verdict_that_its_lake_log_lacks() {
-    let runs = on_each_seed(0..48, |seed| {
-        simulate(Box::pin(async move {
-            let sites = Sites::new(Profile::S3, seed);
-            let (lake, fast) = (open(&sites.home), open_ahead(&sites.home, 60 * SECOND));
-            for name in ["a", "b", "ahead"] {
-                create(&lake, name, DAY, true).await;
-            }
-            sites.back_up().await.unwrap();
-            fill(&fast.table("ahead").await.unwrap(), 0..1).await;
-            amid_a_round(&sites, seed, async {
-                // The second one's parts bring the notes of the first.
-                for id in 0..2 {
-                    let transaction = lake.transaction(Isolation::default());
-                    for name in ["a", "b"] {
-                        let table = transaction.table(name).await.unwrap();
-                        table.append(rows(&[(id, id)])).await.unwrap();
-                    }
-                    transaction.commit().await.unwrap();
+fn a_round_has_no_note_or_part_from_past_its_lake_log() {
+    on_seeds(async |sites| {
+        let (lake, fast) = (open(&sites.home), open_ahead(&sites.home, 3 * SECOND / 2));
+        let tables = [create(&lake, "a", DAY, true).await, create(&lake, "b", DAY, true).await];
+        create(&lake, "ahead", DAY, true).await;
+        let ahead = fast.table("ahead").await.unwrap();
+        let writes = async {
+            for id in 0.. {
+                let transaction = lake.transaction(Isolation::default());
+                for name in ["a", "b"] {
+                    transaction.table(name).await.unwrap().append(rows(&[(id, id)])).await.unwrap();
                 }
-            })
-            .await;
-            open(&sites.away).verify(|_, _| ()).await.unwrap();
-            let saved = count(&sites.away, "a").await;
-            assert_eq!(count(&sites.away, "b").await, saved);
-            saved
-        }))
+                transaction.commit().await.unwrap();
+            }
+        };
+        let rounds = async {
+            for _ in 0..4 {
+                sites.back_up().await.unwrap();
+                let copy = open(&sites.away);
+                let end = copy.logs().lake().refresh().await.unwrap().state.position;
+                for table in &tables {
+                    let state = &copy.logs().log(table.id()).refresh().await.unwrap().state;
+                    assert!(state.table.mark.lake <= end);
+                    assert!(state.undecided().all(|part| part.since <= end));
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = Box::pin(rounds) => {}
+            () = Box::pin(writes) => {}
+            () = Box::pin(fill(&ahead, 0..i64::MAX)) => {}
+        }
+        let saved = count(&sites.away, "a").await;
+        assert!(saved > 0);
+        assert_eq!(count(&sites.away, "b").await, saved);
     });
-    assert!([0, 2].iter().all(|rows| runs.iter().any(|(_, saved)| saved == rows)), "{runs:?}");
 }
