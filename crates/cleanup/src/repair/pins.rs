@@ -37,6 +37,13 @@ impl Repair {
                     pins::pin_one(&self.writer, name, &view, &named).await.map(|()| true)
                 };
                 match restore.await {
+                    // It can still be read there, but the next vacuum may take its files.
+                    Ok(false) if self.heads.get(&table).is_some_and(has_released) => {
+                        self.report.unrepaired.push(format!(
+                            "the pin {pin:?} no longer holds version {version} of {name:?}, which \
+                             has released it: pin that again if you need it, and unpin this one"
+                        ));
+                    }
                     Ok(false) => {}
                     Ok(true) => self
                         .did(format!("the pin {pin:?} holds version {version} of {name:?} again")),
