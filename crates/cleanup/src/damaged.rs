@@ -35,6 +35,11 @@ pub const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_se
 
 /// Drops the table that has this name, also if its log cannot be read.
 pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
+    drop_ending_pins(writer, name, false).await
+}
+
+/// A damaged table that a pin holds is refused, unless the drop `may_end_pins`.
+pub async fn drop_ending_pins(writer: &Writer, name: &str, may_end_pins: bool) -> Result<()> {
     let (logs, table) = (writer.logs(), writer.table_id(name).await?);
     let is_gone = match check_readable(logs, table).await {
         // Damage to the lake's own log is no reason to shut a table's.
@@ -47,8 +52,7 @@ pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
             return Ok(());
         }
     };
-    let mut pins = crate::pins(logs).await?.into_iter();
-    if let Some((pin, _)) = pins.find(|(_, pin)| pin.tables.values().any(|(id, _)| *id == table)) {
+    if !may_end_pins && let Some(pin) = pin_holding(logs, table).await? {
         return Err(Error::InvalidInput(format!(
             "the table {name:?} is damaged, and a drop would end the pin {pin:?}: mend the table, \
              or unpin that first"
@@ -67,6 +71,12 @@ pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
         )),
         error => error,
     })
+}
+
+/// The name of a pin that holds the table.
+pub async fn pin_holding(logs: &Logs, table: TableId) -> Result<Option<String>> {
+    let mut pins = crate::pins(logs).await?.into_iter();
+    Ok(pins.find(|(_, pin)| pin.tables.values().any(|(id, _)| *id == table)).map(|(name, _)| name))
 }
 
 /// Shuts the log of the table that was dropped at this time, as if it had been dropped while damaged.
@@ -207,8 +217,7 @@ impl Sweep<'_> {
                 return Ok(false);
             }
         }
-        let pins = crate::pins(self.logs).await?;
-        Ok(!pins.values().flat_map(|pin| pin.tables.values()).any(|(id, _)| *id == table))
+        Ok(pin_holding(self.logs, table).await?.is_none())
     }
 
     /// Purges a table without reading its log, unless its drop of that time has been undone.

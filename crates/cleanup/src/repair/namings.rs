@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_format::{
-    Action, Change, Definition, Error, Naming, Operation, Part, Record, Result, Ruling, State,
-    TableId, Verdict,
+    Action, Change, Definition, Error, LogId, Naming, Operation, Part, Record, Result, Ruling,
+    State, TableId, Verdict,
 };
 use ledgerline_log::Head;
 
 use super::{Damage, Repair, each};
 use crate::agreement::saved_transactions;
+use crate::damaged::{drop_ending_pins, pin_holding};
 
 impl Repair {
     pub(super) async fn redo_namings(&mut self) -> Result<()> {
@@ -67,8 +68,12 @@ impl Repair {
     async fn drop_unmade(&mut self, table: TableId, name: &str) -> Result<()> {
         let what = format!("table {name:?} has lost its whole log, and can only be dropped");
         if self.gives_up(&table.to_string(), &what) {
-            crate::drop_table(&self.writer, name).await?;
+            // Nobody can unpin while the lake log is refused, so the pin is given up by its id.
+            let ends_pin = self.shortened.contains(&LogId::Lake)
+                && pin_holding(&self.logs, table).await?.is_some();
+            drop_ending_pins(&self.writer, name, ends_pin).await?;
             self.heads.remove(&table);
+            self.shortened.extend(ends_pin.then_some(LogId::from(table)));
         }
         Ok(())
     }
