@@ -31,10 +31,15 @@ const CLAIMS: u64 = 64;
 /// A date that is further ahead came from a wrong node.
 const MISDATED: Duration = Duration::from_hours(1);
 /// Between one look at a log that seems damaged and the next.
-const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(1)];
+pub const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(1)];
 
 /// Drops the table that has this name, also if its log cannot be read.
 pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
+    drop_ending_pins(writer, name, false).await
+}
+
+/// A damaged table that a pin holds is refused, unless the drop `may_end_pins`.
+pub async fn drop_ending_pins(writer: &Writer, name: &str, may_end_pins: bool) -> Result<()> {
     let (logs, table) = (writer.logs(), writer.table_id(name).await?);
     let is_gone = match check_readable(logs, table).await {
         // Damage to the lake's own log is no reason to shut a table's.
@@ -47,8 +52,7 @@ pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
             return Ok(());
         }
     };
-    let mut pins = crate::pins(logs).await?.into_iter();
-    if let Some((pin, _)) = pins.find(|(_, pin)| pin.tables.values().any(|(id, _)| *id == table)) {
+    if !may_end_pins && let Some(pin) = pin_holding(logs, table).await? {
         return Err(Error::InvalidInput(format!(
             "the table {name:?} is damaged, and a drop would end the pin {pin:?}: mend the table, \
              or unpin that first"
@@ -69,6 +73,12 @@ pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
     })
 }
 
+/// The name of a pin that holds the table.
+pub async fn pin_holding(logs: &Logs, table: TableId) -> Result<Option<String>> {
+    let mut pins = crate::pins(logs).await?.into_iter();
+    Ok(pins.find(|(_, pin)| pin.tables.values().any(|(id, _)| *id == table)).map(|(name, _)| name))
+}
+
 /// Shuts the log of the table that was dropped at this time, as if it had been dropped while damaged.
 pub async fn shut_dropped(writer: &Writer, table: TableId, dropped: Time) -> Result<()> {
     // This bars an undrop as a purge would (R22), but leaves the files their retention.
@@ -77,16 +87,20 @@ pub async fn shut_dropped(writer: &Writer, table: TableId, dropped: Time) -> Res
     Sweep::begin(writer, table.into(), Options::default()).await?.shut().await
 }
 
-/// Fails if a cleaner could not read the table, whatever this process remembers of it. To shut a log
-/// cannot be undone, so damage counts only if it is found again and again.
+/// Fails if a cleaner could not read the table, whatever this process remembers of it.
 pub async fn check_readable(logs: &Logs, table: TableId) -> Result<()> {
-    let look = async || {
+    let look = || async {
         let logs = Logs::new(logs.objects().clone(), Shape::USUAL);
         match logs.settled_or_stopped(&logs.log(table)).await?.state.table.definition {
             Some(_) => Ok(()),
             None => verify_known(&logs, table).await,
         }
     };
+    confirmed(look).await
+}
+
+/// To shut a log cannot be undone, so damage counts only if it is found again and again.
+pub async fn confirmed<F: Future<Output = Result<()>>>(look: impl Fn() -> F) -> Result<()> {
     for pause in PAUSES {
         match look().await {
             Err(Error::Corrupt { .. }) => tokio::time::sleep(pause).await,
@@ -203,8 +217,7 @@ impl Sweep<'_> {
                 return Ok(false);
             }
         }
-        let pins = crate::pins(self.logs).await?;
-        Ok(!pins.values().flat_map(|pin| pin.tables.values()).any(|(id, _)| *id == table))
+        Ok(pin_holding(self.logs, table).await?.is_none())
     }
 
     /// Purges a table without reading its log, unless its drop of that time has been undone.
