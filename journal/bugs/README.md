@@ -773,3 +773,5 @@ One that is marked open may be so only in part, and its file says which.
 - [A join in DuckDB failed on a large `uint64`](duckdb-overflowed-on-a-large-uint64.md)
 - [A null struct was refused beside one with bytes of a fixed length](a-null-struct-refused-fixed-bytes.md)
 - [A statement started again on an emptied source, and deleted every row](a-statement-started-again-on-an-emptied-source.md)
+- [A repair and a drop each wait for the other](repair-and-drop-waited-for-each-other.md)
+- [`repair --give-up` shut a table that was live, or that it could have mended](repair-gave-up-too-much.md)
