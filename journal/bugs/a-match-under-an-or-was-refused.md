@@ -6,6 +6,6 @@
 
 **Cause.** The planner makes such a subquery a join that marks the matches, as it does for `NOT IN`. Every such join counted as [a test for absence](a-pass-went-by-an-old-source.md).
 
-**Fix.** It does not count if its mark only lets rows through a filter, under `AND` and `OR`.
+**Fix.** It does not count if its mark only lets rows through a filter, under `AND` and `OR`, and new rows can take none out of its source.
 
 **Test.** `test_a_match_beside_another_condition_is_not_refused`, and `test_an_orphan_beside_another_condition_is_no_match` for the other forms.

@@ -8,4 +8,6 @@
 
 **Fix.** `OldFrames` refuses an overwrite that gives no value for a column, if a read of its own table lacks that column. A write that names the column, or whose source drops it on purpose, is saved.
 
-**Test.** `OldFramesTest`.
+**Open.** An independent test of the fix, run by a model, found three more ways. A SQL view of `SELECT *` keeps its first columns, and then looks like one that chose them. So do a checkpoint and an RDD of an old frame. A `LATERAL` subquery is not searched.
+
+**Test.** `OldFramesTest`. `KnownIssuesTest.aSqlViewErasesNoLaterColumn` is expected to fail.

@@ -12,4 +12,4 @@ An independent black-box check, run by a model, then showed two new bugs. The up
 
 **Open.** An empty batch that lacks the column would need no old version. It was not built: a program that selects the column would stop at that batch, and a write with `merge_schema` leaves no version for it if the subscriber's place is just before that write.
 
-**Test.** `test_values_are_seen_to_go_when_a_new_column_takes_their_name` is expected to fail. `test_a_copy_gets_no_row_again_when_a_new_column_takes_a_name` and `test_one_that_can_no_longer_be_told_is_refused_only_if_the_column_returns` fail with the fix that was undone.
+**Test.** `test_values_are_seen_to_go_when_a_new_column_takes_their_name` and its twin for a restored column are expected to fail. `test_a_copy_gets_no_row_again_when_a_new_column_takes_a_name` and `test_one_that_can_no_longer_be_told_is_refused_only_if_the_column_returns` fail with the fix that was undone.

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::tree_node::TreeNodeRecursion::{Jump, Stop};
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, Operator};
+use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Operator};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -22,9 +23,6 @@ use crate::engine::Engine;
 use crate::kept::{self, Room};
 use crate::lookups::Source;
 use crate::{Answer, failed, invalid};
-
-/// The name of the column that the planner adds for a subquery under an `OR`.
-const MARK: &str = "mark";
 
 /// A statement keeps its sources in at most one part in this many of its process's memory.
 const MEMORY_SHARE: u64 = 8;
@@ -48,52 +46,55 @@ pub fn filter_of(plan: &LogicalPlan, shape: &Shape) -> Filter {
 pub fn minds_absence(plan: &LogicalPlan, is_delete: bool) -> Result<bool> {
     use JoinType::{Full, Left, LeftAnti, LeftMark, Right, RightAnti, RightMark};
     let has_target = |plan: &LogicalPlan| !kept::scans_of(plan, TARGET).is_empty();
-    let marks_only_admit = marks_only_admit(plan).map_err(failed)?;
     let search = plan.apply(|step| match step {
         _ if !is_delete && !has_target(step) => Ok(Jump),
-        _ if !has_target(step) && may_lose_rows(step) => Ok(Stop),
-        LogicalPlan::Join(join) => match (join.join_type, has_target(&join.left)) {
-            (LeftMark, true) | (RightMark, false) if marks_only_admit => {
-                step.apply_subqueries(|_| Ok(Stop))
+        _ if !has_target(step) && may_lose_rows(step, plan)? => Ok(Stop),
+        LogicalPlan::Join(join) if !only_admits(join, plan)? => {
+            match (join.join_type, has_target(&join.left)) {
+                (Full, _) | (Left | LeftAnti | LeftMark, true) => Ok(Stop),
+                (Right | RightAnti | RightMark, false) => Ok(Stop),
+                _ => step.apply_subqueries(|_| Ok(Stop)),
             }
-            (Full, _) | (Left | LeftAnti | LeftMark, true) => Ok(Stop),
-            (Right | RightAnti | RightMark, false) => Ok(Stop),
-            _ => step.apply_subqueries(|_| Ok(Stop)),
-        },
+        }
         _ => step.apply_subqueries(|_| Ok(Stop)),
     });
     Ok(search.map_err(failed)? == Stop)
 }
 
-/// Whether the column in which a join marks its matches serves only to let rows through a filter,
-/// as in `id IN (...) OR other`.
-fn marks_only_admit(plan: &LogicalPlan) -> datafusion::error::Result<bool> {
-    fn is_used_otherwise(expr: &Expr, is_filter: bool) -> bool {
+/// Whether a join marks its matches only to let them through a filter, as for `id IN (...) OR other`,
+/// and its subquery can lose no row to a new one.
+fn only_admits(join: &Join, whole: &LogicalPlan) -> datafusion::error::Result<bool> {
+    fn is_used_otherwise(mark: &Column, expr: &Expr, is_filter: bool) -> bool {
         match expr {
             Expr::Column(_) if is_filter => false,
             Expr::BinaryExpr(it) if is_filter && matches!(it.op, Operator::And | Operator::Or) => {
-                is_used_otherwise(&it.left, true) || is_used_otherwise(&it.right, true)
+                is_used_otherwise(mark, &it.left, true) || is_used_otherwise(mark, &it.right, true)
             }
-            _ => expr.column_refs().iter().any(|it| it.name == MARK),
+            _ => expr.column_refs().contains(mark),
         }
     }
+    let (JoinType::LeftMark, Some(mark)) = (join.join_type, join.schema.columns().pop()) else {
+        return Ok(false);
+    };
     let uses_otherwise = |step: &LogicalPlan| {
         let is_filter = matches!(step, LogicalPlan::Filter(_));
-        Ok(step.expressions().iter().any(|it| is_used_otherwise(it, is_filter)))
+        Ok(step.expressions().iter().any(|it| is_used_otherwise(&mark, it, is_filter)))
     };
-    Ok(!plan.exists(uses_otherwise)?)
+    Ok(!whole.exists(uses_otherwise)? && !join.right.exists(|it| may_lose_rows(it, whole))?)
 }
 
 /// Whether a new row of a step's input can take away or change a row that the step gave.
-fn may_lose_rows(step: &LogicalPlan) -> bool {
+fn may_lose_rows(step: &LogicalPlan, whole: &LogicalPlan) -> datafusion::error::Result<bool> {
     use JoinType::{Inner, LeftSemi, RightSemi};
-    match step {
+    Ok(match step {
         LogicalPlan::Aggregate(it) => !it.aggr_expr.is_empty(),
-        LogicalPlan::Join(it) => !matches!(it.join_type, Inner | LeftSemi | RightSemi),
+        LogicalPlan::Join(it) => {
+            !matches!(it.join_type, Inner | LeftSemi | RightSemi) && !only_admits(it, whole)?
+        }
         LogicalPlan::Sort(it) => it.fetch.is_some(),
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
         _ => false,
-    }
+    })
 }
 
 /// Keeps the other sides of a plan, as far as they fit. Fails if what is left may vary.

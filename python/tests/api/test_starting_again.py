@@ -410,6 +410,30 @@ def test_nor_does_it_on_another_table_that_has_taken_its_tables_name(shop, overt
     assert [ids(shop.table(name).scan()) for name in ("old", "lines")] == [[1, 5], [7]]
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE lines SET v = 7 WHERE id IN (SELECT id FROM orders) OR mark < 0",
+        "DELETE FROM lines WHERE id IN "
+        "(SELECT id FROM orders WHERE id IN (SELECT id FROM orders) OR id < 0)",
+    ],
+)
+def test_nor_is_a_match_beside_a_column_named_mark_or_within_a_source(
+    shop, overtaken_thrice, statement
+):
+    shop.sql("ALTER TABLE lines ADD COLUMN mark INT")
+    rival = "INSERT INTO orders VALUES (7); UPDATE lines SET v = v + 1 WHERE id = 1"
+    overtaken_thrice(lambda: shop.sql(rival)).sql(statement)
+    assert ids(shop.table("lines").scan(where="v <> 7")) == [9]
+
+
+def test_a_match_under_an_or_spares_a_new_parents_row_if_its_source_finds_orphans(shop, overtaken):
+    orphans = "SELECT value FROM range(30) WHERE value NOT IN (SELECT id FROM orders)"
+    rival = "INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (5, 0)"
+    overtaken(f"UPDATE lines SET v = 1 WHERE id IN ({orphans}) OR v < 0", lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan(where="v = 0")) == [1, 5]
+
+
 def test_an_update_of_matches_catches_the_rows_of_every_rival(shop, overtaken_thrice):
     rival = "INSERT INTO orders VALUES (7); INSERT INTO lines VALUES (1, 0)"
     slow = overtaken_thrice(lambda: shop.sql(rival))

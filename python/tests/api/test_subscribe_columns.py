@@ -76,3 +76,36 @@ def test_one_that_can_no_longer_be_told_is_refused_only_if_the_column_returns(la
             subscription.poll(60)
     else:
         assert subscription.poll(60).to_arrow()["id"].to_pylist() == [2]
+
+
+@pytest.mark.parametrize("old_rows", [False, True])
+@pytest.mark.parametrize(
+    "added",
+    [
+        pa.field("kg", pa.int32()),
+        pa.field("kg", pa.string()),
+        pa.field("box", pa.struct({"kg": pa.int32()})),
+        pa.field("scores", pa.list_(pa.int32())),
+    ],
+)
+def test_a_new_column_may_follow_an_expired_drop(lake, old_rows, added):
+    schema = SCHEMA.append(pa.field("tags", pa.list_(pa.int32())))
+    table = lake.create_table("t", schema, retention=0)
+    table.append({"id": [1], "kg": [20]})
+    table.drop_column("kg")
+    table.drop_column("tags")
+    skip_to(table, 3)
+    wait_until(lambda: table.vacuum() and min(it.version for it in table.history()) == 3)
+    table.add_column(added)
+    table.append({"id": [2]})
+    changes = table.subscribe(name="scale", old_rows=old_rows).poll(60)
+    assert changes.to_arrow()["id"].to_pylist() == [2]
+
+
+@pytest.mark.xfail(strict=True, reason="old rows show the restored column, and not its namesake")
+def test_values_are_seen_to_go_when_a_restored_column_takes_their_name(lake):
+    table = lake.create_table("t", SCHEMA)
+    table.append({"id": [1], "kg": [20]})
+    lake.sql("ALTER TABLE t DROP COLUMN kg, ADD COLUMN kg INT; INSERT INTO t VALUES (2, 5)")
+    subscription = table.subscribe(table.version(), old_rows=True)
+    assert 5 + weigh(subscription, table.restore(1).version) == 20

@@ -37,6 +37,15 @@ class KnownIssuesTest extends WithSpark {
   }
 
   @Test
+  void aSqlViewErasesNoLaterColumn() {
+    table("t", Fixtures.KEYED, 1, 10);
+    sql("CREATE TEMPORARY VIEW v AS SELECT * FROM t");
+    sql("ALTER TABLE t ADD COLUMN c INT");
+    sql("UPDATE t SET c = 4");
+    expectedToFail(() -> refuses("INSERT OVERWRITE t BY NAME TABLE v", "was made before"));
+  }
+
+  @Test
   void aMergeCountsEachRowOfItsSourceOnce() {
     table("t", Fixtures.KEYED, 6, 60);
     var seen = spark.sparkContext().longAccumulator();
