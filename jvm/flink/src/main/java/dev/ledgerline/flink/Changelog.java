@@ -15,16 +15,7 @@ record Changelog(Step last) {
           "SinkMaterializer|ChangelogNormalize|\\w*(Aggregate|Rank|Limit|Sort|Deduplicate)|"
               + "MultiJoin|Join(?=\\(joinType=\\[Full)");
 
-  /**
-   * Those that keep only the best rows so far, and so have none to put in a deleted one's place.
-   */
-  private static final Pattern KEEPS_ONLY_BEST =
-      operator(
-          "(Rank|SortLimit)(?=\\(.*strategy=\\[UpdateFastStrategy)|"
-              + "(Local)?GroupAggregate(?=\\(.*[\\[ ](MIN|MAX)\\([^()]*\\) (AS|FILTER) )");
-
-  private static final Pattern WINDOW = operator("\\w*WindowAggregate");
-  private static final Pattern NORMALIZE = operator("ChangelogNormalize");
+  static final Pattern NORMALIZE = operator("ChangelogNormalize");
   private static final Pattern JOIN = operator("(Multi|Lookup|Temporal)?Join");
   private static final Pattern OUTER_JOIN = operator("Join(?=\\(joinType=\\[\\w+Outer)");
   private static final Pattern LEFT_JOIN = operator("Join(?=\\(joinType=\\[Left)");
@@ -48,7 +39,9 @@ record Changelog(Step last) {
   void giveOldRows() {
     giveOldRows(
         last.upstream().filter(Changelog::needsOldRows).flatMap(it -> drivingInputs(it).stream()));
-    deciders(last).filter(Ranks::updatesRanks).forEach(Operators::giveOldRows);
+    deciders(last)
+        .filter(it -> Ranks.updatesRanks(it) || Ranks.keepsOneRow(it))
+        .forEach(Operators::giveOldRows);
     last.upstream().forEach(Ranks::order);
   }
 
@@ -64,12 +57,12 @@ record Changelog(Step last) {
   }
 
   /** A ChangelogNormalize works them out itself. */
-  private static boolean needsOldRows(Step step) {
+  static boolean needsOldRows(Step step) {
     return step.keepsState() && !step.is(NORMALIZE) || step.is(JOIN);
   }
 
   /** All but the versions that a temporal join looks up, which an old row would erase. */
-  private static List<Step> drivingInputs(Step step) {
+  static List<Step> drivingInputs(Step step) {
     return step.is(TEMPORAL_JOIN) ? step.inputs().subList(0, 1) : step.inputs();
   }
 
@@ -91,6 +84,20 @@ record Changelog(Step last) {
                 it.reading()
                     .map(source -> source.isPlannedAsUpserts() && !source.oldRows())
                     .orElseGet(() -> Operators.withholdsOldRows(it)));
+  }
+
+  /**
+   * Whether the planner meant a step to get no old rows, and no step on the way has a use for them.
+   */
+  static boolean hasNoUseForOldRows(Step step) {
+    if (step.inputs().isEmpty()) {
+      return step.reading().filter(Reading::isPlannedAsUpserts).isPresent();
+    } else if (Operators.decidesOldRows(step)) {
+      return Operators.isPlannedWithoutOldRows(step) && !Ranks.updatesRanks(step);
+    }
+    return !needsOldRows(step)
+        && !step.is(TO_PROGRAM)
+        && step.inputs().stream().allMatch(Changelog::hasNoUseForOldRows);
   }
 
   private static void takeOldRowsFrom(Step decider) {
@@ -119,35 +126,6 @@ record Changelog(Step last) {
       return step.inputs().subList(0, 1);
     }
     return step.is(NEEDS_ALL_ROWS) ? step.inputs() : List.of();
-  }
-
-  /**
-   * Fails if a step would ignore a table's deletes. Behind a ChangelogNormalize, the planner takes
-   * a key's values to stay for ever, since no update changes them.
-   */
-  void requireRetractions() {
-    List<String> tables =
-        steps(KEEPS_ONLY_BEST)
-            .flatMap(Changelog::normalized)
-            .map(Reading::name)
-            .distinct()
-            .toList();
-    if (!tables.isEmpty()) {
-      throw new InvalidInputException(
-          "Flink's plan for this MIN, MAX or Top-N would ignore deletes."
-              + " Put the hint /*+ OPTIONS('scan.old-rows' = 'true') */ after "
-              + String.join(" and ", tables));
-    }
-  }
-
-  /** The sources whose deletes reach a step through a ChangelogNormalize. */
-  private static Stream<Reading> normalized(Step step) {
-    if (step.is(NORMALIZE)) {
-      return step.readings().filter(Reading::isPlannedAsUpserts);
-    }
-    return step.is(WINDOW)
-        ? Stream.empty()
-        : drivingInputs(step).stream().flatMap(Changelog::normalized);
   }
 
   /** Fails if Flink would drop the deletes of the rows that a source has skipped. */

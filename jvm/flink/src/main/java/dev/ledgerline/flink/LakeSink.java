@@ -197,7 +197,7 @@ public final class LakeSink {
     var upstream = new Upstream(input.getTransformation());
     var changelog = new Changelog(new Step.Planned(input.getTransformation()));
     changelog.requireAllDeletes();
-    changelog.requireRetractions();
+    Extremes.requireRetractions(changelog.last());
     if (layout.isKeyed()) {
       changelog.giveOldRows();
       upstream.keepUpdatesWhole();

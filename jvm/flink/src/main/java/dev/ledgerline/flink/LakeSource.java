@@ -133,6 +133,7 @@ public final class LakeSource {
               follows,
               !view.settings().key().isEmpty(),
               oldRows,
+              false,
               env.getCheckpointConfig().isCheckpointingEnabled(),
               new Demands(),
               isScan ? Scans.join(env, target) : null)

@@ -190,6 +190,7 @@ final class LakeTableSource
                 follows,
                 isKeyed,
                 oldRows || isSelectedWithOldRows(),
+                !oldRows && options.contains(OLD_ROWS),
                 env.getCheckpointConfig().isCheckpointingEnabled(),
                 demands,
                 follows || !start.equals(Start.LATEST) ? null : Scans.join(env, target));

@@ -2,6 +2,9 @@ package dev.ledgerline.flink;
 
 import static dev.ledgerline.flink.Step.operator;
 
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.flink.api.common.functions.FilterFunction;
 import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
@@ -19,6 +22,10 @@ import org.apache.flink.table.runtime.operators.misc.DropUpdateBeforeFunction;
 final class Operators {
   private static final String GIVES_OLD_ROWS = "generateUpdateBefore";
   private static final FilterFunction<Object> KEEP_ALL = row -> true;
+
+  /** The functions that give old rows only because they were changed to. */
+  private static final Set<Object> CHANGED =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   private Operators() {}
 
@@ -55,9 +62,16 @@ final class Operators {
     Object function = function(operator(step));
     if (isFilterOfOldRows(function)) {
       write(operator(step), "userFunction", KEEP_ALL);
-    } else {
+    } else if (withholdsOldRows(step)) {
       write(function, GIVES_OLD_ROWS, true);
+      CHANGED.add(function);
     }
+  }
+
+  /** Whether the planner had a step that decides that give none. */
+  static boolean isPlannedWithoutOldRows(Step step) {
+    Object function = function(operator(step));
+    return withholdsOldRows(step) || function == KEEP_ALL || CHANGED.contains(function);
   }
 
   /** The same for a deduplication by event time, which becomes a {@link VersionedView}. */

@@ -15,6 +15,7 @@ import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.generated.GeneratedJoinCondition;
 import org.apache.flink.table.runtime.operators.join.stream.StreamingJoinOperator;
 import org.apache.flink.table.runtime.operators.join.stream.StreamingSemiAntiJoinOperator;
+import org.apache.flink.table.runtime.operators.sink.constraint.ConstraintEnforcer;
 import org.apache.flink.types.RowKind;
 
 /** Mends or refuses what leads to a job's sinks that are not a lake's, or to a plain SELECT. */
@@ -32,33 +33,59 @@ final class OtherSinks {
     List<Step> steps = Step.Submitted.allOf(job).toList();
     var changelog = new Changelog(new Step.Union(steps));
     changelog.requireAllDeletes();
-    changelog.requireRetractions();
+    Extremes.requireRetractions(changelog.last());
     Set<Step> aheadOfLakes =
         steps.stream()
             .filter(it -> it.factory() instanceof CommitOperatorFactory)
             .flatMap(Step::upstream)
             .collect(Collectors.toSet());
-    steps.stream()
-        .filter(it -> Ranks.updatesRanks(it) && it.readings().findAny().isPresent())
-        .forEach(OtherSinks::mendRanks);
+    List<Step> behindLakes =
+        steps.stream().filter(it -> it.readings().findAny().isPresent()).toList();
+    behindLakes.forEach(Ranks::order);
+    behindLakes.stream()
+        .filter(it -> displacesUnseen(it) || Ranks.isFirstOfAll(it) && !aheadOfLakes.contains(it))
+        .forEach(OtherSinks::deleteDisplacedRows);
     List<Step> joins =
-        steps.stream()
+        behindLakes.stream()
             .filter(it -> needingOldRows(it).stream().anyMatch(Changelog::lacksOldRows))
-            .filter(it -> it.readings().findAny().isPresent())
             .toList();
     changelog.giveOldRows(joins.stream().flatMap(it -> needingOldRows(it).stream()));
-    joins.stream()
-        .filter(it -> !aheadOfLakes.contains(it) && it.factory() instanceof SimpleOperatorFactory)
-        .forEach(it -> it.replaceFactory(new Deleting(it)));
+    for (Step step : behindLakes) {
+      if (aheadOfLakes.contains(step) || !(step.factory() instanceof SimpleOperatorFactory)) {
+        continue;
+      }
+      if (joins.contains(step) || step.is(JOIN) && step.upstream().anyMatch(Ranks::updatesRanks)) {
+        step.replaceFactory(new Deleting(step));
+      } else if (Operators.operator(step) instanceof ConstraintEnforcer
+          && Changelog.hasNoUseForOldRows(step)) {
+        dropOldRows(step);
+      }
+    }
   }
 
   /** The sink's key is unknown here. It may be the rank, or any key of the input. */
-  private static void mendRanks(Step top) {
-    Ranks.order(top);
-    if (Operators.withholdsOldRows(top) && Ranks.mayHaveKey(top)) {
-      Operators.giveOldRows(top);
-      top.replaceFactory(new Deleting(top));
+  private static boolean displacesUnseen(Step top) {
+    return Ranks.updatesRanks(top) && Operators.withholdsOldRows(top) && Ranks.mayHaveKey(top);
+  }
+
+  private static void deleteDisplacedRows(Step top) {
+    Operators.giveOldRows(top);
+    top.replaceFactory(new Deleting(top));
+  }
+
+  /**
+   * Keeps from a sink the old rows that were asked for on the way to another. Every sink with a key
+   * has a ConstraintEnforcer ahead of it, so no operator is added.
+   */
+  private static void dropOldRows(Step enforcer) {
+    if (!Changelog.lacksOldRows(enforcer)) {
+      enforcer.replaceFactory(new Dropping(enforcer));
     }
+    // Otherwise the old row of an update would come as a delete.
+    enforcer
+        .readings()
+        .filter(it -> it.demands().oldRows)
+        .forEach(it -> it.demands().wholeUpdates = true);
   }
 
   /** The inputs of a join whose rows may stop matching, or whose matches it counts or folds. */
@@ -83,6 +110,24 @@ final class OtherSinks {
             .contains(operator.getClass())
         && Operators.read(operator, "generatedJoinCondition") instanceof GeneratedJoinCondition it
         && ALWAYS.matcher(it.getCode()).find();
+  }
+
+  /** A step that gives no old rows. */
+  private static final class Dropping extends Rewriting {
+    private static final long serialVersionUID = 1L;
+
+    Dropping(Step planned) {
+      super(planned);
+    }
+
+    @Override
+    Consumer<StreamRecord<RowData>> rewriter(Output<StreamRecord<RowData>> output) {
+      return record -> {
+        if (record.getValue().getRowKind() != RowKind.UPDATE_BEFORE) {
+          output.collect(record);
+        }
+      };
+    }
   }
 
   /** A step that gives old rows as deletes, since a sink that asked for none may pass over them. */

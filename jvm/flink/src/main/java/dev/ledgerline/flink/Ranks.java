@@ -17,6 +17,7 @@ import org.apache.flink.util.Collector;
  */
 final class Ranks {
   private static final Pattern LIMIT = Step.operator("\\w*Limit");
+  private static final Pattern UNPARTITIONED = Step.operator("Rank(?=\\(.*partitionBy=\\[])");
 
   private Ranks() {}
 
@@ -24,15 +25,27 @@ final class Ranks {
   static boolean updatesRanks(Step step) {
     return Operators.decidesOldRows(step)
         && Operators.function(Operators.operator(step)) instanceof AbstractTopNFunction top
-        && (isLimitOfOne(step, top)
+        && (step.is(LIMIT) && keepsOneRow(step)
+            || isFirstOfAll(step)
             || (boolean) Operators.read(top, "outputRankNumber")
             || (long) Operators.read(top, "rankStart") > 1);
   }
 
-  /** For a ROW_NUMBER of 1, by contrast, the planner rightly takes the partition for the key. */
-  private static boolean isLimitOfOne(Step step, AbstractTopNFunction top) {
-    return step.is(LIMIT)
-        && (top instanceof FastTop1Function || top instanceof AsyncStateFastTop1Function);
+  /**
+   * Whether a step is a Top-1 that holds only each partition's first row. The planner may take one
+   * to give only inserts, and then asks for no old rows whatever the sink's key is.
+   */
+  static boolean keepsOneRow(Step step) {
+    if (!Operators.decidesOldRows(step)) {
+      return false;
+    }
+    Object top = Operators.function(Operators.operator(step));
+    return top instanceof FastTop1Function || top instanceof AsyncStateFastTop1Function;
+  }
+
+  /** Whether it is such a ROW_NUMBER of 1, with no partition that could be a sink's key. */
+  static boolean isFirstOfAll(Step step) {
+    return step.is(UNPARTITIONED) && keepsOneRow(step);
   }
 
   /** Whether the planner may know a key of a Top-N's input. */
@@ -41,9 +54,14 @@ final class Ranks {
         || top.inputs().stream().flatMap(Step::upstream).anyMatch(Step::keepsState);
   }
 
-  /** Makes a step {@link Ordered}, if it is such a Top-N and takes retractions. */
+  /**
+   * Makes a step {@link Ordered}, if it is such a Top-N and takes retractions. A Top-1 gets a
+   * {@link FirstRowOrder}.
+   */
   static void order(Step step) {
-    if (updatesRanks(step)
+    if (keepsOneRow(step)) {
+      FirstRowOrder.giveTo(step);
+    } else if (updatesRanks(step)
         && Operators.function(Operators.operator(step)) instanceof RetractableTopNFunction top) {
       var ordered = new Ordered(top, new RowDataSerializer(step.rowType()));
       Operators.write(Operators.operator(step), "userFunction", ordered);

@@ -35,6 +35,7 @@ import org.apache.flink.util.FlinkRuntimeException;
  * @param filters conditions on the rows of the first version
  * @param isSql whether it is for Flink's planner, which applies those too, so that any may be left
  *     out
+ * @param declinesOldRows whether a hint asks for the plan that has none
  * @param awaitsCheckpoint whether the job takes checkpoints
  * @param scans those whose snapshot it shares, or null unless it reads the latest rows and ends
  */
@@ -47,12 +48,13 @@ record Reading(
     boolean follows,
     boolean isKeyed,
     boolean oldRows,
+    boolean declinesOldRows,
     boolean awaitsCheckpoint,
     Demands demands,
     Scans scans)
     implements Source<RowData, Piece, Backlog> {
   private static final long SPLIT_BYTES = 32 << 20;
-  private static final String AFRESH = "Clear what the job wrote and start it with no state";
+  static final String AFRESH = "Clear what the job wrote and start it with no state";
 
   DataStreamSource<RowData> addTo(
       StreamExecutionEnvironment env, WatermarkStrategy<RowData> watermarks) {

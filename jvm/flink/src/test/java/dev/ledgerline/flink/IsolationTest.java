@@ -30,7 +30,7 @@ class IsolationTest extends WithSql {
   private static final String ONCE = " /*+ OPTIONS('scan.follow' = 'false') */";
   private static final String ADD = "SELECT id, meanwhile(kg) + 1 AS kg FROM t" + ONCE;
   private static final String MISSED = "conflicts with a write that it missed";
-  private static final AtomicReference<Callable<?>> MEANWHILE = new AtomicReference<>();
+  static final AtomicReference<Callable<?>> MEANWHILE = new AtomicReference<>();
 
   /** Lets a test act while its job is under way. */
   public static final class Meanwhile extends ScalarFunction {

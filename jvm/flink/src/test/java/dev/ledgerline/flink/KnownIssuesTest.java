@@ -4,6 +4,7 @@ import static dev.ledgerline.Fixtures.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.ledgerline.Fixtures;
 import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.TableResult;
 import org.junit.jupiter.api.Test;
@@ -24,16 +25,29 @@ class KnownIssuesTest extends WithSql {
     connect(EnvironmentSettings.inBatchMode());
     sql.getConfig()
         .set("parallelism.default", "1")
+        .set("taskmanager.numberOfTaskSlots", "4")
         .set("execution.batch.job-recovery.enabled", "true")
         .set("high-availability.storageDir", folder.resolve("recovery").toUri().toString());
     elsewhere(
         "CREATE TABLE a (n BIGINT)",
         "CREATE TABLE b (n BIGINT)",
-        "CREATE TABLE t AS SELECT 'heavy' AS kg");
+        "CREATE TABLE t (kg BIGINT)",
+        "INSERT INTO t VALUES (1)");
+    sql.createTemporarySystemFunction("meanwhile", IsolationTest.Meanwhile.class);
+    // The job fails only after the other sink has had the time to save its row.
+    IsolationTest.MEANWHILE.set(
+        () -> {
+          try {
+            Fixtures.await("the other sink", () -> !rows("a").isEmpty());
+          } catch (AssertionError neverSaved) {
+            throw new IllegalStateException("a late failure", neverSaved);
+          }
+          throw new IllegalStateException("a late failure");
+        });
     refuses(
-        "EXECUTE STATEMENT SET BEGIN INSERT INTO a VALUES (1); INSERT INTO b SELECT CAST(MAX(kg) AS BIGINT)"
+        "EXECUTE STATEMENT SET BEGIN INSERT INTO a VALUES (1); INSERT INTO b SELECT meanwhile(MAX(kg))"
             + " FROM (SELECT kg, COUNT(*) AS n FROM t GROUP BY kg) GROUP BY n; END",
-        "heavy");
+        "a late failure");
     expectedToFail(() -> assertThat(rows("a")).isEmpty());
   }
 
@@ -49,15 +63,14 @@ class KnownIssuesTest extends WithSql {
   }
 
   @Test
-  void theFirstRowIsUpdatedThoughItsSortKeyStays() throws Exception {
-    elsewhere(
-        "CREATE TABLE t (id BIGINT NOT NULL)",
-        "CREATE TABLE u (id BIGINT PRIMARY KEY, n BIGINT)",
-        "INSERT INTO t VALUES (3), (3)");
-    run(
-        "INSERT INTO u SELECT id, COUNT(*) FROM t /*+ OPTIONS('scan.follow' = 'false') */"
-            + " GROUP BY id ORDER BY id DESC LIMIT 1");
-    expectedToFail(() -> assertThat(rows("u")).containsExactly("3 2"));
+  void otherSinksLoseTheDisplacedRowsOfPartitions() throws Exception {
+    elsewhere("CREATE TABLE s (id BIGINT NOT NULL, kg BIGINT)", "INSERT INTO s VALUES (1, 10)");
+    try (var changes = upserts(RanksTest.FIRST.formatted("PARTITION BY kg / 100"))) {
+      changes.next();
+      elsewhere("INSERT INTO s VALUES (2, 5)");
+      Object next = changes.next().getField(0);
+      expectedToFail(() -> assertThat(next).isEqualTo(1L));
+    }
   }
 
   @Test

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Queries that end in another connector's sink, or in a plain SELECT. */
 class OtherSinksTest extends WithSql {
   private static final Map<String, Map<Object, String>> GOT = new ConcurrentHashMap<>();
+  private static final Map<String, Set<RowKind>> KINDS = new ConcurrentHashMap<>();
 
   @Test
   void skippedRowsAreNotTakenFromAggregates() throws Exception {
@@ -135,8 +136,67 @@ class OtherSinksTest extends WithSql {
     }
   }
 
+  @Test
+  void uncorrelatedSubqueriesAreNoMaxima() throws Exception {
+    elsewhere(
+        "CREATE TABLE t AS SELECT 1 AS n",
+        "CREATE TABLE u (id BIGINT PRIMARY KEY)",
+        "INSERT INTO u VALUES (1)");
+    try (var changes =
+        upserts("SELECT COALESCE(n, 0) AS id FROM t WHERE EXISTS (SELECT 1 FROM u)")) {
+      assertThat(changes.next()).hasToString("+I[1]");
+      elsewhere("DELETE FROM u");
+      assertThat(changes.next()).hasToString("-D[1]");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT * FROM r | other.db.joined | SELECT s.id, a.kg FROM s LEFT JOIN (%s) a ON s.id = a.id
+          SELECT * FROM r | joined | SELECT s.id, a.kg FROM s LEFT JOIN (%s) a ON s.id = a.id
+          SELECT * FROM r | other.db.joined | SELECT s.id, a.kg FROM s JOIN (%s) a ON s.id = a.id AND a.kg < s.kg
+          SELECT id, kg FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY kg) n FROM log) WHERE n = 1 | joined | %s
+          """)
+  void sinksGetNoOldRowsThatOnlyOthersNeed(String shared, String sink, String query)
+      throws Exception {
+    sql.getConfig().set("parallelism.default", "1").set("execution.checkpointing.interval", "1 s");
+    for (String name : List.of("s", "r", "joined")) {
+      lake.createTable(name, Fixtures.PAIRS, Fixtures.KEYED);
+    }
+    elsewhere(
+        "CREATE TABLE log (id BIGINT NOT NULL, kg BIGINT)",
+        "INSERT INTO s VALUES (1, 99)",
+        "INSERT INTO r VALUES (1, 9)",
+        "INSERT INTO log VALUES (1, 9)");
+    createSinks(List.of("copied", "joined"));
+    TableResult job =
+        start(
+            "EXECUTE STATEMENT SET BEGIN INSERT INTO other.db.copied %s; INSERT INTO %s %s; END"
+                .formatted(shared, sink, query.formatted(shared)));
+    await(job, () -> GOT.get("copied").containsValue("1 9"));
+    Pipeline.write(lake.table("r"), Table::upsert, 1, 8);
+    elsewhere("UPDATE r SET kg = 7", "INSERT INTO log VALUES (1, 8), (1, 7)");
+    await(job, () -> GOT.get("copied").containsValue("1 7"));
+    assertThat(KINDS.get("copied")).containsOnly(RowKind.INSERT, RowKind.UPDATE_AFTER);
+    await(job, () -> GOT.get("joined").containsValue("1 7") || rows("joined").contains("1 7"));
+  }
+
+  @SuppressWarnings("deprecation") // Only that call takes a catalog that has no factory.
+  private void createSinks(List<String> names) throws Exception {
+    sql.registerCatalog("other", new Upserts());
+    for (String name : names) {
+      GOT.put(name, new ConcurrentHashMap<>());
+      KINDS.put(name, ConcurrentHashMap.newKeySet());
+      run("CREATE TABLE other.db." + name + " (id BIGINT PRIMARY KEY NOT ENFORCED, kg BIGINT)");
+    }
+  }
+
   /** As a sink does that takes upserts. Flink gives it the old row of one that leaves a filter. */
   private static boolean apply(String sink, RowData row) {
+    KINDS.get(sink).add(row.getRowKind());
     long id = row.getLong(0);
     if (row.getRowKind() == RowKind.DELETE || row.getRowKind() == RowKind.UPDATE_BEFORE) {
       GOT.get(sink).remove(id);
@@ -158,7 +218,6 @@ class OtherSinksTest extends WithSql {
     compare(RanksTest.QUERIES, seed, miniBatches, shares);
   }
 
-  @SuppressWarnings("deprecation") // Only that call takes a catalog that has no factory.
   private void compare(List<String> queries, long seed, String miniBatches, boolean shares)
       throws Exception {
     sql.getConfig()
@@ -181,11 +240,9 @@ class OtherSinksTest extends WithSql {
           1);
     }
     var inserts = new StringBuilder("INSERT INTO `copy` SELECT * FROM s;");
-    sql.registerCatalog("other", new Upserts());
+    createSinks(IntStream.range(0, queries.size()).mapToObj(at -> "got" + at).toList());
     var answers = new ArrayList<String>();
     for (int at = 0; at < queries.size(); at++) {
-      GOT.put("got" + at, new ConcurrentHashMap<>());
-      run("CREATE TABLE other.db.got" + at + " (id BIGINT PRIMARY KEY NOT ENFORCED, kg BIGINT)");
       inserts.append("INSERT INTO other.db.got%d %s;".formatted(at, queries.get(at)));
       answers.add("CREATE TABLE want%d AS %s".formatted(at, queries.get(at)));
     }

@@ -22,6 +22,10 @@ class RanksTest extends WithSql {
   private static final String COUNTS = "SELECT id, COUNT(*) AS n FROM s GROUP BY id";
   private static final String LAST_COUNT = COUNTS + " ORDER BY id DESC LIMIT 1";
 
+  /** Over a table with no key, Flink's planner takes it to give only inserts. */
+  static final String FIRST =
+      "SELECT id, kg FROM (SELECT *, ROW_NUMBER() OVER (%s ORDER BY kg) AS rn FROM s) WHERE rn = 1";
+
   /** For the tests that change tables at random. */
   static final List<String> QUERIES =
       Stream.of(
@@ -121,6 +125,91 @@ class RanksTest extends WithSql {
       assertThat(changes.next()).hasToString("-D[1, 1]");
       assertThat(changes.next()).hasToString("+U[2, 1]");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "'', true", "PARTITION BY kg / 100, false"})
+  void firstRowsOfAppendsLeaveWhenDisplaced(String partition, String isAsynchronous)
+      throws Exception {
+    sql.getConfig()
+        .set("execution.checkpointing.interval", "100 ms")
+        .set("table.exec.async-state.enabled", isAsynchronous);
+    elsewhere(
+        "CREATE TABLE s (id BIGINT NOT NULL, kg BIGINT)",
+        "CREATE TABLE o (id BIGINT PRIMARY KEY, kg BIGINT)",
+        "INSERT INTO s VALUES (1, 10)");
+    TableResult job = start("INSERT INTO o " + FIRST.formatted(partition));
+    await(job, () -> !rows("o").isEmpty());
+    elsewhere("INSERT INTO s VALUES (2, 5)");
+    await(job, () -> rows("o").contains("2 5"));
+    assertThat(rows("o")).containsExactly("2 5");
+  }
+
+  @Test
+  void deduplicationKeepsUnlistedColumns() throws Exception {
+    sql.getConfig().set("execution.checkpointing.interval", "100 ms");
+    elsewhere(
+        "CREATE TABLE s (id BIGINT NOT NULL, kg BIGINT)",
+        "CREATE TABLE o (id BIGINT PRIMARY KEY, kg BIGINT, owner VARCHAR)",
+        "INSERT INTO s VALUES (1, 10)",
+        "INSERT INTO o VALUES (1, 0, 'ann')");
+    TableResult job = start("INSERT INTO o (id, kg) " + FIRST.formatted("PARTITION BY id"));
+    await(job, () -> rows("o").contains("1 10 ann"));
+    elsewhere("INSERT INTO s VALUES (1, 5)");
+    await(job, () -> rows("o").stream().anyMatch(it -> it.startsWith("1 5")));
+    assertThat(rows("o")).containsExactly("1 5 ann");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kg", "kg * -1 DESC"})
+  void otherSinksGetDisplacedFirstRowsAsDeletes(String order) throws Exception {
+    elsewhere("CREATE TABLE s (id BIGINT NOT NULL, kg BIGINT)", "INSERT INTO s VALUES (1, 10)");
+    try (var changes = upserts(FIRST.formatted("").replace("BY kg", "BY " + order))) {
+      assertThat(changes.next()).hasToString("+I[1, 10]");
+      elsewhere("INSERT INTO s VALUES (2, 5)");
+      assertThat(changes.next()).hasToString("-D[1, 10]");
+      assertThat(changes.next()).hasToString("+U[2, 5]");
+    }
+  }
+
+  @Test
+  void otherSinksGetDeletesThroughJoins() throws Exception {
+    elsewhere(
+        "CREATE TABLE s (id BIGINT PRIMARY KEY, kg BIGINT)",
+        "CREATE TABLE r (id BIGINT PRIMARY KEY)",
+        "INSERT INTO s VALUES (1, 10), (2, 20)",
+        "INSERT INTO r VALUES (2)");
+    try (var changes =
+        upserts("SELECT * FROM r WHERE id IN (SELECT id FROM s ORDER BY kg LIMIT 1 OFFSET 1)")) {
+      changes.next();
+      elsewhere("INSERT INTO s VALUES (3, 5)");
+      assertThat(changes.next()).hasToString("-D[2]");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          %s ORDER BY id DESC LIMIT 1 | false
+          %s ORDER BY id DESC LIMIT 1 | true
+          SELECT id, n FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY id DESC) r FROM (%s)) WHERE r = 1 | false
+          SELECT id, n FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY m DESC) r FROM (SELECT id, COUNT(*) n, MAX(kg) m FROM s GROUP BY id)) WHERE r = 1 | false
+          """)
+  void firstRowsAreUpdatedThoughTheirSortKeysStay(String query, String isAsynchronous)
+      throws Exception {
+    sql.getConfig()
+        .set("parallelism.default", "1")
+        .set("table.exec.async-state.enabled", isAsynchronous);
+    elsewhere(
+        "CREATE TABLE t (id BIGINT NOT NULL, kg BIGINT)",
+        "CREATE TABLE o (id BIGINT PRIMARY KEY, n BIGINT)",
+        "INSERT INTO t VALUES (3, 7), (3, 7), (2, 7)");
+    run(
+        "CREATE TEMPORARY VIEW s AS SELECT * FROM t /*+ OPTIONS('scan.follow' = 'false') */",
+        "INSERT INTO o " + query.formatted(COUNTS));
+    assertThat(rows("o")).containsExactly("3 2");
   }
 
   @ParameterizedTest

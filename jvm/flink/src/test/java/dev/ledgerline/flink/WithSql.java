@@ -127,15 +127,21 @@ abstract class WithSql {
     return Fixtures.rows(lake.table(table));
   }
 
-  /** What another connector's sink with the key "id" gets of a query. */
-  CloseableIterator<Row> upserts(String query) throws Exception {
-    var env =
-        StreamExecutionEnvironment.createLocalEnvironment(1, sql.getConfig().getConfiguration());
+  /** SQL on the lake, for a program's job. */
+  StreamTableEnvironment streams(StreamExecutionEnvironment env) {
     var streams = StreamTableEnvironment.create(env);
     streams.executeSql(
         "CREATE CATALOG lake WITH ('type' = 'ledgerline', 'uri' = '%s')"
             .formatted(folder.resolve("lake")));
     streams.useCatalog("lake");
+    return streams;
+  }
+
+  /** What another connector's sink with the key "id" gets of a query. */
+  CloseableIterator<Row> upserts(String query) throws Exception {
+    var env =
+        StreamExecutionEnvironment.createLocalEnvironment(1, sql.getConfig().getConfiguration());
+    var streams = streams(env);
     var key = Schema.newBuilder().primaryKey("id").build();
     return streams
         .toChangelogStream(streams.sqlQuery(query), key, ChangelogMode.upsert())
