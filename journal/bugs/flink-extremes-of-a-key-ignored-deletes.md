@@ -10,4 +10,4 @@
 
 **Test.** Flink's `ExtremesTest`.
 
-**Cost.** Such a query needs the hint and a start with no state, even if its table never loses a row.
+**Cost.** Such a query needs the hint and a start with no state, or else [keeps its plan until a row is lost](flink-refused-extremes-stranded-savepoints.md).

@@ -12,6 +12,6 @@
 
 **Fix.** These Top-Ns give old rows to a lake's sink. `Ranks` wraps the function, to hold each new row back behind the next retraction, and to give copies and leave the state's rows as inserts. The job's graph and the form of its state stay the same. Wrong rows that a job has already written stay, so it must start afresh.
 
-It costs a copy of each change, and an old row for each update. The key of another connector's sink is unknown, so it gets those old rows as deletes if the input may have a key, even if its own key is the rank.
+It costs a copy of each change, and an old row for each update. The key of another connector's sink is unknown, so it gets those old rows as deletes if the input may have a key, even if its own key is the rank. A join behind such a Top-N gives that sink its old rows as deletes too.
 
 **Test.** `RanksTest`, whose queries `QueriesTest` and `OtherSinksTest.ranksAgreeWithPlainRows` also run on random changes.

@@ -4,12 +4,9 @@ import static dev.ledgerline.flink.Step.operator;
 
 import dev.ledgerline.InvalidInputException;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.flink.streaming.api.operators.Output;
-import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
-import org.apache.flink.table.data.RowData;
 import org.apache.flink.types.RowKind;
 
 /**
@@ -104,38 +101,14 @@ final class Extremes {
       for (Reading source : upserts(normalizer).toList()) {
         // Otherwise it would give an UPDATE as a delete and an insert.
         source.demands().wholeUpdates = true;
-        boolean takesUpdates =
-            isDirect && !(normalizer.factory() instanceof Guard other && !other.takesUpdates);
-        normalizer.replaceFactory(new Guard(normalizer, source, takesUpdates));
+        Guard.put(
+            normalizer,
+            isDirect ? Set.of(RowKind.DELETE) : Guard.ALL_BUT_INSERTS,
+            source.name()
+                + " has lost or changed a row, which Flink's plan for a MIN, MAX or Top-N"
+                + " would ignore. Set 'scan.old-rows' to 'true'. "
+                + Reading.AFRESH);
       }
-    }
-  }
-
-  /** A ChangelogNormalize that fails its job rather than give a change that would be ignored. */
-  private static final class Guard extends Rewriting {
-    private static final long serialVersionUID = 1L;
-    private final Reading source;
-    private final boolean takesUpdates;
-
-    Guard(Step planned, Reading source, boolean takesUpdates) {
-      super(planned);
-      this.source = source;
-      this.takesUpdates = takesUpdates;
-    }
-
-    @Override
-    Consumer<StreamRecord<RowData>> rewriter(Output<StreamRecord<RowData>> output) {
-      return record -> {
-        RowKind kind = record.getValue().getRowKind();
-        if (kind == RowKind.DELETE || kind != RowKind.INSERT && !takesUpdates) {
-          throw source.refusal(
-              "has lost or changed a row, which Flink's plan for a MIN, MAX or Top-N would ignore."
-                  + " Set 'scan.old-rows' to 'true'. "
-                  + Reading.AFRESH,
-              null);
-        }
-        output.collect(record);
-      };
     }
   }
 }

@@ -194,10 +194,11 @@ public final class LakeSink {
         layout.isKeyed()
             ? new DataStream<>(env, rows.keyBy(key::hash, Types.INT).getTransformation())
             : rows;
-    var upstream = new Upstream(input.getTransformation());
     var changelog = new Changelog(new Step.Planned(input.getTransformation()));
     changelog.requireAllDeletes();
     Extremes.requireRetractions(changelog.last());
+    changelog.guardFirstRows();
+    var upstream = new Upstream(input.getTransformation());
     if (layout.isKeyed()) {
       changelog.giveOldRows();
       upstream.keepUpdatesWhole();
