@@ -26,7 +26,6 @@ final class Extremes {
   private static final Pattern CALL =
       Pattern.compile("[\\[ ](?:MIN|MAX)\\(([^()]*)\\) (AS|FILTER) ");
 
-  private static final Pattern INNER_JOIN = operator("Join(?=\\(joinType=\\[Inner)");
   private static final Pattern WINDOW = operator("\\w*WindowAggregate");
 
   private Extremes() {}
@@ -92,11 +91,9 @@ final class Extremes {
   }
 
   private static void guard(Step extreme) {
-    // An aggregate or an outer join on the way may turn an update into a loss.
+    // An aggregate or a join on the way may turn an update into a loss.
     boolean isDirect =
-        extreme.inputs().stream()
-            .flatMap(Step::upstream)
-            .noneMatch(it -> Changelog.needsOldRows(it) && !it.is(INNER_JOIN));
+        extreme.inputs().stream().flatMap(Step::upstream).noneMatch(Changelog::needsOldRows);
     for (Step normalizer : normalizers(extreme).toList()) {
       for (Reading source : upserts(normalizer).toList()) {
         // Otherwise it would give an UPDATE as a delete and an insert.

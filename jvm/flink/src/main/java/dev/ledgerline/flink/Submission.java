@@ -53,6 +53,7 @@ record Submission(PipelineExecutorServiceLoader planned) implements PipelineExec
       PipelineExecutor executor = planned.getExecutor(settings);
       return (pipeline, options, classes) -> {
         OtherSinks.mend((StreamGraph) pipeline);
+        Unions.keepOrder((StreamGraph) pipeline);
         JointEnd.arrange((StreamGraph) pipeline);
         return executor.execute(pipeline, options, classes);
       };

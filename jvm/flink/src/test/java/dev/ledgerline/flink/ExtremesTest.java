@@ -135,16 +135,6 @@ class ExtremesTest extends WithSql {
   }
 
   @Test
-  void keptPlansTakeUpdatesThroughInnerJoins() throws Exception {
-    elsewhere("INSERT INTO events VALUES (1, 5)");
-    String join = "SELECT MAX(n), SUM(s.kg) FROM s " + KEPT + " JOIN events e ON s.c = e.c";
-    TableResult job = start("INSERT INTO best " + join);
-    await(job, () -> rows("best").equals(List.of("3 60")));
-    elsewhere("UPDATE s SET kg = 1");
-    await(job, () -> rows("best").equals(List.of("3 3")));
-  }
-
-  @Test
   void keptPlansTakeUpdatesAheadOfOtherSinks() throws Exception {
     try (var changes = upserts("SELECT n AS id, kg FROM s " + KEPT + " ORDER BY c, n LIMIT 1")) {
       Fixtures.await("the first row", () -> changes.next().getField(1).equals(10L));
