@@ -15,16 +15,13 @@ record Changelog(Step last) {
           "SinkMaterializer|ChangelogNormalize|\\w*(Aggregate|Rank|Limit|Sort|Deduplicate)|"
               + "MultiJoin|Join(?=\\(joinType=\\[Full)");
 
-  /**
-   * Those that keep only the best rows so far, and so have none to put in a deleted one's place.
-   */
-  private static final Pattern KEEPS_ONLY_BEST =
+  /** Those for which a row counts until it is retracted, even beside a better one. */
+  private static final Pattern ADDS_ROWS_UP =
       operator(
-          "(Rank|SortLimit)(?=\\(.*strategy=\\[UpdateFastStrategy)|"
-              + "(Local)?GroupAggregate(?=\\(.*[\\[ ](MIN|MAX)\\([^()]*\\) (AS|FILTER) )");
+          "(Rank|SortLimit)(?=\\(.*strategy=\\[AppendFastStrategy)|"
+              + "\\w*Aggregate(?=\\(.*[\\[ ](COUNT|\\$?SUM0?|AVG)\\((?!DISTINCT ))");
 
-  private static final Pattern WINDOW = operator("\\w*WindowAggregate");
-  private static final Pattern NORMALIZE = operator("ChangelogNormalize");
+  static final Pattern NORMALIZE = operator("ChangelogNormalize");
   private static final Pattern JOIN = operator("(Multi|Lookup|Temporal)?Join");
   private static final Pattern OUTER_JOIN = operator("Join(?=\\(joinType=\\[\\w+Outer)");
   private static final Pattern LEFT_JOIN = operator("Join(?=\\(joinType=\\[Left)");
@@ -48,7 +45,9 @@ record Changelog(Step last) {
   void giveOldRows() {
     giveOldRows(
         last.upstream().filter(Changelog::needsOldRows).flatMap(it -> drivingInputs(it).stream()));
-    deciders(last).filter(Ranks::updatesRanks).forEach(Operators::giveOldRows);
+    deciders(last)
+        .filter(it -> Ranks.updatesRanks(it) || Ranks.keepsOneRow(it))
+        .forEach(Operators::giveOldRows);
     last.upstream().forEach(Ranks::order);
   }
 
@@ -64,12 +63,12 @@ record Changelog(Step last) {
   }
 
   /** A ChangelogNormalize works them out itself. */
-  private static boolean needsOldRows(Step step) {
+  static boolean needsOldRows(Step step) {
     return step.keepsState() && !step.is(NORMALIZE) || step.is(JOIN);
   }
 
   /** All but the versions that a temporal join looks up, which an old row would erase. */
-  private static List<Step> drivingInputs(Step step) {
+  static List<Step> drivingInputs(Step step) {
     return step.is(TEMPORAL_JOIN) ? step.inputs().subList(0, 1) : step.inputs();
   }
 
@@ -83,6 +82,11 @@ record Changelog(Step last) {
         : drivingInputs(step).stream().flatMap(Changelog::deciders);
   }
 
+  /** Whether a step's rows come from an aggregate, a rank or the like, which may replace them. */
+  static boolean mayUpdate(Step step) {
+    return deciders(step).anyMatch(Operators::decidesOldRows);
+  }
+
   /** Whether a step may give an update with no old row. */
   static boolean lacksOldRows(Step step) {
     return deciders(step)
@@ -91,6 +95,20 @@ record Changelog(Step last) {
                 it.reading()
                     .map(source -> source.isPlannedAsUpserts() && !source.oldRows())
                     .orElseGet(() -> Operators.withholdsOldRows(it)));
+  }
+
+  /**
+   * Whether the planner meant a step to get no old rows, and no step on the way has a use for them.
+   */
+  static boolean hasNoUseForOldRows(Step step) {
+    if (step.inputs().isEmpty()) {
+      return step.reading().filter(Reading::isPlannedAsUpserts).isPresent();
+    } else if (Operators.decidesOldRows(step)) {
+      return Operators.isPlannedWithoutOldRows(step) && !Ranks.updatesRanks(step);
+    }
+    return !needsOldRows(step)
+        && !step.is(TO_PROGRAM)
+        && step.inputs().stream().allMatch(Changelog::hasNoUseForOldRows);
   }
 
   private static void takeOldRowsFrom(Step decider) {
@@ -121,33 +139,23 @@ record Changelog(Step last) {
     return step.is(NEEDS_ALL_ROWS) ? step.inputs() : List.of();
   }
 
-  /**
-   * Fails if a step would ignore a table's deletes. Behind a ChangelogNormalize, the planner takes
-   * a key's values to stay for ever, since no update changes them.
-   */
-  void requireRetractions() {
-    List<String> tables =
-        steps(KEEPS_ONLY_BEST)
-            .flatMap(Changelog::normalized)
-            .map(Reading::name)
-            .distinct()
-            .toList();
-    if (!tables.isEmpty()) {
-      throw new InvalidInputException(
-          "Flink's plan for this MIN, MAX or Top-N would ignore deletes."
-              + " Put the hint /*+ OPTIONS('scan.old-rows' = 'true') */ after "
-              + String.join(" and ", tables));
+  /** Has the job fail if a Top-1 displaces a row that the next step was planned never to lose. */
+  void guardFirstRows() {
+    for (Step step : steps(ADDS_ROWS_UP).filter(it -> !Ranks.keepsOneRow(it)).toList()) {
+      List<Step> deciders = step.inputs().stream().flatMap(Changelog::deciders).toList();
+      if (deciders.size() == 1
+          && Ranks.keepsOneRow(deciders.get(0))
+          && Operators.isPlannedWithoutOldRows(deciders.get(0))
+          && step.readings().findAny().isPresent()) {
+        Guard.put(
+            deciders.get(0),
+            Guard.ALL_BUT_INSERTS,
+            "A ROW_NUMBER of 1 has displaced a row, which Flink's plan for the aggregate or Top-N"
+                + " behind it would keep."
+                + " Flink plans it rightly with 'table.exec.mini-batch.enabled'. "
+                + Reading.AFRESH);
+      }
     }
-  }
-
-  /** The sources whose deletes reach a step through a ChangelogNormalize. */
-  private static Stream<Reading> normalized(Step step) {
-    if (step.is(NORMALIZE)) {
-      return step.readings().filter(Reading::isPlannedAsUpserts);
-    }
-    return step.is(WINDOW)
-        ? Stream.empty()
-        : drivingInputs(step).stream().flatMap(Changelog::normalized);
   }
 
   /** Fails if Flink would drop the deletes of the rows that a source has skipped. */
