@@ -765,7 +765,6 @@ One that is marked open may be so only in part, and its file says which.
 - [Without its group, Connect doubled rows by default](connect-doubled-rows-without-its-group.md)
 - [Without its group, Connect forgot an offset that was set before its first start](connect-forgot-an-offset-set-before-its-start.md)
 - [Without its group, Connect skipped one table's records when another was ahead](connect-skipped-a-routed-tables-records.md)
-- [A Flink Top-1 misses updates that leave its sort key as it was](flink-top-1-misses-updates.md)
 - [A later backup forgets imported files that only a retained version holds](backup-forgot-a-retained-import.md)
 - [A delete took a new row whose match had just been displaced](a-delete-went-by-a-displaced-match.md)
 - [Spark's overwrite from an old frame erased a later column](spark-old-frame-erased-a-column.md)
@@ -775,3 +774,9 @@ One that is marked open may be so only in part, and its file says which.
 - [A statement started again on an emptied source, and deleted every row](a-statement-started-again-on-an-emptied-source.md)
 - [A repair and a drop each wait for the other](repair-and-drop-waited-for-each-other.md)
 - [`repair --give-up` shut a table that was live, or that it could have mended](repair-gave-up-too-much.md)
+- [A plain Flink copy got the old rows that a join beside it needed](flink-copy-got-a-joins-old-rows.md)
+- [Flink's uncorrelated EXISTS was refused as if it were a MAX](flink-exists-was-refused-as-a-max.md)
+- [Flink's `ROW_NUMBER() = 1` over a table with no key kept displaced rows](flink-first-row-was-planned-as-inserts.md)
+- [A Flink job that was refused for its MIN or MAX could not restore its savepoint](flink-refused-extremes-stranded-savepoints.md)
+- [A Flink Top-1 missed updates that left its sort key as it was](flink-top-1-misses-updates.md)
+- [A Flink UNION ALL reordered the changes of a total or a Top-N](flink-union-reordered-changes.md)
