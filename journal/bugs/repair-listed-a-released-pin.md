@@ -6,6 +6,6 @@
 
 **Cause.** `repair` took a pin that its tables had released for one that they held.
 
-**Fix.** If the lake's log was shortened, `repair` finishes the unpin of any pin that a table has released and that none still holds, and says so. If another table still holds it, as when that one has lost the unpin too, `repair` names the pin and the table that has released it, and exits with 1.
+**Fix.** If the lake's log was shortened, `repair` finishes the unpin of any pin that a table has released and that none still holds, and says so. If another table still holds it, as when that one has lost the unpin too, `repair` names the pin and the table that has released it, and exits with 1. So does a repair that follows one which was killed before it had finished the unpin.
 
-**Test.** `test_a_repair_lists_no_pin_that_its_tables_have_released`, and `test_a_repair_tells_of_a_pin_that_only_some_of_its_tables_have_released`.
+**Test.** `test_a_repair_lists_no_pin_that_its_tables_have_released`, `test_a_repair_tells_of_a_pin_that_only_some_of_its_tables_have_released` and `test_a_repair_that_was_killed_and_run_again_tells_of_a_released_pin`.

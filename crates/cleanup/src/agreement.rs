@@ -85,27 +85,32 @@ pub async fn last_transactions(logs: &Logs) -> Result<BTreeMap<TableId, RequestI
 
 /// The commit verdicts that the lake log still has, in order, each with its tables.
 pub async fn saved_transactions(logs: &Logs) -> Result<Vec<(Verdict, Arc<[TableId]>)>> {
-    let (log, mut saved) = (logs.lake(), Vec::new());
+    let saved = |record: &Record| match record {
+        Record::Verdict(verdict @ Verdict { ruling: Ruling::Commit { .. }, .. }, tables) => {
+            Some((verdict.clone(), tables.clone()))
+        }
+        _ => None,
+    };
+    from_lake_log(logs, saved).await
+}
+
+/// What `pick` takes from the records that the lake log still has, in order.
+pub async fn from_lake_log<T>(logs: &Logs, pick: fn(&Record) -> Option<T>) -> Result<Vec<T>> {
+    let (log, mut picked) = (logs.lake(), Vec::new());
     let head = log.refresh().await?;
     let mut replay = log.replay(&head, head.floors.checkpoint());
     loop {
         let run = match replay.next().await {
             Ok(Some(run)) => run,
             // Cleanup trims only the verdicts that their tables have noted.
-            Ok(None) | Err(Error::Expired(_)) => return Ok(saved),
+            Ok(None) | Err(Error::Expired(_)) => return Ok(picked),
             Err(error) => return Err(error),
         };
-        for record in run.segments.iter().flat_map(|segment| &segment.records) {
-            if let Record::Verdict(verdict, tables) = record
-                && matches!(verdict.ruling, Ruling::Commit { .. })
-            {
-                saved.push((verdict.clone(), tables.clone()));
-            }
-        }
+        picked.extend(run.segments.iter().flat_map(|it| &it.records).filter_map(pick));
     }
 }
 
-fn knows(lake: &State, table: TableId) -> bool {
+pub fn knows(lake: &State, table: TableId) -> bool {
     lake.catalog.dropped.contains_key(&table) || lake.catalog.names.values().any(|id| *id == table)
 }
 

@@ -1,5 +1,6 @@
 //! Everything that a cleaner writes or deletes goes through here, so a dry run is one flag.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use ledgerline_log::{Floors, Head, Log, Logs};
 
 use crate::floors::sample;
 use crate::listing::Listing;
+use crate::orphans::hash;
 use crate::{Options, Report};
 
 pub const KEYS_PER_DELETE: usize = 1000;
@@ -44,6 +46,8 @@ pub struct Sweep<'a> {
     pub log: Arc<Log>,
     pub options: Options,
     pub report: Report,
+    /// Hashes of the keys that a dry run has counted, which a real one would no longer find listed.
+    counted: BTreeSet<u64>,
 }
 
 impl<'a> Sweep<'a> {
@@ -52,12 +56,13 @@ impl<'a> Sweep<'a> {
         if !options.dry_run {
             objects.prepare_to_write().await?;
         }
-        Ok(Self { writer, logs, objects, log: logs.log(log), options, report: Report::default() })
+        let (report, counted) = Default::default();
+        Ok(Self { writer, logs, objects, log: logs.log(log), options, report, counted })
     }
 
     /// Another part of the same run, with a report of its own.
     pub fn beside(&self) -> Self {
-        Self { log: self.log.clone(), report: Report::default(), ..*self }
+        Self { log: self.log.clone(), report: Report::default(), counted: BTreeSet::new(), ..*self }
     }
 
     /// The only time that cleanup goes by. One wrong clock can make it late, but never early.
@@ -123,7 +128,9 @@ impl<'a> Sweep<'a> {
     /// Deletes objects, given with their lengths.
     pub async fn delete(&mut self, kind: Kind, doomed: Vec<(String, u64)>) -> Result<()> {
         let (keys, lengths): (Vec<_>, Vec<_>) = doomed.into_iter().unzip();
-        if !self.options.dry_run {
+        if self.options.dry_run {
+            self.counted.extend(keys.iter().map(|key| hash(key)));
+        } else {
             let deletes = keys.chunks(KEYS_PER_DELETE).map(|keys| self.objects.delete_slowly(keys));
             stream::iter(Vec::from_iter(deletes)).buffered(DELETES).try_collect::<()>().await?;
         }
@@ -161,6 +168,7 @@ impl<'a> Sweep<'a> {
         while let Some(page) = listing.next(self.objects).await? {
             for found in page {
                 match fate(&found) {
+                    Fate::Goes if self.counted.contains(&hash(&found.key)) => {}
                     Fate::Goes => doomed.push((found.key, found.bytes)),
                     Fate::Blanked(blank)
                         if found.bytes > blank.len() as u64 && !self.options.dry_run =>

@@ -493,3 +493,19 @@ def test_a_write_that_must_follow_a_date_far_ahead_is_refused(folder, run_ahead,
     assert lake.table("z").append(rows(2)).timestamp > seen
     assert lake.create_table("new", SCHEMA).append(rows(3)).timestamp > seen
     lake.verify()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells its uptime")
+def test_a_repair_under_a_fast_clock_dates_no_log_ahead(folder, run_ahead):
+    with ll.open(folder) as lake:
+        lake.create_table("t", SCHEMA).append(rows(1))
+        [home] = folder.glob("tables/*")
+        lake.create_table("u", SCHEMA)
+        lake.table("t").append(rows(2))
+    max(home.glob("log/*/*"), key=lambda it: it.name).unlink()
+    assert run_ahead(30 * DAY, folder, "repair")["repaired"]
+    with ll.open(folder) as lake:
+        assert lake.table("t").append(rows(3)).timestamp < datetime.now(UTC) + timedelta(hours=1)
+        lake.table("u").append(rows(3))
+        lake.vacuum()
+        lake.verify()

@@ -55,3 +55,17 @@ def test_a_repair_tells_of_a_pin_that_only_some_of_its_tables_have_released(fold
         assert ids(lake.snapshot(["holds"], pin="audit").table("holds").scan()) == [1]
         lake.unpin("audit")
     assert not ll.open(folder).repair().unrepaired
+
+
+def test_a_repair_that_was_killed_and_run_again_tells_of_a_released_pin(folder):
+    with ll.open(folder) as lake:
+        lake.create_table("t", SCHEMA).append(rows(1))
+        lake.snapshot().pin("audit")
+    with ll.open(folder) as lake:
+        lake.unpin("audit")
+    # The first repair has deleted all that told of the lost segment.
+    lost = segments(folder / "lake")[-1]
+    for file in lost, folder / "lake/end", *folder.glob("lake/ends/*/*"):
+        file.unlink()
+    [problem] = ll.open(folder).repair().unrepaired
+    assert '"audit"' in problem and "released" in problem

@@ -43,8 +43,17 @@ impl Repair {
             let head = self.logs.settled(&self.logs.log(table)).await?;
             let Some(definition) = &head.state.table.definition else { continue };
             objects.prepare_to_write().await?;
-            let fence = Action::Fence(fence_by(definition, objects.now_to_expire_by()));
-            self.writer.record(table.into(), fence).await?.map_err(|_| another_writer())?;
+            let lead = objects.look_for_leap(false).await?;
+            let fence = fence_by(definition, objects.now_to_expire_by());
+            let (id, action) = (table.into(), Action::Fence(fence));
+            if lead.is_zero() {
+                self.writer.record(id, action).await?.map_err(|_| another_writer())?;
+            } else {
+                // A committer would date the log by a clock that is in doubt.
+                let head = self.logs.log(id).refresh().await?;
+                let records = vec![self.record(&head.state, action)];
+                self.append_at(id, &head, fence.stamp, records).await?;
+            }
         }
         Ok(())
     }
@@ -72,7 +81,7 @@ impl Repair {
     }
 
     /// A record that no request has asked for.
-    fn record(&self, after: &State, action: Action) -> Record {
+    pub(super) fn record(&self, after: &State, action: Action) -> Record {
         let client = ClientId(self.logs.objects().env().random());
         let id = RequestId { stamp: after.time, client, sequence: 1 };
         Record::Accepted { id, action, part: None, time: None }

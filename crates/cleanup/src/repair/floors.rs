@@ -4,11 +4,15 @@ use std::collections::BTreeSet;
 
 use ledgerline_bucket::Hedging::Normal;
 use ledgerline_bucket::Objects;
-use ledgerline_format::{Checkpoint, Error, Floor, LogId, Position, Result, codec, layout};
+use ledgerline_format::{
+    Action, Checkpoint, Error, Floor, IdSet, LogId, Position, Record, Result, TableId, codec,
+    layout,
+};
 use ledgerline_log::{Floors, Log, Logs};
 use ledgerline_manifest::Shape;
 
 use super::{Repair, each};
+use crate::agreement::{from_lake_log, knows};
 use crate::listing::Listing;
 use crate::trim::{number, segment_at};
 
@@ -16,6 +20,39 @@ impl Repair {
     pub(super) async fn restore_floors(&mut self, ids: Vec<LogId>) -> Result<()> {
         let keys = each(ids.into_iter().map(|id| restore(&self.logs, id))).await?;
         for key in keys.into_iter().flatten() {
+            self.did(format!("the lost {key} is written again"));
+        }
+        Ok(())
+    }
+
+    /// Says again that a table was purged, if its whole folder is lost and the lake log tells of it.
+    pub(super) async fn restore_purged(&mut self) -> Result<()> {
+        let (logs, objects) = (&self.logs.clone(), &self.logs.objects().clone());
+        // A copier may have yet to purge it.
+        if objects.is_backup() {
+            return Ok(());
+        }
+        let purged = |record: &Record| match record {
+            Record::Accepted { action: Action::Purged(table), .. } => Some(*table),
+            _ => None,
+        };
+        let mut purged = BTreeSet::from_iter(from_lake_log(logs, purged).await?);
+        let lake = logs.lake().refresh().await?;
+        purged.retain(|table| !knows(&lake.state, *table));
+        let restore = async |table: TableId| {
+            let id = table.into();
+            match logs.log(id).refresh().await {
+                Ok(head) if head.state.position == 0 => {}
+                Ok(_) | Err(Error::NotFound(_)) => return Ok(None),
+                Err(error) => return Err(error),
+            }
+            objects.prepare_to_write().await?;
+            objects.create(&layout::kept(id), codec::encode(&IdSet::default())).await?;
+            let key = write_if_absent(logs, layout::floor(id, 0), Floor::Gone).await?;
+            Ok(key.map(|key| (table, key)))
+        };
+        for (table, key) in each(purged.into_iter().map(restore)).await?.into_iter().flatten() {
+            self.heads.remove(&table);
             self.did(format!("the lost {key} is written again"));
         }
         Ok(())

@@ -274,6 +274,8 @@ impl Repair {
         let known = catalog.names.values().chain(catalog.dropped.keys()).copied();
         let unlisted = known.filter(|table| self.witness(*table).is_none()).collect();
         self.open_tables(unlisted).await?;
+        self.give_up_stopped_ends();
+        self.restore_purged().await?;
 
         self.copy_notes(true).await?;
         self.lengthen_lake().await?;

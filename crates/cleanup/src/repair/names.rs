@@ -33,6 +33,7 @@ impl Repair {
             records.push(record);
         }
         if !records.is_empty() {
+            self.shortened.insert(LogId::Lake);
             self.append(LogId::Lake, &lake, records).await?;
         }
         // Only a rename tells a table's own log of its new name.

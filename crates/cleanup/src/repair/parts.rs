@@ -78,6 +78,18 @@ impl Repair {
         self.redo_aborted_parts(aborted).await
     }
 
+    /// A stopped copy lacks later transactions anyway, so nothing tells which of them it has lost.
+    pub(super) fn give_up_stopped_ends(&mut self) {
+        let shortened = self.stopped.keys().filter(|it| self.shortened.contains(&(**it).into()));
+        for table in Vec::from_iter(shortened.copied()) {
+            let what = format!(
+                "the copy of the dropped table {table} has lost segments, so a past snapshot may \
+                 lack its commits, and have their transactions in other tables only"
+            );
+            self.gives_up(&table.to_string(), &what);
+        }
+    }
+
     async fn give_up_lost_parts(
         &mut self,
         saved: Vec<Witnessed>,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_format::{Error, LogId, Result};
+use ledgerline_format::{Action, Error, LogId, NamedPin, Pin, Result};
 use ledgerline_log::Head;
 
 use super::Repair;
@@ -67,19 +67,44 @@ impl Repair {
         if !self.shortened.contains(&LogId::Lake) {
             return Ok(());
         }
-        let (lake, mut nameless) =
-            (self.logs.lake().refresh().await?, BTreeMap::<_, Vec<_>>::new());
+        let lake = self.logs.lake().refresh().await?;
+        let (catalog, is_backup) = (&lake.state.catalog, self.logs.objects().is_backup());
+        let mut nameless = BTreeMap::<_, (NamedPin, Vec<_>)>::new();
         for (&table, head) in &self.heads {
-            for pin in head.state.table.pins.values() {
-                if !lake.state.catalog.pins.values().any(|named| named.id == pin.id) {
-                    let held = format!("version {} of {}", pin.mark.version, self.label(table));
-                    nameless.entry(pin.id).or_default().push(held);
+            for &Pin { id, mark, expires, .. } in head.state.table.pins.values() {
+                if catalog.pins.values().any(|named| named.id == id) {
+                    continue;
                 }
+                let (named, held) = nameless.entry(id).or_insert_with(|| {
+                    let (tables, times, requests, renews, named_by) = Default::default();
+                    (NamedPin { id, expires, tables, times, requests, renews, named_by }, vec![])
+                });
+                let dropped = catalog.dropped_tables().find(|(it, _)| *it == table);
+                let name = catalog.name_of(table).or(dropped.map(|(_, name)| name));
+                let name = name.filter(|it| !named.tables.contains_key(*it));
+                let name = name.map_or_else(|| format!("recovered_{table}"), str::to_owned);
+                named.tables.insert(name, (table, mark.version));
+                named.times.insert(table, mark.time);
+                held.push(format!("version {} of {}", mark.version, self.label(table)));
             }
         }
-        for (id, held) in nameless {
-            let what = format!("a pin of {} has lost its name: pin that again", held.join(" and "));
-            self.gives_up(&id_of(id), &what);
+        let mut records = Vec::new();
+        for (named, held) in nameless.into_values() {
+            let (id, held) = (id_of(named.id), held.join(" and "));
+            let lost = format!("a pin of {held} has lost its name");
+            // A backup's logs take no record of their own.
+            if is_backup {
+                self.gives_up(&id, &format!("{lost}: pin that again"));
+                continue;
+            }
+            // A version past its retention can be pinned only by way of another pin.
+            let what = format!("{lost}, and is kept as {id:?}: pin that again, or unpin it");
+            if self.gives_up(&id, &what) {
+                records.push(self.record(&lake.state, Action::NamePin(id, Box::new(named))));
+            }
+        }
+        if !records.is_empty() {
+            self.append(LogId::Lake, &lake, records).await?;
         }
         Ok(())
     }

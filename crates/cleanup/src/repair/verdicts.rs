@@ -80,6 +80,7 @@ impl Repair {
         if lake.state.position >= spoken_of {
             return Ok(());
         }
+        self.shortened.insert(LogId::Lake);
         while lake.state.position < spoken_of {
             lake = self.append(LogId::Lake, &lake, Vec::new()).await?;
         }

@@ -1,0 +1,15 @@
+# A repair said nothing of pins that had lost their names
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**Showed.** The lake's log was lost with its bookmark and its receipts. `repair` gave the tables their names again and exited with 0, and a later vacuum deleted the files of every pin. Where `repair` did notice, it advised pinning again, which failed once the version was past its retention.
+
+**Cause.** It looked for pins with no name only if a bookmark or a receipt had told of the loss. An expired version can be pinned only by way of another pin, and that needs a name.
+
+**Fix.** A verdict or a name that only the tables still have also counts as proof of a loss, so the repair asks first. A pin whose name is given up is then listed under its id, such as `pin-00c0ffee00c0ffee`, and keeps its versions and its lifetime. In a backup it gets no name, since that would end the backup.
+
+**Open.** If such a repair is killed after it has mended the lake's log, the next one sees no loss, and the pin gets no name. To ask about every pin with no name would refuse a sound lake in which a pin's maker has died.
+
+**Test.** `test_a_pin_that_has_lost_its_name_keeps_an_expired_version`. `test_a_repair_that_was_killed_and_run_again_still_names_a_pin` is expected to fail.
+
+**Cost.** One more segment in the lake's log.
