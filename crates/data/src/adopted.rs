@@ -264,17 +264,17 @@ fn check_fit(origin: Origin<'_>, given: &Fields, table: &Definition) -> Result<(
     if is_lost && given.iter().all(|field| stored_id(field).is_none()) {
         return Err(invalid("it has no field ids, and none of the table's names"));
     }
-    if let Some(adoption) = table.adoption.as_ref().filter(|it| it.ignores_case) {
-        if crate::portable::has_names_alike(given) {
+    if let Some(adoption) = &table.adoption {
+        if adoption.ignores_case && crate::portable::has_names_alike(given) {
             return Err(invalid("it has two fields whose names differ only in case"));
         }
         let read = table.fields.iter().filter(|it| origin.constant(it).is_none());
-        check_capitals(adoption, given, read)?;
+        check_names(adoption, given, read)?;
         for (field, stored) in &pairs {
             if let (Type::Struct(members), Some(DataType::Struct(given))) =
                 (&field.kind, stored.map(ArrowField::data_type))
             {
-                check_capitals(adoption, given, members.iter())?;
+                check_names(adoption, given, members.iter())?;
             }
         }
     }
@@ -288,6 +288,24 @@ fn check_fit(origin: Origin<'_>, given: &Fields, table: &Definition) -> Result<(
             Err(invalid(format!("its column {name:?} is {given}, and not {wanted}")))
         }
     })
+}
+
+/// Fails if names leave it open which of the given fields is one of a table's.
+fn check_names<'a>(
+    adoption: &Adoption,
+    given: &Fields,
+    fields: impl Iterator<Item = &'a Field> + Clone,
+) -> Result<()> {
+    for field in fields.clone() {
+        let found = given.iter().filter(|it| is_field(adoption, it, field));
+        if let Some((one, other)) = found.map(|it| it.name()).next_tuple() {
+            return Err(invalid(format!(
+                "both {one:?} and {other:?} in it may be the column {:?}: have the source rewrite it",
+                field.name
+            )));
+        }
+    }
+    if adoption.ignores_case { check_capitals(adoption, given, fields) } else { Ok(()) }
 }
 
 /// A source ignores the case of every letter, and a table only that of ASCII's.

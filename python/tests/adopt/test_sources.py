@@ -3,6 +3,7 @@
 from datetime import datetime
 
 import duckdb
+import ledgerline as ll
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
@@ -111,6 +112,25 @@ def test_iceberg_files_without_ids_go_by_the_name_mapping(lake, source):
     lake.adopt("t", theirs.metadata_location)
     assert_same(lake.table("t"), theirs.scan().to_arrow())
     assert lake.table("t").scan(["weight"]).to_arrow()[0].to_pylist() == [10.0, 20.0]
+
+
+@pytest.mark.parametrize("parent", ["", "s."])
+@pytest.mark.parametrize("catches_up", [False, True])
+def test_a_file_with_two_of_a_columns_mapped_names_is_refused(lake, source, parent, catches_up):
+    data = pa.table({"a": [10], "b": [20], "s": [{"a": 10, "b": 20}]})
+    source.mkdir()
+    pq.write_table(data, source / "old.parquet")
+    theirs = iceberg_table(source.as_uri(), data.schema)
+    theirs.add_files([str(source / "old.parquet")])
+    if catches_up:
+        lake.adopt("t", theirs.metadata_location)
+    theirs.update_schema().delete_column(f"{parent}a").commit()
+    theirs.update_schema().rename_column(f"{parent}b", "a").commit()
+    with pytest.raises(ll.InvalidInputError, match='both "a" and "b"'):
+        lake.adopt("t", theirs.metadata_location)
+    theirs.overwrite(theirs.scan().to_arrow())
+    lake.adopt("t", theirs.metadata_location)
+    assert lake.table("t").scan().to_arrow().to_pylist() == theirs.scan().to_arrow().to_pylist()
 
 
 def test_a_hive_folder_gives_its_partitions_values(lake, source):
