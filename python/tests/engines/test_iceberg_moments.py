@@ -467,7 +467,8 @@ def test_nor_does_it_once_another_servers_history_has_won(catalog, tmp_path, mon
     limit = {"ledgerline.incremental-commits": "300"}
     table = catalog.lake.create_table("t", SCHEMA, properties=limit)
     options = AHEAD | {"stream-from-timestamp": list(append_too_many(table))[-1] + 2}
-    latest = catalog.load("t").metadata_location.rsplit("/", 1)[0].removeprefix("s3://") + "/latest"
+    metadata = catalog.load("t").metadata_location.removeprefix("s3://")
+    latest = metadata.rsplit("/", 1)[0] + "/latest"
     earlier = catalog.store().open_input_stream(latest).read()
     table.append(rows(-1))
     with start_spark(catalog, tmp_path) as spark:
@@ -476,6 +477,7 @@ def test_nor_does_it_once_another_servers_history_has_won(catalog, tmp_path, mon
         list(append_too_many(table))
         with catalog.store().open_output_stream(latest) as file:
             file.write(earlier)
+        catalog.store().delete_file(metadata.replace("metadata.json", "next"))
         catalog.restart()
         with pytest.raises(EngineError, match="this-place-is-forgotten"):
             spark.call(*follow)

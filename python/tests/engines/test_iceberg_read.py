@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 from conftest import SCHEMA, ids, rows
+from pyarrow.fs import FileSelector
 from pyiceberg.exceptions import ForbiddenError, NoSuchTableError, RESTError, UnauthorizedError
 
 from engines import READ_TOKEN, TOKEN, Catalog, by_id, racing
@@ -62,6 +63,24 @@ def test_each_load_is_right_whatever_happened_since_the_last(catalog):
                     found.sort_by("id").to_pylist()
                     == table.scan().to_arrow().sort_by("id").to_pylist()
                 )
+
+
+def test_a_served_snapshot_outlasts_a_late_put_and_a_restart(catalog):
+    table = catalog.lake.create_table("t", SCHEMA)
+    store = catalog.store()
+    table.append(rows(1))
+    catalog.load("t")
+    listed = store.get_file_info(FileSelector(catalog.uri.removeprefix("s3://"), recursive=True))
+    path = max(it.path for it in listed if it.base_name == "latest" and "/iceberg/" in it.path)
+    late = store.open_input_stream(path).read()
+    table.append(rows(2))
+    served = catalog.load("t").metadata.current_snapshot_id
+    with store.open_output_stream(path) as put:
+        put.write(late)
+    catalog.restart()
+    for id in 3, 4, 5:
+        table.append(rows(id))
+    assert served in [it.snapshot_id for it in catalog.load("t").snapshots()]
 
 
 def test_types_and_their_bounds(catalog):

@@ -27,6 +27,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use ledgerline::{Error, Table, TableId, TableView, Target, Time, Version};
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::codec;
@@ -92,6 +93,14 @@ struct Mirror {
 }
 
 codec::kinds!(b'E' => Mirror);
+
+impl Mirror {
+    /// The name of the mirror that was built from this one on the same day, if there is one.
+    fn name_of_next(&self) -> String {
+        let metadata = self.metadata_key.rsplit('/').next().unwrap_or_default();
+        format!("{}next", metadata.trim_end_matches("metadata.json"))
+    }
+}
 
 /// A mirror, and the version that it shows.
 #[derive(Clone)]
@@ -304,8 +313,17 @@ impl Mirrors {
             }
             result => result?,
         };
-        let key = layout::cache(view.table().id(), day) + name;
-        objects.put(&key, codec::encode(&mirror), Hedging::Normal).await?;
+        // A late put can bring back any earlier `latest`, so each must lead to the next.
+        let mut names = vec![name.to_owned()];
+        if let Lineage::After(previous) = lineage
+            && previous.mirror.day == day
+        {
+            names.push(previous.mirror.name_of_next());
+        }
+        let (folder, bytes) = (layout::cache(view.table().id(), day), codec::encode(&mirror));
+        let keys = Vec::from_iter(names.iter().map(|name| format!("{folder}{name}")));
+        try_join_all(keys.iter().map(|key| objects.put(key, bytes.clone(), Hedging::Normal)))
+            .await?;
         Ok(Served { mirror: Arc::new(mirror), view })
     }
 }
@@ -322,9 +340,14 @@ async fn newer(table: &Table, known: Option<Served>, day: u64) -> Result<Option<
     let mirror = today.or(yesterday);
     let age = |mirror: &Mirror| (mirror.version, mirror.day);
     let known_age = known.as_ref().map(|known| age(&known.mirror));
-    let Some(mirror) = mirror.filter(|mirror| Some(age(mirror)) > known_age) else {
+    let Some(mut mirror) = mirror.filter(|mirror| Some(age(mirror)) > known_age) else {
         return Ok(known);
     };
+    while let Some(next) = stored(table, mirror.day, &mirror.name_of_next()).await?
+        && next.version > mirror.version
+    {
+        mirror = next;
+    }
     match table.view(Target::Version(mirror.version)).await {
         Ok(view) if view.timestamp() != mirror.time => Ok(known),
         Ok(view) => Ok(Some(Served { mirror: Arc::new(mirror), view })),

@@ -51,6 +51,26 @@ async fn add_files(table: &Table, count: usize) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_server_keeps_every_snapshot_whichever_put_lands_late() {
+    for (late, pause) in (0..3).cartesian_product([Duration::ZERO, DAY]) {
+        let (table, _) = table_with_two_rows().await;
+        let (objects, mirrors) = (table.lake().logs().objects(), Mirrors::new());
+        let key = layout::cache(table.id(), layout::cache_day(objects.now())) + "latest";
+        let (mut served, mut puts) = (Vec::new(), Vec::new());
+        for _ in 0..4 {
+            served.push(load(&mirrors, &table).await.version());
+            puts.push(objects.get(&key, None, Hedging::Normal).await.unwrap().unwrap().bytes);
+            add_files(&table, 1).await;
+        }
+        objects.put(&key, puts.swap_remove(late), Hedging::Normal).await.unwrap();
+        sleep(pause).await;
+        let after = load(&Mirrors::new(), &table).await;
+        let kept = BTreeSet::from_iter(after.history().iter().map(|it| it.id));
+        assert!(served.iter().all(|it| kept.contains(it)), "{served:?} in {kept:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_load_writes_only_what_changed_even_in_a_new_process() {
     let (table, bucket) = table_with_two_rows().await;
     for _ in 0..20 {
@@ -66,7 +86,7 @@ async fn a_load_writes_only_what_changed_even_in_a_new_process() {
     bucket.take_counts();
     let served = load(&Mirrors::new(), &table).await;
     let counts = bucket.take_counts();
-    assert_eq!(counts.puts, 7, "two manifests, three lists, the metadata and the mirror");
+    assert_eq!(counts.puts, 8, "two manifests, three lists, the metadata and the mirror twice");
     assert!(counts.bytes_written < whole / 10, "{} of {whole}", counts.bytes_written);
     let history = served.mirror.history.iter().filter_map(|s| Some((s.id, s.totals?.data_files)));
     assert_eq!(Vec::from_iter(history), [(21, 20_001), (22, 20_004)]);
