@@ -767,3 +767,11 @@ One that is marked open may be so only in part, and its file says which.
 - [Without its group, Connect skipped one table's records when another was ahead](connect-skipped-a-routed-tables-records.md)
 - [A Flink Top-1 misses updates that leave its sort key as it was](flink-top-1-misses-updates.md)
 - [A later backup forgets imported files that only a retained version holds](backup-forgot-a-retained-import.md)
+- [A delete took a new row whose match had just been displaced](a-delete-went-by-a-displaced-match.md)
+- [Spark's overwrite from an old frame erased a later column](spark-old-frame-erased-a-column.md)
+- [A statement with a match under an `OR` was refused beside streams](a-match-under-an-or-was-refused.md)
+- [A join in DuckDB failed on a large `uint64`](duckdb-overflowed-on-a-large-uint64.md)
+- [A null struct was refused beside one with bytes of a fixed length](a-null-struct-refused-fixed-bytes.md)
+- [A statement started again on an emptied source, and deleted every row](a-statement-started-again-on-an-emptied-source.md)
+- [A repair and a drop each wait for the other](repair-and-drop-waited-for-each-other.md)
+- [`repair --give-up` shut a table that was live, or that it could have mended](repair-gave-up-too-much.md)

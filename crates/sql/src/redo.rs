@@ -6,11 +6,11 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::tree_node::TreeNodeRecursion::{Jump, Stop};
-use datafusion::logical_expr::{JoinType, LogicalPlan};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, Operator};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use ledgerline::{Edit, Extent, Filter, NotRedone, Result, Statement, TableId};
+use ledgerline::{Edit, Extent, Filter, NotRedone, Result, Statement, Table};
 use ledgerline_data::memory::Allowance;
 use ledgerline_data::{Keys, Shape, key_hashes};
 use ledgerline_expr::language::{may_vary, with_one_nan};
@@ -22,6 +22,9 @@ use crate::engine::Engine;
 use crate::kept::{self, Room};
 use crate::lookups::Source;
 use crate::{Answer, failed, invalid};
+
+/// The name of the column that the planner adds for a subquery under an `OR`.
+const MARK: &str = "mark";
 
 /// A statement keeps its sources in at most one part in this many of its process's memory.
 const MEMORY_SHARE: u64 = 8;
@@ -43,19 +46,16 @@ pub fn filter_of(plan: &LogicalPlan, shape: &Shape) -> Filter {
 /// Whether an optimized plan goes on with a row of its target that matches no row of a source.
 /// For a delete, it is enough that a source's own rows depend on what their tables lack.
 pub fn minds_absence(plan: &LogicalPlan, is_delete: bool) -> Result<bool> {
-    use JoinType::{
-        Full, Inner, Left, LeftAnti, LeftMark, LeftSemi, Right, RightAnti, RightMark, RightSemi,
-    };
+    use JoinType::{Full, Left, LeftAnti, LeftMark, Right, RightAnti, RightMark};
     let has_target = |plan: &LogicalPlan| !kept::scans_of(plan, TARGET).is_empty();
+    let marks_only_admit = marks_only_admit(plan).map_err(failed)?;
     let search = plan.apply(|step| match step {
         _ if !is_delete && !has_target(step) => Ok(Jump),
-        LogicalPlan::Aggregate(it) if !it.aggr_expr.is_empty() && !has_target(step) => Ok(Stop),
-        LogicalPlan::Join(join)
-            if !matches!(join.join_type, Inner | LeftSemi | RightSemi) && !has_target(step) =>
-        {
-            Ok(Stop)
-        }
+        _ if !has_target(step) && may_lose_rows(step) => Ok(Stop),
         LogicalPlan::Join(join) => match (join.join_type, has_target(&join.left)) {
+            (LeftMark, true) | (RightMark, false) if marks_only_admit => {
+                step.apply_subqueries(|_| Ok(Stop))
+            }
             (Full, _) | (Left | LeftAnti | LeftMark, true) => Ok(Stop),
             (Right | RightAnti | RightMark, false) => Ok(Stop),
             _ => step.apply_subqueries(|_| Ok(Stop)),
@@ -63,6 +63,37 @@ pub fn minds_absence(plan: &LogicalPlan, is_delete: bool) -> Result<bool> {
         _ => step.apply_subqueries(|_| Ok(Stop)),
     });
     Ok(search.map_err(failed)? == Stop)
+}
+
+/// Whether the column in which a join marks its matches serves only to let rows through a filter,
+/// as in `id IN (...) OR other`.
+fn marks_only_admit(plan: &LogicalPlan) -> datafusion::error::Result<bool> {
+    fn is_used_otherwise(expr: &Expr, is_filter: bool) -> bool {
+        match expr {
+            Expr::Column(_) if is_filter => false,
+            Expr::BinaryExpr(it) if is_filter && matches!(it.op, Operator::And | Operator::Or) => {
+                is_used_otherwise(&it.left, true) || is_used_otherwise(&it.right, true)
+            }
+            _ => expr.column_refs().iter().any(|it| it.name == MARK),
+        }
+    }
+    let uses_otherwise = |step: &LogicalPlan| {
+        let is_filter = matches!(step, LogicalPlan::Filter(_));
+        Ok(step.expressions().iter().any(|it| is_used_otherwise(it, is_filter)))
+    };
+    Ok(!plan.exists(uses_otherwise)?)
+}
+
+/// Whether a new row of a step's input can take away or change a row that the step gave.
+fn may_lose_rows(step: &LogicalPlan) -> bool {
+    use JoinType::{Inner, LeftSemi, RightSemi};
+    match step {
+        LogicalPlan::Aggregate(it) => !it.aggr_expr.is_empty(),
+        LogicalPlan::Join(it) => !matches!(it.join_type, Inner | LeftSemi | RightSemi),
+        LogicalPlan::Sort(it) => it.fetch.is_some(),
+        LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
+        _ => false,
+    }
 }
 
 /// Keeps the other sides of a plan, as far as they fit. Fails if what is left may vary.
@@ -115,7 +146,7 @@ pub fn extent_of(
     shape: &Shape,
     source: Option<&Source>,
     inserts: bool,
-    sources: Vec<(TableId, ledgerline::Version)>,
+    sources: Vec<(Table, ledgerline::Version)>,
     minds_absence: bool,
 ) -> Extent {
     let joined = source.filter(|it| it.drops_the_rest).map(|it| it.keys.clone());

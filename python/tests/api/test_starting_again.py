@@ -329,6 +329,87 @@ def test_a_source_that_finds_orphans_itself_spares_a_new_parents_row(shop, overt
     assert ids(shop.table("lines").scan()) == [1, 5]
 
 
+@pytest.mark.parametrize(
+    "newest",
+    [
+        "SELECT id FROM orders ORDER BY id DESC LIMIT 1",
+        "SELECT id FROM (SELECT id, rank() OVER (ORDER BY id DESC) r FROM orders) WHERE r = 1",
+        "SELECT id FROM orders QUALIFY id = max(id) OVER ()",
+    ],
+)
+def test_a_source_that_ranks_its_rows_spares_a_row_whose_match_was_displaced(
+    shop, overtaken, newest
+):
+    rival = "INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (1, 7)"
+    overtaken(f"DELETE FROM lines WHERE id IN ({newest})", lambda: shop.sql(rival))
+    assert shop.table("lines").scan(where="v = 7").count() == 1
+
+
+@pytest.mark.parametrize(
+    "match",
+    ["id IN (SELECT id FROM orders)", "EXISTS (SELECT 1 FROM orders o WHERE o.id = lines.id)"],
+)
+def test_a_match_beside_another_condition_is_not_refused(shop, overtaken_thrice, match):
+    rival = "INSERT INTO orders VALUES (7); UPDATE lines SET v = v + 1 WHERE id = 1"
+    slow = overtaken_thrice(lambda: shop.sql(rival))
+    slow.sql(f"DELETE FROM lines WHERE {match} OR v < 0")
+    assert ids(shop.table("lines").scan()) == [9]
+
+
+@pytest.mark.parametrize(
+    "orphan",
+    [
+        "id NOT IN (SELECT id FROM orders)",
+        "NOT EXISTS (SELECT 1 FROM orders o WHERE o.id = lines.id)",
+        "EXISTS (SELECT 1 FROM orders o WHERE o.id = lines.id) = false",
+        "CASE WHEN id IN (SELECT id FROM orders) THEN false ELSE true END",
+    ],
+)
+def test_an_orphan_beside_another_condition_is_no_match(shop, overtaken, orphan):
+    rival = "INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (5, 0)"
+    overtaken(f"DELETE FROM lines WHERE {orphan} OR v < 0", lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan()) == [1, 5]
+
+
+def test_a_sync_goes_by_its_source_as_it_was_though_that_is_emptied(shop, overtaken):
+    shop.sql("CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 0), (9, 0)")
+
+    def rival():
+        shop.sql("DELETE FROM orders")
+        shop.table("t").upsert({"id": [1], "v": [9]})
+
+    overtaken(
+        "MERGE INTO t USING orders o ON t.id = o.id WHEN MATCHED THEN UPDATE SET v = v + 1 "
+        "WHEN NOT MATCHED BY SOURCE THEN DELETE",
+        rival,
+    )
+    assert shop.table("t").scan().to_arrow().to_pylist() == [{"id": 1, "v": 10}]
+
+
+@pytest.mark.parametrize(
+    "reload",
+    [
+        "DELETE FROM orders; INSERT INTO orders VALUES (5)",
+        "INSERT OVERWRITE orders VALUES (5)",
+        "UPDATE orders SET id = 5",
+        "ALTER TABLE orders RENAME COLUMN id TO old, ADD COLUMN id INT",
+        "INSERT INTO orders VALUES (5); ALTER TABLE orders RENAME TO old; "
+        "CREATE TABLE orders (id INT)",
+    ],
+)
+def test_a_statement_does_not_start_again_on_a_source_that_was_reloaded(shop, overtaken, reload):
+    rival = f"{reload}; INSERT INTO lines VALUES (5, 0)"
+    overtaken("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)", lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan()) == [1, 5]
+
+
+def test_nor_does_it_on_another_table_that_has_taken_its_tables_name(shop, overtaken):
+    rival = """INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (5, 0);
+        ALTER TABLE lines RENAME TO old; CREATE TABLE lines AS SELECT 7 AS id"""
+    overtaken("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)", lambda: shop.sql(rival))
+    assert [ids(shop.table(name).scan()) for name in ("old", "lines")] == [[1, 5], [7]]
+
+
 def test_an_update_of_matches_catches_the_rows_of_every_rival(shop, overtaken_thrice):
     rival = "INSERT INTO orders VALUES (7); INSERT INTO lines VALUES (1, 0)"
     slow = overtaken_thrice(lambda: shop.sql(rival))

@@ -112,3 +112,44 @@ fn a_copier_whose_clock_is_fast_claims_no_time_to_come() {
         assert!(matches!(later, Err(Error::Unavailable(_))));
     });
 }
+
+/// A fast clock elsewhere dates the cut after every transaction, so only their positions bar them.
+#[test]
+fn a_round_has_no_note_or_part_from_past_its_lake_log() {
+    on_seeds(async |sites| {
+        let (lake, fast) = (open(&sites.home), open_ahead(&sites.home, 3 * SECOND / 2));
+        let tables = [create(&lake, "a", DAY, true).await, create(&lake, "b", DAY, true).await];
+        create(&lake, "ahead", DAY, true).await;
+        let ahead = fast.table("ahead").await.unwrap();
+        let writes = async {
+            for id in 0.. {
+                let transaction = lake.transaction(Isolation::default());
+                for name in ["a", "b"] {
+                    transaction.table(name).await.unwrap().append(rows(&[(id, id)])).await.unwrap();
+                }
+                transaction.commit().await.unwrap();
+            }
+        };
+        let rounds = async {
+            for _ in 0..4 {
+                sites.back_up().await.unwrap();
+                let copy = open(&sites.away);
+                let end = copy.logs().lake().refresh().await.unwrap().state.position;
+                for table in &tables {
+                    let state = &copy.logs().log(table.id()).refresh().await.unwrap().state;
+                    assert!(state.table.mark.lake <= end);
+                    assert!(state.undecided().all(|part| part.since <= end));
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = Box::pin(rounds) => {}
+            () = Box::pin(writes) => {}
+            () = Box::pin(fill(&ahead, 0..i64::MAX)) => {}
+        }
+        let saved = count(&sites.away, "a").await;
+        assert!(saved > 0);
+        assert_eq!(count(&sites.away, "b").await, saved);
+    });
+}
