@@ -781,3 +781,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A Flink Top-1 missed updates that left its sort key as it was](flink-top-1-misses-updates.md)
 - [A Flink UNION ALL reordered the changes of a total or a Top-N](flink-union-reordered-changes.md)
 - [`adopt` gave a dropped column's values to the one that took its name](adopt-read-a-dropped-column-by-its-mapped-name.md)
+- [A statement took several timeouts to give up](a-statement-outlasted-its-timeout.md)
