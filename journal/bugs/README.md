@@ -782,3 +782,8 @@ One that is marked open may be so only in part, and its file says which.
 - [A Flink UNION ALL reordered the changes of a total or a Top-N](flink-union-reordered-changes.md)
 - [`adopt` gave a dropped column's values to the one that took its name](adopt-read-a-dropped-column-by-its-mapped-name.md)
 - [A statement took several timeouts to give up](a-statement-outlasted-its-timeout.md)
+- [A full dry run counted expiring files again as orphans](dry-run-counted-files-twice.md)
+- [A repair under a fast clock dated a log a month ahead](repair-dated-a-log-by-a-fast-clock.md)
+- [A repair had nothing to do when a purged table lost its folder](repair-missed-a-purged-tables-folder.md)
+- [A repair tore a transaction in a stopped copy without asking](repair-tore-a-stopped-copy.md)
+- [A repair said nothing of pins that had lost their names](repair-was-silent-on-nameless-pins.md)

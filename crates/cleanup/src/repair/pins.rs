@@ -92,7 +92,7 @@ impl Repair {
         for (named, held) in nameless.into_values() {
             let (id, held) = (id_of(named.id), held.join(" and "));
             let lost = format!("a pin of {held} has lost its name");
-            // A backup's logs take no record of their own.
+            // A record would end a backup, whose copier may yet bring the name.
             if is_backup {
                 self.gives_up(&id, &format!("{lost}: pin that again"));
                 continue;
