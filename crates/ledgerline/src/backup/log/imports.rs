@@ -66,13 +66,20 @@ impl LogCopy {
         self.has_imports = match &last.imports {
             Some(tables) => tables.contains(&table),
             None if !may_hide => false,
-            None => match needs_outside(self.transfer.copy.logs(), table).await {
-                // The check after the round tells of damage.
-                Err(Error::NotFound(_) | Error::Corrupt { .. }) => false,
+            None => match self.search_for_imports(table).await {
+                Err(Error::NotFound(_)) => false,
                 Err(Error::Expired(_)) => return Err(overtaken(self.id)),
                 needs => needs?,
             },
         };
         Ok(())
+    }
+
+    /// If the backup's log is damaged, it goes by the original's, from which the round will mend it.
+    async fn search_for_imports(&self, table: TableId) -> Result<bool> {
+        match needs_outside(self.transfer.copy.logs(), table).await {
+            Err(Error::Corrupt { .. }) => needs_outside(&self.transfer.source, table).await,
+            needs => needs,
+        }
     }
 }

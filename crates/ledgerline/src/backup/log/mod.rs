@@ -48,7 +48,7 @@ struct Progress {
     /// Whether all of it was checked. An earlier release's note is not gone by.
     #[serde(default)]
     checked: bool,
-    /// Whether any of its commits brings a file from outside the lake.
+    /// Whether any of its commits or checkpoints has a file from outside the lake.
     #[serde(default)]
     has_imports: bool,
 }
@@ -351,7 +351,7 @@ impl LogCopy {
         }
         for Commit { mark, change, .. } in &commits {
             if imports(change) {
-                (self.has_imports, next.has_imports, self.is_all_inside) = (true, true, false);
+                (self.has_imports, self.is_all_inside) = (true, false);
             }
             wanted.extend(self.sets_of(change).filter(|_| mark.version > expired.sets));
             wanted.extend(self.files_of(change).filter(|_| mark.version > expired.files));
@@ -373,7 +373,7 @@ impl LogCopy {
         };
         futures::try_join!(transfer.ensure(wanted), roots, puts)?;
         next.files = next.files.max(Some(next.state.table.mark.version));
-        self.staged = next;
+        self.staged = Progress { has_imports: self.has_imports, ..next };
         Ok(())
     }
 }
