@@ -98,7 +98,9 @@ def test_an_unreachable_bucket_is_unavailable():
             assert "hunter2" not in str(raised.value)
 
 
-@pytest.mark.parametrize("damage", [lambda b: b[:-1], lambda b: b"", lambda b: b[:-1] + b"?"])
+@pytest.mark.parametrize(
+    "damage", [lambda b: b[:-1], lambda b: b"", lambda b: b[:-1] + bytes([b[-1] ^ 1])]
+)
 def test_a_damaged_log_is_named_and_never_gives_fewer_rows(lake, table, folder, damage):
     for id in range(3):
         table.append(rows(id))

@@ -85,7 +85,7 @@ class Cluster(ExitStack):
         super().__init__()
         self.meddled, self.meddlers = meddled, {}
         self.binary, self.folder, self._behind = binary, Path(folder), behind
-        self.addresses = free_addresses()
+        self.addresses = free_addresses(self)
         self._size, self._profile = size, profile
         self._env = {"LEDGERLINE_STORE_SECRET": secrets.token_hex(16)}
         self.keys = store_keys(binary, self._env["LEDGERLINE_STORE_SECRET"])

@@ -8,6 +8,8 @@ import socket
 import subprocess
 import time
 import urllib.request
+from collections.abc import Iterator
+from contextlib import ExitStack
 from functools import cache
 from pathlib import Path
 
@@ -111,14 +113,17 @@ def wait_until(condition, seconds):
     return True
 
 
-def free_addresses():
-    """Ports below the ephemeral range, which no connection takes while their server is down."""
+def free_addresses(stack: ExitStack) -> Iterator[str]:
+    """Each is held until the stack closes, so that nobody takes it while its server is down."""
     for port in range(12000 + os.getpid() % 400 * 40, 32000):
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port))
-            except OSError:
-                continue
+        holder = socket.socket()
+        try:
+            holder.bind(("127.0.0.1", port))
+        except OSError:
+            holder.close()
+            continue
+        # Set after the bind, it lets a server listen there, and still refuses another holder.
+        stack.enter_context(holder).setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         yield f"127.0.0.1:{port}"
 
 

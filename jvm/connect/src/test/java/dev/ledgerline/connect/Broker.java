@@ -7,11 +7,14 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
@@ -22,6 +25,8 @@ import org.apache.kafka.metadata.storage.Formatter;
 
 /** A real Kafka broker in this process, on loopback. */
 final class Broker implements AutoCloseable {
+  private static final List<Socket> HOLDERS = new CopyOnWriteArrayList<>();
+
   final String address = "127.0.0.1:" + freePort();
   private final KafkaRaftServer server;
 
@@ -72,9 +77,17 @@ final class Broker implements AutoCloseable {
     return worker.redirectOutput(new File(name + ".log")).start();
   }
 
+  /**
+   * A worker takes many seconds to listen, and a port that is let go meanwhile can go to any other
+   * program. A socket that is bound and never listens holds it, and lets a server in.
+   */
   static int freePort() {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+    try {
+      var holder = new Socket();
+      HOLDERS.add(holder);
+      holder.setReuseAddress(true);
+      holder.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      return holder.getLocalPort();
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
