@@ -782,3 +782,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A Flink UNION ALL reordered the changes of a total or a Top-N](flink-union-reordered-changes.md)
 - [`adopt` gave a dropped column's values to the one that took its name](adopt-read-a-dropped-column-by-its-mapped-name.md)
 - [A statement took several timeouts to give up](a-statement-outlasted-its-timeout.md)
+- [A test of damage now and then damaged nothing](a-test-damaged-nothing.md)
