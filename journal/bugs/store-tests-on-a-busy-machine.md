@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Open.** A node gives a request up after 10 s, and these tests do not retry. Three failed together on a disk that other programs had overloaded, while a node measured 6.5 s for a sync. `deletes_free_small_objects_on_a_disk_that_another_program_filled` failed so once on a busy machine, for a reason that was not found. Their limits are unchanged.
+**Open.** A node gives a request up after 10 s, and these tests do not retry. Three failed together on a disk that other programs had overloaded, while a node measured 6.5 s for a sync. `deletes_free_small_objects_on_a_disk_that_another_program_filled` failed so once on a busy machine, and not in 167 more runs. Its deletes take a second or so, and several when the processor is scarce, which is the likely cause. Their limits are unchanged.
