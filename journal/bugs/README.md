@@ -776,7 +776,10 @@ One that is marked open may be so only in part, and its file says which.
 - [`repair --give-up` shut a table that was live, or that it could have mended](repair-gave-up-too-much.md)
 - [A plain Flink copy got the old rows that a join beside it needed](flink-copy-got-a-joins-old-rows.md)
 - [Flink's uncorrelated EXISTS was refused as if it were a MAX](flink-exists-was-refused-as-a-max.md)
-- [Flink's `ROW_NUMBER() = 1` over a table with no key kept displaced rows](flink-first-row-was-planned-as-inserts.md)
+- [Flink's `ROW_NUMBER() = 1` over a table with no key keeps displaced rows](flink-first-row-was-planned-as-inserts.md)
+- [A Flink deduplication's old rows deleted a key that another row had taken](flink-retracted-first-row-lost-a-key.md)
+- [A Flink deduplication's old rows reached steps that take only inserts](flink-retracted-first-row-reached-steps-for-inserts.md)
+- [A guard failed a Flink count for a row that its filter would have dropped](flink-guard-of-first-rows-failed-right-jobs.md)
 - [A Flink job that was refused for its MIN or MAX could not restore its savepoint](flink-refused-extremes-stranded-savepoints.md)
 - [A Flink Top-1 missed updates that left its sort key as it was](flink-top-1-misses-updates.md)
 - [A Flink UNION ALL reordered the changes of a total or a Top-N](flink-union-reordered-changes.md)

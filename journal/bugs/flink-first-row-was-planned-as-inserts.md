@@ -1,4 +1,4 @@
-# Flink's `ROW_NUMBER() = 1` over a table with no key kept displaced rows
+# Flink's `ROW_NUMBER() = 1` over a table with no key keeps displaced rows
 
 **Found by** an independent test of the Top-N fix, run by a model.
 
@@ -6,10 +6,13 @@
 
 **Cause.** Flink 2.1 takes every such rank of inserts for a deduplication that keeps the first row to arrive, unless its order is one descending column or mini-batches are on. So it plans for inserts alone, though the operator gives updates.
 
-**Fix.** Such a Top-1 gives old rows to a lake's table with a key. If it has no partition, another connector's sink gets them as deletes. A count, sum, average or longer Top-N right behind it cannot retract, so the job fails at the first displaced row, and the error names mini-batches. To refuse the plan would stop every deduplication whose duplicates never displace a row.
+**Fix.** Only where Flink plans for updates: with mini-batches, or with one descending column for the order. A Top-1 with no partition then gives old rows to a lake's table with a key, and deletes to another connector's sink. `RanksTest.otherSinksGetDisplacedFirstRowsAsDeletes` and `FirstRowsTest.displacedRowsLeaveWithMiniBatches` show it. It costs an old row for each displaced one.
 
-**Test.** `RanksTest`: `firstRowsOfAppendsLeaveWhenDisplaced`, `otherSinksGetDisplacedFirstRowsAsDeletes` and `stepsThatWouldKeepDisplacedFirstRowsFailWithoutMiniBatches`.
+**Open.** Where Flink plans for inserts, a sink whose key is not the partition keeps displaced rows, and a later aggregate or Top-N counts them or fails. Two fixes were tried and undone, since each broke jobs that had been right.
 
-**Cost.** An old row for each displaced one.
+- The rank was made to retract. Nothing behind it is planned for that, so a table [lost a key](flink-retracted-first-row-lost-a-key.md), and [aggregates failed and files got rows twice](flink-retracted-first-row-reached-steps-for-inserts.md).
+- A guard failed the job at the first displaced row, if a count, sum, average or longer Top-N came next. It [failed right jobs too](flink-guard-of-first-rows-failed-right-jobs.md). To exempt filters would not be enough: a displaced row may be null, lie outside the Top-N, or change a count that is only compared with zero.
 
-**Open.** With a partition, another connector's sink that has another key keeps displaced rows. Its key is not in the job's graph, and to send deletes regardless would give a tombstone for each update of an ordinary deduplication. `KnownIssuesTest.otherSinksLoseTheDisplacedRowsOfPartitions` shows it. From reading, so can a filter ahead of such a sink, an aggregate of another kind, a second Top-1, and an aggregate or Top-N behind a join or union.
+To refuse the plan would stop every deduplication whose duplicates never displace a row. A whole fix has to change what the planner takes the rank to give.
+
+**Test.** These are expected to fail: `tablesLoseDisplacedRows`, `otherSinksLoseDisplacedRows` and `laterStepsLoseDisplacedRows` in `FirstRowsTest`, and `KnownIssuesTest.otherSinksLoseTheDisplacedRowsOfPartitions`.

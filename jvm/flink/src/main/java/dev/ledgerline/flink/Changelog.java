@@ -15,12 +15,6 @@ record Changelog(Step last) {
           "SinkMaterializer|ChangelogNormalize|\\w*(Aggregate|Rank|Limit|Sort|Deduplicate)|"
               + "MultiJoin|Join(?=\\(joinType=\\[Full)");
 
-  /** Those for which a row counts until it is retracted, even beside a better one. */
-  private static final Pattern ADDS_ROWS_UP =
-      operator(
-          "(Rank|SortLimit)(?=\\(.*strategy=\\[AppendFastStrategy)|"
-              + "\\w*Aggregate(?=\\(.*[\\[ ](COUNT|\\$?SUM0?|AVG)\\((?!DISTINCT ))");
-
   static final Pattern NORMALIZE = operator("ChangelogNormalize");
   private static final Pattern JOIN = operator("(Multi|Lookup|Temporal)?Join");
   private static final Pattern OUTER_JOIN = operator("Join(?=\\(joinType=\\[\\w+Outer)");
@@ -45,9 +39,7 @@ record Changelog(Step last) {
   void giveOldRows() {
     giveOldRows(
         last.upstream().filter(Changelog::needsOldRows).flatMap(it -> drivingInputs(it).stream()));
-    deciders(last)
-        .filter(it -> Ranks.updatesRanks(it) || Ranks.keepsOneRow(it))
-        .forEach(Operators::giveOldRows);
+    deciders(last).filter(Ranks::updatesRanks).forEach(Operators::giveOldRows);
     last.upstream().forEach(Ranks::order);
   }
 
@@ -104,7 +96,9 @@ record Changelog(Step last) {
     if (step.inputs().isEmpty()) {
       return step.reading().filter(Reading::isPlannedAsUpserts).isPresent();
     } else if (Operators.decidesOldRows(step)) {
-      return Operators.isPlannedWithoutOldRows(step) && !Ranks.updatesRanks(step);
+      return Operators.isPlannedWithoutOldRows(step)
+          && !Ranks.updatesRanks(step)
+          && !Ranks.isPlannedAsInserts(step);
     }
     return !needsOldRows(step)
         && !step.is(TO_PROGRAM)
@@ -137,25 +131,6 @@ record Changelog(Step last) {
       return step.inputs().subList(0, 1);
     }
     return step.is(NEEDS_ALL_ROWS) ? step.inputs() : List.of();
-  }
-
-  /** Has the job fail if a Top-1 displaces a row that the next step was planned never to lose. */
-  void guardFirstRows() {
-    for (Step step : steps(ADDS_ROWS_UP).filter(it -> !Ranks.keepsOneRow(it)).toList()) {
-      List<Step> deciders = step.inputs().stream().flatMap(Changelog::deciders).toList();
-      if (deciders.size() == 1
-          && Ranks.keepsOneRow(deciders.get(0))
-          && Operators.isPlannedWithoutOldRows(deciders.get(0))
-          && step.readings().findAny().isPresent()) {
-        Guard.put(
-            deciders.get(0),
-            Guard.ALL_BUT_INSERTS,
-            "A ROW_NUMBER of 1 has displaced a row, which Flink's plan for the aggregate or Top-N"
-                + " behind it would keep."
-                + " Flink plans it rightly with 'table.exec.mini-batch.enabled'. "
-                + Reading.AFRESH);
-      }
-    }
   }
 
   /** Fails if Flink would drop the deletes of the rows that a source has skipped. */

@@ -197,7 +197,6 @@ public final class LakeSink {
     var changelog = new Changelog(new Step.Planned(input.getTransformation()));
     changelog.requireAllDeletes();
     Extremes.requireRetractions(changelog.last());
-    changelog.guardFirstRows();
     var upstream = new Upstream(input.getTransformation());
     if (layout.isKeyed()) {
       changelog.giveOldRows();

@@ -45,7 +45,6 @@ final class OtherSinks {
     behindLakes.stream()
         .filter(it -> displacesUnseen(it) || Ranks.isFirstOfAll(it) && !aheadOfLakes.contains(it))
         .forEach(OtherSinks::deleteDisplacedRows);
-    changelog.guardFirstRows();
     List<Step> joins =
         behindLakes.stream()
             .filter(it -> needingOldRows(it).stream().anyMatch(Changelog::lacksOldRows))

@@ -18,6 +18,10 @@ import org.apache.flink.util.Collector;
 final class Ranks {
   private static final Pattern LIMIT = Step.operator("\\w*Limit");
   private static final Pattern UNPARTITIONED = Step.operator("Rank(?=\\(.*partitionBy=\\[])");
+  private static final Pattern OF_INSERTS = Step.operator("Rank(?=\\(.*strategy=\\[AppendFast)");
+  private static final Pattern BY_ONE_DESCENDING =
+      Step.operator("Rank(?=\\(.*orderBy=\\[[^,\\]]* DESC])");
+  private static final Pattern MINI_BATCHES = Step.operator("MiniBatchAssigner");
 
   private Ranks() {}
 
@@ -31,10 +35,7 @@ final class Ranks {
             || (long) Operators.read(top, "rankStart") > 1);
   }
 
-  /**
-   * Whether a step is a Top-1 that holds only each partition's first row. The planner may take one
-   * to give only inserts, and then asks for no old rows whatever the sink's key is.
-   */
+  /** Whether a step is a Top-1 that holds only each partition's first row. */
   static boolean keepsOneRow(Step step) {
     if (!Operators.decidesOldRows(step)) {
       return false;
@@ -43,9 +44,20 @@ final class Ranks {
     return top instanceof FastTop1Function || top instanceof AsyncStateFastTop1Function;
   }
 
-  /** Whether it is such a ROW_NUMBER of 1, with no partition that could be a sink's key. */
+  /**
+   * Whether it is a ROW_NUMBER of 1 that the planner takes to give only inserts. The steps behind
+   * it are then not planned to take a retraction.
+   */
+  static boolean isPlannedAsInserts(Step step) {
+    return step.is(OF_INSERTS)
+        && keepsOneRow(step)
+        && !step.is(BY_ONE_DESCENDING)
+        && step.upstream().noneMatch(it -> it.is(MINI_BATCHES));
+  }
+
+  /** Whether it is any other ROW_NUMBER of 1, with no partition that could be a sink's key. */
   static boolean isFirstOfAll(Step step) {
-    return step.is(UNPARTITIONED) && keepsOneRow(step);
+    return step.is(UNPARTITIONED) && keepsOneRow(step) && !isPlannedAsInserts(step);
   }
 
   /** Whether the planner may know a key of a Top-N's input. */

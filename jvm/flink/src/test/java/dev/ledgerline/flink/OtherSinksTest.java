@@ -184,6 +184,22 @@ class OtherSinksTest extends WithSql {
     await(job, () -> GOT.get("joined").containsValue("1 7") || rows("joined").contains("1 7"));
   }
 
+  @Test
+  void sinksKeepTheOldFirstRowsThatJoinsAskFor() throws Exception {
+    sql.getConfig().set("parallelism.default", "1");
+    elsewhere(
+        "CREATE TABLE t (id BIGINT NOT NULL, kg BIGINT)",
+        "CREATE TABLE o (id BIGINT PRIMARY KEY, kg BIGINT)",
+        "INSERT INTO t VALUES (1, 10), (2, 5)");
+    createSinks(List.of("copied"));
+    run(
+        "CREATE TEMPORARY VIEW s AS SELECT * FROM t /*+ OPTIONS('scan.follow' = 'false') */",
+        "CREATE TEMPORARY VIEW f AS " + RanksTest.FIRST.formatted("PARTITION BY kg / 100"),
+        "EXECUTE STATEMENT SET BEGIN INSERT INTO other.db.copied SELECT * FROM f;"
+            + " INSERT INTO o SELECT f.id, s.kg FROM f JOIN s ON f.kg = s.kg; END");
+    assertThat(GOT.get("copied")).containsOnlyKeys(2L);
+  }
+
   @SuppressWarnings("deprecation") // Only that call takes a catalog that has no factory.
   private void createSinks(List<String> names) throws Exception {
     sql.registerCatalog("other", new Upserts());

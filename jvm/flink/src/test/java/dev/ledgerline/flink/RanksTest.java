@@ -1,7 +1,6 @@
 package dev.ledgerline.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import java.util.List;
@@ -128,59 +127,6 @@ class RanksTest extends WithSql {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"'', false", "'', true", "PARTITION BY kg / 100, false"})
-  void firstRowsOfAppendsLeaveWhenDisplaced(String partition, String isAsynchronous)
-      throws Exception {
-    sql.getConfig()
-        .set("execution.checkpointing.interval", "100 ms")
-        .set("table.exec.async-state.enabled", isAsynchronous);
-    elsewhere(
-        "CREATE TABLE s (id BIGINT NOT NULL, kg BIGINT)",
-        "CREATE TABLE o (id BIGINT PRIMARY KEY, kg BIGINT)",
-        "INSERT INTO s VALUES (1, 10)");
-    TableResult job = start("INSERT INTO o " + FIRST.formatted(partition));
-    await(job, () -> !rows("o").isEmpty());
-    elsewhere("INSERT INTO s VALUES (2, 5)");
-    await(job, () -> rows("o").contains("2 5"));
-    assertThat(rows("o")).containsExactly("2 5");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          SELECT 1 AS id, SUM(kg) FROM (%s)
-          SELECT id, kg FROM (%s) ORDER BY kg DESC LIMIT 2
-          """)
-  void stepsThatWouldKeepDisplacedFirstRowsFailWithoutMiniBatches(String outer) throws Exception {
-    sql.getConfig().set("execution.checkpointing.interval", "100 ms");
-    elsewhere(
-        "CREATE TABLE s (id BIGINT NOT NULL, kg BIGINT)",
-        "CREATE TABLE o (id BIGINT PRIMARY KEY, kg BIGINT)",
-        "INSERT INTO s VALUES (1, 10)");
-    String query = outer.formatted(FIRST.formatted("PARTITION BY id"));
-    TableResult job = start("INSERT INTO o " + query);
-    await(job, () -> rows("o").equals(List.of("1 10")));
-    try (var changes = upserts(query)) {
-      changes.next();
-      elsewhere("INSERT INTO s VALUES (1, 5)");
-      assertThatThrownBy(changes::next).hasStackTraceContaining("mini-batch.enabled");
-    }
-    assertThatThrownBy(job::await).hasStackTraceContaining("mini-batch.enabled");
-
-    elsewhere("DELETE FROM o", "INSERT INTO s VALUES (1, 4)");
-    sql.getConfig()
-        .set("table.exec.mini-batch.enabled", "true")
-        .set("table.exec.mini-batch.allow-latency", "1 s")
-        .set("table.exec.mini-batch.size", "5");
-    TableResult batched = start("INSERT INTO o " + query);
-    await(batched, () -> rows("o").equals(List.of("1 4")));
-    elsewhere("INSERT INTO s VALUES (1, 3)");
-    await(batched, () -> rows("o").equals(List.of("1 3")));
-  }
-
   @Test
   void deduplicationKeepsUnlistedColumns() throws Exception {
     sql.getConfig().set("execution.checkpointing.interval", "100 ms");
@@ -197,8 +143,11 @@ class RanksTest extends WithSql {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"kg", "kg * -1 DESC"})
-  void otherSinksGetDisplacedFirstRowsAsDeletes(String order) throws Exception {
+  @CsvSource({"kg, true", "kg * -1 DESC, false"})
+  void otherSinksGetDisplacedFirstRowsAsDeletes(String order, boolean batches) throws Exception {
+    if (batches) {
+      FirstRowsTest.useMiniBatches(sql);
+    }
     elsewhere("CREATE TABLE s (id BIGINT NOT NULL, kg BIGINT)", "INSERT INTO s VALUES (1, 10)");
     try (var changes = upserts(FIRST.formatted("").replace("BY kg", "BY " + order))) {
       assertThat(changes.next()).hasToString("+I[1, 10]");
