@@ -6,7 +6,7 @@
 
 **Cause.** Flink 2.1 takes every such rank of inserts for a deduplication that keeps the first row to arrive, unless its order is one descending column or mini-batches are on. So it plans for inserts alone, though the operator gives updates.
 
-**Fix.** Only where Flink plans for updates: with mini-batches, or with one descending column for the order. A Top-1 with no partition then gives old rows to a lake's table with a key, and deletes to another connector's sink. `RanksTest.otherSinksGetDisplacedFirstRowsAsDeletes` and `FirstRowsTest.displacedRowsLeaveWithMiniBatches` show it. It costs an old row for each displaced one.
+**Fix.** Only where Flink plans for updates: with mini-batches, or with one descending column for the order. A Top-1 with no partition then gives old rows to a lake's table with a key, and deletes to another connector's sink. `RanksTest.otherSinksGetDisplacedFirstRowsAsDeletes` and `FirstRowsTest.displacedRowsLeaveWithMiniBatches` show it. It costs an old row for each displaced one. A sink that shares the rank with a lake's gets `UPDATE_BEFORE` instead of a delete, and keeps the row if it passes over that.
 
 **Open.** Where Flink plans for inserts, a sink whose key is not the partition keeps displaced rows, and a later aggregate or Top-N counts them or fails. Two fixes were tried and undone, since each broke jobs that had been right.
 
