@@ -15,4 +15,4 @@
 
 To refuse the plan would stop every deduplication whose duplicates never displace a row. A whole fix has to change what the planner takes the rank to give.
 
-**Test.** These are expected to fail: `tablesLoseDisplacedRows`, `otherSinksLoseDisplacedRows` and `laterStepsLoseDisplacedRows` in `FirstRowsTest`, and `KnownIssuesTest.otherSinksLoseTheDisplacedRowsOfPartitions`.
+**Test.** These are expected to fail: `tablesLoseDisplacedRows`, `otherSinksLoseDisplacedRows`, `sumsLoseDisplacedRows` and `laterRanksLoseDisplacedRows` in `FirstRowsTest`, and `KnownIssuesTest.otherSinksLoseTheDisplacedRowsOfPartitions`.

@@ -3,6 +3,7 @@ package dev.ledgerline.flink;
 import static dev.ledgerline.Fixtures.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.TableEnvironment;
@@ -104,17 +105,21 @@ class FirstRowsTest extends WithSql {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          SELECT 1 AS id, SUM(kg) FROM (%s)
-          SELECT id, kg FROM (%s) ORDER BY kg DESC LIMIT 2
-          """)
-  void laterStepsLoseDisplacedRows(String outer) throws Exception {
+  @Test
+  void sumsLoseDisplacedRows() throws Exception {
     elsewhere("INSERT INTO s VALUES (1, 10), (1, 5)");
-    run(ending("INSERT INTO o " + outer.formatted(OF_EACH)));
+    try (var changes = upserts(ending("SELECT 1 AS id, SUM(kg) FROM (%s)".formatted(OF_EACH)))) {
+      List<Row> got = new ArrayList<>();
+      changes.forEachRemaining(got::add);
+      Object sum = got.get(got.size() - 1).getField(1);
+      expectedToFail(() -> assertThat(sum).isEqualTo(5L));
+    }
+  }
+
+  @Test
+  void laterRanksLoseDisplacedRows() throws Exception {
+    elsewhere("INSERT INTO s VALUES (1, 10), (1, 5)");
+    run(ending("INSERT INTO o SELECT * FROM (%s) ORDER BY kg DESC LIMIT 2".formatted(OF_EACH)));
     expectedToFail(() -> assertThat(rows("o")).containsExactly("1 5"));
   }
 
