@@ -2,12 +2,16 @@
 
 **Found by** an independent test of statements, run by a model.
 
-**Showed.** While a `MERGE` with `WHEN NOT MATCHED BY SOURCE THEN DELETE` ran, its staging table was emptied for the next load, and a stream upserted one row. All 2,000,000 rows of the target were deleted. No release had this bug.
+**Showed.** While a `MERGE` with `WHEN NOT MATCHED BY SOURCE THEN DELETE` ran, its staging table was emptied for the next load, and a stream upserted one row. All 2,000,000 rows of the target were deleted.
 
 **Cause.** [The fix for orphans](a-pass-went-by-an-old-source.md) started the statement again for any change of its source, and looked up its names anew.
 
-**Fix.** A source that has only lost rows is not out of date, so the statement goes on with it as it was. One starts again only if its sources have only grown and every name still means the same table. Otherwise it is saved as a transaction, or refused.
+**Fix.** A source that has only lost rows is not out of date, so the statement goes on with it as it was. One starts again only if no commit has shrunk its sources and every name still means the same table. Otherwise it is saved as a transaction, or refused.
 
-**Test.** `test_a_sync_goes_by_its_source_as_it_was_though_that_is_emptied`, and the two after it.
+An independent test of this fix, run by a model, found that an overwrite of the target or a new column in it still started it again, as in earlier releases. That is now refused too. It also found that an update, a merge that only inserts or a new property counted as a reload of the source, which they no longer do.
+
+**Open.** A source that is emptied within about one request after that check is still read anew. A statement that cannot be redone starts again without the check.
+
+**Test.** `test_a_sync_goes_by_its_source_as_it_was_though_that_is_emptied`, and the tests of `test_starting_again.py` that reload or empty `orders`.
 
 **Cost.** Beside a stream that both writes and deletes in its source, such a statement gets one start and not three.

@@ -391,7 +391,6 @@ def test_a_sync_goes_by_its_source_as_it_was_though_that_is_emptied(shop, overta
     [
         "DELETE FROM orders; INSERT INTO orders VALUES (5)",
         "INSERT OVERWRITE orders VALUES (5)",
-        "UPDATE orders SET id = 5",
         "ALTER TABLE orders RENAME COLUMN id TO old, ADD COLUMN id INT",
         "INSERT INTO orders VALUES (5); ALTER TABLE orders RENAME TO old; "
         "CREATE TABLE orders (id INT)",
@@ -432,6 +431,35 @@ def test_a_match_under_an_or_spares_a_new_parents_row_if_its_source_finds_orphan
     rival = "INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (5, 0)"
     overtaken(f"UPDATE lines SET v = 1 WHERE id IN ({orphans}) OR v < 0", lambda: shop.sql(rival))
     assert ids(shop.table("lines").scan(where="v = 0")) == [1, 5]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "MERGE INTO orders USING (SELECT 5 AS id) n ON orders.id = n.id "
+        "WHEN NOT MATCHED THEN INSERT *",
+        "UPDATE orders SET id = 1",
+        "ALTER TABLE orders ADD COLUMN z INT",
+        "ALTER TABLE orders SET TBLPROPERTIES ('my.note' = 'b')",
+    ],
+)
+def test_a_source_that_has_lost_nothing_is_no_reason_to_leave_an_orphan(shop, overtaken, change):
+    rival = f"{change}; INSERT INTO lines VALUES (8, 0); UPDATE lines SET v = 1 WHERE id = 9"
+    overtaken("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)", lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan()) == [1]
+
+
+@pytest.mark.parametrize(
+    "change", ["ALTER TABLE lines ADD COLUMN z INT", "INSERT OVERWRITE lines VALUES (1, 3), (9, 3)"]
+)
+def test_no_change_of_its_table_starts_it_again_on_an_emptied_source(shop, overtaken, change):
+    def rival():
+        shop.sql("DELETE FROM orders")
+        shop.sql(change)
+
+    with pytest.raises(ll.ConflictError, match="both its source and its table"):
+        overtaken("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)", rival)
+    assert ids(shop.table("lines").scan()) == [1, 9]
 
 
 def test_an_update_of_matches_catches_the_rows_of_every_rival(shop, overtaken_thrice):

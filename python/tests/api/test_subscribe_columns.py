@@ -102,7 +102,7 @@ def test_a_new_column_may_follow_an_expired_drop(lake, old_rows, added):
     assert changes.to_arrow()["id"].to_pylist() == [2]
 
 
-@pytest.mark.xfail(strict=True, reason="old rows show the restored column, and not its namesake")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old rows show the restored column")
 def test_values_are_seen_to_go_when_a_restored_column_takes_their_name(lake):
     table = lake.create_table("t", SCHEMA)
     table.append({"id": [1], "kg": [20]})

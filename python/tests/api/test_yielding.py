@@ -270,7 +270,11 @@ CHAINS = {
 }
 
 
-UNFOLLOWED = pytest.mark.xfail(strict=True, reason="it follows only the keys that it has yielded")
+UNFOLLOWED = pytest.mark.xfail(
+    strict=True,
+    raises=(AssertionError, pytest.fail.Exception),
+    reason="it follows only the keys that it has yielded",
+)
 
 
 @UNFOLLOWED

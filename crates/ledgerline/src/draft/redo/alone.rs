@@ -12,6 +12,7 @@ use ledgerline_commit::{Backlog, Edit, Redo, Saved};
 use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
 use ledgerline_format::{Attached, Bounds, Cause, Filter, KeySet, Missed, Reach, feature};
 
+use super::sources::can_start_again;
 use super::{Revised, Trail};
 use crate::alter::is_out_of_date;
 use crate::draft::commit::{commit_as_they_are, results};
@@ -28,6 +29,23 @@ const NEWEST_KEYS: usize = 64 << 10;
 
 /// Commits a statement's draft, and those of the tables that it has only read.
 pub async fn commit(
+    draft: Draft,
+    alone: Alone,
+    sources: Vec<Draft>,
+) -> Result<Vec<(Table, Commit)>> {
+    let (table, statement) = (draft.table.clone(), alone.statement.clone().ok());
+    let result = Box::pin(commit_this_run(draft, alone, sources)).await;
+    let extent = statement.as_ref().map(|it| it.extent());
+    if let Err(Error::Conflict { not_redone: Some(NotRedone::Rewritten), .. }) = &result
+        && let Some(extent) = extent.filter(|it| it.minds_absence && !it.sources.is_empty())
+        && !can_start_again(&table, extent).await?
+    {
+        return result.map_err(|error| error.not_redone(NotRedone::SourceChanged));
+    }
+    result
+}
+
+async fn commit_this_run(
     mut draft: Draft,
     Alone { statement, run }: Alone,
     sources: Vec<Draft>,
@@ -86,7 +104,7 @@ pub async fn commit(
     let revised = work.revised.ok_or_else(never_begun)?;
     if why == NotRedone::SourceChanged
         && !run.is_last
-        && revised.can_start_again(work.statement.extent()).await?
+        && can_start_again(&work.table, work.statement.extent()).await?
     {
         return Err(revised.stop(revised.seen + 1, NotRedone::Rewritten));
     }

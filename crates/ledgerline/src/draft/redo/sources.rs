@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use ledgerline_commit::Backlog;
-use ledgerline_format::Change;
+use ledgerline_format::{Change, Definition};
 
 use super::Revised;
 use crate::{Error, Extent, Operation, Result, Table, TableId, Target, Time, Version};
@@ -19,7 +19,14 @@ impl Revised {
         let mut ahead = Vec::new();
         for &(Table { id: source, .. }, read) in &extent.sources {
             if let Some(last) = missed.commits.iter().rfind(|it| it.tables.contains(&source))
-                && self.may_have_had(may_change_rows, source, read, Some(last.mark.time)).await?
+                && may_have_had(
+                    self.base.table(),
+                    may_change_rows,
+                    source,
+                    read,
+                    Some(last.mark.time),
+                )
+                .await?
             {
                 ahead.push(source);
             }
@@ -37,70 +44,83 @@ impl Revised {
             _ => may_change_rows(it),
         };
         for &(Table { id: source, .. }, read) in &extent.sources {
-            if self.may_have_had(may_bring_rows, source, read, Some(last.mark.time)).await? {
+            if may_have_had(self.base.table(), may_bring_rows, source, read, Some(last.mark.time))
+                .await?
+            {
                 return Ok(true);
             }
         }
         Ok(false)
     }
+}
 
-    /// Whether a new start would find the same tables by their names, and its sources only grown.
-    /// On a source that is being loaded anew, it would take every row for an orphan.
-    pub(super) async fn can_start_again(&self, extent: &Extent) -> Result<bool> {
-        for table in extent.sources.iter().map(|it| &it.0).chain([&self.draft.table]) {
-            match table.lake.writer().table_id(table.name()).await {
-                Ok(id) if id == table.id => {}
-                Ok(_) | Err(Error::NotFound(_)) => return Ok(false),
-                Err(error) => return Err(error),
-            }
+/// Whether a new start would find the same tables by their names, and its sources no smaller.
+/// On a source that is being loaded anew, it would take every row for an orphan.
+pub(super) async fn can_start_again(target: &Table, extent: &Extent) -> Result<bool> {
+    for table in extent.sources.iter().map(|it| &it.0).chain([target]) {
+        match table.lake.writer().table_id(table.name()).await {
+            Ok(id) if id == table.id => {}
+            Ok(_) | Err(Error::NotFound(_)) => return Ok(false),
+            Err(error) => return Err(error),
         }
-        let may_take_rows = |it: &Change| {
-            may_change_rows(it)
-                && !matches!(
-                    it.operation,
-                    Operation::Append | Operation::Import | Operation::Upsert
-                )
-        };
-        for &(Table { id: source, .. }, read) in &extent.sources {
-            if self.may_have_had(may_take_rows, source, read, None).await? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
-
-    /// Whether a table may have had such a change after the version `read`, by `time` or else by now.
-    async fn may_have_had(
-        &self,
-        is_such: impl Fn(&Change) -> bool,
-        source: TableId,
-        read: Version,
-        time: Option<Time>,
-    ) -> Result<bool> {
-        let logs = self.base.table().lake.logs();
-        let search = async {
-            let mut then = logs.view(source, Target::Latest).await?;
-            if let Some(time) = time.filter(|_| then.mark.version > read) {
-                then = logs.view(source, Target::AsOf(time)).await?;
-            }
-            if then.mark.version <= read {
-                return Ok(false);
-            }
-            let mut batches = pin!(then.commits_in(read + 1..=then.mark.version).await?);
-            while let Some(commits) = batches.try_next().await? {
-                if commits.iter().any(|it| is_such(&it.change)) {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
-        };
-        match search.await {
-            Err(Error::NotFound(_) | Error::Expired(_)) => Ok(true),
-            result => result,
+    for &(Table { id: source, .. }, read) in &extent.sources {
+        if may_have_had(target, may_shrink, source, read, None).await? {
+            return Ok(false);
         }
+    }
+    Ok(true)
+}
+
+/// Whether a table may have had such a change after the version `read`, by `time` or else by now.
+async fn may_have_had(
+    target: &Table,
+    is_such: impl Fn(&Change) -> bool,
+    source: TableId,
+    read: Version,
+    time: Option<Time>,
+) -> Result<bool> {
+    let logs = target.lake.logs();
+    let search = async {
+        let mut then = logs.view(source, Target::Latest).await?;
+        if let Some(time) = time.filter(|_| then.mark.version > read) {
+            then = logs.view(source, Target::AsOf(time)).await?;
+        }
+        if then.mark.version <= read {
+            return Ok(false);
+        }
+        let mut batches = pin!(then.commits_in(read + 1..=then.mark.version).await?);
+        while let Some(commits) = batches.try_next().await? {
+            if commits.iter().any(|it| is_such(&it.change)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    match search.await {
+        Err(Error::NotFound(_) | Error::Expired(_)) => Ok(true),
+        result => result,
     }
 }
 
 fn may_change_rows(change: &Change) -> bool {
     !change.operation.keeps_rows()
+}
+
+/// Whether a change may leave its table fewer rows, or take a name from a column.
+fn may_shrink(change: &Change) -> bool {
+    use Operation::{Alter, Append, Compact, Import, Merge, Resolve, Update, Upsert};
+    let frees_name =
+        |next: &Definition| next.former_names.iter().any(|it| it.until == next.revision);
+    change.definition.as_deref().is_some_and(frees_name)
+        || match change.operation {
+            Alter | Append | Compact | Import | Resolve | Update | Upsert => false,
+            Merge if change.remove.is_empty() => {
+                let killed = change.kill.as_ref().map_or(Some(0), |it| Some(it.get()?.len()));
+                let replaced = change.by_key.as_ref().map_or(0, |it| it.count);
+                let added: u64 = change.add.iter().map(|it| it.rows).sum();
+                killed.is_none_or(|killed| killed + replaced > added)
+            }
+            _ => true,
+        }
 }
