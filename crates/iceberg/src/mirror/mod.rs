@@ -27,7 +27,6 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use ledgerline::{Error, Table, TableId, TableView, Target, Time, Version};
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::codec;
@@ -321,9 +320,10 @@ impl Mirrors {
             names.push(previous.mirror.name_of_next());
         }
         let (folder, bytes) = (layout::cache(view.table().id(), day), codec::encode(&mirror));
-        let keys = Vec::from_iter(names.iter().map(|name| format!("{folder}{name}")));
-        try_join_all(keys.iter().map(|key| objects.put(key, bytes.clone(), Hedging::Normal)))
-            .await?;
+        // In turn, since a link alone would lead one server to a history that others do not find.
+        for name in names {
+            objects.put(&format!("{folder}{name}"), bytes.clone(), Hedging::Normal).await?;
+        }
         Ok(Served { mirror: Arc::new(mirror), view })
     }
 }
