@@ -6,7 +6,7 @@
 
 **Cause.** The lake's log still had the table's verdicts, and the floor that marks its purge was gone. `repair` wrote that floor again only beside the purge's list of kept positions.
 
-**Fix.** If the lake's log has the record of a purge and that table's log is empty, the repair writes the list and the floor again. It does not in a backup, whose copier may have yet to purge the table.
+**Fix.** If the lake's log has the record of a purge and a verdict of that table, and the table's log is empty, the repair writes the list and the floor again. It does not in a backup, whose copier may have yet to purge the table.
 
 **Test.** `test_a_lake_goes_on_without_a_purged_tables_folder`.
 

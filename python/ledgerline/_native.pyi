@@ -15,6 +15,7 @@ __all__ = [
     "Transaction",
     "View",
     "Writer",
+    "address",
     "end_reads",
     "prepare_to_fork",
     "run_command",

@@ -300,7 +300,8 @@ fn check_names<'a>(
         let found = given.iter().filter(|it| is_field(adoption, it, field));
         if let Some((one, other)) = found.map(|it| it.name()).next_tuple() {
             return Err(invalid(format!(
-                "both {one:?} and {other:?} in it may be the column {:?}: have the source rewrite it",
+                "both {one:?} and {other:?} in it may be the column {:?}: \
+                 replace it with a file that has only the right one",
                 field.name
             )));
         }

@@ -45,6 +45,21 @@ def test_a_pin_that_has_lost_its_name_keeps_an_expired_version(folder, is_tracel
         assert ids(lake.snapshot(pin="audit").table("t").scan()) == [1]
 
 
+def test_a_kept_pin_gives_no_table_a_name_that_it_took_later(folder):
+    with ll.open(folder) as lake:
+        for id, name in enumerate(["t", "staging"]):
+            lake.create_table(name, SCHEMA).append(rows(id))
+    before = set(segments(folder / "lake"))
+    with ll.open(folder) as lake:
+        lake.snapshot().pin("audit")
+        lake.rename_table("t", "old")
+        lake.rename_table("staging", "t")
+    lose_since(folder / "lake", before)
+    give_up(folder)
+    with ll.open(folder) as lake, pytest.raises(ll.NotFoundError):
+        lake.snapshot(pin=lake.pins()[0].name).table("t")
+
+
 @known("the first repair has deleted all that told of the loss")
 def test_a_repair_that_was_killed_and_run_again_still_names_a_pin(folder):
     with ll.open(folder) as lake:

@@ -12,7 +12,7 @@ use ledgerline_log::{Floors, Log, Logs};
 use ledgerline_manifest::Shape;
 
 use super::{Repair, each};
-use crate::agreement::{from_lake_log, knows};
+use crate::agreement::{from_lake_log, knows, last_transactions};
 use crate::listing::Listing;
 use crate::trim::{number, segment_at};
 
@@ -38,7 +38,9 @@ impl Repair {
         };
         let mut purged = BTreeSet::from_iter(from_lake_log(logs, purged).await?);
         let lake = logs.lake().refresh().await?;
-        purged.retain(|table| !knows(&lake.state, *table));
+        // A backup leaves out the folder of one whose verdicts were all trimmed.
+        let judged = last_transactions(logs).await?;
+        purged.retain(|table| judged.contains_key(table) && !knows(&lake.state, *table));
         let restore = async |table: TableId| {
             let id = table.into();
             match logs.log(id).refresh().await {

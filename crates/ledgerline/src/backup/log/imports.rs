@@ -67,7 +67,8 @@ impl LogCopy {
             Some(tables) => tables.contains(&table),
             None if !may_hide => false,
             None => match self.search_for_imports(table).await {
-                Err(Error::NotFound(_)) => false,
+                // The check after the round tells of damage that both logs have.
+                Err(Error::NotFound(_) | Error::Corrupt { .. }) => false,
                 Err(Error::Expired(_)) => return Err(overtaken(self.id)),
                 needs => needs?,
             },
