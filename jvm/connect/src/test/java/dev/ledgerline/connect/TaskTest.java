@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Alteration;
-import dev.ledgerline.ConflictException;
 import dev.ledgerline.FencedException;
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Lake;
@@ -26,7 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -43,7 +43,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
-import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -61,6 +60,7 @@ class TaskTest {
   private Lake lake;
   private final List<LakeSinkTask> tasks = new ArrayList<>();
   private final List<String> reported = new ArrayList<>();
+  private Supplier<Future<Void>> reportResult = () -> CompletableFuture.completedFuture(null);
 
   @BeforeEach
   void open() {
@@ -81,7 +81,7 @@ class TaskTest {
     ErrantRecordReporter reporter =
         (record, error) -> {
           reported.add(error.getMessage());
-          return CompletableFuture.completedFuture(null);
+          return reportResult.get();
         };
     Class<?>[] types = {SinkTaskContext.class};
     var task = new LakeSinkTask();
@@ -413,57 +413,42 @@ class TaskTest {
     assertThat(reported).hasSameSizeAs(cases).allMatch(it -> it.contains("\""));
   }
 
-  /** As Connect does, it gives the records again after a commit that fails. */
-  private static void deliver(LakeSinkTask task, SinkRecord... records) throws Exception {
-    Fixtures.await(
-        "a commit",
-        () -> {
-          task.put(List.of(records));
-          try {
-            commit(task, Place.partitionOf(records[0]));
-            return true;
-          } catch (ConflictException | ConnectException again) {
-            return false;
-          }
-        });
+  /** Gives a bad record, one that needs the rival's row, and one for the new row {@code n}. */
+  private static void deliver(LakeSinkTask task, Rival rival, long n) {
+    task.put(
+        List.of(
+            record(FIRST, 3 * n, 5, n, "text"),
+            rival.partialRecord(FIRST, 3 * n + 1),
+            record(FIRST, 3 * n + 2, 5, n, Map.of("kg", n))));
+    commit(task, FIRST);
   }
 
   @Test
-  void rowsThatOthersDeleteAndPutBackDoNotStopTheTask() throws Exception {
+  void rowsThatOthersDeleteAndPutBackDoNotStopTheTask() {
     var fields =
         List.of(Field.nullable("id", Fixtures.LONG), Field.notNullable("kg", Fixtures.LONG));
-    final Table table = lake.createTable("t", new Schema(fields), Fixtures.KEYED);
+    Table table = lake.createTable("t", new Schema(fields), Fixtures.KEYED);
+    var rival = new Rival(lake, table);
+    reportResult = rival::report;
     LakeSinkTask task = task(true);
-    var isDone = new AtomicBoolean();
-    var rival = CompletableFuture.runAsync(() -> deleteAndPutBack(table, isDone));
-    try {
-      for (long n = 1; n <= 100; n++) {
-        deliver(
-            task,
-            record(FIRST, 2 * n, 5, 0, Map.of()),
-            record(FIRST, 2 * n + 1, 5, n, Map.of("kg", n)));
-      }
-    } finally {
-      isDone.set(true);
-      rival.join();
+    for (int races = 1; races <= 4; races++) {
+      rival.deleteAndPutBack(races);
+      deliver(task, rival, races);
+      assertThat(rival.isDone()).isTrue();
     }
-    assertThat(Fixtures.rows(table))
-        .containsExactlyInAnyOrderElementsOf(
-            IntStream.rangeClosed(0, 100).mapToObj(n -> n + " " + n).toList());
-  }
 
-  private void deleteAndPutBack(Table table, AtomicBoolean isDone) {
-    Columns columns = Columns.of(lake, table.destination());
-    for (boolean deletes = false; !(deletes && isDone.get()); ) {
-      try (var transaction = lake.transaction()) {
-        var change = new Change(columns, Map.of("id", 0L, "kg", 0L), deletes);
-        Change.write(columns, List.of(change), transaction.join(table));
-        transaction.commit();
-        deletes = !deletes;
-      } catch (ConflictException again) {
-        // The same change is made again.
-      }
-    }
+    rival.deleteAndPutBack(6);
+    assertThatThrownBy(() -> deliver(task, rival, 5)).hasMessageContaining("others keep changing");
+    assertThat(Fixtures.rows(table)).containsExactly("0 0", "1 1", "2 2", "3 3", "4 4");
+    deliver(task, rival, 5);
+    assertThat(rival.isDone()).isTrue();
+    assertThat(reported).noneMatch(it -> it.contains("no old value"));
+
+    rival.deleteForGood();
+    deliver(task, rival, 6);
+    assertThat(reported).last().asString().contains("offset 19 of t-0", "no old value");
+    assertThat(Fixtures.rows(table)).containsExactly("1 1", "2 2", "3 3", "4 4", "5 5", "6 6");
+    assertThat(table.offsets("connect/sink")).containsEntry("t-0", 21L);
   }
 
   @Test
