@@ -788,3 +788,4 @@ One that is marked open may be so only in part, and its file says which.
 - [A repair tore a transaction in a stopped copy without asking](repair-tore-a-stopped-copy.md)
 - [A repair said nothing of pins that had lost their names](repair-was-silent-on-nameless-pins.md)
 - [A test of damage now and then damaged nothing](a-test-damaged-nothing.md)
+- [A test of Connect ran out of time, because its rival made the table ever slower](a-tests-rival-ran-away.md)

@@ -8,4 +8,4 @@
 
 **Fix.** The four drivers load side by side, and start their queries when they are told. No limit or assertion has changed.
 
-**Tried.** To bound the rival's commits made `TaskTest` weaker, so it is unchanged.
+**Tried.** To bound the rival's commits made `TaskTest` weaker. Its rival was [scripted later](a-tests-rival-ran-away.md).

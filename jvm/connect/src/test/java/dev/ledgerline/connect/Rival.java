@@ -46,6 +46,10 @@ final class Rival {
     putsBack = false;
   }
 
+  void deleteNow() {
+    write(true);
+  }
+
   boolean isDone() {
     return deletesLeft == 0 && !owesRow;
   }
@@ -75,7 +79,7 @@ final class Rival {
   private void beforeSave() {
     if (deletesLeft > 0) {
       deletesLeft--;
-      write(true);
+      deleteNow();
       if (putsBack) {
         table.alter(List.of(Alteration.addColumn(Field.nullable("spare", Fixtures.LONG))));
         owesRow = true;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.Alteration;
 import dev.ledgerline.FencedException;
 import dev.ledgerline.Fixtures;
+import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Lake;
 import dev.ledgerline.Move;
 import dev.ledgerline.NotFoundException;
@@ -423,11 +424,30 @@ class TaskTest {
     commit(task, FIRST);
   }
 
-  @Test
-  void rowsThatOthersDeleteAndPutBackDoNotStopTheTask() {
+  private Table tableWithRequiredColumn() {
     var fields =
         List.of(Field.nullable("id", Fixtures.LONG), Field.notNullable("kg", Fixtures.LONG));
-    Table table = lake.createTable("t", new Schema(fields), Fixtures.KEYED);
+    return lake.createTable("t", new Schema(fields), Fixtures.KEYED);
+  }
+
+  /** A task meets this refusal as it does the one of its write, so both must be of one kind. */
+  @Test
+  void rowsThatGoAfterTheWriteAreMissedAtTheCommit() {
+    Table table = tableWithRequiredColumn();
+    var rival = new Rival(lake, table);
+    Columns columns = Columns.of(lake, table.destination());
+    try (var transaction = lake.transaction()) {
+      var partial = new Change(columns, Map.of("id", 0L), false);
+      Change.write(columns, List.of(partial), transaction.join(table));
+      rival.deleteNow();
+      assertThatThrownBy(transaction::commit).isInstanceOf(InvalidInputException.class);
+    }
+    assertThat(Fixtures.rows(table)).isEmpty();
+  }
+
+  @Test
+  void rowsThatOthersDeleteAndPutBackDoNotStopTheTask() {
+    Table table = tableWithRequiredColumn();
     var rival = new Rival(lake, table);
     reportResult = rival::report;
     LakeSinkTask task = task(true);
