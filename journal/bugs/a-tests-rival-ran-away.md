@@ -33,3 +33,5 @@ The old test also met rows that went between the write and the commit, in 46 of 
 | Keeping the task alive after that | Not counted | 10 of 10 |
 
 On one core beside three busy loops, the two new tests together passed 20 times of 20, in 3 to 8 s. With free cores they take about a second.
+
+**Open.** With no maintainer, each write of a key leaves a small file, so its reads slow down until the table is compacted.

@@ -8,7 +8,7 @@
 
 **Fix.** Each round lists the tables whose imports no newest checkpoint tells of, and the next copier goes by that. After a round that has no such list, it searches the backup's retained versions once. A search at every start was rejected, since it would read every table's whole retained log.
 
-An independent test of the fix, run by a model, found two more ways. A first backup that was refused and run again forgot an import that only a checkpoint had told of, so the note of its progress now has that too. And damage in an earlier release's backup passed for no imports, so the search then goes by the original. That was checked by a script with the earlier release, and has no test here.
+An independent test of the fix, run by a model, found two more ways. A first backup that was refused and run again forgot an import that only a checkpoint had told of, so the note of its progress now has that too, and notes without it are not gone by. And damage in an earlier release's backup passed for no imports, so the search then goes by the original. That was checked by a script with the earlier release, and has no test here.
 
 **Cost.** A round is a few bytes longer for each such table. The first run on an earlier release's backup reads the retained logs once more, and not at the pace that was asked for. Such a table stays among those that `leave_outside` names, like any that has had an import, but it is refused only while a version needs the file.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The repair looks for a leap first, as a vacuum does, and leaves it out of the fence. After a leap it writes the segment itself, dated by the log or by that fence.
 
+**Left.** A repair that finishes a lost unpin, pins again or withdraws a transaction still dates those records by the fast clock, as any commit does.
+
 **Test.** `test_a_repair_under_a_fast_clock_dates_no_log_ahead`.
 
 **Cost.** In a folder, one get for each table that has lost segments.

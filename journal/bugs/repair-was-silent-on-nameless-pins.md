@@ -8,6 +8,8 @@
 
 **Fix.** A verdict or a name that only the tables still have also counts as proof of a loss, so the repair asks first. A pin whose name is given up is then listed under its id, such as `pin-00c0ffee00c0ffee`, and keeps its versions and its lifetime. In a backup it gets no name, since that would end the backup.
 
+An independent test of the fix, run by a model, found that the kept pin gave a table under a name which it had taken later. Such a table is now `recovered_ID` there: `test_a_kept_pin_gives_no_table_a_name_that_it_took_later`.
+
 **Open.** If such a repair is killed after it has mended the lake's log, the next one sees no loss, and the pin gets no name. To ask about every pin with no name would refuse a sound lake in which a pin's maker has died.
 
 **Test.** `test_a_pin_that_has_lost_its_name_keeps_an_expired_version`. `test_a_repair_that_was_killed_and_run_again_still_names_a_pin` is expected to fail.

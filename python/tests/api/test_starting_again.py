@@ -391,6 +391,7 @@ def test_a_sync_goes_by_its_source_as_it_was_though_that_is_emptied(shop, overta
     [
         "DELETE FROM orders; INSERT INTO orders VALUES (5)",
         "INSERT OVERWRITE orders VALUES (5)",
+        "UPDATE orders SET id = 5",
         "ALTER TABLE orders RENAME COLUMN id TO old, ADD COLUMN id INT",
         "INSERT INTO orders VALUES (5); ALTER TABLE orders RENAME TO old; "
         "CREATE TABLE orders (id INT)",
@@ -438,7 +439,8 @@ def test_a_match_under_an_or_spares_a_new_parents_row_if_its_source_finds_orphan
     [
         "MERGE INTO orders USING (SELECT 5 AS id) n ON orders.id = n.id "
         "WHEN NOT MATCHED THEN INSERT *",
-        "UPDATE orders SET id = 1",
+        "UPDATE orders SET id = 1 WHERE id = 77",
+        "DELETE FROM orders WHERE id = 77",
         "ALTER TABLE orders ADD COLUMN z INT",
         "ALTER TABLE orders SET TBLPROPERTIES ('my.note' = 'b')",
     ],

@@ -45,7 +45,8 @@ def test_a_pin_that_has_lost_its_name_keeps_an_expired_version(folder, is_tracel
         assert ids(lake.snapshot(pin="audit").table("t").scan()) == [1]
 
 
-def test_a_kept_pin_gives_no_table_a_name_that_it_took_later(folder):
+@pytest.mark.parametrize("drops", [False, True])
+def test_a_kept_pin_gives_no_table_a_name_that_it_took_later(folder, drops):
     with ll.open(folder) as lake:
         for id, name in enumerate(["t", "staging"]):
             lake.create_table(name, SCHEMA).append(rows(id))
@@ -54,6 +55,8 @@ def test_a_kept_pin_gives_no_table_a_name_that_it_took_later(folder):
         lake.snapshot().pin("audit")
         lake.rename_table("t", "old")
         lake.rename_table("staging", "t")
+        if drops:
+            lake.drop_table("t")
     lose_since(folder / "lake", before)
     give_up(folder)
     with ll.open(folder) as lake, pytest.raises(ll.NotFoundError):

@@ -82,8 +82,7 @@ impl Repair {
                 let dropped = catalog.dropped_tables().find(|(it, _)| *it == table);
                 let name = catalog.name_of(table).or(dropped.map(|(_, name)| name));
                 // The pin may have had another table under a name that was taken after this version.
-                let is_later =
-                    catalog.name_of(table).is_some() && head.state.table.named_at > mark.time;
+                let is_later = head.state.table.named_at > mark.time;
                 let name = name.filter(|it| !is_later && !named.tables.contains_key(*it));
                 let name = name.map_or_else(|| format!("recovered_{table}"), str::to_owned);
                 named.tables.insert(name, (table, mark.version));

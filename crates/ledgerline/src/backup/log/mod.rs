@@ -45,8 +45,8 @@ struct Progress {
     /// The files of the versions up to this one are copied, unless they had expired.
     files: Option<Version>,
     cleaning: Cleaning,
-    /// Whether all of it was checked. An earlier release's note is not gone by.
-    #[serde(default)]
+    /// Whether all of it was checked, and for imports too. An earlier release's note is not gone by.
+    #[serde(default, rename = "checked_whole")]
     checked: bool,
     /// Whether any of its commits or checkpoints has a file from outside the lake.
     #[serde(default)]

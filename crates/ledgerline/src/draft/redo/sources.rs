@@ -107,19 +107,17 @@ fn may_change_rows(change: &Change) -> bool {
     !change.operation.keeps_rows()
 }
 
-/// Whether a change may leave its table fewer rows, or take a name from a column.
+/// Whether a change may delete or update rows, other than by upserts, or take a name from a column.
 fn may_shrink(change: &Change) -> bool {
-    use Operation::{Alter, Append, Compact, Import, Merge, Resolve, Update, Upsert};
+    use Operation::{Alter, Append, Compact, Delete, Import, Merge, Resolve, Update, Upsert};
     let frees_name =
         |next: &Definition| next.former_names.iter().any(|it| it.until == next.revision);
     change.definition.as_deref().is_some_and(frees_name)
         || match change.operation {
-            Alter | Append | Compact | Import | Resolve | Update | Upsert => false,
-            Merge if change.remove.is_empty() => {
-                let killed = change.kill.as_ref().map_or(Some(0), |it| Some(it.get()?.len()));
-                let replaced = change.by_key.as_ref().map_or(0, |it| it.count);
+            Alter | Append | Compact | Import | Resolve | Upsert => false,
+            Delete | Merge | Update if change.remove.is_empty() && change.kill.is_none() => {
                 let added: u64 = change.add.iter().map(|it| it.rows).sum();
-                killed.is_none_or(|killed| killed + replaced > added)
+                change.by_key.as_ref().is_some_and(|it| it.count > added)
             }
             _ => true,
         }
