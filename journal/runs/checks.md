@@ -2,6 +2,35 @@
 
 ## The latest checks
 
+A model that wrote none of the fixes ran each of these once at `ea966c4c`, on fresh seeds. Only documents have changed since. **One was undecided, and three cases failed.**
+
+| Check | Seed | Result |
+|---|--:|---|
+| An independent black-box check, for 800 s with relays | 154777 | Passed: 49,493 commits and 328 faults |
+| The same with no relay, for its usual time | 150938 | Passed: 12,933 commits and 85 faults |
+| Its load of streams, with no relay | 891490 | Passed: 12,675 commits and 160 faults |
+| That load with relays and `open-parts=true` | 247830 | **Undecided:** 16,024 commits and 120 faults broke no promise, but the judge missed one of its own 61 lies, which fell on a batch with no rows |
+| Independent cases of the bugs of `7a2b1bb6` | | 283 of 286 passed. Two are open bugs of `resolve`, and one copies a floor that `repair` now writes |
+| Those of older bugs | | 321 passed, and 8 were skipped |
+| The golden lakes, in Python | | Passed |
+| The simulation, all 28 kinds | | None of 17,275 seeds failed |
+| The mutant `backup-cut-passes-the-lake` | | Caught by its new test |
+
+The model, the other mutants, the project's own black-box checks in full and the examples of `7a2b1bb6` were not run again. Their last runs are below.
+
+These workloads ran in turn on a quiet machine, with `--duration 20`. `changes` had `--set changes.rows=1000000 --set changes.rest_s=10`, and the others `--set history.commits=50000`. Everything was saved, and nothing refused.
+
+| | p99 at `7a2b1bb6`, ms | At `ea966c4c` | $ a million at `7a2b1bb6` | At `ea966c4c` |
+|---|---|---|---|---|
+| `storm` | 183, 154, 158 | 354, 348, 370 | 3.62, 3.68, 3.68 | 4.38, 4.46, 4.30 |
+| `corvid` | 195, 183, 188 | 420, 430, 414 | 11.52, 11.37, 11.53 | 16.00, 16.02, 15.79 |
+| `tenfold` | 292, 546, 219 | 562, 493, 439 | 2.05, 2.04, 2.06 | 2.74, 2.72, 2.71 |
+| `changes` | 155, 152, 152 | 325, 322, 321 | 3.63, 3.64, 3.63 | 4.40, 4.39, 4.33 |
+
+`make test` failed twice under load before that commit. Both times Connect's `TaskTest` [ran away](../bugs/a-tests-rival-ran-away.md), and once a new function was missing from the stub's `__all__`.
+
+## The checks of `66cd2095` and `7eefd631`
+
 **They did not all pass.** A model that wrote none of the fixes ran them at `66cd2095`, and a part of them again at `7eefd631`. Other work kept the load between 70 and 440 on 32 cores.
 
 | Check | At `66cd2095` | At `7eefd631` |
@@ -34,6 +63,34 @@ These workloads ran in turn on a quiet machine, with `--duration 20 --set histor
 | `storm` | 182, 162, 165 | 333, 379, 342 | 3.59, 3.62, 3.91 | 4.24, 4.26, 4.25 |
 | `corvid` | 175, 210, 196 | 421, 428, 434 | 11.42, 11.21, 11.34 | 16.29, 16.03, 16.88 |
 | `tenfold` | 260, 247, 249 | 481, 430, 413 | 2.06, 2.05, 2.08 | 2.71, 2.72, 2.72 |
+
+### What the failures were
+
+**Seed 757203** passed when it was run again at `7eefd631`, with 11,805 commits and 79 faults. The full disk had no part in its two complaints.
+
+- All 115 exits were of one maintainer, which said "cannot listen on 127.0.0.1:27407: Address already in use". The check had killed it for 15 s, and starts it again on the same port. For two minutes something else held that port and answered `/health`. The check had killed and reaped its own maintainer, and other checks on that machine chose ports from the same range, so it was most likely one of their servers.
+- The call that "never ended" was an `update`. It [gave up after 152 s](../bugs/a-statement-outlasted-its-timeout.md), where the check allows 150, and changed nothing.
+
+**Seed 792242** met [a late put](../bugs/a-late-put-hid-a-snapshot.md), which is fixed in part.
+
+**Simulation seed 72057604902208099** is [the late copy with a recent name](../bugs/full-sweep-missed-a-late-copy.md) again: a clock had stamped the name 15 minutes ahead. At `66cd2095` with only that fix, the replay is the same for 15,729 lines, then deletes the file, and passes.
+
+**The load of streams** ran five more times at `7eefd631`: seeds 249892 and 528341 with relays, 180179 and 165809 without, and 817640 with no faults. The four with faults failed on reused names of columns. These are all the other complaints, of those runs and the earlier ones.
+
+| Complaint | Whose | Evidence |
+|---|---|---|
+| Wrong rows after a transaction yielded (249892) | The product's, against the promise of `7a2b1bb6` | Two transactions each dropped a key in a table that they had not read, for a write that followed a rival through two or three others. With those two keys taken out of the record, the judge had no such complaint. That rule has been taken back |
+| `resolve` could not answer (842159, 180179) | The product's, and open | Each was an undrop whose table was then purged. The first came after 6 s of the 8 that are promised. The second came after 13 s, where the judge wrongly allows 20 |
+| A backup saved what its original later refused (996102) | The product's, and open | Both transactions were in doubt at its last round. It did not recur |
+| A round of a backup took 274 s (996102) | Slowness of the product | It was a first copy of a lake with up to 50,000 versions. It met 23 faults, was frozen for 30 s, and ended. In other runs a late first copy took 60 to 110 s, and few rounds ended while faults lasted. Its steps were not timed |
+| No recovery of `mortal` or `out1` (74530, 842159, 243735) | Starvation, and the load's fixed wait | The load waits 5 s for its last undrop. Each failed try came before that undrop was saved, which took 10 to 62 s from the drop. It did not recur at lower loads |
+| A backup cannot be used (679305, 74530, 842159, 243735) | The judge's | It reads every pin that a backup lists. Each time, an `unpin` was under way or had raised "may be partly released" at the backup's cut. The name goes last, so that a second call can finish |
+| A place did not hold back expiry (996102) | The judge's | The stage's own commit in doubt landed after it had subscribed again, and it was then frozen for 60 s. It went on from 138, where that work ended. The judge excuses only another process's commit |
+| A backup has wrong rows once it is written to (817640) | The judge's | The backup gained the drop of a column that had waited behind an aborted part. The judge does not apply such a drop. With it applied, the digests agree |
+| The lie `twins_both_saved` was missed (four runs) | The judge's | It falls on a stage's last batch. Three in ten have no rows, and the rules pass over those. They are picked since such a `done` now makes a version in the output. This alone leaves a run undecided |
+| No backup was taken over, and no open part was met (842159) | The first follows from the pin above. The second was not traced | The load was about 340. Both later runs with relays and faults met open parts |
+
+After the rules for reused names and for followers were taken back, one short run with no relay passed on a debug build (`bc5fb694`, seed 625573, `--pause 1 --seconds 120`): 4,424 commits, 82 faults, and all 61 lies caught.
 
 ## The checks of `ce99ea86`
 
