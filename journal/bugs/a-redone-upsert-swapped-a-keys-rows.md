@@ -11,3 +11,5 @@
 **Test.** `test_so_does_one_whose_slow_upsert_is_redone`.
 
 **Cost.** More files for keys in several partitions.
+
+**Since.** This fix is gone, and so is the bug: [the rows of one key have no order](../rows-of-one-key.md).

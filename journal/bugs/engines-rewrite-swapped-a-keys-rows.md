@@ -14,5 +14,4 @@
 
 **Cost.** A rewrite of a table with a key reads its own keys back, looks them up in the table, and holds 48 more bytes a row. A row that is written again shows in the change feed as the engine's own copies do, and a racing change of it refuses the rewrite. With a million tripled keys, one delete wrote all three million rows again, and took 991 MB in a debug build against 175.
 
-**Open.** An engine does not say which row an updated one replaces. So if one statement changes several rows of a key, they are in the order in which it wrote them (a case of `test_sparks_update_keeps_the_order_of_a_keys_rows` is expected to fail).
-Its copies are also newer than the rows of an append that it missed, as a transaction's are.
+**Since.** This fix is gone, and so is the bug: [the rows of one key have no order](../rows-of-one-key.md).

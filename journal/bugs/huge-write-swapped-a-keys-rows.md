@@ -11,3 +11,5 @@
 **Test.** `test_a_write_that_is_too_large_to_follow_keeps_a_keys_rows_in_order`, and the one after it.
 
 **Cost.** In a table with a key and partitions, an append writes a file for each partition every two million rows. An update of over 33 million rows in 8 GiB reads its keys again, once for each 134 million.
+
+**Since.** This fix is gone, and so is the bug: [the rows of one key have no order](../rows-of-one-key.md).

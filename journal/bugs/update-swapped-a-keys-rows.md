@@ -13,3 +13,5 @@
 **Cost.** An update of a table with a key holds about 40 more bytes a row, and an engine's workers send about as many. An append to a partitioned table with a key hashes and sorts its keys. Files are written again only if a key is out of order.
 
 **Left.** One process follows a row for each 256 bytes of its memory: 33 million in 8 GiB. [Larger writes](huge-write-swapped-a-keys-rows.md) have a fix of their own. A transaction's rows are also newer than those of an append that it missed, though it is as if it had come first (`test_a_row_that_a_transaction_missed_stays_the_newer_of_its_key`, which is expected to fail). To refuse it, every transaction would have to look at the keys of racing appends, as `since` does.
+
+**Since.** This fix is gone, and so is the bug: [the rows of one key have no order](../rows-of-one-key.md).

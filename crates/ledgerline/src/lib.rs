@@ -74,7 +74,7 @@ pub use destination::Destination;
 pub use draft::omissions::Missing;
 pub use draft::redo::yielding::OnConflict;
 pub use draft::together::Apart;
-pub use draft::{EditPlan, InOrder, StagedEdits};
+pub use draft::{EditPlan, StagedEdits};
 pub use dropped::DroppedTable;
 pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;

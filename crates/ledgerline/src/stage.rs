@@ -8,14 +8,13 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_data::evolve::all_fields;
 use ledgerline_data::{
-    Folder, Predicate, RowOrder, Shape, WriteOptions, Writer, key_hashes, narrowed, slices,
+    Folder, Predicate, Shape, WriteOptions, Writer, key_hashes, narrowed, slices,
 };
 use ledgerline_format::codec;
 use ledgerline_format::{DataFile, KeySet, Location, Premise};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::draft::OrderedWriter;
 use crate::draft::omissions::{Missing, Omissions, loosened};
 use crate::draft::premise::rounded;
 use crate::draft::staged::StagedKeys;
@@ -134,8 +133,6 @@ pub(crate) struct Stager {
     is_used: bool,
     /// What they have taken from it. Its clones add to the same one.
     pub premise: Arc<Mutex<Premise>>,
-    /// If present, it is told where its last writer puts each row.
-    pub order: Option<Arc<Mutex<RowOrder>>>,
 }
 
 impl Stager {
@@ -159,7 +156,6 @@ impl Stager {
             grown: None,
             is_used: false,
             premise: Arc::default(),
-            order: None,
         })
     }
 
@@ -216,9 +212,7 @@ impl Stager {
         Rows { mut batches, missing, .. }: Rows,
         mut inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
     ) -> Result<(Staged, Arc<Omissions>)> {
-        // An upsert has each key once, and a caller that follows the order keeps it itself.
-        let may_repeat = missing == Missing::Null && self.order.is_none();
-        let (mut writer, mut files) = (OrderedWriter::new(&self, may_repeat)?, Vec::new());
+        let (mut writer, mut files) = (self.writer()?, Vec::new());
         let (mut omissions, is_unchecked) = (Omissions::default(), self.may_be_stale);
         let mut keys = (!self.shape.definition().key.is_empty()).then(Vec::new);
         while let Some(batch) = batches.try_next().await? {
@@ -228,20 +222,14 @@ impl Stager {
                 let mut shaped = self.shape.conform(&slice);
                 if shaped.is_err() && self.may_be_stale {
                     self.refresh().await?;
-                    files = std::mem::replace(&mut writer, OrderedWriter::new(&self, may_repeat)?)
-                        .finish()
-                        .await?;
+                    files = std::mem::replace(&mut writer, self.writer()?).finish().await?;
                     shaped = self.shape.conform(&slice);
                 }
                 let lacked_required = omissions.lacks_required;
                 let kinds = keeps.then(|| omissions.classify(&self.shape, &slice, notes.as_ref()));
                 if omissions.lacks_required && !lacked_required {
                     (self.shape, self.may_be_stale) = (loosened(&self.shape), false);
-                    files.extend(
-                        std::mem::replace(&mut writer, OrderedWriter::new(&self, may_repeat)?)
-                            .finish()
-                            .await?,
-                    );
+                    files.extend(std::mem::replace(&mut writer, self.writer()?).finish().await?);
                     shaped = self.shape.conform(&slice);
                 }
                 let shaped = shaped?;
@@ -325,9 +313,7 @@ impl Stager {
         if self.may_enclose && self.shape.definition().wants_enclosed_files() {
             options.enclosed_bytes = MOST_ENCLOSED_BYTES;
         }
-        let mut writer = Writer::new(self.folder.clone(), self.shape.clone(), options)?;
-        self.order.iter().for_each(|order| *order.lock() = writer.follow_order());
-        Ok(writer)
+        Writer::new(self.folder.clone(), self.shape.clone(), options)
     }
 }
 

@@ -1,102 +1,160 @@
-"""A write of a key's several rows leaves the same one the newest."""
+"""The rows that appends have given one key have no order, so nothing chooses among them."""
 
-import random
+import subprocess
+import threading
+import time
 
-import child
 import ledgerline as ll
 import pyarrow as pa
 import pytest
+from conftest import SCHEMA, command, rows
 
-SCHEMA = pa.schema([(name, pa.int64()) for name in ("id", "depot", "age", "kg")])
-
-
-def in_a_transaction(lake, table):
-    with lake.transaction() as job:
-        job.table("t").update({"kg": 2})
+DIFFER = 'several rows of "shipments" that differ .* id = 1. First upsert every column'
+PART = {"id": [1, 2], "kg": [5.0, 5.0]}
 
 
-UPDATES = {
-    "alone": lambda lake, table: table.update({"kg": 2}),
-    "transaction": in_a_transaction,
-    "moving": lambda lake, table: lake.sql("UPDATE t SET kg = 2, depot = (age * 7) % 5"),
-    "merge": lambda lake, table: lake.sql(
-        "MERGE INTO t USING (VALUES (0), (1), (2), (3), (4)) s(id) ON t.id = s.id "
-        "WHEN MATCHED THEN UPDATE SET kg = 2"
+def held(table):
+    return sorted(tuple(row.values()) for row in table.scan().to_arrow().to_pylist())
+
+
+def in_a_transaction(lake, reads=False, **options):
+    with lake.transaction(**options) as job:
+        if reads:
+            job.table("shipments").scan().count()
+        job.table("shipments").upsert(PART)
+
+
+def by_the_command(folder):
+    (part := folder.parent / "part.csv").write_text("id,kg\n1,5\n2,5\n")
+    line = [command(), "--lake", folder, "upsert", "shipments", part]
+    done = subprocess.run(line, capture_output=True, text=True)
+    if done.returncode:
+        raise ll.InvalidInputError(done.stderr)
+
+
+WAYS = {
+    "upsert": lambda lake, table, folder: table.upsert(PART),
+    "dicts": lambda lake, table, folder: table.upsert([{"id": 1, "kg": 5}, {"id": 2, "kg": 5}]),
+    "apply": lambda lake, table, folder: table.apply({"id": [1, 2, 1], "kg": [4, 5, 5]}),
+    "since": lambda lake, table, folder: table.upsert(PART, since=table.version()),
+    "merge_schema": lambda lake, table, folder: table.upsert(PART, merge_schema=True),
+    "named": lambda lake, table, folder: table.upsert(PART, writer="scale", sequence=1),
+    "transaction": lambda lake, table, folder: in_a_transaction(lake),
+    "after a read": lambda lake, table, folder: in_a_transaction(lake, reads=True),
+    "yielding": lambda lake, table, folder: in_a_transaction(lake, True, on_conflict="yield"),
+    "sql": lambda lake, table, folder: lake.sql(
+        "INSERT OR REPLACE INTO shipments (id, kg) VALUES (1, 5), (2, 5)"
     ),
+    "command": lambda lake, table, folder: by_the_command(folder),
 }
 
 
-@pytest.mark.parametrize("is_sorted", [False, True])
-@pytest.mark.parametrize("partition_by", [None, ["depot"]])
-@pytest.mark.parametrize("update", UPDATES)
-def test_an_update_keeps_the_order_of_a_keys_rows(lake, update, partition_by, is_sorted):
-    table = lake.create_table("t", SCHEMA, key=["id"], partition_by=partition_by)
-    chance, newest = random.Random(update), {}
-    for age in range(20):
-        row = {"id": chance.randrange(5), "depot": chance.randrange(3), "age": age, "kg": -age}
-        table.append([row])
-        newest[row["id"]] = age
-    if is_sorted:
-        table.compact(sort_by=["kg"])
-    UPDATES[update](lake, table)
-    found = table.scan().to_arrow().sort_by("age")
-    assert (found["age"].to_pylist(), set(found["kg"].to_pylist())) == (list(range(20)), {2})
-    table.upsert({"id": list(newest)})
-    assert {it["id"]: it["age"] for it in table.scan().to_arrow().to_pylist()} == newest
-    table.verify()
+@pytest.mark.parametrize("other", ["rome", None])
+@pytest.mark.parametrize("way", WAYS)
+def test_a_partial_upsert_of_rows_that_differ_is_refused(lake, table, folder, way, other):
+    table.append(rows(1, 2))
+    version = table.append(rows(1, depot=other)).version
+    with pytest.raises(ll.InvalidInputError, match=DIFFER):
+        WAYS[way](lake, table, folder)
+    assert table.version() == version
+    table.upsert(rows(1, depot="bern"))
+    WAYS[way](lake, table, folder)
+    assert held(table) == [(1, "bern", 5), (2, "oslo", 5)]
 
 
-@pytest.mark.parametrize("count", [8, 3000])
-@pytest.mark.parametrize("write", ["append", "overwrite", "merge_schema"])
-def test_a_keys_last_row_in_one_write_is_its_newest(lake, write, count):
-    grows = write == "merge_schema"
-    schema = SCHEMA.remove(2) if grows else SCHEMA
-    table = lake.create_table("t", schema, key=["id"], partition_by=["depot"])
-    chance = random.Random(count)
-    ids, depots = ([chance.randrange(3) for _ in range(count)] for _ in range(2))
-    given = {"id": ids, "depot": depots, "age": range(count)}
-    if write == "overwrite":
-        table.overwrite(given)
+@pytest.mark.parametrize("way", WAYS)
+def test_rows_that_differ_only_in_what_is_given_become_one(lake, table, folder, way):
+    table.append(rows(1, 2, 1, 3))
+    table.append({"id": [1, 3], "depot": ["oslo", "rome"], "kg": [7, 30]})
+    WAYS[way](lake, table, folder)
+    assert held(table) == [(1, "oslo", 5), (2, "oslo", 5), (3, "oslo", 30), (3, "rome", 30)]
+
+
+def test_each_row_is_judged_by_the_fields_that_it_keeps(lake):
+    box = pa.struct({"w": pa.int64(), "tags": pa.map_(pa.string(), pa.list_(pa.int64()))})
+    schema = pa.schema({"id": pa.int64(), "box": box})
+    table = lake.create_table("t", schema, key=["id"])
+    made = [(1, 1, 7), (1, 2, 7), (2, 1, 7), (2, 1, 8)]
+    made = [{"id": id, "box": {"w": w, "tags": [("a", [tag])]}} for id, w, tag in made]
+    table.append(pa.Table.from_pylist(made, schema))
+    for refused in [{"id": 1, "box": {"tags": None}}, {"id": 2, "box": {"w": 9}}, {"id": 1}]:
+        with pytest.raises(ll.InvalidInputError, match="several rows"):
+            table.upsert([refused])
+    table.upsert([{"id": 1, "box": {"w": 9}}, {"id": 2, "box": {"tags": None}}])
+    boxes = table.scan().to_arrow().sort_by("id")["box"].to_pylist()
+    assert boxes == [{"w": 9, "tags": [("a", [7])]}, {"w": 1, "tags": None}]
+
+
+def test_a_transactions_own_appends_count_too(lake, table):
+    table.append(rows(1))
+    with pytest.raises(ll.InvalidInputError, match=DIFFER), lake.transaction() as job:
+        job.table(table).append(rows(1, depot="rome"))
+        job.table(table).upsert(PART)
+    assert held(table) == [(1, "oslo", 10)]
+
+
+def test_a_row_that_a_transaction_missed_counts_too(lake, table):
+    table.append(rows(1))
+    with lake.transaction() as transaction:
+        transaction.table(table).update({"kg": 7})
+        table.append(rows(1, depot="rome"))
+    with pytest.raises(ll.InvalidInputError, match=DIFFER):
+        table.upsert(PART)
+
+
+def test_a_serializable_transaction_has_read_the_rows_that_refused_it(lake, table):
+    table.append(pa.concat_tables([rows(1), rows(1, depot="rome")]))
+    job = lake.transaction(isolation="serializable")
+    job.table(table).scan(where="id = 7").count()
+    with pytest.raises(ll.InvalidInputError, match=DIFFER):
+        job.table(table).upsert(PART)
+    job.table(table).append(rows(9))
+    table.delete("depot = 'rome'")
+    with pytest.raises(ll.ConflictError):
+        job.commit()
+
+
+@pytest.mark.parametrize("depot", ["oslo", "rome"])
+def test_a_slow_upsert_that_is_redone_judges_the_rows_that_it_missed(uri, proxy, depot):
+    table = ll.open(uri, via="direct").create_table("shipments", SCHEMA, key=["id"])
+    table.append(rows(1, 2))
+    due, alone = [rows(1, depot=depot)], threading.Lock()
+
+    def overtake(method, path, forward):
+        with alone:
+            if method == "PUT" and "/log/" in path and due:
+                table.append(due.pop())
+                time.sleep(4.2)
+        return forward()
+
+    slow = ll.open(uri, proxy(overtake), via="direct", hedge=False).table("shipments")
+    if depot == "oslo":
+        slow.upsert(PART)
+        assert held(table) == [(1, "oslo", 5), (2, "oslo", 5)]
     else:
-        table.append(given, merge_schema=grows)
-    assert table.scan().to_arrow().sort_by("age")["depot"].to_pylist() == depots
-    table.upsert({"id": list(set(ids))})
-    newest = {key: age for age, key in enumerate(ids)}
-    assert {it["id"]: it["age"] for it in table.scan().to_arrow().to_pylist()} == newest
-    table.verify()
+        with pytest.raises(ll.InvalidInputError, match=DIFFER):
+            slow.upsert(PART)
+        assert held(table) == [(1, "oslo", 10), (1, "rome", 10), (2, "oslo", 20)]
 
 
-def test_an_order_that_would_take_hundreds_of_files_is_refused(lake):
-    table = lake.create_table("t", SCHEMA, key=["id"])
+def test_old_rows_that_come_in_many_batches_are_all_compared(lake):
+    table = lake.create_table("shipments", SCHEMA, key=["id"], partition_by=["depot"])
+    table.append(rows(*range(50_000)))
+    table.append(rows(*range(50_000)))
+    table.upsert({"id": range(50_000), "kg": [5.0] * 50_000})
+    assert table.scan().count() == table.scan(where="kg = 5 AND depot = 'oslo'").count() == 50_000
+    table.append(rows(1, depot="rome"))
+    with pytest.raises(ll.InvalidInputError, match=DIFFER):
+        table.upsert({"id": range(50_000), "kg": [6.0] * 50_000})
+
+
+def test_reads_and_updates_take_every_row_of_a_key(lake, table):
     table.append({"id": [1] * 300, "kg": range(300, 0, -1)})
-    table.update({"age": 1})
     table.compact(sort_by=["kg"])
-    with pytest.raises(ll.InvalidInputError, match="upsert that key first"):
-        table.update({"age": 2})
-    assert table.scan(where="age = 1").count() == 300
-
-
-def test_a_write_that_is_too_large_to_follow_keeps_a_keys_rows_in_order(lake):
-    table = lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
-    others = range(2, 2_300_000)
-    table.append({"id": [0, 1, 1, *others, 0], "depot": [2, 2] + [1] * (2 + len(others))})
-    table.upsert({"id": [0, 1], "kg": [5, 5]})
-    assert table.get({"id": [0, 1]}).to_arrow()["depot"].to_pylist() == [1, 1]
-
-
-@pytest.mark.parametrize("is_doubled", [False, True])
-def test_an_update_that_is_too_large_to_follow_is_refused_if_a_key_is_doubled(
-    lake, folder, is_doubled
-):
-    lake.sql("CREATE TABLE big (id INT PRIMARY KEY, kg TINYINT)")
-    lake.table("big").append({"id": [*range(6_000_000), *[0] * is_doubled]})
-    program = """
-        table = ll.open(sys.argv[1]).table("big")
-        resource.setrlimit(resource.RLIMIT_DATA, (256 * 5_500_000,) * 2)
-        try:
-            print(table.update({"kg": 1}).rows_added)
-        except ll.InvalidInputError as error:
-            print(error)
-    """
-    assert ("keep their order" if is_doubled else "6000000") in child.output(program, folder)
-    assert lake.table("big").scan(where="kg = 1").count() == (0 if is_doubled else 6_000_000)
+    table.update({"depot": "'rome'"}, "id = 1")
+    assert held(table) == [(1, "rome", kg) for kg in range(1, 301)]
+    assert table.get({"id": [1]}).count() == 300
+    assert lake.sql("SELECT * FROM shipments WHERE id = 1").to_arrow().num_rows == 300
+    version = table.upsert(rows(1)).version
+    kinds = table.changes(version - 1).to_arrow()["_change_type"].to_pylist()
+    assert kinds == ["update_preimage"] * 300 + ["update_postimage"]

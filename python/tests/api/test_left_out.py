@@ -208,14 +208,6 @@ def test_a_row_stays_in_its_partition_if_that_column_is_left_out(lake):
         assert table.scan(where=where).to_arrow()["kg"].to_pylist() == [kg]
 
 
-def test_of_a_key_that_stands_twice_the_newer_row_gives_the_values(table):
-    table.append(rows(1, depot="rome"))
-    table.commit(table.stage(rows(1, depot="bern")))
-    table.compact(sort_by=["depot"])
-    table.upsert({"id": [1], "kg": [1]})
-    assert held(table) == [(1, "bern", 1)]
-
-
 def test_a_stale_handle_keeps_columns_that_were_renamed_reused_or_restored(folder, table):
     table.upsert(rows(1))
     other = ll.open(folder).table(table.name)

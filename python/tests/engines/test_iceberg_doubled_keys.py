@@ -1,7 +1,8 @@
-"""An engine's rewrite keeps the order of the rows that appends have given one key."""
+"""An engine's rewrite keeps all the rows that appends have given one key, and prefers none."""
 
 import random
 
+import ledgerline as ll
 import pyarrow as pa
 import pytest
 from conftest import SCHEMA, rows
@@ -13,25 +14,26 @@ COLUMNS = pa.schema({name: pa.int64() for name in ("id", "tag", "day", "kg")})
 
 
 def tags_by_key(table):
-    found = table.scan(columns=["id", "tag", "_row_id"]).to_arrow().sort_by("_row_id")
+    found = table.scan(columns=["id", "tag"]).to_arrow().sort_by("tag")
     tags = {}
     for row in found.to_pylist():
         tags.setdefault(row["id"], []).append(row["tag"])
     return tags
 
 
-def test_an_engines_delete_of_another_row_keeps_the_order_of_a_doubled_key(catalog):
+def test_an_engines_delete_of_another_row_makes_no_row_of_a_doubled_key_win(catalog):
     table = catalog.lake.create_table("t", SCHEMA, key=["id"])
     table.append(rows(1, 2, depot="old"))
     table.append(rows(1, depot="new"))
     catalog.load("t").delete("id = 2")
-    table.upsert({"id": [1], "kg": [77]})
-    assert table.scan().to_arrow()["depot"].to_pylist() == ["new"]
+    with pytest.raises(ll.InvalidInputError, match="several rows"):
+        table.upsert({"id": [1], "kg": [77]})
+    assert sorted(table.scan().to_arrow()["depot"].to_pylist()) == ["new", "old"]
 
 
 @pytest.mark.parametrize("partition_by", [[], ["day"]])
 @pytest.mark.parametrize("seed", range(3))
-def test_random_deletes_keep_every_keys_order(catalog, seed, partition_by):
+def test_random_deletes_keep_every_keys_other_rows(catalog, seed, partition_by):
     dice, expected = random.Random(seed), {}
     table = catalog.lake.create_table("t", COLUMNS, key=["id"], partition_by=partition_by)
     for first in range(0, 60, 6):
@@ -54,7 +56,7 @@ def test_random_deletes_keep_every_keys_order(catalog, seed, partition_by):
 
 
 @pytest.mark.parametrize("how", ["delete", "overwrite"])
-def test_a_newer_row_that_was_removed_meanwhile_does_not_come_back(catalog, how):
+def test_a_row_that_was_removed_meanwhile_does_not_come_back(catalog, how):
     table = catalog.lake.create_table("t", COLUMNS, key=["id"], partition_by=["day"])
     table.append({"id": [1, 2], "tag": [1, 2], "day": [1, 1], "kg": [0, 0]})
     table.append({"id": [1], "tag": [3], "day": [2], "kg": [0]})
@@ -71,7 +73,7 @@ def test_a_newer_row_that_was_removed_meanwhile_does_not_come_back(catalog, how)
     assert tags_by_key(table) == {1: [1]}
 
 
-def test_an_overwrite_that_corrects_the_older_row_keeps_its_own_order(catalog):
+def test_an_overwrite_that_corrects_one_row_keeps_both(catalog):
     table = catalog.lake.create_table("t", COLUMNS, key=["id"])
     given = {"id": [1, 1], "tag": [1, 2], "day": [1, 1]}
     table.append(given | {"kg": [0, 5]})
@@ -86,12 +88,10 @@ def test_a_key_in_hundreds_of_rows_refuses_no_delete(catalog):
         table.append({"id": [1], "tag": [tag], "day": [tag % 2], "kg": [0]})
     table.compact(effort="full")
     catalog.load("t").delete("id = 2")
-    (tags,) = tags_by_key(table).values()
-    assert (sorted(tags), tags[-16:]) == (list(range(540)), list(range(524, 540)))
-    assert len(table.scan().files()) <= 2 + 2 * 16
+    assert tags_by_key(table) == {1: list(range(540))}
 
 
-def test_rows_with_nested_values_keep_their_order(catalog):
+def test_rows_with_nested_values_are_kept(catalog):
     nested = {"m": pa.map_(pa.string(), pa.int64()), "l": pa.list_(pa.float64())}
     schema = pa.schema({"id": pa.int64(), "tag": pa.int64(), **nested})
     table = catalog.lake.create_table("t", schema, key=["id"])
@@ -102,14 +102,9 @@ def test_rows_with_nested_values_keep_their_order(catalog):
     assert tags_by_key(table) == {1: [1, 3]}
 
 
-UNSAID = pytest.mark.xfail(
-    reason="Spark does not say which row replaces which", raises=AssertionError, strict=True
-)
-
-
 @pytest.mark.timeout(600)
-@pytest.mark.parametrize("where", ["id = 9", pytest.param("true", marks=UNSAID)])
-def test_sparks_update_keeps_the_order_of_a_keys_rows(catalog, tmp_path, monkeypatch, where):
+@pytest.mark.parametrize("where", ["id = 9", "true"])
+def test_sparks_update_makes_no_row_of_a_key_win(catalog, tmp_path, monkeypatch, where):
     monkeypatch.setenv("MASTER", "local[1]")
     table = catalog.lake.create_table("t", COLUMNS, key=["id"], partition_by=["day"])
     table.append({"id": [1, 2, 9], "tag": [1, 1, 1], "day": [1, 2, 1], "kg": [0, 0, 0]})
@@ -118,3 +113,6 @@ def test_sparks_update_keeps_the_order_of_a_keys_rows(catalog, tmp_path, monkeyp
         spark.sql(f"UPDATE lake.default.t SET kg = 1 WHERE {where}")
     assert table.scan(where="kg = 1").count() == table.scan(where=where).count()
     assert tags_by_key(table) == {1: [1, 2], 2: [1, 2], 9: [1]}
+    for id in (1, 2):
+        with pytest.raises(ll.InvalidInputError, match="several rows"):
+            table.upsert({"id": [id], "kg": [5]})

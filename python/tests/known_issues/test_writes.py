@@ -7,7 +7,7 @@ import ledgerline as ll
 import pytest
 from conftest import SCHEMA, rows
 
-from known_issues import known, values
+from known_issues import known
 
 
 @known("only the history tells, once the handle commits again", ll.IndeterminateError, strict=False)
@@ -52,13 +52,3 @@ def test_a_transaction_on_an_open_handle_goes_by_the_present_columns(lake, folde
     ll.open(folder).sql("ALTER TABLE shipments RENAME COLUMN depot TO old, ADD COLUMN depot TEXT")
     with lake.transaction() as transaction:
         transaction.table(table).append(rows(2))
-
-
-@known("a key's rows are in the order of their commits, and an append refuses nothing")
-def test_a_row_that_a_transaction_missed_stays_the_newer_of_its_key(lake, table):
-    table.append(rows(1))
-    with contextlib.suppress(ll.ConflictError), lake.transaction() as transaction:
-        transaction.table(table).update({"kg": 7})
-        table.append(rows(1, depot="rome"))
-    table.upsert({"id": [1], "kg": [5]})
-    assert values(table, "depot") == ["rome"]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::{TryStreamExt, try_join};
 use ledgerline::{Isolation, LiveFile, Operation, Plan, Table, TableView, Target, Version};
-use ledgerline_data::{Reader, Shape, key_hashes};
+use ledgerline_data::{Reader, key_hashes};
 use ledgerline_format::{Basis, Bounds, Change, Filter, IdSet, KeySet, RowId};
 use ledgerline_manifest::{attach_ids, attach_keys};
 
@@ -45,16 +45,12 @@ pub async fn rewrite(
     let old_claims =
         keys(parent, Plan { files: files.clone(), dead: dead.clone(), superseded: None }).await?;
     rows -= &*dead;
-    let shape = Shape::new(change.definition.as_ref().unwrap_or(now.definition()).clone());
-    let ordered = Box::pin(read.keep_copies_in_order(&shape, &rows, change.add.to_vec())).await?;
-    let change = Change { add: ordered.files.into(), ..change };
     let objects = table.lake().logs().objects();
     let (kill, keys) = try_join!(
-        attach_ids(objects, table.id(), rows | ordered.moved),
+        attach_ids(objects, table.id(), rows),
         attach_keys(objects, table.id(), old_claims.into_iter().chain(claims).collect()),
     )?;
-    let bounds =
-        Vec::from_iter(files.into_iter().map(|live| live.file.bounds).chain(ordered.moved_bounds));
+    let bounds = Vec::from_iter(files.into_iter().map(|live| live.file.bounds));
     let taken = Bounds::at_most(MOST_BOUNDS, &bounds);
 
     let is_strict = now.definition().isolation == Isolation::Serializable;

@@ -6,7 +6,7 @@ use futures::future::{BoxFuture, join_all, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use ledgerline_commit::{Edit, Saved};
-use ledgerline_data::{Batches, Reader};
+use ledgerline_data::Reader;
 use ledgerline_format::{
     Attached, Basis, Bounds, ByKey, Change, DataFile, Filter, IdSet, KeySet, Location,
 };
@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// Each holds a file in memory.
-pub(super) const REWRITES_AT_ONCE: usize = 4;
+const REWRITES_AT_ONCE: usize = 4;
 
 /// Commits a write that stands alone.
 pub async fn commit_one(draft: Draft) -> Result<Commit> {
@@ -194,8 +194,7 @@ pub(super) async fn results(drafts: Vec<Draft>, saved: Saved) -> Vec<(Table, Com
 }
 
 impl Draft {
-    /// The draft's own rows have no ids yet to be killed by, so their files are written again. Each
-    /// keeps its place, since the order of a key's rows tells which is the newer.
+    /// The draft's own rows have no ids yet to be killed by, so their files are written again.
     pub(super) async fn drop_own_dead_rows(&mut self) -> Result<()> {
         if self.overlay.killed.range_cardinality(Overlay::FIRST_ID..) == 0 {
             return Ok(());
@@ -317,15 +316,7 @@ async fn survivors(view: &TableView, live: &LiveFile, dead: &Arc<IdSet>) -> Resu
     let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
     let plan = Plan { files: vec![live.clone()], dead: dead.clone(), superseded: None };
     let stager = Stager::new(view.table(), Some(view.shape().clone())).await?;
-    write_again(stager, &live.file, view.read(reader, plan)).await
-}
-
-/// Stores some of a file's rows in the way that it was stored.
-pub(super) async fn write_again(
-    stager: Stager,
-    file: &DataFile,
-    mut batches: Batches,
-) -> Result<Vec<DataFile>> {
+    let (file, mut batches) = (&live.file, view.read(reader, plan));
     let mut writer =
         if file.enclosed().is_some() { stager } else { stager.uploading() }.writer()?;
     while let Some(batch) = batches.try_next().await? {

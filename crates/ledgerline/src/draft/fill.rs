@@ -1,8 +1,9 @@
 //! Writing an upsert's files again, with the values that its rows leave out.
 //!
 //! Some of its rows are held in memory, and the old rows of their keys stream past them.
+//! Appends may have left a key in several rows. They have no order, so they must agree on what is kept.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, StructArray, UInt64Array};
@@ -10,12 +11,13 @@ use arrow::compute::kernels::zip::zip;
 use arrow::compute::{concat_batches, filter_record_batch, is_null, nullif, take_record_batch};
 use arrow::error::ArrowError;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::{Batches, Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
+use ledgerline_data::{
+    Batches, Keys, ROW_ID_COLUMN, Reader, Shape, Writer, key_hashes, key_text, row_hashes, row_ids,
+};
 use ledgerline_format::{ColumnId, DataFile, Field, RowId, Type};
 
 use super::keyed::next_chunk;
 use super::omissions::{Omissions, loosened};
-use crate::draft::OrderedWriter;
 use crate::stage::Stager;
 use crate::view::Overlay;
 use crate::{LiveFile, Plan, Result, TableView, invalid};
@@ -35,8 +37,7 @@ pub struct Filler<'a> {
 
 /// The old rows of some keys.
 struct OldRows {
-    /// Appends may have left a key in several rows. The newest gives the values.
-    newest: HashMap<u128, RowId>,
+    keys: Vec<(u128, RowId)>,
     batches: Batches,
     may_have_values: bool,
 }
@@ -68,7 +69,7 @@ impl<'a> Filler<'a> {
         }
         let stager = Stager::new(self.view.table(), Some(self.view.shape().clone())).await?;
         let mut given = self.read_given(files, only)?;
-        let mut writer = OrderedWriter::new(&stager, only.is_some())?;
+        let mut writer = stager.writer()?;
         for number in 0.. {
             let (chunk, is_last) = next_chunk(&mut given).await?;
             let rows = concat_batches(self.loose.schema(), &chunk).map_err(invalid)?;
@@ -112,44 +113,68 @@ impl<'a> Filler<'a> {
             true => (again(), again()),
             false => (scan.narrow(keys, None)?.stream(), scan.stream()),
         };
-        let mut newest = HashMap::new();
+        let mut keys = Vec::new();
         while let Some(batch) = found.try_next().await? {
             for (key, id) in key_hashes(&self.loose, &batch)?.into_iter().zip(row_ids(&batch)) {
                 let has_it = |(keys, _): &(Arc<Keys>, _)| keys.hashes().binary_search(&key).is_ok();
                 if id >= Overlay::FIRST_ID || !self.taken.iter().any(has_it) {
-                    newest.entry(key).and_modify(|known| *known = id.max(*known)).or_insert(id);
+                    keys.push((key, id));
                 }
             }
         }
-        Ok(OldRows { newest, batches, may_have_values })
+        Ok(OldRows { keys, batches, may_have_values })
     }
 
-    async fn write(
-        &self,
-        rows: &RecordBatch,
-        mut old: OldRows,
-        writer: &mut OrderedWriter,
-    ) -> Result<()> {
+    async fn write(&self, rows: &RecordBatch, mut old: OldRows, writer: &mut Writer) -> Result<()> {
         let keys = key_hashes(&self.loose, rows)?;
-        let replaced =
-            keys.iter().zip(0..).filter_map(|(key, at)| Some((*old.newest.get(key)?, at)));
-        let places = HashMap::<RowId, u64>::from_iter(replaced);
+        let place_of = HashMap::<_, u64>::from_iter(keys.iter().zip(0..));
+        let places = old.keys.iter().filter_map(|(key, id)| Some((*id, *place_of.get(key)?)));
+        let places = HashMap::<RowId, u64>::from_iter(places);
+        let found = HashSet::<u128>::from_iter(old.keys.iter().map(|(key, _)| *key));
+        let mut written = (old.keys.len() > found.len()).then(HashMap::new);
         while let Some(batch) = old.batches.try_next().await? {
             let places = Vec::from_iter(row_ids(&batch).map(|id| places.get(&id).copied()));
-            let is_newest = BooleanArray::from_iter(places.iter().map(Option::is_some));
-            let mut batch = filter_record_batch(&batch, &is_newest).map_err(invalid)?;
+            let is_replaced = BooleanArray::from_iter(places.iter().map(Option::is_some));
+            let mut batch = filter_record_batch(&batch, &is_replaced).map_err(invalid)?;
             batch.remove_column(batch.num_columns() - 1);
             let places = UInt64Array::from_iter_values(places.into_iter().flatten());
             let kinds = places.values().iter().map(|at| self.omissions.kind_of(keys[*at as usize]));
             let kept = Vec::from_iter(kinds.map(|kind| &self.kept[kind]));
             let given = take_record_batch(rows, &places).map_err(invalid)?;
-            let filled =
+            let mut filled =
                 self.combine(&given, &self.loose.conform(&batch)?, &kept).map_err(invalid)?;
+            if let Some(written) = &mut written {
+                filled = self.without_repeats(&filled, places.values(), written)?;
+            }
             writer.write_shaped(&self.tightened(&filled)?).await?;
         }
-        let is_new = BooleanArray::from_iter(keys.iter().map(|key| !old.newest.contains_key(key)));
+        let is_new = BooleanArray::from_iter(keys.iter().map(|key| !found.contains(key)));
         let new = filter_record_batch(rows, &is_new).map_err(invalid)?;
         writer.write_shaped(&self.tightened(&new)?).await
+    }
+
+    /// Each old row of a key fills the given row once. Leaves the first result, and fails if another
+    /// differs. `written` has the hash of that result for each of the given rows' `places` so far.
+    fn without_repeats(
+        &self,
+        filled: &RecordBatch,
+        places: &[u64],
+        written: &mut HashMap<u64, u64>,
+    ) -> Result<RecordBatch> {
+        let mut is_first = Vec::new();
+        for (row, hash) in row_hashes(filled.columns())?.into_iter().enumerate() {
+            let earlier = written.insert(places[row], hash);
+            if earlier.is_some_and(|it| it != hash) {
+                return Err(invalid(format!(
+                    "a key is in several rows of {:?} that differ in what this upsert leaves out: \
+                     {}. First upsert every column of that key, or delete it",
+                    self.view.table().name(),
+                    key_text(&self.loose, filled, row).unwrap_or_default()
+                )));
+            }
+            is_first.push(earlier.is_none());
+        }
+        filter_record_batch(filled, &is_first.into()).map_err(invalid)
     }
 
     fn combine(

@@ -140,11 +140,11 @@ impl Draft {
     async fn replace(&mut self, mut write: KeyedWrite) -> Result<()> {
         // Each chunk must see the values and the deletes of those before it.
         for chunk in std::mem::take(&mut write.chunks) {
-            let sought = chunk.omissions.lacks_required.then(|| chunk.keys.clone());
+            let keys = chunk.keys.clone();
             let made =
                 self.replace_chunk(KeyedWrite { chunks: vec![chunk], ..write.clone() }).await;
-            // The error tells its caller that a key has no row.
-            if let (Err(crate::Error::InvalidInput(_)), Some(keys)) = (&made, sought) {
+            // The error tells its caller that a key has no row, or several.
+            if let Err(crate::Error::InvalidInput(_)) = &made {
                 Box::pin(self.peek()).await?.note_read(keys.filter());
             }
             made?;

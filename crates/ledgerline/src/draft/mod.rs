@@ -33,8 +33,6 @@ pub use keyed::Keyed;
 pub(crate) use keyed::KeyedWrite;
 use partial::{Given, Keeping};
 use redo::Trail;
-pub(crate) use rows::OrderedWriter;
-pub use rows::copies::InOrder;
 pub use rows::distributed::{EditPlan, StagedEdits};
 
 use crate::grown::Grown;

@@ -9,7 +9,6 @@ use ledgerline_data::{Reader, Shape, evolve};
 use ledgerline_format::{DataFile, Field, Premise};
 
 use super::omissions::loosened;
-use crate::draft::OrderedWriter;
 use crate::stage::Stager;
 use crate::view::Overlay;
 use crate::{Definition, Destination, LiveFile, Result, Staged};
@@ -67,7 +66,7 @@ impl Destination {
         let shape = Shape::new(now.clone());
         let shape = if lack_required { loosened(&shape) } else { shape };
         let stager = Stager::new(table, Some(shape)).await?.uploading();
-        let mut writer = OrderedWriter::new(&stager, true)?;
+        let mut writer = stager.writer()?;
         while let Some((_, batch)) = batches.try_next().await? {
             writer.write_shaped(&stager.shape.conform(&batch)?).await?;
         }

@@ -1,8 +1,6 @@
 //! Writes that take rows away. They name rows by id, so they hold wherever compaction moves them.
 
-pub mod copies;
 pub mod distributed;
-mod doubled;
 mod editor;
 mod unique;
 
@@ -21,7 +19,6 @@ use ledgerline_data::{
 };
 use ledgerline_format::{Bounds, FileId, Filter, IdSet, KeySet, RowId};
 
-pub(crate) use self::doubled::OrderedWriter;
 use self::editor::Edited;
 pub use self::editor::Editor;
 pub use self::unique::duplicate_key;

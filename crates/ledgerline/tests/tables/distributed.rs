@@ -178,7 +178,7 @@ async fn a_new_table_gets_no_key_twice_from_one_worker() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn workers_that_update_a_keys_rows_leave_the_same_one_the_newest() {
+async fn workers_that_update_a_keys_rows_make_none_of_them_win() {
     use itertools::Itertools;
     use ledgerline::arrow::compute::concat_batches;
 
@@ -197,7 +197,7 @@ async fn workers_that_update_a_keys_rows_leave_the_same_one_the_newest() {
         let shares = edits.chunks(each).map(|it| concat_batches(&it[0].schema(), it).unwrap());
         run(&world, &view, plan(Operation::Update), &shares.collect_vec()).await.unwrap();
         assert_eq!(latest(&table).await, [(1, 10), (1, 11), (1, 12)]);
-        table.upsert(rows(&[(1, 0)]).project(&[0]).unwrap()).await.unwrap();
-        assert_eq!(latest(&table).await, [(1, 11)], "{order:?} by {each}");
+        let refused = table.upsert(rows(&[(1, 0)]).project(&[0]).unwrap()).await.unwrap_err();
+        assert!(refused.to_string().contains("several rows"), "{order:?} by {each}: {refused}");
     }
 }

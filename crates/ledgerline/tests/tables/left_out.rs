@@ -106,8 +106,15 @@ async fn an_upsert_keeps_the_value_that_a_racing_write_leaves() {
             }
             .map(drop)
         };
-        let (saved, ()) = futures::try_join!(slow.upsert(key()), Box::pin(race)).unwrap();
-        assert_eq!((saved.version, row_at(&table, 4).await), (4, vec![kg]), "{rival} {delay}");
+        let (saved, raced) = futures::join!(slow.upsert(key()), Box::pin(race));
+        raced.unwrap();
+        if rival.ends_with("append") {
+            assert!(saved.unwrap_err().to_string().contains("several rows"), "{rival} {delay}");
+            assert_eq!(table.version().await.unwrap(), 3);
+        } else {
+            let found = (saved.unwrap().version, row_at(&table, 4).await);
+            assert_eq!(found, (4, vec![kg]), "{rival} {delay}");
+        }
         table.verify().await.unwrap();
     }
 }

@@ -36,18 +36,19 @@ async fn rows_at(table: &Table, version: u64) -> Vec<Row> {
     rows
 }
 
-/// Changes a few keys in every way. A later row always has a greater `kg`.
+/// Changes a few keys in every way. The rows of one key always agree, as the upsert needs.
 async fn stream(world: &World, table: &Table) -> ! {
-    let mut kg = 0;
+    let (mut kg, mut held) = (0, BTreeMap::from_iter((3..KEYS / 2).map(|id| (id, 0))));
     loop {
         kg += 1;
         let chance = |of| (world.env.random() % of) as i64;
         let id = chance(CONTESTED) + chance(2) * (KEYS - CONTESTED as i64 / 2);
-        match chance(5) {
-            0 => table.append(rows(&[(id, kg)])).await,
+        let (how, old) = (chance(5), held.remove(&id));
+        match how {
+            0 => table.append(rows(&[(id, *held.entry(id).or_insert(old.unwrap_or(kg)))])).await,
             1 => table.delete_keys(batch(&[("id", &[id])])).await,
             2 => table.delete(sql(format!("id = {id}"))).await,
-            _ => table.upsert(rows(&[(id, kg)])).await,
+            _ => table.upsert(rows(&[(id, *held.entry(id).or_insert(kg))])).await,
         }
         .unwrap();
         if kg % 16 == 0 {
@@ -77,7 +78,7 @@ async fn race(seed: u64) {
         }
         let job = lake.transaction(Isolation::default());
         let joined = job.table("t").await?;
-        joined.delete_keys(batch(&[("id", &[4])])).await?;
+        joined.delete_keys(batch(&[("id", &[4, 5])])).await?;
         joined.append(rows(&[(5, -5)])).await?;
         joined.upsert(ages).await?;
         joined.append(rows(&[(6, -6)])).await?;
@@ -90,14 +91,14 @@ async fn race(seed: u64) {
         never = Box::pin(stream(&world, &table)) => never,
     };
 
-    let (mut wanted, mut newest) = (rows_at(&table, saved.version - 1).await, BTreeMap::new());
-    newest.extend(wanted.extract_if(.., |row| row.0 < KEYS).map(|(id, kg, _)| (id, kg)));
+    let (mut wanted, mut kept) = (rows_at(&table, saved.version - 1).await, BTreeMap::new());
+    kept.extend(wanted.extract_if(.., |row| row.0 < KEYS).map(|(id, kg, _)| (id, kg)));
     if !is_alone {
-        newest.extend([(4, None), (5, Some(-5))]);
+        kept.extend([(4, None), (5, Some(-5))]);
         wanted.push((6, Some(-6), None));
         assert_eq!(latest(&other).await, [(1, 1)]);
     }
-    wanted.extend((0..KEYS).map(|id| (id, newest.get(&id).copied().flatten(), Some(age_of(id)))));
+    wanted.extend((0..KEYS).map(|id| (id, kept.get(&id).copied().flatten(), Some(age_of(id)))));
     wanted.sort_unstable();
     let found = rows_at(&table, saved.version).await;
     assert_eq!(found.iter().zip(&wanted).find(|(a, b)| a != b), None);

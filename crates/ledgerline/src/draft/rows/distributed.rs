@@ -17,7 +17,6 @@ use ledgerline_format::{Bounds, DataFile, Filter, IdSet, KeyHashes, KeySet, RowI
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::doubled::{Successor, keep_order, locate};
 use super::unique::{gained, require_absent};
 use super::{MOST_BOUNDS, Removals};
 use crate::draft::{Draft, commit};
@@ -78,8 +77,6 @@ struct Tally {
     /// Whether it has also looked for keys that it cannot list.
     #[serde(default)]
     has_unlisted: bool,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    successors: Vec<Successor>,
 }
 
 impl StagedEdits {
@@ -108,8 +105,6 @@ struct Counter {
     fresh: Option<KeyCollector>,
     fresh_rows: usize,
     later_fresh: Vec<Bounds>,
-    /// How many rows it has given to be written.
-    given: u64,
 }
 
 impl Counter {
@@ -117,7 +112,6 @@ impl Counter {
     fn sort_out(&mut self, shape: &Shape, mut batch: RecordBatch) -> Result<Option<RecordBatch>> {
         let Ok(at) = batch.schema_ref().index_of(ROW_ID_COLUMN) else {
             self.tally.inserted += batch.num_rows() as u64;
-            self.given += batch.num_rows() as u64;
             return Ok(Some(batch));
         };
         let old = old_rows(&batch.remove_column(at))?;
@@ -128,20 +122,7 @@ impl Counter {
             self.taken.extend(hashes.iter().filter(|_| batch.num_columns() > 0));
             self.tally.taken.extend(hashes.into_iter().zip(row_ids(&old)));
         }
-        if batch.num_columns() == 0 {
-            return Ok(None);
-        } else if !shape.definition().key.is_empty() {
-            let keys = key_hashes(shape, &shape.conform_key(&batch)?)?;
-            for ((key, replaces), place) in keys.into_iter().zip(row_ids(&old)).zip(self.given..) {
-                self.tally.successors.push(Successor {
-                    claim: KeySet::claim(key),
-                    replaces,
-                    place,
-                });
-            }
-        }
-        self.given += batch.num_rows() as u64;
-        Ok(Some(batch))
+        Ok((batch.num_columns() > 0).then_some(batch))
     }
 
     fn write(&mut self, shape: &Shape, rows: &RecordBatch) -> Result<()> {
@@ -228,10 +209,7 @@ impl Destination {
     /// its key's columns. Any columns beside that are the rows that take their place.
     pub fn stage_edits(&self, plan: EditPlan, rows: Rows) -> BoxFuture<'_, Result<StagedEdits>> {
         Box::pin(async move {
-            let mut stager = self.stager().await?;
-            let rewrites = matches!(plan.operation, Operation::Update | Operation::Merge);
-            let order = (rewrites && !self.definition().key.is_empty()).then(Arc::default);
-            stager.order.clone_from(&order);
+            let stager = self.stager().await?;
             let (shape, now) = (stager.shape.clone(), self.table().lake.logs().objects().now());
             let has_keys = plan.checks_keys && !shape.definition().key.is_empty();
             let fresh = has_keys.then(|| KeyCollector::new(&shape)).transpose()?;
@@ -248,10 +226,7 @@ impl Destination {
             let rows = Rows::stream(rows.batches.try_filter_map(sort_out));
             let by = Some(self.table().lake.handle());
             let added = Staged { by, ..stager.stage(rows, inspect).await? };
-            let mut tally = std::mem::take(&mut *counter.lock()).finish();
-            if let Some(order) = order {
-                locate(&mut tally.successors, order.lock().clone(), &added.files);
-            }
+            let tally = std::mem::take(&mut *counter.lock()).finish();
             Ok(StagedEdits { added, tally })
         })
     }
@@ -332,13 +307,10 @@ impl Destination {
     }
 
     async fn gather(&self, shares: Vec<StagedEdits>) -> Result<(Vec<DataFile>, Tally)> {
-        let (mut staged, mut all, mut rows) = (Vec::new(), Tally::default(), 0_u64);
+        let (mut staged, mut all) = (Vec::new(), Tally::default());
         for StagedEdits { added, tally } in shares {
             let Tally { removed, named, inserted, taken, written, repeated, fresh, sought, .. } =
                 tally;
-            let moved = |it: Successor| Successor { place: rows.saturating_add(it.place), ..it };
-            all.successors.extend(tally.successors.into_iter().map(moved));
-            rows = added.files.iter().map(|file| file.rows).fold(rows, u64::saturating_add);
             staged.push(added);
             all.removed |= removed;
             all.named = all.named.saturating_add(named);
@@ -493,10 +465,6 @@ impl Draft {
             let near = Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds));
             self.guard_written(Keys::new(gained.hashes().to_vec(), near), view.version());
         }
-        let files = match tally.successors.is_empty() {
-            true => files,
-            false => Box::pin(keep_order(&self.stager().await?, files, tally.successors)).await?.0,
-        };
         self.record(operation, files);
         Ok(())
     }

@@ -4,35 +4,24 @@ use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use ledgerline_data::memory::Allowance;
 use ledgerline_data::{RowOrder, Writer, batch_bounds, key_hashes, slices};
-use ledgerline_format::{Bounds, Cause, DataFile, IdSet, KeySet, RowId};
+use ledgerline_format::{Bounds, Cause, DataFile, IdSet, RowId};
 
 use super::Removals;
-use super::doubled::{Successor, keep_order, locate, require_no_doubles};
 use super::unique::Rekeying;
 use crate::draft::Draft;
-use crate::stage::Stager;
 use crate::{Edit, Operation, Plan, Result, TableView, invalid};
-
-/// An editor keeps one row in order for every so many bytes that its process may have.
-const MEMORY_PER_SUCCESSOR: u64 = 256;
 
 /// Takes in [`Edit`]s, and changes no draft.
 pub struct Editor {
     operation: Operation,
-    stager: Stager,
     writer: Writer,
     /// How many times a row has been named for removal.
     named: u64,
-    /// Where the rows are put, for as long as it has their causes or `successors`.
+    /// Where the rows are put, for as long as it has their causes.
     order: RowOrder,
     written: u64,
     most_causes: u64,
-    /// Their places are those in which they came. None if the table has no key, or they are too many.
-    successors: Option<Vec<Successor>>,
-    most_successors: u64,
-    has_too_many_successors: bool,
     edited: Edited,
 }
 
@@ -57,21 +46,9 @@ impl Editor {
         let removals = Removals::among(view, &Plan::default());
         let keys = counts_keys.then(|| Rekeying::new(view.shape())).transpose()?;
         let edited = Edited { removals, keys, files: Vec::new(), causes: None, inserted: 0 };
-        let stager = draft.stager().await?;
-        let mut writer = stager.writer()?;
-        Ok(Self {
-            operation,
-            order: writer.follow_order(),
-            stager,
-            writer,
-            named: 0,
-            written: 0,
-            most_causes: 0,
-            successors: (!view.definition().key.is_empty()).then(Vec::new),
-            most_successors: Allowance::now().limit() / MEMORY_PER_SUCCESSOR,
-            has_too_many_successors: false,
-            edited,
-        })
+        let mut writer = draft.stager().await?.writer()?;
+        let order = writer.follow_order();
+        Ok(Self { operation, writer, named: 0, order, written: 0, most_causes: 0, edited })
     }
 
     /// Has it note why it writes each row, unless they are more than `most`.
@@ -120,37 +97,13 @@ impl Editor {
             let ids = ids.filter(|ids| ids.len() >= first + added.num_rows());
             let replaced = ids.map(|ids| ids.slice(first, added.num_rows()));
             self.note_causes(replaced.as_ref(), edit.inserted, &added)?;
-            self.note_successors(replaced.as_ref(), &added)?;
-            if self.edited.causes.is_none() && self.successors.is_none() {
+            if self.edited.causes.is_none() {
                 self.writer.forget_order();
                 self.order = RowOrder::default();
             }
             self.written += added.num_rows() as u64;
             self.writer.write_shaped(&added).await?;
             first += added.num_rows();
-        }
-        Ok(())
-    }
-
-    fn note_successors(
-        &mut self,
-        replaced: Option<&Int64Array>,
-        added: &RecordBatch,
-    ) -> Result<()> {
-        self.successors.take_if(|_| replaced.is_none());
-        let too_many = self.successors.take_if(|_| self.written >= self.most_successors);
-        self.has_too_many_successors |= too_many.is_some();
-        let Some((successors, replaced)) = self.successors.as_mut().zip(replaced) else {
-            return Ok(());
-        };
-        let keys = key_hashes(self.edited.removals.view.shape(), added)?;
-        for ((key, id), place) in keys.into_iter().zip(replaced).zip(self.written..) {
-            let claim = KeySet::claim(key);
-            successors.extend(id.map(|id| Successor {
-                claim,
-                replaces: id.cast_unsigned(),
-                place,
-            }));
         }
         Ok(())
     }
@@ -179,18 +132,7 @@ impl Editor {
 
     pub async fn finish(self) -> Result<Edited> {
         let (files, mut edited) = (self.writer.finish().await?, self.edited);
-        if self.has_too_many_successors {
-            // A key's hash takes under a quarter of what it takes to keep a row in order.
-            Box::pin(require_no_doubles(&self.stager, &files, 4 * self.most_successors)).await?;
-        }
-        if edited.causes.is_none() && self.successors.is_none() {
-            return Ok(Edited { files, ..edited });
-        }
-        let mut successors = self.successors.unwrap_or_default();
-        let came = locate(&mut successors, self.order, &files);
-        let (files, layers) = Box::pin(keep_order(&self.stager, files, successors)).await?;
-        let rows = || layers.iter().flatten().map(|place| came[place as usize]);
-        let causes = edited.causes.take().map(|causes| rows().map(|row| causes[row]).collect());
+        let causes = edited.causes.take().map(|causes| self.order.arrange(&files, causes));
         Ok(Edited { files, causes, ..edited })
     }
 }

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.complex.StructVector;
@@ -27,8 +26,6 @@ import org.apache.kafka.connect.errors.DataException;
  * keep from. The core would refuse them all for one such change, and not say which it is.
  */
 final class OldRows {
-  private static final String ROW_ID = "_row_id";
-
   private final Columns columns;
   private final Map<Change, List<Object>> keys = new IdentityHashMap<>();
 
@@ -51,7 +48,6 @@ final class OldRows {
     columns.schema().getFields().stream()
         .filter(it -> it.getType() instanceof ArrowType.Struct)
         .forEach(it -> wanted.add(it.getName()));
-    wanted.add(ROW_ID);
     List<Field> key = columns.key().stream().map(columns.schema()::findField).toList();
     try (var allocator = new RootAllocator();
         var batch = Cells.batch(key, changes.stream().map(Change::cells), allocator);
@@ -66,17 +62,12 @@ final class OldRows {
   }
 
   private void read(ArrowReader reader) throws IOException {
-    // Appends may have left a key in several rows. The newest gives the values.
-    var newest = new HashMap<List<Object>, Long>();
+    // A key may be in several rows. If they differ in what a change keeps, the core refuses it.
     while (reader.loadNextBatch()) {
       VectorSchemaRoot batch = reader.getVectorSchemaRoot();
       for (int row = 0; row < batch.getRowCount(); row++) {
-        List<Object> key = keyOf(batch, row);
-        long id = ((BaseIntVector) batch.getVector(ROW_ID)).getValueAsLong(row);
-        if (newest.merge(key, id, Math::max) == id) {
-          present.put(key, new HashSet<>());
-          noteSaved(batch.getFieldVectors(), row, "", present.get(key));
-        }
+        Set<String> paths = present.computeIfAbsent(keyOf(batch, row), it -> new HashSet<>());
+        noteSaved(batch.getFieldVectors(), row, "", paths);
       }
     }
   }
