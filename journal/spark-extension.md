@@ -9,4 +9,4 @@ An RDD has no plan. Tracing it through its parents to the parts of a scan [misse
 
 An RDD's own checkpoint [forgets its parents](bugs/spark-rdd-checkpoint.md). Spark keeps only a weak reference to them, so an answer from that would depend on garbage collection. Charging a checkpoint with every earlier read would refuse sound writes for the rest of the application's life. Neither was built. A listener gets each job's whole graph of RDDs, which is exact.
 
-For [the keys that a merge only looks for](bugs/spark-keys-only-looked-for.md), the extension could have rewritten the merge to give its unmatched rows too. That would cost every merge an outer join, and leave out deletes and updates, so it was not built. Running the source again costs only the statements that are overtaken.
+For [the keys that a merge only looks for](bugs/spark-keys-only-looked-for.md), the extension could have rewritten the merge to give its unmatched rows too. That would cost every merge an outer join, and leave out deletes and updates, so it was not built. The keys are listed from [a checkpoint of the source](spark-runs-once.md).

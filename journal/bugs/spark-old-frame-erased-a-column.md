@@ -6,8 +6,6 @@
 
 **Cause.** Spark reloads the table under an old frame, but keeps the frame's columns. The write had read the newest version, so no check found it outdated.
 
-**Fix.** `OldFrames` refuses an overwrite that gives no value for a column, if a read of its own table lacks that column. A write that names the column, or whose source drops it on purpose, is saved.
+**Fix.** The first refused an overwrite if a read of its own table lacked the column. An independent test, run by a model, got past it by a SQL view, a checkpoint, an RDD and a `LATERAL` subquery. Now [an overwrite must give every column that has values](../spark-runs-once.md).
 
-**Open.** An independent test of the fix, run by a model, found three more ways. A SQL view of `SELECT *` keeps its first columns, and then looks like one that chose them. So do a checkpoint and an RDD of an old frame. A `LATERAL` subquery is not searched.
-
-**Test.** `OldFramesTest`. `KnownIssuesTest.aSqlViewErasesNoLaterColumn` is expected to fail.
+**Test.** `ErasuresTest`.

@@ -6,12 +6,12 @@
 
 **Cause.** The sink takes a key's last row, and a shuffle keeps no order.
 
-**Fix.** `KeptOrder` numbers the rows ahead of their first shuffle, whatever their source. After the last it shuffles them by the sink's key, and sorts each task's by that number. Beneath a step that cannot carry the number, such as a typed `map`, it sorts them all.
+**Fix.** `KeptOrder` numbers the rows ahead of their first shuffle, whatever their source. After the last it shuffles them by the sink's key, and sorts each task's by that number. Beneath a step that cannot carry the number, such as a typed `map`, it sends them back to the partitions in which they were numbered.
 
 **Test.** `StreamsTest.aKeysNewestRowWinsThroughShuffles`.
 
-**Cost.** One more shuffle and a sort in each such batch, also for a join that Spark broadcasts without a hint. A sort of all rows samples them first, and so may read them twice.
+**Cost.** One more shuffle and a sort in each such batch, also for a join that Spark broadcasts without a hint.
 
-**Open.** A join of two streams, an aggregate or a function with state gives its rows in no order. To carry the number through would change the state that checkpoints hold. To refuse them would stop the usual jobs, which give one row for each key. `KnownIssuesTest` has the join.
+A join of two streams, an aggregate or a function with state gives its rows in no order, so there [a key with two different rows fails its batch](../spark-unordered-rows.md).
 
 An independent test of the fix, run by a model, found that `IN` and `NOT EXISTS` on a static table gave the oldest row if they were not broadcast. `KeptOrder` runs before Spark makes joins of them, so it now takes such a filter for a shuffle. A later test found the same of a subquery in the select list, so it takes that too, and one in a join's condition.

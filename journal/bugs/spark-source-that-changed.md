@@ -8,6 +8,8 @@
 
 **Fix.** `Reruns` knows the sources that do: a lake's tables, files, constants, checkpoints and a stream's batch, also behind a cache or an RDD. The keys of any other are not listed.
 
-**Test.** Spark's `IsolationTest.onlyASourceThatCannotChangeIsReadAgain`.
+**Test.** Spark's `IsolationTest.aMergeFromAnySourceConflictsOnlyOnItsKeys`.
 
 **Cost.** A statement from another source is refused by every racing change of the rows that it scanned, unless the source is checkpointed.
+
+Since then, [such a source is checkpointed](../spark-runs-once.md), and its statement conflicts only on its keys.

@@ -8,6 +8,8 @@
 
 **Fix.** A frame's step that runs the program's code makes its statement claim a range, and so does `raise_error`. Hadoop's files are listed. An RDD's functions are still trusted: PySpark makes a frame from a plain list with such functions too, so distrusting them would make ordinary merges of different keys conflict.
 
-**Test.** Spark's `IsolationTest.aSourceThatRunsItsOwnCodeIsNotReadAgain` and `anErrorThatTheJoinNeverRaisedFailsNoStatement`. `KnownIssuesTest` has the RDD.
+**Test.** Spark's `IsolationTest.aMergeFromAnySourceConflictsOnlyOnItsKeys` and `anErrorThatTheJoinNeverRaisedFailsNoStatement`. `CheckpointsTest` has the RDD.
 
 **Cost.** A merge from a mapped frame conflicts with every racing change of the rows that it scanned, unless the frame is checkpointed.
+
+Since then, [such a source is checkpointed](../spark-runs-once.md), and its statement conflicts only on its keys.

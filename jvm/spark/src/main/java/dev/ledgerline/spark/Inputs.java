@@ -23,26 +23,36 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 
 /** What a write has read in its lake, and the columns that it leaves out. */
 final class Inputs {
   private final LakeTable table;
-  private LogicalPlan plan;
   private List<Read> reads;
   private List<Read> others;
   private Insert insert;
 
+  /** Null unless it claims keys that it looks for in its table. */
+  private Lookups lookups;
+
   /**
-   * What the optimizer hides of an append: the columns that it leaves out, and whether it is a
-   * merge that only inserts.
+   * What the optimizer hides of an append or an overwrite: the columns that it leaves out, whether
+   * it is a merge that only inserts, and whether it is a stream's batch whose rows have no order.
    */
-  record Insert(Set<String> leftOut, boolean isMerge) {
-    static final Insert PLAIN = new Insert(Set.of(), false);
+  record Insert(Set<String> leftOut, boolean isMerge, boolean isUnordered) {
+    static final Insert PLAIN = new Insert(Set.of(), false, false);
+    static final Insert UNORDERED = new Insert(Set.of(), false, true);
+    static final TreeNodeTag<Insert> TAG = new TreeNodeTag<>("ledgerline.insert");
   }
 
   /** A write, to which {@link LakeExtension} shows its inputs before it starts. */
   interface Owner {
     Inputs inputs();
+
+    /** Whether it conflicts with others' writes of the keys that it looks for. */
+    default boolean claimsKeys() {
+      return false;
+    }
   }
 
   Inputs(LakeTable table) {
@@ -51,10 +61,23 @@ final class Inputs {
 
   void show(LogicalPlan plan, Insert insert) {
     List<Read> all = Lineage.of(plan);
-    this.plan = plan;
     others = all.stream().filter(it -> it.isBeside(table) && !it.isOf(table)).toList();
     reads = all.stream().filter(it -> it.isOf(table)).toList();
     this.insert = insert;
+  }
+
+  /** Finds the keys that a statement looks for, and gives the plan that it must then run. */
+  LogicalPlan planLookups(LogicalPlan statement) {
+    var found = new Lookups(table, statement);
+    lookups = found.nameKeys() ? found : null;
+    return lookups == null ? statement : lookups.plan;
+  }
+
+  /** Runs the sources that may run only once, as the statement starts. */
+  void takeCheckpoints() {
+    if (lookups != null) {
+      lookups.checkpoints.take();
+    }
   }
 
   private void requireShown() {
@@ -114,20 +137,28 @@ final class Inputs {
         reads.isEmpty()
             ? sources()
             : sources(new Source(read, range, Isolation.WRITE_SERIALIZABLE));
-    var lookups = new Lookups(table, plan);
-    if (!goesByKey || !lookups.nameKeys()) {
+    if (lookups == null) {
       return table.commit(edits, view, shares, all);
     }
-    BiFunction<List<Staged>, List<Source>, Commit> claiming =
-        (claims, sources) ->
-            table.commit(
-                edits, view, Stream.concat(shares.stream(), claims.stream()).toList(), sources);
+    try {
+      return commitClaiming(
+          (claims, sources) ->
+              table.commit(
+                  edits, view, Stream.concat(shares.stream(), claims.stream()).toList(), sources),
+          all,
+          new Source(read, range, Isolation.SERIALIZABLE));
+    } finally {
+      lookups.checkpoints.discard();
+    }
+  }
+
+  private Commit commitClaiming(
+      BiFunction<List<Staged>, List<Source>, Commit> claiming, List<Source> all, Source scanned) {
     Optional<List<Staged>> few = lookups.stageFew();
     if (few.isPresent()) {
       return claiming.apply(few.get(), all);
     }
     // Without its keys, it conflicts with any change of the rows that it scanned, in either order.
-    var scanned = new Source(read, range, Isolation.SERIALIZABLE);
     try {
       Staged whole = table.planned.unlistedLookups(table.address.lake());
       return claiming.apply(List.of(whole), sources(scanned));
@@ -156,7 +187,8 @@ final class Inputs {
     return read.map(it -> table.open().since(it)).orElseGet(table::open);
   }
 
-  private boolean isRepeat(Token token) {
+  /** Whether its table has saved this batch already. The token may be null. */
+  boolean isRepeat(Token token) {
     return token != null
         && table.open().writerState(token.name()).sequence().orElse(-1) >= token.sequence();
   }

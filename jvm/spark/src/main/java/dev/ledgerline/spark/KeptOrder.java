@@ -1,15 +1,20 @@
 package dev.ledgerline.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
-import static scala.jdk.javaapi.CollectionConverters.asScala;
 
+import dev.ledgerline.InvalidInputException;
+import dev.ledgerline.spark.Inputs.Insert;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.DirectShufflePartitionID;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Least;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.MonotonicallyIncreasingID;
-import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.ShiftRight;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
-import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
 import org.apache.spark.sql.catalyst.plans.logical.BROADCAST$;
 import org.apache.spark.sql.catalyst.plans.logical.Deduplicate;
 import org.apache.spark.sql.catalyst.plans.logical.DeduplicateWithinWatermark;
@@ -24,58 +29,117 @@ import org.apache.spark.sql.catalyst.plans.logical.RepartitionByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.RepartitionOperation;
 import org.apache.spark.sql.catalyst.plans.logical.Sort;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRelation;
 import org.apache.spark.sql.execution.streaming.sources.WriteToMicroBatchDataSource;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.streaming.OutputMode;
+import org.apache.spark.sql.types.DataTypes;
 import scala.Option;
-import scala.collection.immutable.Seq;
 
 /**
  * Puts a stream's rows back in their order after a shuffle, since a table with a key takes each
- * key's last row. They are numbered ahead of the shuffle, so this holds for any source.
+ * key's last row. They are numbered ahead of the shuffle, so this holds for any source. Where they
+ * have no order, it brings each key's rows together, so that the sink can refuse two that differ.
  */
 final class KeptOrder extends Rule<LogicalPlan> {
   /** Steps that keep the order of rows, and can pass on a further column. */
   private static final List<Class<?>> CARRIERS =
       List.of(Project.class, Filter.class, Generate.class, EventTimeWatermark.class);
 
+  /** The other steps whose rows follow the order of a stream's. An unknown step may not. */
+  private static final Pattern FOLLOWERS =
+      Pattern.compile(
+          "Union|CollectMetrics|Sample|Expand|Sort|(Local|Global)Limit|WithCTE|UpdateEventTime\\w+|"
+              + "Repartition(ByExpression)?|RebalancePartitions|Deduplicate(WithinWatermark)?|"
+              + "DeserializeToObject|SerializeFromObject|TypedFilter|MapElements|"
+              + "MapPartitions(InR\\w*)?|MapIn(Pandas|Arrow)");
+
+  /** The bits of a row's number that count the rows of its partition. */
+  private static final int ROW_BITS = 33;
+
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
-    return plan instanceof WriteToMicroBatchDataSource write
-            && write.table() instanceof LakeTable table
-            && !table.settings.key().isEmpty()
-        ? plan.mapChildren(it -> ordered(it, table.settings.key()))
-        : plan;
+    if (!(plan instanceof WriteToMicroBatchDataSource write
+        && write.table() instanceof LakeTable table
+        && !table.settings.key().isEmpty())) {
+      return plan;
+    }
+    List<Expression> key = columns(write.query(), table.settings.key());
+    if (hasOrder(write.query())) {
+      return plan.mapChildren(it -> ordered(it, key));
+    } else if (key.isEmpty() || write.outputMode().equals(OutputMode.Complete())) {
+      // The write itself refuses rows with no key, and an overwrite's repeated keys.
+      return plan;
+    }
+    LogicalPlan grouped =
+        plan.mapChildren(it -> Plans.sorted(shuffled(it, key, Option.empty()), key, false));
+    grouped.setTagValue(Insert.TAG, Insert.UNORDERED);
+    return grouped;
+  }
+
+  static InvalidInputException refusal(LakeTable table) {
+    return new InvalidInputException(
+        ("this batch gives one key of \"%s\" two different rows, and neither is the newer: rows "
+                + "have no order behind a join of streams, an aggregate or a function with state, "
+                + "or if their table has a key twice. Give one row for each key, as by choosing "
+                + "one in foreachBatch, or write to a table with a longer key")
+            .formatted(table));
+  }
+
+  private static boolean hasOrder(LogicalPlan plan) {
+    var streams = asJava(plan.children()).stream().filter(LogicalPlan::isStreaming).toList();
+    if (plan instanceof StreamingDataSourceV2ScanRelation read
+        && read.stream() instanceof LakeStream stream
+        && read.endOffset().isDefined()) {
+      return Interrupts.plainly(
+          () -> !stream.hasDoubledKey(read.startOffset().get(), read.endOffset().get()));
+    }
+    boolean follows =
+        streams.isEmpty()
+            || plan instanceof Join && streams.size() == 1
+            || CARRIERS.contains(plan.getClass())
+            || FOLLOWERS.matcher(plan.nodeName()).matches();
+    return follows && streams.stream().allMatch(KeptOrder::hasOrder);
+  }
+
+  private static List<Expression> columns(LogicalPlan plan, List<String> names) {
+    return asJava(plan.output()).stream()
+        .filter(it -> names.contains(it.name()))
+        .map(Expression.class::cast)
+        .toList();
   }
 
   /** The same rows, in order wherever they agree in these columns. */
-  private static LogicalPlan ordered(LogicalPlan plan, List<String> key) {
-    if (!plan.isStreaming() || plan instanceof Sort || plan instanceof Aggregate) {
+  private static LogicalPlan ordered(LogicalPlan plan, List<Expression> key) {
+    if (!plan.isStreaming() || plan instanceof Sort) {
       return plan;
     } else if (!isShuffled(plan)) {
       return plan.mapChildren(it -> ordered(it, List.of()));
     }
-    var place =
-        new Alias(
-            new MonotonicallyIncreasingID(),
-            "_ledgerline_place",
-            NamedExpression.newExprId(),
-            seq(List.of()),
-            Option.empty(),
-            seq(List.of()));
-    LogicalPlan rows = numbered(plan, place);
-    List<Expression> columns =
-        asJava(plan.output()).stream()
-            .filter(it -> key.contains(it.name()))
-            .map(Expression.class::cast)
-            .toList();
-    // Unlike a sort of all rows, this needs no sample, for which Spark would read them twice.
-    if (!columns.isEmpty()) {
-      Option<Object> tasks =
-          plan instanceof RepartitionOperation it
-              ? Option.apply(it.numPartitions())
-              : Option.empty();
-      rows = new RepartitionByExpression(seq(columns), rows, tasks, Option.empty());
-    }
-    return OldestFirst.sorted(plan, rows, place.toAttribute(), columns.isEmpty());
+    Alias place = Plans.named(new MonotonicallyIncreasingID(), "_ledgerline_place");
+    Option<Object> tasks =
+        plan instanceof RepartitionOperation it ? Option.apply(it.numPartitions()) : Option.empty();
+    LogicalPlan rows =
+        key.isEmpty()
+            ? returned(numbered(plan, place), place.toAttribute())
+            : shuffled(numbered(plan, place), key, tasks);
+    return Plans.withColumnsOf(plan, Plans.sorted(rows, List.of(place.toAttribute()), false));
+  }
+
+  /**
+   * Sends rows back to the partitions in which they were numbered. A sort of all rows would sample
+   * them first, and so run the steps beneath it twice.
+   */
+  private static LogicalPlan returned(LogicalPlan rows, Expression place) {
+    int tasks = SQLConf.get().numShufflePartitions();
+    var partition = new ShiftRight(place, new Literal(ROW_BITS, DataTypes.IntegerType));
+    var number = new Cast(partition, DataTypes.IntegerType, Option.empty());
+    var task = new Least(Plans.seq(List.of(number, new Literal(tasks - 1, DataTypes.IntegerType))));
+    return shuffled(rows, List.of(new DirectShufflePartitionID(task)), Option.apply(tasks));
+  }
+
+  private static LogicalPlan shuffled(LogicalPlan rows, List<Expression> by, Option<Object> tasks) {
+    return new RepartitionByExpression(Plans.seq(by), rows, tasks, Option.empty());
   }
 
   /** Whether each of its rows comes from one row that has passed a shuffle. */
@@ -110,9 +174,5 @@ final class KeptOrder extends Rule<LogicalPlan> {
     return isShuffled(plan)
         ? OldestFirst.carrying(plan, place.toAttribute(), it -> numbered(it, place))
         : new Project(OldestFirst.plus(plan.output(), place), ordered(plan, List.of()));
-  }
-
-  private static <T> Seq<T> seq(List<T> items) {
-    return asScala(items).toList();
   }
 }

@@ -1,7 +1,6 @@
 package dev.ledgerline.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
-import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.spark.Inputs.Insert;
@@ -49,7 +48,7 @@ import scala.runtime.BoxedUnit;
  * it has the jar when a session starts.
  */
 public final class LakeExtension implements SparkSessionExtensionsProvider {
-  private static final TreeNodeTag<Insert> INSERT = new TreeNodeTag<>("ledgerline.insert");
+  private static final TreeNodeTag<Boolean> IS_SHOWN = new TreeNodeTag<>("ledgerline.shown");
 
   @Override
   public BoxedUnit apply(SparkSessionExtensions extensions) {
@@ -82,11 +81,10 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
     public LogicalPlan apply(LogicalPlan plan) {
       ViewWrites.check(plan);
       if (plan instanceof AppendData append) {
-        append.setTagValue(INSERT, new Insert(leftOut(append), isMerge(append)));
-      } else if (plan instanceof OverwriteByExpression overwrite) {
-        OldFrames.check(overwrite, leftOut(overwrite));
-      } else if (plan instanceof OverwritePartitionsDynamic overwrite) {
-        OldFrames.check(overwrite, leftOut(overwrite));
+        plan.setTagValue(Insert.TAG, new Insert(leftOut(append), isMerge(append), false));
+      } else if (plan instanceof OverwriteByExpression
+          || plan instanceof OverwritePartitionsDynamic) {
+        plan.setTagValue(Insert.TAG, new Insert(leftOut((V2WriteCommand) plan), false, false));
       } else if (plan instanceof DeleteFromTable delete
           && delete.table().collectLeaves().head() instanceof DataSourceV2Relation target
           && target.table() instanceof LakeTable table) {
@@ -150,14 +148,21 @@ public final class LakeExtension implements SparkSessionExtensionsProvider {
         checkCaches(replace);
       }
       Option<?> write = writeOf(plan);
-      if (write.isDefined() && write.get() instanceof Inputs.Owner owner) {
-        Option<Insert> insert =
-            plan instanceof AppendData ? plan.getTagValue(INSERT) : Option.apply(Insert.PLAIN);
-        if (insert.isDefined()) {
-          owner.inputs().show(plan, insert.get());
+      boolean mustBeTagged = plan instanceof V2WriteCommand && !(plan instanceof WriteDelta);
+      Insert insert =
+          plan.getTagValue(Insert.TAG).getOrElse(() -> mustBeTagged ? null : Insert.PLAIN);
+      if (write.isDefined()
+          && write.get() instanceof Inputs.Owner owner
+          && insert != null
+          && plan.getTagValue(IS_SHOWN).isEmpty()) {
+        owner.inputs().show(plan, insert);
+        LogicalPlan run = owner.claimsKeys() ? owner.inputs().planLookups(plan) : plan;
+        if (run != plan) {
+          run.setTagValue(IS_SHOWN, true);
+          return Plans.seq(List.of(planLater(run)));
         }
       }
-      return asScala(List.<SparkPlan>of()).toList();
+      return Plans.seq(List.of());
     }
 
     /**

@@ -156,6 +156,19 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
     return feedsKeyedTable && !view.scan().isInOrder();
   }
 
+  /** Whether a batch has a table's first rows, and two of them share a key. Those have no order. */
+  boolean hasDoubledKey(Offset start, Offset end) {
+    if (version(start) != UNREAD) {
+      return false;
+    }
+    try (TableView view = table.open().at(version(end))) {
+      view.scan().requireUniqueKeys();
+      return false;
+    } catch (InvalidInputException doubled) {
+      return true;
+    }
+  }
+
   InputPartition[] between(long start, long end) {
     var parts = new ArrayList<InputPartition>();
     long after = start;

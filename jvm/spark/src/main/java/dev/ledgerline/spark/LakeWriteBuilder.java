@@ -128,10 +128,21 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     }
 
     @Override
+    public boolean claimsKeys() {
+      return !overwrites && duplicates().equals(REFUSE);
+    }
+
+    private String duplicates() {
+      String asked = options.choice(DUPLICATES, REFUSE, REPLACE, KEEP);
+      return inputs.insert().isMerge() ? REFUSE : asked;
+    }
+
+    @Override
     public BatchWrite toBatch() {
       Usage.WRITE.check(info.options());
-      String duplicates = options.choice(DUPLICATES, REFUSE, REPLACE, KEEP);
-      return job(query, inputs.insert().isMerge() ? REFUSE : duplicates, options::token);
+      LakeWrite job = job(query, duplicates(), options::token);
+      inputs.takeCheckpoints();
+      return job;
     }
 
     @Override
@@ -174,8 +185,27 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
   private LakeWrite upserting(Supplier<Token> token) {
     Destination to = table.planned;
     var tasks = tasks(lake -> to.stageChanges(lake, null)).without(inputs.insert().leftOut());
+    Supplier<Table> target = () -> inputs.sinceRead(token.get());
+    if (inputs.insert().isUnordered()) {
+      return unordered(plain(tasks.skippingRepeats(), target, token, true));
+    }
     // A stream may give a key again, and where its batches are cut must not matter.
-    return plain(tasks, () -> inputs.sinceRead(token.get()), token, !isStream);
+    return plain(tasks, target, token, !isStream);
+  }
+
+  /** Says why a stream may not give a key twice, as others may. */
+  private LakeWrite unordered(LakeWrite write) {
+    return new LakeWrite(
+        write.tasks(),
+        shares -> {
+          try {
+            return write.save().apply(shares);
+          } catch (InvalidInputException refusal) {
+            throw refusal.getMessage().contains("duplicate key")
+                ? KeptOrder.refusal(table)
+                : refusal;
+          }
+        });
   }
 
   private RowWriter.Factory tasks(RowWriter.Staging staging) {
@@ -199,6 +229,11 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
     inputs.requireCurrent(view, token.get());
     var plan = new EditPlan(Operation.OVERWRITE, range, checksKeys, false, null);
     Partitions partitions = dynamic == null ? Partitions.NONE : dynamic;
+    // Only at its end does a dynamic one know its range, and a stream's batch its token.
+    boolean checksFirst = dynamic == null && !isStream;
+    if (checksFirst) {
+      refuseErasures(view, range, token.get());
+    }
     return new LakeWrite(
         new RowWriter.Factory(
             table.address,
@@ -208,8 +243,21 @@ class LakeWriteBuilder implements SupportsOverwriteV2, SupportsDynamicOverwrite 
             partitions),
         shares -> {
           Where replaced = dynamic == null ? range : dynamic.range(table, shares);
+          if (!checksFirst) {
+            refuseErasures(view, replaced, token.get());
+          }
           var whole = new EditPlan(Operation.OVERWRITE, replaced, checksKeys, false, token.get());
           return inputs.commit(whole, view, Share.staged(shares));
         });
+  }
+
+  private void refuseErasures(TableView view, Where replaced, Token token) {
+    try {
+      new Erasures(info.schema(), inputs.insert().leftOut()).refuse(view, replaced);
+    } catch (InvalidInputException refusal) {
+      if (!inputs.isRepeat(token)) {
+        throw refusal;
+      }
+    }
   }
 }

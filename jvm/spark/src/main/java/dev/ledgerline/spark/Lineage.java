@@ -81,6 +81,8 @@ final class Lineage {
     } else if (node instanceof SparkPlan it) {
       found.addAll(asJava(it.children()));
       found.addAll(asJava(it.logicalLink().toList()));
+    } else if (node instanceof Checkpoint it) {
+      found.add(it.source);
     } else if (node instanceof RDD<?> it) {
       found.addAll(RddReads.of(it));
       asJava(it.dependencies()).forEach(parent -> found.add(parent.rdd()));

@@ -73,6 +73,11 @@ final class Lookups {
   private final List<Value> constants = new ArrayList<>();
   private final List<Side> sides = new ArrayList<>();
 
+  final Checkpoints checkpoints = new Checkpoints();
+
+  /** The statement as it must be run, so that it looks for the very keys that are listed. */
+  final LogicalPlan plan;
+
   /** What a column of the key is equated with. */
   private record Value(String column, Expression expression) {}
 
@@ -83,22 +88,22 @@ final class Lookups {
     }
 
     Dataset<Row> frame() {
-      return org.apache.spark.sql.classic.Dataset.ofRows(SparkSession.active(), rows);
+      return org.apache.spark.sql.classic.Dataset.ofRows(
+          SparkSession.active(), Checkpoints.withoutRuntimeFilters(rows));
     }
   }
 
   /** Takes an optimized plan, in which subqueries have become joins. */
-  Lookups(LakeTable table, LogicalPlan plan) {
+  Lookups(LakeTable table, LogicalPlan statement) {
     this.table = table;
     key = table.settings.key();
-    // A stream's batch only inserts, and cannot be run again.
-    if (!plan.isStreaming()) {
-      visit(plan, plan instanceof WriteDelta);
-    }
+    LogicalPlan visited = visit(statement, statement instanceof WriteDelta);
+    plan = checkpoints.isEmpty() ? statement : Checkpoints.withoutRuntimeFilters(visited);
   }
 
-  private void visit(LogicalPlan plan, boolean changesRows) {
-    asJava(plan.children()).forEach(child -> visit(child, changesRows));
+  /** Gives the same step, with checkpoints for what its keys come from. */
+  private LogicalPlan visit(LogicalPlan step, boolean changesRows) {
+    LogicalPlan plan = step.mapChildren(child -> visit(child, changesRows));
     if (plan instanceof DataSourceV2ScanRelation relation
         && relation.scan() instanceof LakeScan scan
         && scan.reads().get(0).isOf(table)
@@ -107,11 +112,12 @@ final class Lookups {
           .filter(it -> key.contains(it.name()))
           .forEach(it -> columns.put(it.exprId(), it.name()));
       scan.predicates.forEach(this::visitPushed);
-    } else if (plan instanceof Filter filter) {
-      visitCondition(filter, filter.condition());
-    } else if (plan instanceof Join join && join.condition().isDefined()) {
-      visitCondition(join, join.condition().get());
+    } else if (plan instanceof Filter && !equated(plan).isEmpty()) {
+      return visitCondition(plan);
+    } else if (plan instanceof Join join && !equated(plan).isEmpty()) {
+      return Plans.withColumnsOf(join, visitCondition(Checkpoints.withUdfsInSides(join)));
     }
+    return plan;
   }
 
   private void visitPushed(Predicate predicate) {
@@ -129,22 +135,32 @@ final class Lookups {
     }
   }
 
-  private void visitCondition(LogicalPlan node, Expression condition) {
-    var values = new ArrayList<Value>();
-    gather(condition, values);
+  private LogicalPlan visitCondition(LogicalPlan step) {
+    LogicalPlan node = step.mapExpressions(checkpoints::of);
+    List<Value> values = equated(node);
     values.stream().filter(it -> it.expression.references().isEmpty()).forEach(constants::add);
     values.removeIf(it -> it.expression.references().isEmpty());
-    if (node instanceof Join) {
-      for (LogicalPlan side : asJava(node.children())) {
-        var own =
-            values.stream()
-                .filter(it -> it.expression.references().subsetOf(side.outputSet()))
-                .toList();
-        if (!own.isEmpty()) {
-          sides.add(new Side(side, own));
-        }
-      }
+    return node instanceof Join ? node.mapChildren(side -> visitSide(side, values)) : node;
+  }
+
+  private LogicalPlan visitSide(LogicalPlan side, List<Value> values) {
+    var own =
+        values.stream()
+            .filter(it -> it.expression.references().subsetOf(side.outputSet()))
+            .toList();
+    if (own.isEmpty()) {
+      return side;
     }
+    LogicalPlan rows = checkpoints.of(side);
+    sides.add(new Side(rows, own));
+    return rows;
+  }
+
+  /** What a filter's or a join's condition equates the key's columns with. */
+  private List<Value> equated(LogicalPlan step) {
+    var values = new ArrayList<Value>();
+    asJava(step.expressions()).forEach(condition -> gather(condition, values));
+    return values;
   }
 
   private void gather(Expression condition, List<Value> values) {
@@ -212,7 +228,7 @@ final class Lookups {
   }
 
   /**
-   * Runs the joins' other sides again, for shares that claim the keys. Empty if it cannot list
+   * Reads the joins' other sides again, for shares that claim the keys. Empty if it cannot list
    * them.
    */
   Optional<List<Staged>> stage() {
@@ -220,6 +236,11 @@ final class Lookups {
   }
 
   private Optional<List<Staged>> stage(boolean onlyFew) {
+    var values =
+        Stream.concat(constants.stream(), sides.stream().flatMap(it -> it.values.stream()));
+    if (!values.map(Value::expression).allMatch(Reruns::isBuiltIn)) {
+      return Optional.empty();
+    }
     var all = new ArrayList<>(sides);
     if (combinations(List.of()) > 0) {
       all.add(new Side(new OneRowRelation(), List.of()));
@@ -230,9 +251,6 @@ final class Lookups {
         return Optional.empty();
       }
       Dataset<Row> keys = keys(side);
-      if (!Reruns.isRepeatable(keys.queryExecution().optimizedPlan())) {
-        return Optional.empty();
-      }
       boolean isProduct = key.stream().anyMatch(it -> borrows(side, it));
       boolean isBounded = onlyFew || isProduct;
       Dataset<Row> listed = isBounded ? keys.limit(MOST_COMBINATIONS + 1) : keys;

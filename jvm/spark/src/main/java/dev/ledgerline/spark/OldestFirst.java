@@ -10,19 +10,14 @@ import java.util.function.UnaryOperator;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.types.pojo.Schema;
-import org.apache.spark.sql.catalyst.expressions.Ascending$;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.AttributeReference;
-import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.expressions.NamedExpression;
-import org.apache.spark.sql.catalyst.expressions.SortOrder$;
 import org.apache.spark.sql.catalyst.plans.logical.EventTimeWatermark;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
-import org.apache.spark.sql.catalyst.plans.logical.Sort;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.types.DataTypeUtils;
 import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRelation;
@@ -62,17 +57,7 @@ final class OldestFirst extends Rule<LogicalPlan> {
       return plan.mapChildren(this::apply);
     }
     var id = DataTypeUtils.toAttribute(ID);
-    return sorted(plan, numbered(plan, id), id, true);
-  }
-
-  /** A plan's columns, of its numbered rows in their order: that of all, or of each task's. */
-  static LogicalPlan sorted(LogicalPlan plan, LogicalPlan numbered, Attribute number, boolean all) {
-    var order =
-        SortOrder$.MODULE$.apply(
-            number, Ascending$.MODULE$, asScala(List.<Expression>of()).toList());
-    return new Project(
-        asScala(List.<NamedExpression>copyOf(asJava(plan.output()))).toList(),
-        new Sort(asScala(List.of(order)).toList(), all, numbered, scala.Option.empty()));
+    return Plans.withColumnsOf(plan, Plans.sorted(numbered(plan, id), List.of(id), true));
   }
 
   /** Whether each of its rows comes from one row of a batch that is out of order. */

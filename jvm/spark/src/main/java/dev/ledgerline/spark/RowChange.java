@@ -58,6 +58,11 @@ final class RowChange implements SupportsDelta {
     }
 
     @Override
+    public boolean claimsKeys() {
+      return true;
+    }
+
+    @Override
     public DeltaBatchWrite toBatch() {
       Usage.ROW_CHANGE.check(info.options());
       // Spark drops a scan that can give no rows.
@@ -70,6 +75,7 @@ final class RowChange implements SupportsDelta {
       } else {
         inputs.requireSameColumns(query.view(table));
       }
+      inputs.takeCheckpoints();
       Destination to = table.planned;
       return new LakeWrite(
           new RowWriter.Factory(

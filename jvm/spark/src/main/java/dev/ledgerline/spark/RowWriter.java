@@ -15,6 +15,8 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.ProjectingInternalRow;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.catalyst.expressions.JoinedRow;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.connector.write.DeltaWriter;
 import org.apache.spark.sql.connector.write.DeltaWriterFactory;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
@@ -36,6 +38,11 @@ final class RowWriter implements DeltaWriter<InternalRow> {
   private final JoinedRow joined = new JoinedRow();
   private final Partitions.Collector partitions;
   private long rows;
+
+  /** Null unless it skips repeats. */
+  private final UnsafeProjection toBytes;
+
+  private UnsafeRow last;
 
   /** How a task begins its upload. */
   interface Staging extends Function<Lake, Upload>, Serializable {}
@@ -72,11 +79,12 @@ final class RowWriter implements DeltaWriter<InternalRow> {
       StructType row,
       StructType id,
       Partitions partitions,
-      Set<String> leftOut)
+      Set<String> leftOut,
+      boolean skipsRepeats)
       implements DeltaWriterFactory, StreamingDataWriterFactory {
     Factory(
         Address address, Staging staging, StructType row, StructType id, Partitions partitions) {
-      this(address, staging, row, id, partitions, Set.of());
+      this(address, staging, row, id, partitions, Set.of(), false);
     }
 
     Factory(Address address, Staging staging, StructType row) {
@@ -85,7 +93,12 @@ final class RowWriter implements DeltaWriter<InternalRow> {
 
     /** The same, but its inserts lack these columns. */
     Factory without(Set<String> columns) {
-      return new Factory(address, staging, row, id, partitions, columns);
+      return new Factory(address, staging, row, id, partitions, columns, skipsRepeats);
+    }
+
+    /** The same, but it skips a row that is the same as the one before. */
+    Factory skippingRepeats() {
+      return new Factory(address, staging, row, id, partitions, leftOut, true);
     }
 
     @Override
@@ -115,10 +128,18 @@ final class RowWriter implements DeltaWriter<InternalRow> {
     updates = new RowBuffer(task.row.add(LakeTable.ROW_ID, task.id), upload);
     deletes = new RowBuffer(new StructType().add(LakeTable.ROW_ID, task.id), upload);
     partitions = task.partitions.collector(task.row);
+    toBytes = task.skipsRepeats ? UnsafeProjection.create(task.row) : null;
   }
 
   @Override
   public void insert(InternalRow row) {
+    if (toBytes != null) {
+      UnsafeRow bytes = toBytes.apply(row);
+      if (bytes.equals(last)) {
+        return;
+      }
+      last = bytes.copy();
+    }
     rows++;
     partitions.add(row);
     given.project(row);

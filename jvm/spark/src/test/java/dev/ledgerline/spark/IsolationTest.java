@@ -136,9 +136,7 @@ class IsolationTest extends WithSpark {
   void keysThatCannotBeListedAgainStandForAll() {
     Table table = table("t", Fixtures.KEYED, 6, 60);
     String merge =
-        "MERGE INTO t USING (SELECT id + floor(rand()) AS id FROM "
-            + SIX_AND_SEVEN
-            + ") s ON t.id = s.id WHEN MATCHED THEN DELETE";
+        "MERGE INTO t USING (SELECT * FROM range(6, 8)) s ON t.kg < 0 OR t.id = meanwhile(s.id) WHEN MATCHED THEN DELETE";
     meanwhile(() -> write(table::upsert, 9, 90));
     refuses(merge, "ConflictException");
     sql(merge);
@@ -229,51 +227,38 @@ class IsolationTest extends WithSpark {
   }
 
   @Test
-  void onlyASourceThatCannotChangeIsReadAgain() {
-    Table table = table("t", Fixtures.KEYED, 6, 60);
+  void aMergeFromAnySourceConflictsOnlyOnItsKeys() {
     String merge =
-        "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET kg = meanwhile(t.kg + 1)";
+        "MERGE INTO t USING s ON t.id = bigint(s.id) WHEN MATCHED THEN UPDATE SET kg = meanwhile(t.kg + 1)";
     Dataset<Row> foreign = spark.baseRelationToDataFrame(new Database());
-    foreign.createOrReplaceTempView("s");
-    meanwhile(() -> write(table::upsert, 9, 90));
-    refuses(merge, "ConflictException");
-    sql(merge);
-
-    table("u", Fixtures.KEYED, 6, 0);
+    table("u", Fixtures.KEYED, 6, 0, 7, 0);
     Dataset<Row> own = spark.table("u");
     own.write().parquet(folder.resolve("files").toString());
-    for (Dataset<Row> fixed :
+    String keys = folder.resolve("keys").toString();
+    own.selectExpr("string(id)").write().text(keys);
+    var lines = spark.createDataset(spark.sparkContext().textFile(keys, 1), Encoders.STRING());
+    for (Dataset<Row> source :
         List.of(
+            foreign,
             foreign.localCheckpoint(),
             own.distinct().cache(),
+            own.selectExpr("id + floor(rand()) AS id"),
             spark.createDataFrame(own.javaRDD(), own.schema()),
-            spark.read().parquet(folder.resolve("files").toString()))) {
-      fixed.createOrReplaceTempView("s");
+            spark.read().parquet(folder.resolve("files").toString()),
+            lines.toDF("id"),
+            lines
+                .mapPartitions((MapPartitionsFunction<String, String>) it -> it, Encoders.STRING())
+                .toDF("id"))) {
+      Table table = table("t", Fixtures.KEYED, 6, 60);
+      source.createOrReplaceTempView("s");
       meanwhile(() -> write(table::upsert, 9, 90));
       sql(merge);
+      meanwhile(() -> write(table::upsert, 7, 70));
+      refuses(merge, "ConflictException");
+      assertThat(Fixtures.rows(table)).containsExactly("6 61", "7 70", "9 90");
+      lake.dropTable("t");
     }
     spark.catalog().clearCache();
-    assertThat(Fixtures.rows(table)).containsExactly("6 65", "9 90");
-  }
-
-  @Test
-  void aSourceThatRunsItsOwnCodeIsNotReadAgain() {
-    Table table = table("t", Fixtures.KEYED, 6, 60);
-    String keys = folder.resolve("keys").toString();
-    spark.sql("SELECT '6'").write().text(keys);
-    String merge =
-        "MERGE INTO t USING s ON t.id = bigint(s.value) WHEN MATCHED THEN UPDATE SET kg = meanwhile(t.kg + 1)";
-    var lines = spark.createDataset(spark.sparkContext().textFile(keys, 1), Encoders.STRING());
-    lines.createOrReplaceTempView("s");
-    meanwhile(() -> write(table::upsert, 9, 90));
-    sql(merge);
-    lines
-        .mapPartitions((MapPartitionsFunction<String, String>) it -> it, Encoders.STRING())
-        .createOrReplaceTempView("s");
-    meanwhile(() -> write(table::upsert, 9, 91));
-    refuses(merge, "ConflictException");
-    sql(merge);
-    assertThat(Fixtures.rows(table)).containsExactly("6 62", "9 91");
   }
 
   @Test

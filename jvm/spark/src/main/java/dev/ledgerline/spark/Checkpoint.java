@@ -1,0 +1,79 @@
+package dev.ledgerline.spark;
+
+import static scala.jdk.javaapi.CollectionConverters.asScala;
+
+import java.util.List;
+import org.apache.spark.Dependency;
+import org.apache.spark.OneToOneDependency;
+import org.apache.spark.Partition;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.SortOrder;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.physical.UnknownPartitioning;
+import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.LogicalRDD;
+import scala.Option;
+import scala.collection.Iterator;
+import scala.collection.immutable.Seq;
+import scala.reflect.ClassTag;
+
+/**
+ * A local checkpoint of a statement's source. It is planned with its statement, but taken only once
+ * that runs, so {@code EXPLAIN} reads nothing. If an executor loses its rows, the statement fails.
+ */
+final class Checkpoint extends RDD<InternalRow> {
+  private static final long serialVersionUID = 1L;
+
+  final transient LogicalPlan source;
+  private final transient SparkSession session;
+  private RDD<InternalRow> rows;
+
+  Checkpoint(SparkSession session, LogicalPlan source) {
+    super(
+        session.sparkContext(),
+        asScala(List.<Dependency<?>>of()).toList(),
+        ClassTag.apply(InternalRow.class));
+    this.session = session;
+    this.source = source;
+  }
+
+  /** What stands for the source in a plan. */
+  LogicalPlan plan() {
+    return new LogicalRDD(
+        source.output(),
+        this,
+        new UnknownPartitioning(0),
+        asScala(List.<SortOrder>of()).toList(),
+        false,
+        Option.empty(),
+        session,
+        Option.apply(source.stats()),
+        Option.empty());
+  }
+
+  void take() {
+    rows = ((LogicalRDD) Dataset.ofRows(session, source).localCheckpoint().logicalPlan()).rdd();
+  }
+
+  void discard() {
+    rows.unpersist(false);
+  }
+
+  @Override
+  public Seq<Dependency<?>> getDependencies() {
+    return asScala(List.<Dependency<?>>of(new OneToOneDependency<>(rows))).toList();
+  }
+
+  @Override
+  public Partition[] getPartitions() {
+    return rows.partitions();
+  }
+
+  @Override
+  public Iterator<InternalRow> compute(Partition split, TaskContext task) {
+    return rows.iterator(split, task);
+  }
+}
