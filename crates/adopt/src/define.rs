@@ -3,18 +3,18 @@
 //! A field keeps the id that it had at the last adoption. A new one takes the source's id if the table
 //! has not got that far, since engines can then read the source's files as they are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::mem::discriminant;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use ledgerline::{Definition, Error, Result, TableOptions};
+use ledgerline::{Definition, Error, Result, TableOptions, partition_text};
 use ledgerline_data::{arrow_type, evolve, widens};
 use ledgerline_format::adoption::{Adoption, StoredField};
 use ledgerline_format::feature::ADOPTED_FILES;
 use ledgerline_format::{ColumnId, Field, PartitionField, Type};
 
-use crate::inventory::{Format, Inventory, is_comparable, refuse};
+use crate::inventory::{Format, Inventory, Partition, is_comparable, refuse};
 
 /// A source's id is not taken beyond this, so that the table never runs out of them.
 const HIGHEST_ID: ColumnId = 1 << 20;
@@ -46,6 +46,9 @@ pub fn definition(
         if !needed.all(|id| next.fields.iter().any(|field| field.id == *id)) {
             return Err(refuse(format!("the loss of a key's or a partition's column: {ANEW}")));
         }
+        note_lost_rules(next, inventory, &ids, !options.key.is_empty());
+        let warnings = inventory.settings.impose(next, other_partitions(next, inventory, &ids));
+        inventory.warnings.splice(..0, warnings);
         inventory.order.map_or(Ok(()), |order| move_on_to(next, inventory.format, order))?;
         next.properties.extend(inventory.notes.iter().cloned());
         inventory.defaulted.retain_mut(|id| ids.get(id).map(|own| *id = *own).is_some());
@@ -54,6 +57,38 @@ pub fn definition(
         }
         Ok(())
     })
+}
+
+/// Adds to the source's rules its key and its `NOT NULL`s, as far as the table lacks them.
+fn note_lost_rules(next: &Definition, inventory: &mut Inventory, ids: &Ids, is_key_given: bool) {
+    let (theirs, ours) = (evolve::all_fields(&inventory.fields), evolve::all_fields(&next.fields));
+    let nullable = HashSet::<_>::from_iter(ours.iter().filter(|it| it.nullable).map(|it| it.id));
+    let rules = &mut inventory.settings.rules;
+    // A folder has no rules, whatever its first file says.
+    for field in theirs.iter().filter(|it| !it.nullable && inventory.format != Format::Hive) {
+        if ids.get(&field.id).is_some_and(|id| nullable.contains(id)) {
+            rules.insert(format!("not-null.{}", field.name), "true".to_owned());
+        }
+    }
+    let key = inventory.key.iter().map(|id| ids.get(id)).sorted();
+    if !is_key_given && key.len() > 0 && !key.eq(next.key.iter().map(Some).sorted()) {
+        let names = theirs.iter().filter(|it| inventory.key.contains(&it.id)).map(|it| &it.name);
+        rules.insert("identifier-field-ids".to_owned(), names.format(", ").to_string());
+    }
+}
+
+/// The source's partitions in words, unless they are the table's.
+fn other_partitions(next: &Definition, inventory: &Inventory, ids: &Ids) -> Option<String> {
+    let own = |&(id, transform): &Partition| PartitionField {
+        id: 0,
+        source: ids.get(&id).copied().unwrap_or(0),
+        transform,
+    };
+    let theirs = inventory.partitions.iter().map(|it| partition_text(next, &own(it)));
+    let theirs = theirs.chain(inventory.other_partitions.iter().cloned()).collect_vec();
+    let ours = next.partition_by.iter().map(|it| partition_text(next, it));
+    let differ = !ours.sorted().eq(theirs.iter().cloned().sorted());
+    differ.then(|| if theirs.is_empty() { "none".to_owned() } else { theirs.join(", ") })
 }
 
 /// Fails if the table has followed a later state of its source.
@@ -77,7 +112,8 @@ pub fn is_same(earlier: &Definition, next: &Definition) -> bool {
         |it: &Definition| Some(Adoption { revision: 0, ..(**it.adoption.as_ref()?).clone() });
     earlier.fields == next.fields
         && adoption(earlier) == adoption(next)
-        && earlier.properties.get(ORDER) == next.properties.get(ORDER)
+        && earlier.properties == next.properties
+        && (earlier.retention, earlier.isolation) == (next.retention, next.isolation)
 }
 
 /// Sets what a table keeps from its creation on.

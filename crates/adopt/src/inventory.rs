@@ -5,6 +5,9 @@ use std::fmt::Display;
 use ledgerline::Error;
 use ledgerline_format::adoption::StoredField;
 use ledgerline_format::{ColumnId, Field, IdSet, Transform, Type, Value};
+use serde::de::DeserializeOwned;
+
+use crate::settings::Settings;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Format {
@@ -34,7 +37,7 @@ pub struct Inventory {
     pub root: String,
     /// Tells it from any other source.
     pub source: String,
-    pub version: Option<i64>,
+    pub version: Option<i128>,
     /// The sequence number and the time of an Iceberg metadata file, or a Delta version and 0. A caller
     /// may name an older file or copy after a newer one.
     pub order: Option<(i64, i64)>,
@@ -47,6 +50,9 @@ pub struct Inventory {
     /// The columns that have some value other than null in a file that lacks them.
     pub defaulted: Vec<ColumnId>,
     pub partitions: Vec<Partition>,
+    /// In words, those that are not of a column and a transform which a table knows.
+    pub other_partitions: Vec<String>,
+    pub settings: Settings,
     /// Properties that the table is to keep for the next adoption.
     pub notes: Vec<(String, String)>,
     pub key: Vec<ColumnId>,
@@ -65,6 +71,24 @@ pub struct Entry {
     pub partitions: Vec<(Partition, Option<Value>)>,
     /// The positions of its deleted rows.
     pub deleted: IdSet,
+}
+
+/// The names of the fields that have no type, and so only nulls. A table leaves them out.
+#[derive(Default)]
+pub struct Untyped(pub Vec<String>);
+
+impl Untyped {
+    pub fn warning(&self) -> Option<String> {
+        let names = Some(&self.0).filter(|names| !names.is_empty())?;
+        Some(format!("fields with no type hold only nulls, and are left out: {names:?}"))
+    }
+}
+
+/// Reads an object of the source. The error names the field that is at fault.
+pub fn from_json<T: DeserializeOwned>(uri: &str, json: &[u8]) -> Result<T, Error> {
+    let mut json = serde_json::Deserializer::from_slice(json);
+    let read = serde_path_to_error::deserialize(&mut json).map_err(|why| malformed(uri, why))?;
+    json.end().map(|()| read).map_err(|why| malformed(uri, why))
 }
 
 /// The type `decimal(precision, scale)`.

@@ -13,6 +13,7 @@ mod inspect;
 mod inventory;
 mod misread;
 mod seal;
+mod settings;
 mod store;
 mod sync;
 mod vector;
@@ -55,7 +56,7 @@ pub struct AdoptReport {
     /// `delta`, `iceberg` or `hive`.
     pub format: &'static str,
     /// The Delta version or the Iceberg snapshot that was read.
-    pub source_version: Option<i64>,
+    pub source_version: Option<i128>,
     /// How many files with rows the source has.
     pub files: u64,
     /// How many rows it has, without the deleted ones.

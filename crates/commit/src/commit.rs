@@ -405,6 +405,12 @@ pub fn explain(table: &str, refusal: Refusal) -> Error {
                 ledgerline_format::MOST_WRITERS
             ))
         }
+        Refusal::Unsupported(rule) if rule.starts_with(ledgerline_format::adoption::RULE) => {
+            Error::Unsupported(format!(
+                "{table:?} was adopted from a source with a rule that this write might break: to \
+                 write without that rule, remove the table's property {rule:?}"
+            ))
+        }
         Refusal::Unsupported(_) => Error::Unsupported(message),
         Refusal::Malformed => Error::InvalidInput(message),
     }

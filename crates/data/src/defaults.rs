@@ -9,8 +9,9 @@ use crate::calendar::SPARK_SCHEMA;
 
 /// Whether the metadata of a field in a Spark schema gives such a value, other than null.
 pub fn has_default(metadata: &Json) -> bool {
-    let default = metadata["EXISTS_DEFAULT"].as_str().map(str::to_ascii_uppercase);
-    default.is_some_and(|it| it != "NULL" && !it.starts_with("CAST(NULL AS "))
+    let default = &metadata["EXISTS_DEFAULT"];
+    let text = default.as_str().unwrap_or_default().to_ascii_uppercase();
+    !default.is_null() && text != "NULL" && !text.starts_with("CAST(NULL AS ")
 }
 
 /// What a folder's files have said so far. Names are in lower case.

@@ -7,6 +7,15 @@ use serde::{Deserialize, Serialize};
 use crate::feature::OWN_KILLS;
 use crate::{Change, ColumnId, DataFile, Definition, Operation, Table, Value};
 
+/// Begins the name of a property that holds a rule of the table's source, which the table cannot
+/// apply. It takes no new rows while it has one, but from its source.
+pub const RULE: &str = "adopted-rule.";
+/// The one rule that a table applies: it takes appends, and no write that takes a row away.
+pub const APPEND_ONLY: &str = "adopted-rule.delta.appendOnly";
+/// A property that has the source's partitions, if the table has others. A job that replaces the
+/// partitions for which it has rows would then replace other rows than in the source.
+pub const OTHER_PARTITIONS: &str = "adopted-partitions";
+
 /// A table's source, and how its columns are found in that source's files.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Adoption {
@@ -69,6 +78,23 @@ impl DataFile {
 }
 
 impl Definition {
+    /// The property with a [rule](RULE) of its source that stands against this change.
+    pub(crate) fn rule_against(&self, change: &Change) -> Option<&String> {
+        let is_adoption = |next: &Arc<Self>| {
+            next.adoption.as_ref().is_some_and(|it| it.revision == next.revision)
+        };
+        if self.adoption.is_none()
+            || change.operation.keeps_rows()
+            || change.definition.as_ref().is_some_and(is_adoption)
+        {
+            return None;
+        }
+        let adds = !change.add.is_empty() || matches!(change.operation, Operation::Restore(_));
+        let takes = !change.remove.is_empty() || change.kill.is_some() || change.by_key.is_some();
+        let mut rules = self.properties.keys().filter(|name| name.starts_with(RULE));
+        rules.find(|name| if *name == APPEND_ONLY { takes } else { adds })
+    }
+
     /// Whether a `later` revision has the same columns, and finds them alike in adopted files.
     pub fn reads_like(&self, later: &Self) -> bool {
         let mut stored = self.adoption.iter().flat_map(|it| &it.fields);

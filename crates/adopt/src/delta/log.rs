@@ -51,7 +51,8 @@ pub struct Protocol {
 #[serde(rename_all = "camelCase")]
 pub struct Metadata {
     pub id: String,
-    pub schema_string: String,
+    /// A table that is being created may have none yet.
+    pub schema_string: Option<String>,
     #[serde(default)]
     pub partition_columns: Vec<String>,
     #[serde(default)]
@@ -140,7 +141,8 @@ impl Replay {
 /// None if the folder has no log.
 pub async fn replay(store: Store<'_>, root: &str) -> Result<Option<Snapshot>> {
     let folder = format!("{root}_delta_log/");
-    let names = names(store, &folder).await?;
+    let hint = store.find(&format!("{folder}_last_checkpoint"), None).await?;
+    let names = names(store, &folder, hint.as_deref()).await?;
     let (mut version, mut state) = (None, Replay::default());
     if let Some((newest, parts)) = newest_checkpoint(&names) {
         version = Some(newest);
@@ -169,7 +171,9 @@ pub async fn replay(store: Store<'_>, root: &str) -> Result<Option<Snapshot>> {
     {
         return Err(malformed(&folder, format!("it lacks a commit before version {listed}")));
     }
-    let Some(version) = version else { return Ok(None) };
+    let Some(version) = version else {
+        return hint.map_or(Ok(None), |_| Err(malformed(&folder, "it lacks its checkpoint")));
+    };
     let described = state.protocol.zip(state.metadata);
     let (protocol, metadata) = described.ok_or_else(|| malformed(&folder, "it has no schema"))?;
     let mut files = Vec::from_iter(state.files.into_iter().map(|((uri, _), add)| (uri, add)));
@@ -185,9 +189,9 @@ pub fn resolve(folder: &str, path: &str) -> Result<String> {
 }
 
 /// The names in the log from the checkpoint that `_last_checkpoint` tells of, with that one's own.
-async fn names(store: Store<'_>, folder: &str) -> Result<Vec<String>> {
-    let hint = store.find(&format!("{folder}_last_checkpoint"), None).await?;
-    let hint: Json = hint.and_then(|hint| serde_json::from_slice(&hint).ok()).unwrap_or_default();
+/// That file only saves time, so one that cannot be read has the whole log listed.
+async fn names(store: Store<'_>, folder: &str, hint: Option<&[u8]>) -> Result<Vec<String>> {
+    let hint: Json = hint.and_then(|hint| serde_json::from_slice(hint).ok()).unwrap_or_default();
     let from = hint["version"].as_u64().map(|version| format!("{version:020}"));
     let (mut names, mut after) = (Vec::new(), from.clone());
     while let page = store.list(folder, after.as_deref()).await?
@@ -238,6 +242,9 @@ fn newest_checkpoint(names: &[String]) -> Option<(u64, Vec<&String>)> {
 
 async fn commit(store: Store<'_>, uri: String) -> Result<Option<Vec<Action>>> {
     let Some(bytes) = store.find(&uri, None).await? else { return Ok(None) };
+    if bytes.trim_ascii().is_empty() {
+        return Err(malformed(&uri, "it is empty"));
+    }
     actions(bytes, uri).await.map(Some)
 }
 

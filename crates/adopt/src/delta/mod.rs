@@ -2,6 +2,7 @@
 
 mod log;
 mod schema;
+mod settings;
 
 use futures::TryStreamExt;
 use ledgerline::Result;
@@ -39,7 +40,11 @@ pub async fn read(store: Store<'_>, root: &str) -> Result<Option<Inventory>> {
     };
     check(&protocol)?;
     let mode = mapping_mode(&protocol, &metadata)?;
-    let schema = Schema::parse(root, &metadata.schema_string, mode != "none")?;
+    let text =
+        metadata.schema_string.as_ref().ok_or_else(|| malformed(root, "it has no schema"))?;
+    let schema = Schema::parse(root, text, mode != "none")?;
+    let mut settings = settings::read(&protocol, &metadata).map_err(|why| malformed(root, why))?;
+    settings.rules.extend(schema.rules.iter().cloned());
     let column = |name: &String| {
         let field = schema.fields.iter().find(|field| are_alike(&field.name, name));
         field.ok_or_else(|| malformed(root, format!("its partition {name:?} is no column")))
@@ -52,10 +57,10 @@ pub async fn read(store: Store<'_>, root: &str) -> Result<Option<Inventory>> {
         files.iter().map(|(uri, add)| entry(store, root, (uri, add), &schema, &partitions));
     let files = each(FILES_AT_ONCE, Vec::from_iter(entries)).try_collect().await?;
 
-    let constraints =
-        metadata.configuration.keys().filter(|it| it.starts_with("delta.constraints."));
-    let rules =
-        constraints.chain(&schema.rules).map(|it| format!("writes here do not keep to {it}"));
+    let overwrite_mode = metadata.configuration.iter().filter_map(|(name, value)| {
+        let name = name.trim_start_matches("option.");
+        name.eq_ignore_ascii_case("partitionOverwriteMode").then_some((name.into(), value.clone()?))
+    });
     let zoned =
         partitions.iter().filter(|it| matches!(it.kind, Type::Timestamp { zone: Some(_), .. }));
     let zoned = zoned
@@ -68,11 +73,13 @@ pub async fn read(store: Store<'_>, root: &str) -> Result<Option<Inventory>> {
         format: Format::Delta,
         root: root.to_owned(),
         source: metadata.id.clone(),
-        version: Some(version.cast_signed()),
+        version: Some(version.into()),
         order: Some((version.cast_signed(), 0)),
         stored: schema.names.iter().map(stored).collect(),
         partitions: partitions.iter().map(|field| (field.id, Transform::Identity)).collect(),
-        warnings: rules.chain(zoned).collect(),
+        settings,
+        notes: overwrite_mode.collect(),
+        warnings: schema.untyped.warning().into_iter().chain(zoned).collect(),
         fields: schema.fields.clone(),
         defaulted: schema.defaulted.clone(),
         files,
@@ -114,9 +121,15 @@ async fn entry(
     partitions: &[&Field],
 ) -> Result<Entry> {
     let mut entry = Entry { uri: uri.to_owned(), bytes: add.size, ..Entry::default() };
+    let is_stray = |name: &&String| !partitions.iter().any(|it| are_alike(name, schema.name(it)));
     for field in partitions {
         let mut values = add.partition_values.iter();
         let text = values.find(|(name, _)| are_alike(name, schema.name(field)));
+        // A null may be left out. A value under another name may be this partition's.
+        if let (None, Some(stray)) = (text, add.partition_values.keys().find(is_stray)) {
+            let name = &field.name;
+            return Err(malformed(uri, format!("it has a value for {stray:?}, and not {name:?}")));
+        }
         let text = text.and_then(|(_, text)| text.as_deref()).filter(|text| !text.is_empty());
         let bad = |text| malformed(uri, format!("{text:?} is no value of {:?}", field.name));
         let value =

@@ -4,60 +4,49 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use apache_avro::types::Value as Avro;
-use itertools::Itertools;
 use ledgerline::Result;
 use ledgerline_format::{Field, Transform, Value};
-use serde_json::Value as Json;
 
-use super::schema::{id, items};
+use super::avro::{Record, records};
+use super::metadata::SpecField;
 use crate::inventory::{Entry, Partition, is_comparable, malformed, normal, refuse};
 
-const DELETED: i64 = 2;
-const DATA: i64 = 0;
-const POSITION_DELETES: i64 = 1;
+const DELETED: u8 = 2;
+const DATA: u8 = 0;
+const POSITION_DELETES: u8 = 1;
+const EQUALITY_DELETES: u8 = 2;
 
 /// A table's partitions.
 pub struct Layout {
-    /// Those of the default spec that the table keeps.
+    /// Those of the default spec that a table here can have, and the others.
     pub partitions: Vec<Partition>,
-    pub warnings: Vec<String>,
+    pub others: Vec<String>,
     /// None stands for a field that a table here could not have.
     specs: BTreeMap<i64, Vec<Option<Partition>>>,
 }
 
 impl Layout {
-    pub fn new(metadata: &Json, fields: &[Field]) -> Self {
-        let specs = items(&metadata["partition-specs"]);
-        let mut specs = BTreeMap::from_iter(
-            specs.filter_map(|it| Some((it["spec-id"].as_i64()?, &it["fields"]))),
-        );
-        let default = metadata["default-spec-id"].as_i64().unwrap_or(0);
-        let current = *specs.entry(default).or_insert(&metadata["partition-spec"]);
-        let kept = |json: &Json| {
-            partition(json)
+    pub fn new(specs: BTreeMap<i64, &[SpecField]>, default: i64, fields: &[Field]) -> Self {
+        let kept = |field: &SpecField| {
+            partition(field)
                 .filter(|(id, _)| fields.iter().any(|it| it.id == *id && is_comparable(it)))
         };
-        let lost =
-            items(current).filter(|json| kept(json).is_none() && json["transform"] != "void");
-        let warning =
-            |json: &Json| format!("new files here are not split by the partition {}", json["name"]);
+        let lost = specs[&default].iter().filter(|it| kept(it).is_none() && it.transform != "void");
+        let in_place = |(id, spec): (&i64, &&[_])| (*id, spec.iter().map(partition).collect());
         Self {
-            partitions: items(current).filter_map(kept).collect(),
-            warnings: lost.map(warning).collect(),
-            specs: specs
-                .into_iter()
-                .map(|(id, spec)| (id, items(spec).map(partition).collect()))
-                .collect(),
+            partitions: specs[&default].iter().filter_map(kept).collect(),
+            others: lost.map(|it| format!("{} as {}", it.transform, it.name)).collect(),
+            specs: specs.iter().map(in_place).collect(),
         }
     }
 
-    fn entry(&self, uri: String, file: &Avro, spec: i64) -> Result<Entry> {
-        let count = |name| number(member(file, name)).and_then(|count| count.try_into().ok());
-        let sizes = count("file_size_in_bytes").zip(count("record_count"));
-        let (bytes, rows) =
-            sizes.ok_or_else(|| malformed(&uri, "its manifest gives it no size"))?;
-        let values =
-            if let Avro::Record(values) = member(file, "partition") { &values[..] } else { &[] };
+    fn entry(&self, uri: String, file: Record<'_>, spec: i64) -> Result<Entry> {
+        let (bytes, rows) = (file.number("file_size_in_bytes")?, file.number("record_count")?);
+        let values = match file.member("partition") {
+            Avro::Record(values) => &values[..],
+            Avro::Null => &[],
+            _ => return Err(file.unreadable("partition")),
+        };
         let spec = self.specs.get(&spec).filter(|spec| spec.len() == values.len());
         let spec = spec.ok_or_else(|| malformed(&uri, "its partition fits no spec"))?;
         let mut entry = Entry { uri, bytes, rows: Some(rows), ..Entry::default() };
@@ -74,8 +63,8 @@ impl Layout {
     }
 }
 
-fn partition(json: &Json) -> Option<Partition> {
-    let transform = match json["transform"].as_str()? {
+fn partition(field: &SpecField) -> Option<Partition> {
+    let transform = match field.transform.as_str() {
         "identity" => Transform::Identity,
         "year" => Transform::Year,
         "month" => Transform::Month,
@@ -86,7 +75,7 @@ fn partition(json: &Json) -> Option<Partition> {
             Transform::Bucket(count.filter(|count| *count > 0)?)
         }
     };
-    Some((id(&json["source-id"])?, transform))
+    Some((field.source_id?, transform))
 }
 
 /// What a manifest list says of a manifest.
@@ -94,6 +83,9 @@ pub struct Manifest {
     pub uri: String,
     spec: i64,
     sequence: i64,
+    bytes: Option<usize>,
+    /// How many live files it lists at least.
+    files: usize,
 }
 
 /// A live file.
@@ -112,11 +104,18 @@ pub struct Deletes {
 pub fn list(uri: &str, bytes: &[u8]) -> Result<Vec<Manifest>> {
     let manifest = |record: Result<Avro>| {
         let record = record?;
-        let described = text(member(&record, "manifest_path"))
-            .zip(number(member(&record, "partition_spec_id")));
-        let (path, spec) = described.ok_or_else(|| malformed(uri, "it is no manifest list"))?;
-        let sequence = number(member(&record, "sequence_number")).unwrap_or(0);
-        Ok(Manifest { uri: normal(path), spec, sequence })
+        let record = Record(uri, &record);
+        let mut files = 0;
+        for kind in ["added", "existing", "added_data", "existing_data"] {
+            files += record.optional::<u32>(&format!("{kind}_files_count"))?.unwrap_or(0) as usize;
+        }
+        Ok(Manifest {
+            uri: normal(record.text("manifest_path")?),
+            spec: record.number("partition_spec_id")?,
+            sequence: record.optional("sequence_number")?.unwrap_or(0),
+            bytes: record.optional("manifest_length")?,
+            files,
+        })
     };
     records(uri, bytes)?.map(manifest).collect()
 }
@@ -124,72 +123,48 @@ pub fn list(uri: &str, bytes: &[u8]) -> Result<Vec<Manifest>> {
 impl Manifest {
     /// Its live files, each with its sequence number.
     pub fn contents(&self, bytes: &[u8], layout: &Layout) -> Result<Vec<(i64, Content)>> {
-        let content = |record: Result<Avro>| {
+        let mut live = Vec::new();
+        for record in records(&self.uri, bytes)? {
             let record = record?;
-            let sequence = number(member(&record, "sequence_number")).unwrap_or(self.sequence);
-            Ok((sequence, self.content(member(&record, "data_file"), layout)?))
-        };
-        let is_live = |record: &Avro| number(member(record, "status")) != Some(DELETED);
-        records(&self.uri, bytes)?.filter_ok(is_live).map(content).collect()
+            let record = Record(&self.uri, &record);
+            match record.number("status")? {
+                DELETED => {}
+                ..DELETED => live.push((
+                    record.optional("sequence_number")?.unwrap_or(self.sequence),
+                    self.content(Record(&self.uri, record.member("data_file")), layout)?,
+                )),
+                _ => return Err(record.unreadable("status")),
+            }
+        }
+        // Avro does not mark a file's end. Some writers give a wrong length, or a wrong count.
+        match Some(bytes.len()) < self.bytes && live.len() < self.files {
+            true => Err(malformed(&self.uri, "it is cut short")),
+            false => Ok(live),
+        }
     }
 
-    fn content(&self, file: &Avro, layout: &Layout) -> Result<Content> {
-        let described = text(member(file, "file_path")).zip(text(member(file, "file_format")));
-        let (path, format) = described.ok_or_else(|| malformed(&self.uri, "it is no manifest"))?;
-        if *member(file, "key_metadata") != Avro::Null {
+    fn content(&self, file: Record<'_>, layout: &Layout) -> Result<Content> {
+        let (path, format) = (file.text("file_path")?, file.text("file_format")?);
+        if *file.member("key_metadata") != Avro::Null {
             return Err(refuse(format!("encrypted files, such as {path}")));
         }
         let (uri, format) = (normal(path), format.to_ascii_uppercase());
-        match (number(member(file, "content")).unwrap_or(DATA), format.as_str()) {
+        match (file.optional("content")?.unwrap_or(DATA), format.as_str()) {
             (DATA, "PARQUET") => layout.entry(uri, file, self.spec).map(Content::Data),
             (POSITION_DELETES, "PARQUET") => Ok(Content::Deletes(Deletes { uri, vector: None })),
             (POSITION_DELETES, "PUFFIN") => {
-                let vector =
-                    vector(file).ok_or_else(|| malformed(path, "its vector has no place"))?;
-                Ok(Content::Deletes(Deletes { uri, vector: Some(vector) }))
+                let start: u64 = file.number("content_offset")?;
+                let end = start + file.number::<u64>("content_size_in_bytes")?;
+                let vector = Some((file.text("referenced_data_file")?.to_owned(), start..end));
+                Ok(Content::Deletes(Deletes { uri, vector }))
             }
             (DATA | POSITION_DELETES, _) => Err(refuse(format!("{format} files, such as {path}"))),
-            _ => Err(refuse(format!(
+            (EQUALITY_DELETES, _) => Err(refuse(format!(
                 "equality deletes, such as {path}: have the source rewrite its files first"
             ))),
+            _ => Err(file.unreadable("content")),
         }
     }
-}
-
-fn vector(file: &Avro) -> Option<(String, Range<u64>)> {
-    let count = |name| number(member(file, name)).map(i64::unsigned_abs);
-    let (start, length) = (count("content_offset")?, count("content_size_in_bytes")?);
-    Some((
-        text(member(file, "referenced_data_file"))?.to_owned(),
-        start..start.checked_add(length)?,
-    ))
-}
-
-fn records<'a>(uri: &'a str, bytes: &'a [u8]) -> Result<impl Iterator<Item = Result<Avro>>> {
-    let reader = apache_avro::Reader::new(bytes).map_err(|error| malformed(uri, error))?;
-    Ok(reader.map(move |record| record.map_err(|error| malformed(uri, error))))
-}
-
-/// Null if the record lacks it.
-fn member<'a>(record: &'a Avro, name: &str) -> &'a Avro {
-    let Avro::Record(members) = record else { return &Avro::Null };
-    match members.iter().find(|(member, _)| member == name) {
-        Some((_, Avro::Union(_, value))) => value,
-        Some((_, value)) => value,
-        None => &Avro::Null,
-    }
-}
-
-fn number(value: &Avro) -> Option<i64> {
-    match value {
-        Avro::Int(int) => Some((*int).into()),
-        Avro::Long(long) => Some(*long),
-        _ => None,
-    }
-}
-
-fn text(value: &Avro) -> Option<&str> {
-    if let Avro::String(text) = value { Some(text) } else { None }
 }
 
 /// None for a value of an unknown type. Within, None for null.

@@ -1,10 +1,11 @@
 //! An Iceberg table, as <https://iceberg.apache.org/spec/> specifies it, in versions 1 to 3.
 
+mod avro;
 mod manifest;
+mod metadata;
 mod schema;
 
 use std::collections::HashMap;
-use std::io::Read;
 use std::sync::Arc;
 
 use arrow::array::AsArray;
@@ -14,14 +15,16 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use ledgerline::{Error, Result, sources};
 use ledgerline_format::IdSet;
-use serde_json::Value as Json;
 
 use self::manifest::{Content, Deletes, Layout};
-use crate::inventory::{Entry, Format, Inventory, malformed, normal, refuse};
+use self::metadata::Metadata;
+use self::schema::Remarks;
+use crate::inventory::{Entry, Format, Inventory, from_json, malformed, normal, refuse};
 use crate::store::{METADATA_AT_ONCE, Store, batches, decode, each};
 use crate::vector;
 
 const DELETE_FILES_AT_ONCE: usize = 64;
+const NAME_MAPPING: &str = "schema.name-mapping.default";
 
 pub fn is_metadata_file(place: &str) -> bool {
     place.trim_end_matches(".gz").ends_with(".metadata.json")
@@ -29,20 +32,20 @@ pub fn is_metadata_file(place: &str) -> bool {
 
 /// The current metadata file of a table that keeps its own version. Only a catalog knows any other's.
 pub async fn hinted_metadata_file(store: Store<'_>, root: &str) -> Result<Option<String>> {
-    let hint = store.find(&format!("{root}metadata/version-hint.text"), None).await?;
-    let version = hint.and_then(|hint| str::from_utf8(&hint).ok()?.trim().parse::<u64>().ok());
-    if version.is_some() {
-        // Such names come first. A catalog that has taken the table over leaves the hint behind.
-        let names = store.list(&format!("{root}metadata/"), None).await?;
-        if names.iter().any(|(name, _)| is_metadata_file(name) && name.starts_with("0000")) {
-            return Err(Error::InvalidInput(format!(
-                "{root} is kept by a catalog: adopt the metadata file that the catalog names"
-            )));
-        }
+    let uri = format!("{root}metadata/version-hint.text");
+    let Some(hint) = store.find(&uri, None).await? else { return Ok(None) };
+    let astray = || malformed(&uri, "it leads to no version, so adopt the current metadata file");
+    let version = str::from_utf8(&hint).ok().and_then(|it| it.trim().parse::<u32>().ok());
+    // Such names come first. A catalog that has taken the table over leaves the hint behind.
+    let names = store.list(&format!("{root}metadata/"), None).await?;
+    if names.iter().any(|(name, _)| is_metadata_file(name) && name.starts_with("0000")) {
+        return Err(Error::InvalidInput(format!(
+            "{root} is kept by a catalog: adopt the metadata file that the catalog names"
+        )));
     }
     let mut newest = None;
     // The hint is written after the commit, so it may be behind.
-    for version in version.into_iter().flat_map(|version| version..) {
+    for version in u64::from(version.ok_or_else(astray)?).. {
         let [plain, packed] =
             ["", ".gz"].map(|gz| format!("{root}metadata/v{version}{gz}.metadata.json"));
         newest = match futures::try_join!(
@@ -54,7 +57,7 @@ pub async fn hinted_metadata_file(store: Store<'_>, root: &str) -> Result<Option
             _ => break,
         };
     }
-    Ok(newest)
+    newest.ok_or_else(astray).map(Some)
 }
 
 pub async fn read(store: Store<'_>, uri: &str) -> Result<Inventory> {
@@ -62,52 +65,42 @@ pub async fn read(store: Store<'_>, uri: &str) -> Result<Inventory> {
     let folder = uri.rsplit_once('/').map_or(uri, |(folder, _)| folder);
     let root = format!("{}/", folder.strip_suffix("/metadata").unwrap_or(folder));
     sources::trust(store.0, &root)?;
-    let metadata = parse(&store.get(uri, None).await?).map_err(|error| malformed(uri, error))?;
-    let version = metadata["format-version"].as_u64().filter(|_| metadata["view-uuid"].is_null());
-    let version =
-        version.ok_or_else(|| malformed(uri, "it is not the metadata of an Iceberg table"))?;
-    if version > 3 {
-        return Err(refuse(format!("Iceberg's format version {version}")));
-    }
-    let (fields, key) = schema::current(&metadata)?;
-    let layout = Arc::new(Layout::new(&metadata, &fields));
-    let current = metadata["current-snapshot-id"].as_i64().filter(|id| *id != -1);
-    let mut files = Vec::new();
-    if let Some(current) = current {
-        let mut snapshots = metadata["snapshots"].as_array().into_iter().flatten();
-        let list = snapshots
-            .find(|it| it["snapshot-id"] == current)
-            .and_then(|it| it["manifest-list"].as_str());
+    let metadata = Metadata::parse(uri, &store.get(uri, None).await?)?;
+    let (bad, mut remarks) = (|why| malformed(uri, why), Remarks::default());
+    let schema = metadata.schema().map_err(bad)?;
+    let fields = schema.fields(&mut remarks)?;
+    let (specs, default) = metadata.specs().map_err(bad)?;
+    let layout = Arc::new(Layout::new(specs, default, &fields));
+    let mapping = metadata.property(NAME_MAPPING).unwrap_or("[]".to_owned());
+    let mapping = from_json(&format!("the {NAME_MAPPING} of {uri}"), mapping.as_bytes())?;
+    let mut settings = metadata.settings().map_err(|why| malformed(uri, why))?;
+    settings.rules.extend(remarks.rules);
+    let (snapshot, mut files) = (metadata.snapshot().map_err(bad)?, Vec::new());
+    if let Some(snapshot) = snapshot {
+        let list = snapshot.manifest_list.as_deref();
         let list = list.ok_or_else(|| refuse("a snapshot with no manifest list"))?;
         files = entries(store, &layout, normal(list)).await?;
     }
-    let order =
-        ["last-sequence-number", "last-updated-ms"].map(|it| metadata[it].as_i64().unwrap_or(0));
+    let order = [metadata.last_sequence_number, metadata.last_updated_ms];
+    let left_behind = Some(metadata.other_references().join(", ")).filter(|it| !it.is_empty());
+    let left_behind = left_behind.map(|names| format!("tags and branches stay behind: {names}"));
     Ok(Inventory {
-        notes: Vec::new(),
         format: Format::Iceberg,
-        source: metadata["table-uuid"].as_str().unwrap_or(&root).to_owned(),
+        source: metadata.table_uuid.clone().unwrap_or_else(|| root.clone()),
         root,
-        version: current,
-        order: Some(order.into()),
-        last_id: schema::id(&metadata["last-column-id"]).unwrap_or(0),
-        stored: schema::stored(&metadata, &fields).map_err(|error| malformed(uri, error))?,
+        version: snapshot.map(|it| it.snapshot_id.0),
+        order: Some(order.map(Option::unwrap_or_default).into()),
+        last_id: metadata.last_column_id.unwrap_or(0),
+        stored: schema::stored(mapping, &fields),
         fields,
-        defaulted: Vec::new(),
         partitions: layout.partitions.clone(),
-        key,
+        other_partitions: layout.others.clone(),
+        key: schema.identifier_field_ids.clone().unwrap_or_default(),
+        settings,
         files,
-        warnings: layout.warnings.clone(),
+        warnings: remarks.untyped.warning().into_iter().chain(left_behind).collect(),
+        ..Inventory::default()
     })
-}
-
-fn parse(bytes: &[u8]) -> std::io::Result<Json> {
-    if !bytes.starts_with(&[0x1f, 0x8b]) {
-        return Ok(serde_json::from_slice(bytes)?);
-    }
-    let mut plain = Vec::new();
-    flate2::read::GzDecoder::new(bytes).read_to_end(&mut plain)?;
-    Ok(serde_json::from_slice(&plain)?)
 }
 
 /// The live data files of a snapshot, oldest first, each with its deleted rows.

@@ -5,71 +5,116 @@ use ledgerline::Result;
 use ledgerline_data::evolve::all_fields;
 use ledgerline_format::adoption::StoredField;
 use ledgerline_format::{ColumnId, Field, TimeUnit, Type};
+use serde::Deserialize;
 use serde_json::Value as Json;
 
-use crate::inventory::{decimal, refuse};
+use crate::inventory::{Untyped, decimal, refuse};
 
-pub fn items(json: &Json) -> impl Iterator<Item = &Json> + Clone {
-    json.as_array().into_iter().flatten()
+/// A schema, or the type of a field within one.
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct Struct {
+    pub schema_id: Option<i64>,
+    pub identifier_field_ids: Option<Vec<ColumnId>>,
+    fields: Vec<Member>,
 }
 
-pub fn id(json: &Json) -> Option<ColumnId> {
-    json.as_i64()?.try_into().ok().filter(|id| *id > 0)
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Member {
+    id: ColumnId,
+    name: String,
+    required: bool,
+    #[serde(rename = "type")]
+    kind: Json,
+    initial_default: Option<Json>,
+    write_default: Option<Json>,
 }
 
-/// A table's columns, and those that identify a row.
-pub fn current(metadata: &Json) -> Result<(Vec<Field>, Vec<ColumnId>)> {
-    let schema =
-        items(&metadata["schemas"]).find(|it| it["schema-id"] == metadata["current-schema-id"]);
-    let schema = schema.unwrap_or(&metadata["schema"]);
-    Ok((members(schema)?, items(&schema["identifier-field-ids"]).filter_map(id).collect()))
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase", rename_all_fields = "kebab-case")]
+enum Nested {
+    Struct(Struct),
+    List { element_id: ColumnId, element: Json, element_required: bool },
+    Map { key_id: ColumnId, key: Json, value_id: ColumnId, value: Json, value_required: bool },
+}
+
+/// An entry of a name mapping.
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct Mapped {
+    field_id: Option<ColumnId>,
+    names: Option<Vec<String>>,
+    fields: Option<Vec<Mapped>>,
+}
+
+/// What a schema says besides its fields.
+#[derive(Default)]
+pub struct Remarks {
+    /// The defaults that writers are to fill in.
+    pub rules: Vec<(String, String)>,
+    pub untyped: Untyped,
+}
+
+impl Struct {
+    pub fn fields(&self, remarks: &mut Remarks) -> Result<Vec<Field>> {
+        let mut fields = Vec::new();
+        for Member { id, name, required, kind, initial_default, write_default } in &self.fields {
+            if initial_default.is_some() {
+                return Err(refuse(format!("the initial-default of {name:?}")));
+            }
+            let rule = |default: &Json| (format!("write-default.{name}"), default.to_string());
+            remarks.rules.extend(write_default.as_ref().map(rule));
+            match kind.as_str() {
+                Some("unknown") => remarks.untyped.0.push(name.clone()),
+                _ => fields.push(field(name, *id, kind, *required, remarks)?),
+            }
+        }
+        Ok(fields)
+    }
 }
 
 /// Each field's id, and the names that it has in the files that have no ids.
-pub fn stored(metadata: &Json, fields: &[Field]) -> serde_json::Result<Vec<StoredField>> {
-    let text = metadata["properties"]["schema.name-mapping.default"].as_str().unwrap_or("[]");
-    let (mapping, mut names): (Json, _) = (serde_json::from_str(text)?, Vec::new());
-    let mut rest = Vec::from_iter(items(&mapping));
-    while let Some(entry) = rest.pop() {
-        let name = |name: &Json| Some((id(&entry["field-id"])?, name.as_str()?.to_owned()));
-        names.extend(items(&entry["names"]).filter_map(name));
-        rest.extend(items(&entry["fields"]));
+pub fn stored(mut mapping: Vec<Mapped>, fields: &[Field]) -> Vec<StoredField> {
+    let mut all = Vec::new();
+    while let Some(Mapped { field_id, names, fields }) = mapping.pop() {
+        all.extend(names.into_iter().flatten().filter_map(|name| Some((field_id?, name))));
+        mapping.extend(fields.into_iter().flatten());
     }
-    let mut names = names.into_iter().into_group_map();
+    let mut names = all.into_iter().into_group_map();
     let stored = |Field { id, .. }| StoredField {
         column: id,
         id: Some(id),
         names: names.remove(&id).unwrap_or_default(),
     };
-    Ok(all_fields(fields).into_iter().map(stored).collect())
+    all_fields(fields).into_iter().map(stored).collect()
 }
 
-fn members(json: &Json) -> Result<Vec<Field>> {
-    let member = |json: &Json| {
-        let name = json["name"].as_str().unwrap_or_default();
-        if !json["initial-default"].is_null() {
-            return Err(refuse(format!("the initial-default of {name:?}")));
-        }
-        field(name, &json["id"], &json["type"], json["required"] == true)
+fn field(
+    name: &str,
+    id: ColumnId,
+    json: &Json,
+    required: bool,
+    remarks: &mut Remarks,
+) -> Result<Field> {
+    if id <= 0 {
+        return Err(refuse(format!("the id {id} of {name:?}")));
+    }
+    let unknown = || refuse(format!("the type {json} of {name:?}"));
+    let kind = match json.as_str() {
+        Some(name) => primitive(name).ok_or_else(unknown)?,
+        None => match Nested::deserialize(json).map_err(|_| unknown())? {
+            Nested::Struct(members) => Type::Struct(members.fields(remarks)?),
+            Nested::List { element_id, element, element_required } => Type::List(
+                field("element", element_id, &element, element_required, remarks)?.into(),
+            ),
+            Nested::Map { key_id, key, value_id, value, value_required } => Type::Map {
+                key: field("key", key_id, &key, true, remarks)?.into(),
+                value: field("value", value_id, &value, value_required, remarks)?.into(),
+            },
+        },
     };
-    items(&json["fields"]).map(member).collect()
-}
-
-fn field(name: &str, number: &Json, kind: &Json, required: bool) -> Result<Field> {
-    let part = |name: &str| {
-        let required = name == "key" || kind[format!("{name}-required")] == true;
-        field(name, &kind[format!("{name}-id")], &kind[name], required).map(Box::new)
-    };
-    let uuid = kind == "uuid";
-    let kind = match kind["type"].as_str() {
-        Some("struct") => Type::Struct(members(kind)?),
-        Some("list") => Type::List(part("element")?),
-        Some("map") => Type::Map { key: part("key")?, value: part("value")? },
-        _ => (kind.as_str().and_then(primitive))
-            .ok_or_else(|| refuse(format!("the type {kind} of {name:?}")))?,
-    };
-    let id = id(number).ok_or_else(|| refuse(format!("the id {number} of {name:?}")))?;
-    Ok(Field { id, name: name.to_owned(), kind, nullable: !required, uuid })
+    Ok(Field { id, name: name.to_owned(), kind, nullable: !required, uuid: json == "uuid" })
 }
 
 fn primitive(name: &str) -> Option<Type> {

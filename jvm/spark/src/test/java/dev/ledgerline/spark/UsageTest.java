@@ -32,6 +32,17 @@ class UsageTest extends WithSpark {
   }
 
   @Test
+  void aDynamicOverwriteIsRefusedIfTheSourceOfAnAdoptionHadOtherPartitions() {
+    sql("CREATE TABLE t (id BIGINT, kg BIGINT) TBLPROPERTIES ('adopted-partitions' = 'id')");
+    sql("INSERT INTO t VALUES (1, 10), (2, 20)");
+    assertThatThrownBy(() -> overwrite(11, "partitionOverwriteMode", "dynamic").insertInto("t"))
+        .hasStackTraceContaining("adopted-partitions");
+    assertThatThrownBy(() -> spark.table("t").limit(1).writeTo("t").overwritePartitions())
+        .hasStackTraceContaining("adopted-partitions");
+    assertThat(sql("SELECT * FROM t")).containsExactly("1 10", "2 20");
+  }
+
+  @Test
   void whatIsNotHonouredIsRefusedByName() {
     final Table table = table("t", Fixtures.KEYED, 1, 10, 2, 20);
     for (String name :
