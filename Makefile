@@ -153,7 +153,7 @@ test-python: develop engines packages
 
 ## Lints the Java, and tests it against the debug library, and then each packaged jar alone.
 ## Two runs of Maven must not download at once.
-test-jvm: compile | engines $(MORE_ENGINES)
+test-jvm: compile packages | engines $(MORE_ENGINES)
 	time $(MAVEN) -Dnative=$(TARGET)/debug --threads 2 --fail-at-end spotless:check checkstyle:check test
 	time $(MAVEN) -Dnative=$(TARGET)/debug --threads 3 --fail-at-end -Pdist -Ddist=$(TARGET)/jars \
 		-Dtest=none -Dsurefire.failIfNoSpecifiedTests=false verify
@@ -165,13 +165,14 @@ test-engines: develop $(MORE_ENGINES) $(JAVA25_HOME)/bin/java
 $(CURDIR)/.tools/java25/lib/jvm/bin/java: | .tools/ready
 	micromamba create --quiet --yes --prefix $(CURDIR)/.tools/java25 --override-channels --channel conda-forge openjdk=25
 
-## Chromium for the console, Ceph for the bucket contract, libfaketime for wrong clocks, and promtool for the alerts.
+## Chromium for the console, Ceph for the bucket contract, libfaketime for wrong clocks, promtool for the alerts, and PostgreSQL for Debezium.
 ## Without one of them its tests fail in CI, and are skipped elsewhere.
 packages:
 	-command -v chromium || command -v chromium-browser || scripts/install-packages chromium
 	-hash radosgw ceph-mon ceph-osd curl || scripts/install-packages radosgw ceph-mon ceph-osd curl
 	-ls /usr/lib/*/faketime/libfaketimeMT.so.1 || scripts/install-packages libfaketime
 	-command -v promtool || scripts/install-packages promtool || scripts/install-packages prometheus
+	-ls /usr/lib/postgresql/*/bin/postgres || scripts/install-packages postgresql
 
 ## Spark, for examples/spark-submit, and Delta Lake for the tests of `adopt`.
 engines: .tools/ready .tools/jars/spark/ready .tools/jars/delta/ready

@@ -67,6 +67,8 @@ final class Cells {
       }
     } else if (value instanceof Map<?, ?> map) {
       map.forEach((name, member) -> members.put(String.valueOf(name), member));
+    } else if (value instanceof LogicalValue it) {
+      return members(what, it.plain());
     } else {
       throw new DataException(what + " must be a struct or a map, not " + kind(value));
     }
@@ -99,7 +101,8 @@ final class Cells {
       throw new DataException("\"" + field.getName() + "\" cannot be null");
     }
     try {
-      return value == null ? null : cell(field, field.getType(), value, keeps);
+      Object plain = value instanceof LogicalValue it ? it.as(field.getType()) : value;
+      return value == null ? null : cell(field, field.getType(), plain, keeps);
     } catch (ClassCastException
         | ArithmeticException
         | IllegalArgumentException
@@ -116,6 +119,9 @@ final class Cells {
   }
 
   private static String kind(Object value) {
+    if (value instanceof LogicalValue it) {
+      return it.name();
+    }
     return value instanceof JsonNumbers.Changed
         ? "number, of which the converter has lost digits: send it as text to a decimal column"
             + ", or with a schema whose type holds it"
@@ -158,7 +164,7 @@ final class Cells {
     };
   }
 
-  private static void require(boolean condition) {
+  static void require(boolean condition) {
     if (!condition) {
       throw new IllegalArgumentException();
     }
@@ -213,7 +219,7 @@ final class Cells {
     return ByteBuffer.wrap(value.getBytes(UTF_8));
   }
 
-  private static ByteBuffer bytes(Object value) {
+  static ByteBuffer bytes(Object value) {
     ByteBuffer given =
         value instanceof byte[] array ? ByteBuffer.wrap(array) : ((ByteBuffer) value).duplicate();
     return ByteBuffer.allocate(given.remaining()).put(given).flip();

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.RootAllocator;
@@ -20,8 +21,15 @@ import org.apache.arrow.vector.types.pojo.Field;
  * What one record does to a table.
  *
  * @param cells by column, as {@link Cells} gives them; one that the record leaves out is absent
+ * @param unchanged the columns that it leaves out since only the old row has their values
+ * @param hasOtherKey whether the record's key is not that of the row in its value
  */
-record Change(Columns columns, Map<String, Object> cells, boolean deletes) {
+record Change(
+    Columns columns,
+    Map<String, Object> cells,
+    boolean deletes,
+    Set<String> unchanged,
+    boolean hasOtherKey) {
   private static final String DELETED = "_ledgerline_deleted";
 
   /** The core's column for the paths that each row leaves out, parted by two zero bytes. */
@@ -33,6 +41,10 @@ record Change(Columns columns, Map<String, Object> cells, boolean deletes) {
    * @param within the names of the structs around it, each followed by a zero byte
    */
   record Omission(String within, Field field) {}
+
+  Change(Columns columns, Map<String, Object> cells, boolean deletes) {
+    this(columns, cells, deletes, Set.of(), false);
+  }
 
   /** Writes changes in their order. They must have been converted for these columns. */
   static void write(Columns columns, List<Change> changes, TransactionTable table) {

@@ -1,11 +1,17 @@
 package dev.ledgerline.connect;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import dev.ledgerline.Destination;
 import dev.ledgerline.Lake;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -15,48 +21,96 @@ import org.apache.kafka.connect.sink.SinkRecord;
 
 /** A table's columns at one time, and what a record means for them. */
 record Columns(Schema schema, List<String> key) {
+  private static final ObjectReader WHOLE_TEXT =
+      Written.JSON.reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
   static Columns of(Lake lake, Destination destination) {
     return new Columns(destination.schema(lake), destination.settings(lake).key());
   }
 
   /** It throws {@link DataException} unless the table is sure to take the record. */
-  Change convert(SinkRecord record, boolean isTransformed) {
-    boolean deletes = record.value() == null;
-    if (deletes && key.isEmpty()) {
-      throw new DataException("a tombstone needs a table with a key");
-    }
-    var original = Worker.original(record);
-    Object rawKey = original.map(it -> it.key()).orElse(null);
-    Object rawValue = original.map(it -> it.value()).orElse(null);
-    Object value = JsonNumbers.mark(record.value(), rawValue, record.valueSchema(), isTransformed);
-    var given = new HashMap<>(deletes ? Map.of() : Cells.members("the record's value", value));
-    for (String column : key) {
-      if (given.get(column) == null) {
-        Object parts = JsonNumbers.mark(record.key(), rawKey, record.keySchema(), isTransformed);
-        if (isTransformed) {
-          // The key may have been made from the value.
-          parts = JsonNumbers.mark(parts, rawValue, record.valueSchema(), true);
-        }
-        given.put(column, fromKey(parts, schema.findField(column)));
+  Change convert(SinkRecord record, Decoder decoder) {
+    Object value = decoder.value(record);
+    Object recordKey = key.isEmpty() ? null : parts(decoder.key(record));
+    // A table that has an event's own fields stores events as they are.
+    if (Debezium.isEvent(record) && !(has("op") && has("after"))) {
+      value = Debezium.rowOf(record, Cells.members("the event", value));
+      if (!(recordKey instanceof Map<?, ?> parts && parts.keySet().equals(Set.copyOf(key)))) {
+        throw BadRecords.intolerable(
+            record,
+            "a change event needs a table whose key has the columns of the record's key. Give the"
+                + " table its source's key, and set a key.converter that reads it");
       }
     }
-    List<Field> wanted =
-        schema.getFields().stream().filter(it -> !deletes || key.contains(it.getName())).toList();
-    return new Change(this, Cells.convertMembers(wanted, given, !key.isEmpty()), deletes);
+    if (key.isEmpty()) {
+      if (value == null) {
+        throw new DataException("a tombstone needs a table with a key");
+      }
+      var given = Cells.members("the record's value", value);
+      return new Change(this, Cells.convertMembers(schema.getFields(), given, false), false);
+    }
+    return value == null ? new Change(this, keyCells(recordKey), true) : upsert(value, recordKey);
   }
 
-  private Object fromKey(Object given, Field column) {
-    boolean hasParts = given instanceof Struct || given instanceof Map;
+  private boolean has(String column) {
+    return schema.getFields().stream().anyMatch(it -> it.getName().equals(column));
+  }
+
+  private Change upsert(Object value, Object recordKey) {
+    Map<String, Object> given = Cells.members("the record's value", value);
+    Set<String> unchanged =
+        given.keySet().stream()
+            .filter(it -> Debezium.isUnchanged(given.get(it)) && has(it))
+            .collect(Collectors.toSet());
+    given.keySet().removeAll(unchanged);
+    for (String column : key) {
+      given.computeIfAbsent(column, it -> fromKey(recordKey, it));
+    }
+    var cells = Cells.convertMembers(schema.getFields(), given, true);
+    return new Change(this, cells, false, unchanged, recordKey != null && !names(recordKey, cells));
+  }
+
+  /** Whether a tombstone with this key would delete this row. */
+  private boolean names(Object recordKey, Map<String, Object> row) {
+    try {
+      return row.entrySet().containsAll(keyCells(recordKey).entrySet());
+    } catch (DataException unreadable) {
+      return false;
+    }
+  }
+
+  private Map<String, Object> keyCells(Object recordKey) {
+    var given = new HashMap<String, Object>();
+    key.forEach(it -> given.put(it, fromKey(recordKey, it)));
+    List<Field> fields = key.stream().map(schema::findField).toList();
+    return Cells.convertMembers(fields, given, true);
+  }
+
+  /** A key that {@code StringConverter} has read may be a JSON object of the key's columns. */
+  private Object parts(Object recordKey) {
+    if (recordKey instanceof String text && text.stripLeading().startsWith("{")) {
+      try {
+        JsonNode root = WHOLE_TEXT.readTree(text);
+        JsonNode object = root.has("schema") && root.has("payload") ? root.get("payload") : root;
+        return key.stream().allMatch(object::has)
+            ? Written.JSON.treeToValue(object, Map.class)
+            : text;
+      } catch (JsonProcessingException | NumberFormatException notJson) {
+        return text;
+      }
+    }
+    return recordKey instanceof Struct ? Cells.members("the record's key", recordKey) : recordKey;
+  }
+
+  private Object fromKey(Object given, String column) {
     Object value =
-        hasParts
-            ? Cells.members("the record's key", given).get(column.getName())
-            : key.size() == 1 ? given : null;
+        given instanceof Map<?, ?> parts ? parts.get(column) : key.size() == 1 ? given : null;
     if (value == null) {
-      throw new DataException("the record has no value for the key \"" + column.getName() + "\"");
+      throw new DataException("the record has no value for the key \"" + column + "\"");
     }
     // Keys are often read by StringConverter.
     boolean isDigits = value instanceof String text && text.matches("-?\\d{1,20}");
-    return isDigits && column.getType() instanceof ArrowType.Int
+    return isDigits && schema.findField(column).getType() instanceof ArrowType.Int
         ? new BigDecimal((String) value)
         : value;
   }

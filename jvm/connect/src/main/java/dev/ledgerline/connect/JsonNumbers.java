@@ -1,12 +1,8 @@
 package dev.ledgerline.connect;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static dev.ledgerline.connect.Written.UNKNOWN;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
@@ -18,8 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
-import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
 
 /**
@@ -27,17 +21,8 @@ import org.apache.kafka.connect.data.Struct;
  * schema. With no schema it makes a double of a fraction, and keeps the low 64 bits of an integer.
  */
 final class JsonNumbers {
-  /** Like the converter, it reads one value and ignores what follows. */
-  private static final ObjectMapper JSON =
-      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
-
-  private static final JsonNode UNKNOWN = MissingNode.getInstance();
-
   /** No two numbers of so many digits give the same double. */
   private static final MathContext SURE_DIGITS = new MathContext(15);
-
-  /** With no schema, only a number with many digits or a long exponent can have changed. */
-  private static final Pattern LONG_NUMBER = Pattern.compile("\\d([\\d.]{15}|[eE][-+]?\\d{3})");
 
   /**
    * Stands for a number that has lost digits.
@@ -66,63 +51,36 @@ final class JsonNumbers {
    *
    * @param isTransformed whether a number may have moved, so that only its value can tell it
    */
-  static Object mark(Object converted, Object original, Schema schema, boolean isTransformed) {
-    JsonNode root = original instanceof byte[] bytes ? parse(bytes, schema != null) : UNKNOWN;
-    if (root.isMissingNode()) {
-      return converted;
-    }
-    boolean isEnvelope = schema != null && root.has("schema") && root.has("payload");
-    JsonNode payload = isEnvelope ? root.get("payload") : root;
+  static Object mark(Object converted, Written written, boolean isTransformed) {
     var numbers = new JsonNumbers();
-    numbers.search(payload, isEnvelope ? root.get("schema") : UNKNOWN);
+    numbers.search(written);
     return numbers.suspects.isEmpty() && numbers.intact.isEmpty()
         ? converted
-        : numbers.replace(converted, isTransformed ? UNKNOWN : payload);
+        : numbers.replace(converted, isTransformed ? UNKNOWN : written.payload());
   }
 
-  private static JsonNode parse(byte[] original, boolean hasSchema) {
-    // The converter also reads UTF-16 and UTF-32, which have zero bytes between the digits.
-    String text = new String(original, ISO_8859_1).replace("\0", "");
-    boolean mayDiffer = (hasSchema && text.contains("payload")) || LONG_NUMBER.matcher(text).find();
-    try {
-      return mayDiffer ? JSON.readTree(original) : UNKNOWN;
-    } catch (IOException | NumberFormatException notJson) {
-      return UNKNOWN;
-    }
-  }
-
-  private void search(JsonNode node, JsonNode schema) {
+  private void search(Written written) {
+    JsonNode node = written.payload();
     if (node.isNull() || node.isMissingNode()) {
       return;
     }
-    switch (schema.path("type").asText()) {
+    switch (written.schema().path("type").asText()) {
       case "int8" -> compare(node, (byte) node.intValue());
       case "int16" -> compare(node, (short) node.intValue());
       case "int32" -> compare(node, node.intValue());
       case "int64" -> compare(node, node.longValue());
       case "float" -> compare(node, node.floatValue());
       case "double" -> compare(node, node.doubleValue());
-      case "array" -> node.forEach(it -> search(it, schema.path("items")));
-      case "struct" ->
-          schema.path("fields").forEach(it -> search(node.path(it.path("field").asText()), it));
-      case "map" -> {
-        for (JsonNode entry : node) {
-          search(node.isArray() ? entry.path(0) : UNKNOWN, schema.path("keys"));
-          search(node.isArray() ? entry.path(1) : entry, schema.path("values"));
-        }
-      }
       case "" -> {
         if (node.isIntegralNumber()) {
           compare(node, node.longValue());
         } else if (node.isNumber()) {
           compare(node, node.doubleValue());
         } else {
-          node.forEach(it -> search(it, UNKNOWN));
+          node.forEach(it -> search(new Written(UNKNOWN, it)));
         }
       }
-      default -> {
-        // A decimal is read exactly, and the other types are not numbers.
-      }
+      default -> written.parts().forEach(this::search);
     }
   }
 

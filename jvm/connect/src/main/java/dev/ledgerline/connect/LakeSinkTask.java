@@ -48,6 +48,7 @@ public final class LakeSinkTask extends SinkTask {
   private Worker worker;
   private Positions positions;
   private Group group;
+  private Decoder decoder;
   private BadRecords badRecords;
   private Lake lake;
   private TableNames names;
@@ -59,7 +60,8 @@ public final class LakeSinkTask extends SinkTask {
     config = new SinkConfig(given);
     worker = new Worker(context);
     positions = new Positions(worker);
-    config.refuseAutoCommit(worker.consumerSettings());
+    config.refuseAutoCommit(worker.settings("consumer."));
+    decoder = config.decoder(worker);
     badRecords = new BadRecords(context.errantRecordReporter(), config.toleratesBadRecords());
     lake = config.open();
     names = new TableNames(lake);
@@ -94,7 +96,7 @@ public final class LakeSinkTask extends SinkTask {
     TableBuffer buffer =
         tables.computeIfAbsent(
             config.table(record.topic()),
-            name -> new TableBuffer(lake, names, name, config, badRecords));
+            name -> new TableBuffer(lake, names, name, config, decoder, badRecords));
     buffer.add(record, worker.topicId(record.originalTopic()));
     group.expect(buffer.table(), Place.partitionOf(record), record.originalKafkaOffset());
   }

@@ -47,12 +47,18 @@ final class Lane {
 
   /** Takes the next record, or passes it if it is bad and that is tolerated. */
   void add(SinkRecord record, String topicId, Function<SinkRecord, Change> convert) {
+    Place next = reached.after(record, topicId);
     try {
-      entries.add(new Entry(record, convert.apply(record), reached));
+      Change change = convert.apply(record);
+      if (change.deletes()) {
+        reached.requireRowKeys(record);
+      }
+      entries.add(new Entry(record, change, reached));
+      next = change.hasOtherKey() ? next.withOtherKey(record) : next;
     } catch (DataException error) {
       reports.add(badRecords.report(record, error));
     }
-    reached = reached.after(record, topicId);
+    reached = next;
   }
 
   void skip(SinkRecord record, String table) {

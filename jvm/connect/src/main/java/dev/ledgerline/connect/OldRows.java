@@ -11,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FieldVector;
@@ -32,9 +33,9 @@ final class OldRows {
   /** By key, the paths of the structs that are not null. The empty path is the row's own. */
   private final Map<List<Object>, Set<String>> present = new HashMap<>();
 
-  /** Whether a change leaves out a required value. */
+  /** Whether a change leaves out a value that must not become null. */
   static boolean areNeededBy(Change change) {
-    return required(change).findAny().isPresent();
+    return !change.unchanged().isEmpty() || required(change).findAny().isPresent();
   }
 
   private static Stream<Change.Omission> required(Change change) {
@@ -82,6 +83,11 @@ final class OldRows {
   /** Notes the next change and gives it back, or throws {@link DataException} if it is bad. */
   Change follow(Change change) {
     Set<String> paths = present.computeIfAbsent(keys.get(change), it -> new HashSet<>());
+    if (!change.unchanged().isEmpty() && paths.isEmpty()) {
+      throw new DataException(
+          "the database did not send %s, and the table has no row to keep that from. %s"
+              .formatted(new TreeSet<>(change.unchanged()), Debezium.TO_SEND_ALL));
+    }
     for (Change.Omission it : required(change).toList()) {
       if (!paths.contains(it.within())) {
         throw new DataException(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -22,6 +23,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
  *   <li>{@code gps-0/time/ID} is the latest time of any record, or 0 if none had one. Its name has
  *       the topic's id, or ends at {@code time} if that was not known.
  *   <li>{@code gps-0/reset} is there while a reset may have been meant for this partition too.
+ *   <li>{@code gps-0/other-key} is the offset of the first record whose key was not its row's.
  *   <li>{@code gps-0/start/ID} is where the connector started by time, until a record is saved.
  *   <li>{@code gps-0/was} and the like hold all those after a change of offsets, which may fail.
  *   <li>{@code gps-0/set} is the offset that this change asked for, if it was no reset.
@@ -40,6 +42,7 @@ record Place(TopicPartition partition, Map<String, Long> held) {
   private static final String NEXT = "";
   private static final String TIME = "/time";
   private static final String RESET = "/reset";
+  private static final String OTHER_KEY = "/other-key";
   private static final String START = "/start";
   private static final String SET = "/set";
   private static final String WAS = "/was";
@@ -196,7 +199,28 @@ record Place(TopicPartition partition, Map<String, Long> held) {
     String known = id == null ? topicId() : id;
     String time = withId(TIME, known);
     long newest = Math.max(newest(), record.timestamp() == null ? 0 : record.timestamp());
-    return new Place(partition, Map.of(NEXT, record.originalKafkaOffset() + 1, time, newest));
+    var next = new HashMap<>(held);
+    next.keySet().retainAll(Set.of(OTHER_KEY));
+    next.putAll(Map.of(NEXT, record.originalKafkaOffset() + 1, time, newest));
+    return new Place(partition, next);
+  }
+
+  Place withOtherKey(SinkRecord record) {
+    var marked = new HashMap<>(held);
+    marked.putIfAbsent(OTHER_KEY, record.originalKafkaOffset());
+    return new Place(partition, marked);
+  }
+
+  /** Fails unless a tombstone's key can be taken for that of a row. */
+  void requireRowKeys(SinkRecord tombstone) {
+    if (held.containsKey(OTHER_KEY)) {
+      throw BadRecords.intolerable(
+          tombstone,
+          ("it is not known which row this deletes, since the key of the record at %s was not the"
+                  + " table's key in its value. Set a key.converter that reads the table's key, or"
+                  + " filter out tombstones. %sthe partition's offset to %s to go on")
+              .formatted(held.get(OTHER_KEY), HOW_TO_SET, tombstone.originalKafkaOffset()));
+    }
   }
 
   Map<String, Move> movesTo(Place to) {

@@ -3,10 +3,12 @@ package dev.ledgerline.connect;
 import dev.ledgerline.Lake;
 import dev.ledgerline.LakeOptions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -23,6 +25,13 @@ final class SinkConfig extends AbstractConfig {
   private static final String TABLE = "lake.table";
   private static final String WRITER = "lake.writer";
   private static final String INTERVAL = "lake.commit.interval.ms";
+  private static final String CONVERTER = "value.converter";
+  private static final String REPLACES_NULLS = "replace.null.with.default";
+
+  /** Kafka's transforms that leave keys and values as they are. */
+  private static final Pattern KEEPS_VALUES =
+      Pattern.compile(
+          "org\\.apache\\.kafka\\.connect\\.transforms\\.(RegexRouter|TimestampRouter|Filter)");
 
   static final ConfigDef DEFINITION =
       new ConfigDef()
@@ -93,8 +102,30 @@ final class SinkConfig extends AbstractConfig {
     return getString(TABLE) == null && hasTransforms();
   }
 
-  boolean hasTransforms() {
+  private boolean hasTransforms() {
     return !setting("transforms").isEmpty();
+  }
+
+  Decoder decoder(Worker worker) {
+    var defaulting = new ArrayList<String>();
+    // A converter has the settings that stand beside its class.
+    Map<String, Object> converter =
+        setting(CONVERTER).isEmpty()
+            ? worker.settings(CONVERTER + ".")
+            : originalsWithPrefix(CONVERTER + ".");
+    if (!converter.containsKey(REPLACES_NULLS)) {
+      defaulting.add(CONVERTER + "." + REPLACES_NULLS);
+    }
+    worker.transformsWith(REPLACES_NULLS).stream()
+        .map(alias -> "transforms." + alias + "." + REPLACES_NULLS)
+        .filter(it -> setting(it).isEmpty())
+        .forEach(defaulting::add);
+    boolean isTransformed =
+        hasTransforms()
+            && Stream.of(setting("transforms").split(","))
+                .map(alias -> setting("transforms." + alias.strip() + ".type"))
+                .anyMatch(type -> !KEEPS_VALUES.matcher(type).matches());
+    return new Decoder(isTransformed, defaulting);
   }
 
   /** Fails if the consumer would pass records that no table has yet. */

@@ -53,7 +53,7 @@ final class Starts {
     this.worker = worker;
     this.config = config;
     places = new Places(lake, config.writer());
-    age = config.ageOfFirstRecords(worker.consumerSettings());
+    age = config.ageOfFirstRecords(worker.settings("consumer."));
     if (goByTime()) {
       // By duration, the consumer would take no position until a record came.
       worker.resetToEarliest();

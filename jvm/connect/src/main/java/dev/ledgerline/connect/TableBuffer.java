@@ -43,17 +43,26 @@ final class TableBuffer {
   private final TableNames names;
   private final Table table;
   private final String writer;
-  private final boolean isTransformed;
+  private final Decoder decoder;
   private final BadRecords badRecords;
   private final Map<TopicPartition, Lane> lanes = new HashMap<>();
   private Columns columns;
   private boolean areColumnsFresh = true;
 
-  TableBuffer(Lake lake, TableNames names, String name, SinkConfig config, BadRecords badRecords) {
+  /** The version at which it last read old rows. */
+  private long oldRowsVersion;
+
+  TableBuffer(
+      Lake lake,
+      TableNames names,
+      String name,
+      SinkConfig config,
+      Decoder decoder,
+      BadRecords badRecords) {
     this.lake = lake;
     this.names = names;
     writer = config.writer();
-    isTransformed = config.hasTransforms();
+    this.decoder = decoder;
     this.badRecords = badRecords;
     table = names.find(name);
     use(table.destination());
@@ -104,7 +113,7 @@ final class TableBuffer {
 
   private boolean fits(SinkRecord record) {
     try {
-      return !OldRows.areNeededBy(columns.convert(record, isTransformed));
+      return !OldRows.areNeededBy(columns.convert(record, decoder));
     } catch (DataException error) {
       return false;
     }
@@ -112,13 +121,13 @@ final class TableBuffer {
 
   private Change convert(SinkRecord record) {
     try {
-      return columns.convert(record, isTransformed);
+      return columns.convert(record, decoder);
     } catch (DataException error) {
       if (areColumnsFresh) {
         throw error;
       }
       refresh();
-      return columns.convert(record, isTransformed);
+      return columns.convert(record, decoder);
     }
   }
 
@@ -181,6 +190,7 @@ final class TableBuffer {
     if (convertAgain(due).stream().anyMatch(OldRows::areNeededBy)) {
       try (TableView view = table.latest()) {
         use(view.destination());
+        oldRowsVersion = view.version();
         var old = new OldRows(view, columns, convertAgain(due));
         due.forEach(lane -> lane.revise((record, change) -> old.follow(change)));
       }
@@ -190,8 +200,7 @@ final class TableBuffer {
 
   private List<Change> convertAgain(List<Lane> due) {
     for (Lane lane : due) {
-      lane.revise(
-          (record, it) -> it.columns() == columns ? it : columns.convert(record, isTransformed));
+      lane.revise((record, it) -> it.columns() == columns ? it : columns.convert(record, decoder));
     }
     return changesOf(due);
   }
@@ -210,7 +219,9 @@ final class TableBuffer {
     try (Transaction transaction = lake.transaction()) {
       TransactionTable joined = transaction.join(table);
       if (!changes.isEmpty()) {
-        Change.write(columns, changes, joined);
+        // The core would give null to an unchanged column whose row has gone meanwhile.
+        boolean needsOldRows = changes.stream().anyMatch(it -> !it.unchanged().isEmpty());
+        Change.write(columns, changes, needsOldRows ? joined.since(oldRowsVersion) : joined);
       }
       joined.moveOffsets(writer, moves);
       transaction.commit();

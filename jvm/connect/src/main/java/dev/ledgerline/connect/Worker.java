@@ -1,6 +1,7 @@
 package dev.ledgerline.connect;
 
 import java.lang.reflect.Field;
+import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.apache.kafka.connect.transforms.Transformation;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,11 +61,27 @@ final class Worker {
     }
   }
 
-  /** What the worker sets for all its consumers. */
-  Map<String, Object> consumerSettings() {
+  /** The worker's own settings that begin with a prefix, without it. */
+  Map<String, Object> settings(String prefix) {
     return read(AbstractConfig.class, context, "sinkTask", "workerConfig")
-        .map(it -> it.originalsWithPrefix("consumer."))
+        .map(it -> it.originalsWithPrefix(prefix))
         .orElse(Map.of());
+  }
+
+  /** The aliases of the connector's transforms that have a certain setting. */
+  List<String> transformsWith(String setting) {
+    List<?> stages =
+        read(List.class, context, "sinkTask", "transformationChain", "transformationStages")
+            .orElse(List.of());
+    return stages.stream()
+        .filter(
+            stage ->
+                read(Transformation.class, stage, "transformationPlugin", "instance")
+                    .map(it -> it.config())
+                    .filter(it -> it.names().contains(setting))
+                    .isPresent())
+        .flatMap(stage -> read(String.class, stage, "transformAlias").stream())
+        .toList();
   }
 
   /** A record as it was before the converters. */
@@ -75,18 +93,18 @@ final class Worker {
   private static <T> Optional<T> read(Class<T> type, Object start, String... path) {
     Optional<Object> found = Optional.ofNullable(start);
     for (String name : path) {
-      found = found.map(it -> field(it, name));
+      found = found.map(it -> field(it, it.getClass(), name));
     }
     return found.filter(type::isInstance).map(type::cast);
   }
 
-  private static Object field(Object owner, String name) {
+  private static Object field(Object owner, Class<?> type, String name) {
     try {
-      Field field = owner.getClass().getDeclaredField(name);
+      Field field = type.getDeclaredField(name);
       field.setAccessible(true);
       return field.get(owner);
     } catch (ReflectiveOperationException absent) {
-      return null;
+      return type.getSuperclass() == null ? null : field(owner, type.getSuperclass(), name);
     }
   }
 }

@@ -47,13 +47,6 @@ class OffsetsTest extends WithWorker {
     drain();
   }
 
-  private void setOffset(String topic, Long offset) throws Exception {
-    var one = JSON.createObjectNode();
-    one.putPOJO("partition", Map.of("kafka_topic", topic, "kafka_partition", 0));
-    one.putPOJO("offset", offset == null ? null : Map.of("kafka_offset", offset));
-    rest("PATCH", "offsets", Map.of("offsets", List.of(one)));
-  }
-
   private void resume() throws Exception {
     rest("PUT", "resume", null);
     drain();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -14,10 +15,13 @@ import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.json.JsonConverter;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What JSON records leave in a table, through a real worker. */
 class RecordsTest extends WithWorker {
@@ -163,6 +167,93 @@ class RecordsTest extends WithWorker {
     assertThat(Fixtures.rows(table))
         .containsExactlyInAnyOrder(
             "1767945600.12345600 null", "1767945600123456.00000000 null", "0.10000000 0.1");
+  }
+
+  private Table createParcels() {
+    var fields =
+        List.of(Field.nullable("id", new ArrowType.Utf8()), Field.nullable("kg", Fixtures.LONG));
+    return lake.createTable(name, new Schema(fields), Fixtures.KEYED);
+  }
+
+  @Test
+  void onlyTombstonesDeleteAndTheirKeysMayBeJson() throws Exception {
+    final Table table = createParcels();
+    connectWithDeadLetters();
+    for (String id : List.of("P1", "P2", "P3")) {
+      produce(name, null, "{\"id\": \"" + id + "\"}", "{\"id\": \"" + id + "\", \"kg\": 7}");
+    }
+    produce(name, null, "{\"other\": 1}", "{\"kg\": 8}");
+    produce(name, null, "{\"id\":\"P1\"}", null);
+    produce(name, null, "P2", "");
+    produce(name, null, "P3", " \n");
+    drain();
+    assertThat(Fixtures.rows(table)).containsExactly("P2 7", "P3 7", "{\"other\": 1} 8");
+    assertThat(deadLetters()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Struct{id=P1}", "\"P1\"", "P2"})
+  void tombstonesFailTheTaskOnceKeysHaveDiffered(String key) throws Exception {
+    final Table table = createParcels();
+    connectWithDeadLetters();
+    produce(name, null, key, "{\"id\": \"P1\", \"kg\": 7}");
+    produce(name, null, "P2", "{\"id\": \"P2\", \"kg\": 8}");
+    drain();
+    stop();
+    produce(name, null, key, null);
+    rest("PUT", "resume", null);
+    assertThat(awaitFailure()).contains("offset 2 of", "record at 0", "key.converter");
+    assertThat(Fixtures.rows(table)).containsExactly("P1 7", "P2 8");
+  }
+
+  private static String weighed(String id, String kg) {
+    return "{'schema': {'type': 'struct', 'fields': [{'field': 'id', 'type': 'string'},"
+        + " {'field': 'kg', 'type': 'int64', 'optional': true, 'default': 5}]},"
+        + " 'payload': {'id': '%s'%s}}".formatted(id, kg == null ? "" : ", 'kg': " + kg);
+  }
+
+  @Test
+  void nullsAreNotReplacedByDefaults() throws Exception {
+    final Table table = createParcels();
+    connect(Map.of("value.converter.schemas.enable", "true"));
+    send(weighed("P1", "null"), weighed("P2", "5"), weighed("P3", null));
+    assertThat(Fixtures.rows(table)).containsExactly("P1 null", "P2 5", "P3 5");
+  }
+
+  @Test
+  void nullsThatTransformsMayReplaceFailTheTask() throws Exception {
+    final Table table = createParcels();
+    var settings =
+        new HashMap<>(
+            Map.of(
+                "errors.tolerance", "all",
+                "value.converter.schemas.enable", "true",
+                "transforms", "r",
+                "transforms.r.type", "org.apache.kafka.connect.transforms.ReplaceField$Value",
+                "transforms.r.exclude", "other"));
+    connect(settings);
+    send(weighed("P1", "5"));
+    produce(name, null, null, weighed("P1", "null").replace('\'', '"'));
+    var replacing =
+        List.of(
+            "value.converter.replace.null.with.default", "transforms.r.replace.null.with.default");
+    assertThat(awaitFailure()).contains(replacing);
+    stop();
+    replacing.forEach(it -> settings.put(it, "false"));
+    connect(settings);
+    rest("PUT", "resume", null);
+    drain();
+    assertThat(Fixtures.rows(table)).containsExactly("P1 null");
+  }
+
+  /** No sink can tell such a record from one whose value was the default. */
+  @Test
+  void kafkasConverterWritesDefaultsForNullsAtTheSource() throws Exception {
+    try (var converter = new JsonConverter()) {
+      converter.configure(Map.of("schemas.enable", "false"), false);
+      var schema = SchemaBuilder.int64().optional().defaultValue(5L).build();
+      assertThat(converter.fromConnectData(name, schema, null)).asString().isEqualTo("5");
+    }
   }
 
   /** A known issue, which is expected to fail: it is aborted while the record is refused. */

@@ -102,8 +102,7 @@ abstract class WithWorker {
     insist(() -> admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get());
   }
 
-  private static HttpResponse<String> request(String method, String path, Object body)
-      throws Exception {
+  static HttpResponse<String> request(String method, String path, Object body) throws Exception {
     String text = body == null ? "" : JSON.writeValueAsString(body);
     var request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/" + path))
@@ -128,6 +127,13 @@ abstract class WithWorker {
     settings.put("consumer.override.fetch.max.wait.ms", "20");
     settings.putAll(more);
     rest("PUT", "config", settings);
+  }
+
+  void setOffset(String topic, Long offset) throws Exception {
+    var one = JSON.createObjectNode();
+    one.putPOJO("partition", Map.of("kafka_topic", topic, "kafka_partition", 0));
+    one.putPOJO("offset", offset == null ? null : Map.of("kafka_offset", offset));
+    rest("PATCH", "offsets", Map.of("offsets", List.of(one)));
   }
 
   JsonNode task() throws Exception {
