@@ -13,7 +13,7 @@ GOLDEN = Path(__file__).parents[3] / "tests/golden"
 # Imported files and the cache for engines hold their addresses, so the lake must go back here.
 PREFIX = "corvid/golden"
 URI, IMPORTS = f"s3://{PREFIX}/lake", f"s3://{PREFIX}/imports"
-BACKUP = f"s3://{PREFIX}/backup"
+BACKUP, TAKEN = f"s3://{PREFIX}/backup", f"s3://{PREFIX}/taken"
 
 
 def store():
