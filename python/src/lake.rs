@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline::{
-    BackupOptions, ImportOptions, Options, Surroundings, TableId, TableOptions, Time, VacuumOptions,
+    BackupOptions, Options, Surroundings, TableId, TableOptions, Time, VacuumOptions,
 };
+use ledgerline_adopt::ImportOptions;
 use ledgerline_adopt::{AdoptOptions, adopt};
 use ledgerline_cli::Progress;
 use ledgerline_sql::Session;
@@ -217,8 +218,12 @@ impl Lake {
         let progress = Progress::new("importing").callback();
         let lake = self.labelled(labels)?;
         json(match folder {
-            Some(folder) => run(py, lake.import(table, folder, &options, progress))?,
-            None => run(py, lake.import_files(table, &files, &options, progress))?,
+            Some(folder) => {
+                run(py, ledgerline_adopt::import(&lake, table, folder, &options, progress))?
+            }
+            None => {
+                run(py, ledgerline_adopt::import_files(&lake, table, &files, &options, progress))?
+            }
         })
     }
 

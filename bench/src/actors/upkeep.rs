@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::FutureExt;
-use ledgerline::{
-    CompactOptions, CompactReport, Lake, MaintainReport, VacuumOptions, VacuumReport,
-};
+use ledgerline::{CompactOptions, CompactReport, Lake, VacuumOptions, VacuumReport};
+use ledgerline_maintain::{MaintainReport, Maintainer};
 
 use super::{Process, together};
 use crate::record::{Chore, Record};
@@ -27,7 +26,7 @@ pub async fn upkeep(process: &Arc<Process>) -> Result<()> {
 
 /// All that it did is written down at the end, as one compaction and one cleanup.
 async fn maintain(process: Arc<Process>) -> Result<()> {
-    let (plan, maintainer) = (&process.plan, process.cleaners_lake()?.maintainer());
+    let (plan, maintainer) = (&process.plan, Maintainer::new(&process.cleaners_lake()?));
     let (began, end) = (plan.now(), plan.sleep_until(plan.workload.duration_s));
     let failure = process.in_time(maintainer.run(end)).await.err();
     let MaintainReport { compaction, vacuum, failures, .. } = maintainer.report();

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use ledgerline::Maintainer;
+use ledgerline_maintain::Maintainer;
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -28,7 +28,7 @@ pub async fn idle(Args { tables, seconds }: Args, settings: &[String]) -> Result
     preload(&site.workload, site.store.connect()?).await?;
     site.slow_down().await?;
     let meter = Meter::default();
-    let maintainer = open(meter.wrap(site.store.connect()?)).maintainer();
+    let maintainer = Maintainer::new(&open(meter.wrap(site.store.connect()?)));
     let watch = watch(&maintainer, &meter, tables, Duration::from_secs(seconds));
     maintainer.run(watch).await?;
     Ok(())

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, StringArray};
 use arrow::datatypes::{DataType, Field as ArrowField, Fields};
 use itertools::Itertools;
-use ledgerline::{Definition, Error, Result, sources};
+use ledgerline::{Definition, Error, Result};
 use ledgerline_data::adopted::{Outline, parse_value};
 use ledgerline_data::extension::json_as_text;
 use ledgerline_data::foreign::{are_alike, merge_as_spelt};
@@ -16,6 +16,7 @@ use ledgerline_format::{Field, Location, Transform, Type, Value};
 use percent_encoding::percent_decode_str;
 
 use crate::AdoptOptions;
+use crate::import::sources;
 use crate::inventory::{Entry, Format, Inventory, malformed, misfit, refuse, unreadable};
 use crate::store::Store;
 use crate::sync::Before;

@@ -4,11 +4,14 @@
 //! inventory's columns, `inspect` reads the end of each file, `misread` refuses those that would give other
 //! values, and `sync` works out the commit that leaves the table with exactly the source's rows.
 //! `seal` reads its new files through. `spec/adoption.md` has the rules.
+//!
+//! [`import`] adds plain Parquet files in the same way.
 
 mod define;
 mod delta;
 mod hive;
 mod iceberg;
+mod import;
 mod inspect;
 mod inventory;
 mod misread;
@@ -22,10 +25,12 @@ use std::sync::Arc;
 
 use arrow::datatypes::Fields;
 use futures::future::BoxFuture;
-use ledgerline::{Error, Lake, Result, TableOptions, Version, sources};
+use ledgerline::{Error, Lake, Result, TableOptions, Version};
 use ledgerline_format::{Basis, Change, Filter};
 use serde::Serialize;
 
+use crate::import::sources;
+pub use crate::import::{ImportOptions, ImportReport, import, import_files};
 use crate::inventory::Inventory;
 use crate::store::Store;
 use crate::sync::Before;
@@ -176,4 +181,8 @@ async fn take_in(
         }
     };
     Ok(report)
+}
+
+fn invalid(problem: impl std::fmt::Display) -> Error {
+    Error::InvalidInput(problem.to_string())
 }

@@ -1,11 +1,12 @@
 //! Reads the files that are new to a table through, so that later damage to any byte is noticed.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline::{Lake, Result, sources};
+use ledgerline::{Lake, Result};
 use ledgerline_bucket::is_switched_on;
 use ledgerline_data::{Task, seal_parts};
 use ledgerline_format::{DataFile, Location};
 
+use crate::import::sources;
 use crate::inventory::unreadable;
 
 /// With this at 1, adopting takes time by the number of files and not by their bytes. It is off because

@@ -5,13 +5,14 @@ use std::ops::Range;
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use ledgerline::{Error, Lake, Result, sources};
+use ledgerline::{Error, Lake, Result};
 use ledgerline_bucket::Hedging;
 use ledgerline_data::Source;
 use ledgerline_data::adopted::Outline;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
+use crate::import::sources;
 use crate::inventory::{malformed, unreadable};
 
 /// How many footers or deletion vectors are read at once.

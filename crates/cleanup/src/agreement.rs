@@ -110,6 +110,7 @@ pub async fn from_lake_log<T>(logs: &Logs, pick: fn(&Record) -> Option<T>) -> Re
     }
 }
 
+/// Whether the lake log names this table, or remembers its drop.
 pub fn knows(lake: &State, table: TableId) -> bool {
     lake.catalog.dropped.contains_key(&table) || lake.catalog.names.values().any(|id| *id == table)
 }

@@ -28,7 +28,6 @@ mod orphans;
 mod permits;
 mod pins;
 mod receipts;
-mod repair;
 mod shared;
 mod subscribers;
 mod sweep;
@@ -49,10 +48,24 @@ pub use failures::Failures;
 pub use lake::{vacuum_lake, vacuum_lake_log};
 pub use late_copies::withdraw_late_copies;
 pub use pins::{pin, pin_named, pins, unpin, view_of_pin};
-pub use repair::{CheckFileOf, Repaired, repair, repair_giving_up, repair_verifying};
 pub use subscribers::copy_places;
 pub use table::vacuum_table;
 pub use verify::{Budget, CheckFile, Verified, verify, verify_within};
+
+/// The steps of cleanup and verification that `ledgerline-repair` takes too.
+pub mod steps {
+    pub use crate::agreement::{from_lake_log, knows, saved_transactions};
+    pub use crate::damaged::{
+        PAUSES, check_readable, confirmed, drop_ending_pins, pin_holding, shut_dropped,
+    };
+    pub use crate::end::{check_end, last_listed};
+    pub use crate::expired::queued;
+    pub use crate::listing::{Folders, Listing};
+    pub use crate::pins::{is_in_log, pin_one};
+    pub use crate::sweep::KEYS_PER_DELETE;
+    pub use crate::table::fence_by;
+    pub use crate::trim::{number, segment_at};
+}
 
 /// How to clean. Nothing here bypasses retention or grace.
 #[derive(Clone, Copy, Debug, Default)]

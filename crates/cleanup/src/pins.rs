@@ -187,6 +187,7 @@ pub async fn is_in_log(logs: &Logs, named: &NamedPin, table: TableId) -> Result<
     Ok(state.pins.contains_key(&named.id) || state.released.contains_key(&named.id))
 }
 
+/// Pins one table at this view, as its share of a named pin.
 pub async fn pin_one(writer: &Writer, name: &str, view: &View, named: &NamedPin) -> Result<()> {
     let (table, version) = (view.table, view.mark.version);
     let mut view = view.clone();

@@ -18,6 +18,7 @@ use crate::listing::Listing;
 use crate::orphans::hash;
 use crate::{Options, Report};
 
+/// The most keys that one request deletes.
 pub const KEYS_PER_DELETE: usize = 1000;
 const DELETES: usize = 8;
 const FULL_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use ledgerline::{Error, Lake, Status, TableFindings};
+use ledgerline::{Error, Lake, Status};
+use ledgerline_maintain::TableFindings;
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -36,7 +37,9 @@ impl Watch {
             let (lake, last) = (self.lake.clone(), self.last.clone());
             // A task of its own, so that it ends even if every caller gives up.
             tokio::spawn(async move {
-                let judged = AssertUnwindSafe(lake.status_after(&mut findings)).catch_unwind();
+                let judged =
+                    AssertUnwindSafe(ledgerline_maintain::status_after(&lake, &mut findings))
+                        .catch_unwind();
                 let stopped = |_| Err(Error::Unavailable("the check of the lake stopped".into()));
                 let status = judged.await.unwrap_or_else(stopped);
                 let status = status.unwrap_or_else(|error| Status::unreadable(&error));

@@ -15,8 +15,8 @@ use ledgerline_keys::Found;
 use ledgerline_manifest::attach_ids;
 use tokio::sync::OnceCell;
 
-use crate::maintain::by_writers::has_turn;
-use crate::maintain::chore::{Chore, Lease};
+use crate::chore::{Chore, Lease};
+use crate::compact::by_writers::has_turn;
 use crate::{Error, Operation, Plan, Result, Table, TableView, Target, Version};
 
 /// A backlog of this many keys takes 24 MB in each reader. Writers resolve one that is larger.
@@ -35,7 +35,7 @@ pub(crate) struct Known {
 
 impl TableView {
     /// What tells the superseded rows by their keys. None if every change is resolved.
-    pub(crate) async fn superseded(&self) -> Result<Option<&Arc<Superseded>>> {
+    pub async fn superseded(&self) -> Result<Option<&Arc<Superseded>>> {
         if self.view.backlog() == 0 {
             return Ok(None);
         }
@@ -54,7 +54,7 @@ impl TableView {
     }
 
     /// About how long the keys of its unresolved changes are.
-    pub(crate) fn backlog_bytes(&self) -> u64 {
+    pub fn backlog_bytes(&self) -> u64 {
         self.view.backlog().saturating_mul(size_of::<u128>() as u64)
     }
 
@@ -145,7 +145,7 @@ impl TableView {
     }
 
     /// Resolves the changes up to this version. None if another resolver, or cleanup, came first.
-    pub(crate) async fn resolve(&self) -> Result<Option<Version>> {
+    pub async fn resolve(&self) -> Result<Option<Version>> {
         self.definition().check_writable()?;
         match self.find_superseded().await {
             Err(Error::Expired(_)) => Ok(None),
@@ -154,7 +154,7 @@ impl TableView {
     }
 
     /// The same, given the ids of all its superseded rows.
-    pub(crate) async fn mark_superseded(&self, rows: IdSet) -> Result<Option<Version>> {
+    pub async fn mark_superseded(&self, rows: IdSet) -> Result<Option<Version>> {
         let (table, version) = (Table { token: None, ..self.table().clone() }, self.version());
         let commit = async {
             let kill = attach_ids(table.lake.logs().objects(), table.id, rows).await?;
@@ -171,7 +171,7 @@ impl TableView {
 }
 
 /// A set takes ids far sooner in order.
-pub(crate) fn set_of(mut ids: Vec<RowId>) -> IdSet {
+pub fn set_of(mut ids: Vec<RowId>) -> IdSet {
     ids.sort_unstable();
     ids.dedup();
     IdSet::from_sorted_iter(ids.iter().copied()).unwrap_or_else(|_| IdSet::from_iter(ids))

@@ -23,8 +23,10 @@ const MEDIUM_FILE_BYTES: u64 = 32 << 20;
 
 /// For how long compaction is expected to replace a new file, by its size.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Fleeting {
+pub struct Fleeting {
+    /// A file of up to `SMALL_FILE_BYTES`.
     pub small: Duration,
+    /// One of up to `MEDIUM_FILE_BYTES`.
     pub medium: Duration,
 }
 
@@ -62,14 +64,15 @@ impl TableView {
         Ok(Live { version: self.version(), files: self.view.files(&Filter::ALL).await? })
     }
 
-    pub(crate) async fn index_keys(&self) -> Result<u64> {
+    /// Brings the key index up to this version, and gives how many rows that took in.
+    pub async fn index_keys(&self) -> Result<u64> {
         let rows = self.extend_index(Fleeting::default()).await?;
         self.merge_index(0).await?;
         Ok(rows)
     }
 
     /// Whether at least so many of its rows are not indexed yet, and could be.
-    pub(crate) async fn has_unindexed(&self, least: u64) -> Result<bool> {
+    pub async fn has_unindexed(&self, least: u64) -> Result<bool> {
         let Some(index) = self.key_index() else { return Ok(false) };
         let mut files = self.live().await?.files;
         files.retain(|live| self.may_read(live));
@@ -78,14 +81,14 @@ impl TableView {
     }
 
     /// Indexes the files that are not indexed yet, but for those that are `left_out`.
-    pub(crate) async fn extend_index(&self, left_out: Fleeting) -> Result<u64> {
+    pub async fn extend_index(&self, left_out: Fleeting) -> Result<u64> {
         let Some(index) = self.key_index() else { return Ok(0) };
         self.definition().check_writable()?;
         index.extend(&self.live().await?, &Settled { view: self, left_out }).await
     }
 
     /// Merges the index's runs until they are few, or no more than `left`.
-    pub(crate) async fn merge_index(&self, left: usize) -> Result<()> {
+    pub async fn merge_index(&self, left: usize) -> Result<()> {
         let Some(index) = self.key_index().filter(|index| index.runs() > left) else {
             return Ok(());
         };
@@ -110,7 +113,7 @@ impl TableView {
     }
 
     /// Reads the small files, many at a time, and then the others.
-    pub(crate) fn read_small_first(
+    pub fn read_small_first(
         &self,
         reader: Reader,
         files: Vec<LiveFile>,

@@ -16,8 +16,8 @@ use ledgerline_keys::Indexes;
 use ledgerline_log::{Logs, Observed};
 use ledgerline_relay::{Network, Router};
 
-use crate::import::Outside;
 use crate::notes::{this_host, this_user};
+use crate::outside::Outside;
 use crate::transaction::{Habits, RecentTables};
 use crate::{Commit, CommitId, Error, Result, Rows, Table, TableId, TableOptions, Via};
 
@@ -292,12 +292,13 @@ impl Lake {
         Ok(Self(self.0.clone(), note.map(Arc::new)))
     }
 
-    pub(crate) fn note(&self) -> Option<Arc<Note>> {
+    /// The note that its commits have in their history.
+    pub fn note(&self) -> Option<Arc<Note>> {
         self.1.clone()
     }
 
     /// What a new table is created with.
-    pub(crate) fn first_rows(&self, files: Vec<DataFile>) -> Change {
+    pub fn first_rows(&self, files: Vec<DataFile>) -> Change {
         Change { note: self.note(), ..files.into() }
     }
 
@@ -306,7 +307,8 @@ impl Lake {
         *self.0.handle.get_or_init(|| self.logs().objects().env().random())
     }
 
-    pub(crate) fn outside(&self) -> &Outside {
+    /// Where it may read imported files.
+    pub fn outside(&self) -> &Outside {
         &self.0.outside
     }
 
@@ -318,7 +320,8 @@ impl Lake {
         &self.0.recent
     }
 
-    pub(crate) fn indexes(&self) -> &Indexes {
+    /// What it keeps in memory of key indexes.
+    pub fn indexes(&self) -> &Indexes {
         &self.0.indexes
     }
 
@@ -437,7 +440,7 @@ impl Lake {
     }
 
     /// Whether [`Options::allow_imports`] lets this process read a data file.
-    pub(crate) fn may_read(&self, file: &DataFile) -> bool {
+    pub fn may_read(&self, file: &DataFile) -> bool {
         let Location::Imported(uri) = &file.location else { return true };
         self.0.outside.allows(uri, file.seal.is_some(), self.uri())
     }

@@ -29,10 +29,10 @@
 #![warn(clippy::disallowed_methods)]
 
 mod alter;
-mod backup;
 mod by_key;
 mod cached;
 mod changes;
+pub mod chore;
 mod compact;
 mod destination;
 mod draft;
@@ -41,12 +41,11 @@ mod edit;
 mod ensure;
 mod grown;
 mod history;
-mod import;
 mod index;
 mod input;
 mod lake;
-mod maintain;
 mod notes;
+pub mod outside;
 mod pins;
 mod restore;
 mod scan;
@@ -56,7 +55,6 @@ mod snapshot;
 mod split;
 mod stage;
 mod statement;
-mod status;
 mod subscribe;
 mod table;
 mod transaction;
@@ -66,10 +64,11 @@ mod view;
 mod writers;
 
 pub use arrow;
-pub use backup::{Backup, BackupOptions, BackupReport};
+pub use by_key::set_of;
 pub use cached::parse_size;
 pub use changes::{ChangeSplit, Changes};
-pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
+pub use compact::by_writers::FILE_BACKLOG;
+pub use compact::{CompactOptions, CompactReport, Compactor, Effort, RIPE_AGE, is_auto_compacted};
 pub use destination::Destination;
 pub use draft::omissions::Missing;
 pub use draft::redo::yielding::OnConflict;
@@ -78,13 +77,12 @@ pub use draft::{EditPlan, StagedEdits};
 pub use dropped::DroppedTable;
 pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;
-pub use import::{ImportOptions, ImportReport, sources};
+pub use index::Fleeting;
 pub use input::Rows;
 pub use lake::{Lake, Options, address};
+pub use ledgerline_backup::{Backup, BackupOptions, BackupReport};
 pub use ledgerline_bucket::Surroundings;
-pub use ledgerline_cleanup::{
-    Options as VacuumOptions, Repaired, Report as VacuumReport, Verified,
-};
+pub use ledgerline_cleanup::{Options as VacuumOptions, Report as VacuumReport, Verified};
 pub use ledgerline_commit::Sent;
 pub use ledgerline_data::{
     Batches, Condition, Expression, Formula, Keys, Named, Plannable, Predicate, Shape,
@@ -99,7 +97,7 @@ pub use ledgerline_format::{
 pub use ledgerline_health::{self as health, Status};
 pub use ledgerline_log::Target;
 pub use ledgerline_relay::Via;
-pub use maintain::{BacklogLimits, MaintainReport, Maintainer};
+pub use ledgerline_repair::Repaired;
 pub use pins::Pin;
 pub use scan::{Scan, ScanOptions};
 pub use settings::{Settings, parse_span};
@@ -108,7 +106,6 @@ pub use snapshot::Snapshot;
 pub use split::Split;
 pub use stage::Staged;
 pub use statement::{Alone, Extent, Run, Statement};
-pub use status::TableFindings;
 pub use subscribe::{SubscribeOptions, Subscription};
 pub use table::{Commit, Table};
 pub use transaction::{Transaction, TransactionTable};

@@ -231,7 +231,7 @@ impl Table {
     }
 
     /// Its log, with every commit acknowledged before this call.
-    pub(crate) async fn head(&self) -> Result<Arc<Head>> {
+    pub async fn head(&self) -> Result<Arc<Head>> {
         let logs = self.lake.logs();
         self.unless_dropped(logs.settled(&logs.log(self.id)).await?)
     }

@@ -1,4 +1,4 @@
-//! Cleanup and verification.
+//! Cleanup, verification, backup and repair.
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -6,7 +6,10 @@ use ledgerline_cleanup as cleanup;
 use ledgerline_data::check_file;
 use ledgerline_format::{DataFile, LogId, TableId};
 
-use crate::{Error, Lake, Result, Table, Target, VacuumOptions, VacuumReport, Verified};
+use crate::{
+    Backup, BackupOptions, Error, Lake, Repaired, Result, Table, Target, VacuumOptions,
+    VacuumReport, Verified,
+};
 
 impl Table {
     /// Expires old versions and pins, and deletes what nothing needs any more.
@@ -55,11 +58,18 @@ impl Lake {
         cleanup::vacuum_lake(self.writer(), options, progress).await
     }
 
+    /// A backup of this lake at the place of another handle. That must have no lake yet, or an earlier
+    /// backup of this one. Makes no request.
+    pub fn backup_to(&self, place: &Self, options: BackupOptions) -> Result<Backup> {
+        let place = (place.logs().objects(), place.address());
+        Backup::new((self.writer(), self.address()), place, options)
+    }
+
     /// Has the lake go on without the last segments that its logs have lost, and rebuilds their
     /// verdicts from the tables' notes. A sound lake is left as it is. Stop all other processes first.
     ///
     /// `accept_dates` also has every table date its commits after the newest, if that is ahead.
-    pub fn repair(&self, accept_dates: bool) -> BoxFuture<'_, Result<cleanup::Repaired>> {
+    pub fn repair(&self, accept_dates: bool) -> BoxFuture<'_, Result<Repaired>> {
         self.repair_giving_up(accept_dates, Vec::new())
     }
 
@@ -69,12 +79,12 @@ impl Lake {
         &self,
         accept_dates: bool,
         ids: Vec<String>,
-    ) -> BoxFuture<'_, Result<cleanup::Repaired>> {
+    ) -> BoxFuture<'_, Result<Repaired>> {
         Box::pin(async move {
             let check = |id: TableId, file| {
                 async move { self.table_by_id(id, &id.to_string()).verify_file(file).await }.boxed()
             };
-            cleanup::repair_verifying(self.writer(), accept_dates, &ids, &check).await
+            ledgerline_repair::repair_verifying(self.writer(), accept_dates, &ids, &check).await
         })
     }
 

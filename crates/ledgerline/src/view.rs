@@ -150,7 +150,7 @@ impl TableView {
     }
 
     /// Like [`Self::plan`], with only the rows that are marked dead.
-    pub(crate) async fn plan_marked(&self, filter: &Filter) -> Result<Plan> {
+    pub async fn plan_marked(&self, filter: &Filter) -> Result<Plan> {
         if *filter != Filter::ALL {
             return self.marked_in(self.files(filter).await?).await;
         }

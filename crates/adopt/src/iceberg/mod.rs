@@ -13,12 +13,13 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use futures::TryStreamExt;
 use itertools::Itertools;
-use ledgerline::{Error, Result, sources};
+use ledgerline::{Error, Result};
 use ledgerline_format::IdSet;
 
 use self::manifest::{Content, Deletes, Layout};
 use self::metadata::Metadata;
 use self::schema::Remarks;
+use crate::import::sources;
 use crate::inventory::{Entry, Format, Inventory, from_json, malformed, normal, refuse};
 use crate::store::{METADATA_AT_ONCE, Store, batches, decode, each};
 use crate::vector;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use ledgerline_bucket::Bucket;
-use ledgerline_cleanup::{Repaired, repair_giving_up, repair_verifying};
 use ledgerline_format::{DataFile, Error, TableId, layout};
+use ledgerline_repair::{Repaired, repair_giving_up, repair_verifying};
 use tokio::time::sleep;
 
 use crate::common::{HOUR, MINUTE, World};

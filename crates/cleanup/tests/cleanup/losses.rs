@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
-use ledgerline_cleanup::{
-    Options, Repaired, repair, repair_giving_up, vacuum_table, verify_agreement,
-};
+use ledgerline_cleanup::{Options, vacuum_table, verify_agreement};
 use ledgerline_format::{Action, Change, Error, LogId, NamespaceEdit, TableId, feature, layout};
 use ledgerline_kit::{on_each_seed, simulate};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
+use ledgerline_repair::{Repaired, repair, repair_giving_up};
 use tokio::time::sleep;
 
 use crate::common::{HOUR, MINUTE, Process, World, adding, definition, edit};

@@ -5,10 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
-use ledgerline_cleanup::{Repaired, repair, verify_agreement, verify_known};
+use ledgerline_cleanup::{verify_agreement, verify_known};
 use ledgerline_commit::Saved;
 use ledgerline_format::{Error, LogId, TableId, layout};
 use ledgerline_log::Target;
+use ledgerline_repair::{Repaired, repair};
 use tokio::time::sleep;
 
 use crate::common::{HOUR, MINUTE, Process, World, adding, edit};

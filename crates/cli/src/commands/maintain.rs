@@ -9,8 +9,9 @@ use axum::http::StatusCode;
 use axum::middleware::map_request;
 use axum::routing::get;
 use indicatif::HumanBytes;
+use ledgerline::Lake;
 use ledgerline::health::{Cause, Problem};
-use ledgerline::{Lake, MaintainReport, Maintainer};
+use ledgerline_maintain::{MaintainReport, Maintainer};
 use ledgerline_serve::{
     Access, Listen, encode_metric, health, health_by, metrics, register_problems, terminated,
     with_causes,
@@ -41,7 +42,7 @@ pub struct Maintain {
 impl Maintain {
     pub async fn run(self, context: &Context) -> Result<()> {
         let lake = context.lake()?;
-        let maintainer = lake.maintainer();
+        let maintainer = Maintainer::new(lake);
         let report = match self.once {
             true => maintainer.once(Progress::new("maintaining").callback()).await?,
             false => {

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::failure::Result;
 
 pub async fn status(context: &Context) -> Result<()> {
-    let status = context.lake()?.status().await?;
+    let status = ledgerline_maintain::status(context.lake()?).await?;
     let printed = context.print(&status, describe(&status));
     if status.is_well {
         return printed;

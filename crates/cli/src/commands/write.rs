@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ledgerline::{
-    CommitId, Error, ImportOptions, ImportReport, Missing, Rows, Table, TableOptions, Token,
-};
+use ledgerline::{CommitId, Error, Missing, Rows, Table, TableOptions, Token};
+use ledgerline_adopt::{ImportOptions, ImportReport};
 use serde_json::json;
 
 use super::read::When;
@@ -186,11 +185,21 @@ impl Import {
         let (lake, options) = (context.lake()?, ImportOptions { only_new, trust_listing, table });
         let progress = Progress::new("importing").callback();
         let report = match (files_from, &places[..]) {
-            (None, [place]) => lake.import(&name, place, &options, progress).await?,
-            (None, files) => lake.import_files(&name, files, &options, progress).await?,
+            (None, [place]) => {
+                ledgerline_adopt::import(lake, &name, place, &options, progress).await?
+            }
+            (None, files) => {
+                ledgerline_adopt::import_files(lake, &name, files, &options, progress).await?
+            }
             (Some(list), _) => {
-                lake.import_files(&name, &files::lines(context, list).await?, &options, progress)
-                    .await?
+                ledgerline_adopt::import_files(
+                    lake,
+                    &name,
+                    &files::lines(context, list).await?,
+                    &options,
+                    progress,
+                )
+                .await?
             }
         };
         let ImportReport { files, rows, version, left_out, .. } = &report;

@@ -15,7 +15,7 @@ const CROWD: usize = 32;
 impl TableView {
     /// How many files are due to be merged, and how many of those have long been. Both are zero in a
     /// table of under `least` files, and in one that a maintainer may not compact.
-    pub(crate) async fn files_to_merge(&self, least: u64) -> Result<(u64, u64)> {
+    pub async fn files_to_merge(&self, least: u64) -> Result<(u64, u64)> {
         self.files_to_merge_after(least, OVERDUE, CROWD).await
     }
 

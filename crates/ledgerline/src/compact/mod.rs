@@ -4,6 +4,7 @@
 //! order. Each job reserves its files in the log first, so any number of runs can share a table.
 
 mod backlog;
+pub(crate) mod by_writers;
 mod doomed;
 mod job;
 mod plan;
@@ -29,7 +30,7 @@ use self::job::Job;
 pub use self::plan::RIPE_AGE;
 use self::plan::{Group, Rules};
 use self::survey::{Horizon, Surveyor};
-use crate::maintain::chore::FIRST_CHORE_ID;
+use crate::chore::FIRST_CHORE_ID;
 use crate::{Definition, Result, Table, TableView, Target, Time, Version, invalid};
 
 const TARGET_BYTES: u64 = 128 << 20;
@@ -183,12 +184,12 @@ impl Table {
     }
 
     /// One for a maintainer. It begins no job in a version that has `auto-compact` off.
-    pub(crate) fn automatic_compactor(&self, options: CompactOptions) -> Compactor {
+    pub fn automatic_compactor(&self, options: CompactOptions) -> Compactor {
         Compactor { is_automatic: true, ..self.compactor(options) }
     }
 
     /// One of those that does only the merges that take a moment.
-    pub(crate) fn light_compactor(&self) -> Compactor {
+    pub fn light_compactor(&self) -> Compactor {
         Compactor { is_light: true, ..self.automatic_compactor(CompactOptions::background()) }
     }
 }
@@ -268,7 +269,7 @@ impl Compactor {
     }
 
     /// How many files a run would rewrite, reserved or not. Zero for a table of under `least` files.
-    pub(crate) async fn files_due(&mut self, least: u64) -> Result<u64> {
+    pub async fn files_due(&mut self, least: u64) -> Result<u64> {
         let view = self.table.view(Target::Latest).await?;
         if view.log_view().totals().await?.files < least {
             return Ok(0);

@@ -24,6 +24,7 @@ const LEAST_WEIGHT: u64 = 256 << 10;
 const MOST_FILES: usize = 512;
 /// In the background, a group waits until it weighs this much or has a file this old.
 const RIPE_WEIGHT: u64 = 128 * LEAST_WEIGHT;
+/// In the background, a small file waits for others for this long at most.
 pub const RIPE_AGE: Duration = Duration::from_secs(30);
 /// In the background, files merge into so many times the largest of them.
 const GAIN: u64 = 6;

@@ -8,7 +8,7 @@ use ledgerline_format::{Commit, FileId, Filter, IdSet, RowId};
 
 use super::Effort;
 use super::plan::{self, Dropped, Group, Rules};
-use crate::maintain::chore::Chore;
+use crate::chore::Chore;
 use crate::{LiveFile, Result, TableView, Time};
 
 /// In the background, a table with more files is listed only when it is sure to have a worn one,

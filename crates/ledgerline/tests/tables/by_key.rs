@@ -7,6 +7,7 @@ use ledgerline::arrow::datatypes::UInt64Type;
 use ledgerline::{CompactOptions, Effort, Error, Reason, Rows, Token, VacuumOptions, Via};
 use ledgerline_bucket::testing::Verb;
 use ledgerline_format::{Attached, IdSet};
+use ledgerline_maintain::Maintainer;
 use tokio::time::sleep;
 
 use super::requests::{count, trace};
@@ -350,7 +351,7 @@ async fn a_maintainer_resolves_within_seconds_even_without_compacting() {
         }
         sleep(Duration::from_secs(10)).await;
     };
-    let report = world.lake().maintainer().run(write).await.unwrap();
+    let report = Maintainer::new(&world.lake()).run(write).await.unwrap();
     assert!(report.resolves >= 10 && report.failures == 0, "{report:?}");
     assert_eq!((latest(&table).await, backlog(&table).await), (vec![(1, 99)], 0));
 }

@@ -148,7 +148,7 @@ async fn two_imports_of_one_address_are_told_apart_by_their_seals() {
     for (name, pairs) in [("a", [(1, 1)]), ("b", [(2, 2)])] {
         import::write(folder.path(), "rows.parquet", &rows(&pairs));
         let (place, options) = (folder.path().to_str().unwrap(), Default::default());
-        lake.import(name, place, &options, |_, _| ()).await.unwrap();
+        ledgerline_adopt::import(&lake, name, place, &options, |_, _| ()).await.unwrap();
         let table = lake.table(name).await.unwrap();
         assert_eq!(latest(&table).await, pairs);
         assert!(held(&table) > 0);

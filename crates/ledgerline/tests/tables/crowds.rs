@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline::{Error, Maintainer};
+use ledgerline::Error;
 use ledgerline_bucket::ReadLimiter;
 use ledgerline_bucket::testing::{Fault, Verb};
+use ledgerline_maintain::Maintainer;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -94,7 +95,7 @@ async fn a_maintainer_merges_small_files_while_it_builds_an_index() {
         let is_build = verb != Verb::Get && key.contains("/index/");
         is_build.then_some(Fault::Stall(Duration::from_secs(25)))
     });
-    let maintainer = world.lake().maintainer();
+    let maintainer = Maintainer::new(&world.lake());
     let files = async {
         sleep(Duration::from_secs(20)).await;
         let files = table.scan(ScanOptions::default()).await.unwrap().files().await.unwrap();
@@ -128,7 +129,7 @@ async fn a_maintainer_resolves_while_it_builds_an_index() {
         let is_build = verb != Verb::Get && key.contains("/index/");
         is_build.then_some(Fault::Stall(Duration::from_secs(25)))
     });
-    let (_, changes) = stream_beside(world.lake().maintainer(), &table).await;
+    let (_, changes) = stream_beside(Maintainer::new(&world.lake()), &table).await;
     assert!(changes < 300, "{changes}");
 }
 
@@ -148,7 +149,7 @@ async fn a_maintainer_merges_small_files_during_a_long_rewrite() {
     let world = World::new(1);
     let table = world.uploading_table("t", &[&[(-1, 0), (-2, 0)]]).await;
     stall_a_rewrite(&world, &table).await;
-    let (files, _) = stream_beside(world.lake().maintainer(), &table).await;
+    let (files, _) = stream_beside(Maintainer::new(&world.lake()), &table).await;
     assert!(files < 300, "{files}");
 }
 
@@ -168,7 +169,7 @@ async fn a_maintainer_merges_no_new_file_once_it_is_told_not_to_during_a_long_re
         let files = table.view(Target::Latest).await.unwrap().files(&Filter::ALL).await.unwrap();
         assert_eq!(files.len(), 201);
     };
-    world.lake().maintainer().run(stream).await.unwrap();
+    Maintainer::new(&world.lake()).run(stream).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,6 +15,7 @@ use ledgerline_format::{
     Action, ClientId, Features, LogId, Post, Request, RequestId, Run, Write, codec, layout,
 };
 use ledgerline_log::Base;
+use ledgerline_maintain::Maintainer;
 use tokio::time::sleep;
 
 use super::*;
@@ -206,7 +207,7 @@ async fn a_maintainer_vacuums_an_idle_table_often_enough() {
     table.append(emails(&["a", SECRET])).await.unwrap();
     table.delete(sql(format!("email = '{SECRET}'"))).await.unwrap();
     table.compact(CompactOptions { effort: Effort::Full, ..Default::default() }).await.unwrap();
-    let maintainer = process(&world).maintainer();
+    let maintainer = Maintainer::new(&process(&world));
     // An engine reads the old version on its last day, and the catalog caches its bounds.
     let engine = async {
         sleep(RETENTION_DAYS * DAY - HOUR).await;
@@ -251,7 +252,7 @@ async fn a_maintainer_erases_deleted_values_by_itself() {
         }
         .unwrap();
         assert!(places(&world).await.contains("log C"));
-        process(&world).maintainer().run(sleep(2 * HOUR)).await.unwrap();
+        Maintainer::new(&process(&world)).run(sleep(2 * HOUR)).await.unwrap();
         wait_out(&table, ERASURE_DAYS, u32::MAX).await;
         assert_eq!(places(&world).await, [].into(), "{how}");
         // One compaction, after a resolve if one was needed.
@@ -668,7 +669,10 @@ async fn a_maintainer_goes_on_after_the_grace_is_raised() {
     table.vacuum(VacuumOptions::default()).await.unwrap();
     table.configure(None, Some(30 * DAY), None, [].into()).await.unwrap();
     erase(&table).await;
-    process(&world).maintainer().run(sleep((RETENTION_DAYS + ERASURE_DAYS) * DAY)).await.unwrap();
+    Maintainer::new(&process(&world))
+        .run(sleep((RETENTION_DAYS + ERASURE_DAYS) * DAY))
+        .await
+        .unwrap();
     assert_eq!(places(&world).await, [].into());
 }
 
@@ -678,7 +682,7 @@ async fn maintainers_that_restart_every_day_in_a_very_large_lake_erase_in_time()
     erased(&world).await;
     for _ in 0..RETENTION_DAYS + ERASURE_DAYS {
         // As if it had 100,000 tables.
-        process(&world).maintainer_at(0.001).run(sleep(DAY)).await.unwrap();
+        Maintainer::at_rate(&process(&world), 0.001).run(sleep(DAY)).await.unwrap();
     }
     assert_eq!(places(&world).await, [].into());
 }

@@ -5,7 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use ledgerline::arrow::array::record_batch;
-use ledgerline::{CompactOptions, Error, ImportOptions, ImportReport, VacuumOptions};
+use ledgerline::{CompactOptions, Error, VacuumOptions};
+use ledgerline_adopt::{ImportOptions, ImportReport};
 
 use super::*;
 
@@ -19,7 +20,8 @@ pub fn write(folder: &Path, name: &str, batch: &RecordBatch) {
 
 async fn import(lake: &Lake, place: &Path, only_new: bool) -> Result<ImportReport> {
     let table = TableOptions { retention: Duration::from_secs(600), ..TableOptions::default() };
-    lake.import(
+    ledgerline_adopt::import(
+        lake,
         "t",
         place.to_str().unwrap(),
         &ImportOptions { only_new, table, ..Default::default() },

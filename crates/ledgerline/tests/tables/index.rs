@@ -7,6 +7,7 @@ use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_data::key_hashes;
 use ledgerline_format::layout;
+use ledgerline_maintain::Maintainer;
 use tokio::time::{sleep, timeout};
 
 use super::*;
@@ -75,7 +76,8 @@ async fn run_maintainers(bucket: Arc<Faulty>, env: Env) {
                 .then_some(Fault::Late(delay))
         });
         let life = Duration::from_millis(env.random() % 40_000);
-        let _ = timeout(life, process(bucket, &env).maintainer().run(std::future::pending())).await;
+        let _ = timeout(life, Maintainer::new(&process(bucket, &env)).run(std::future::pending()))
+            .await;
     }
 }
 
@@ -229,7 +231,10 @@ async fn a_damaged_index_fails_verification_alone_and_a_maintainer_rebuilds_it()
     let off = [("auto-compact".to_owned(), Some("false".to_owned()))];
     table.configure(None, None, None, off.into()).await.unwrap();
     table.vacuum(VacuumOptions { full: true, ..VacuumOptions::default() }).await.unwrap();
-    reopen(&world, &table).lake().maintainer().run(sleep(Duration::from_secs(20))).await.unwrap();
+    Maintainer::new(reopen(&world, &table).lake())
+        .run(sleep(Duration::from_secs(20)))
+        .await
+        .unwrap();
     table.verify().await.unwrap();
     let found = reopen(&world, &table).get(keys(&[24]), None).await.unwrap();
     assert_eq!(data_files_read(&world, pairs(&found)).await.1, 1);
@@ -242,7 +247,7 @@ async fn a_table_may_turn_its_index_off() {
     assert!(index_objects(&world, &table).await.contains(&layout::index_root(table.id())));
     let off = [("key-index".to_owned(), Some("false".to_owned()))];
     table.configure(None, None, None, off.into()).await.unwrap();
-    table.lake().maintainer().once(|_, _| ()).await.unwrap();
+    Maintainer::new(table.lake()).once(|_, _| ()).await.unwrap();
     assert!(index_objects(&world, &table).await.is_empty());
     check(&table.view(Target::Latest).await.unwrap(), &[3, 25]).await;
 }

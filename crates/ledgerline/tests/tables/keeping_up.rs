@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use ledgerline::{Error, Maintainer, VacuumOptions};
+use ledgerline::{Error, VacuumOptions};
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_kit::{on_each_seed, simulate};
+use ledgerline_maintain::Maintainer;
 use parking_lot::Mutex;
 use tokio::task;
 use tokio::time::{Instant, sleep};
@@ -69,7 +70,7 @@ fn long_rewrites_hold_up_no_other_tables_upkeep() {
                 slow.contains(&table).then_some(Fault::Stall(60 * MINUTE))
             });
             let options = Options { timeout: 600 * MINUTE, ..Options::default() };
-            run(Lake::new(bucket, world.env.clone(), options).maintainer());
+            run(Maintainer::new(&Lake::new(bucket, world.env.clone(), options)));
             sleep(20 * SECOND).await;
             let counts = join_all(all.iter().map(files)).await;
             assert_eq!(counts.iter().filter(|files| **files == 1).count(), 72);
@@ -100,7 +101,7 @@ async fn a_visit_that_panics_is_a_failure_and_is_tried_again() {
         env.now()
     };
     let lake = Lake::new(world.bucket.clone(), Env::seeded(9, clock), Options::default());
-    let maintainer = run(lake.maintainer());
+    let maintainer = run(Maintainer::new(&lake));
     sleep(10 * MINUTE).await;
     world.bucket.script(move |_, key| {
         if key.starts_with("tables/") && looker.lock().is_none() {
@@ -133,7 +134,7 @@ fn in_a_very_large_lake_a_table_that_wakes_to_a_slow_stream_is_soon_compacted() 
             }
             sleep(180 * MINUTE).await;
             kit.start_relay("relay").await;
-            run(lake().maintainer_at(0.01));
+            run(Maintainer::at_rate(&lake(), 0.01));
             sleep(MINUTE).await;
             let table = lake().table("t7").await.unwrap();
             for id in 0..60 {
@@ -161,7 +162,7 @@ async fn upkeep_of_a_whole_lake_ends_soon_if_no_table_can_be_reached() {
         let (lake, began, options) = (world.lake(), Instant::now(), VacuumOptions::default());
         let outcome = match way {
             "vacuum" => lake.vacuum(options, |_, _| ()).await.map(drop),
-            "maintain" => lake.maintainer().once(|_, _| ()).await.map(drop),
+            "maintain" => Maintainer::new(&lake).once(|_, _| ()).await.map(drop),
             _ => ledgerline_cleanup::vacuum_lake_log(lake.writer(), options).await.map(drop),
         };
         assert!(matches!(outcome, Err(Error::Unavailable(_))), "{way}: {outcome:?}");

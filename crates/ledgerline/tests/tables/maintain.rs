@@ -5,9 +5,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline::{Error, Isolation, MaintainReport};
+use ledgerline::{Error, Isolation};
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_kit::{on_each_seed, simulate};
+use ledgerline_maintain::{MaintainReport, Maintainer};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -16,7 +17,7 @@ use super::*;
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn maintain(world: &World, span: Duration) -> JoinHandle<MaintainReport> {
-    let maintainer = world.lake().maintainer();
+    let maintainer = Maintainer::new(&world.lake());
     tokio::spawn(async move { maintainer.run(sleep(span)).await.unwrap() })
 }
 
@@ -68,7 +69,7 @@ async fn idle_tables(days: u64, unit: Duration) {
         tables.push(world.table(&format!("t{number}"), &[&[(1, 1)]]).await);
     }
     sleep(Duration::from_hours(24 * days)).await;
-    let maintainer = world.lake().maintainer();
+    let maintainer = Maintainer::new(&world.lake());
     maintainer.once(|_, _| ()).await.unwrap();
     let running = maintain(&world, 100 * unit);
     sleep(20 * unit).await;
@@ -106,7 +107,7 @@ async fn a_large_idle_lake_costs_ten_requests_a_table_to_start_and_then_under_a_
     });
     let scale = 100_000.0 / TABLES as f64;
     let lake = Lake::new(world.bucket.clone(), world.env.clone(), Options::default());
-    let maintainer = lake.maintainer_at(100.0 / scale);
+    let maintainer = Maintainer::at_rate(&lake, 100.0 / scale);
     let running = tokio::spawn(async move { maintainer.run(std::future::pending()).await });
     sleep(10 * MINUTE).await;
     let start = requests.swap(0, Relaxed);
@@ -151,7 +152,7 @@ async fn one_broken_table_holds_up_no_other() {
     kept.configure(None, None, None, opt_out.into()).await.unwrap();
     let folder = format!("tables/{}/data/", broken.id());
     world.bucket.script(move |_, key| key.starts_with(&folder).then_some(Fault::Rejected));
-    let maintainer = world.lake().maintainer();
+    let maintainer = Maintainer::new(&world.lake());
     assert!(maintainer.once(|_, _| ()).await.is_err());
     let report = maintainer.report();
     assert_eq!((report.tables, report.failures, report.compaction.commits), (3, 1, 1));
@@ -187,7 +188,8 @@ fn sharing(world: &World, denied: &'static str) -> (Touched, JoinHandle<Result<M
         noted.lock().unwrap().extend(folder.map(str::to_owned));
         key.contains(denied).then_some(Fault::Rejected)
     });
-    let maintainer = Lake::new(bucket, world.env.clone(), Options::default()).maintainer_at(5.0);
+    let maintainer =
+        Maintainer::at_rate(&Lake::new(bucket, world.env.clone(), Options::default()), 5.0);
     (touched, tokio::spawn(async move { maintainer.run(std::future::pending()).await }))
 }
 
@@ -251,7 +253,7 @@ fn in_a_large_lake_a_table_that_turns_busy_is_soon_compacted_and_quiet_ones_can_
             }
             sleep(120 * MINUTE).await;
             kit.start_relay("relay").await;
-            let maintainer = lake().maintainer();
+            let maintainer = Maintainer::new(&lake());
             let running = maintainer.clone();
             tokio::spawn(async move { running.run(std::future::pending()).await });
             sleep(MINUTE / 15).await;

@@ -5,10 +5,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline::{BacklogLimits, CompactOptions, Maintainer};
+use ledgerline::CompactOptions;
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_format::{Action, FileId, IdSet, LEASE, Reservation};
 use ledgerline_kit::{on_each_seed, simulate};
+use ledgerline_maintain::{BacklogLimits, Maintainer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinHandle;
@@ -21,7 +22,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const KEYS: i64 = 33_000;
 
 fn start(world: &World) -> (Maintainer, JoinHandle<()>) {
-    run(world.lake().maintainer())
+    run(Maintainer::new(&world.lake()))
 }
 
 fn run(maintainer: Maintainer) -> (Maintainer, JoinHandle<()>) {
@@ -247,7 +248,7 @@ async fn falling_behind(seed: u64, limits: BacklogLimits) {
     world.bucket.script(|verb, key| {
         (verb == Verb::Get && key.contains("/data/")).then_some(Fault::Stall(25 * SECOND))
     });
-    let (maintainer, running) = run(world.lake().maintainer().within(limits));
+    let (maintainer, running) = run(Maintainer::new(&world.lake()).within(limits));
     upserts(&table, 14 * SECOND).await;
     let saved = upserts(&table, 8 * SECOND).await;
     assert!((1..35).contains(&saved), "{saved} of 80 were saved");
@@ -281,7 +282,7 @@ fn a_stream_that_begins_during_a_slow_resolve_is_soon_throttled() {
                 (verb == Verb::Get && key.contains("/data/")).then_some(Fault::Stall(25 * SECOND))
             });
             let limits = BacklogLimits { keys: 3 * KEYS as u64, ..BacklogLimits::default() };
-            let (maintainer, running) = run(world.lake().maintainer().within(limits));
+            let (maintainer, running) = run(Maintainer::new(&world.lake()).within(limits));
             sleep(SECOND).await;
             stream(&table, 8 * SECOND).await;
             assert_eq!(maintainer.report().throttles, 1);

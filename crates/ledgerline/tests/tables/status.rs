@@ -8,6 +8,7 @@ use ledgerline::health::Cause::{self, *};
 use ledgerline::health::{Problem, State};
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_kit::{World, on_each_seed, simulate};
+use ledgerline_maintain::Maintainer;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -22,14 +23,14 @@ fn process(world: &World, host: &str) -> (Lake, Arc<Faulty>) {
 }
 
 fn maintain(lake: &Lake) -> JoinHandle<()> {
-    let maintainer = lake.maintainer();
+    let maintainer = Maintainer::new(lake);
     tokio::spawn(async move { drop(maintainer.run(pending()).await) })
 }
 
 /// As a new process that may not write finds them.
 async fn causes(world: &World) -> Vec<Cause> {
     let (lake, bucket) = process(world, "");
-    let status = lake.status().await.unwrap();
+    let status = ledgerline_maintain::status(&lake).await.unwrap();
     let counts = bucket.take_counts();
     assert_eq!(counts.puts + counts.creates + counts.deletes + counts.lists, 0);
     assert_eq!(status.is_well, status.problems.is_empty());
@@ -78,7 +79,7 @@ fn a_dead_maintainer_shows_within_a_minute_until_it_is_replaced_or_no_longer_mis
         assert_eq!(causes(&world).await, [MaintainerDead]);
         sleep(Duration::from_hours(2)).await;
         assert_eq!(causes(&world).await, [MaintainerDead]);
-        process(&world, "d").0.maintainer().run(sleep(15 * SECOND)).await.unwrap();
+        Maintainer::new(&process(&world, "d").0).run(sleep(15 * SECOND)).await.unwrap();
         assert_eq!(causes(&world).await, []);
     });
 }
@@ -87,12 +88,12 @@ fn a_dead_maintainer_shows_within_a_minute_until_it_is_replaced_or_no_longer_mis
 fn one_that_was_stopped_is_missed_only_once_a_table_needs_it() {
     on_seeds(async |world| {
         let table = create(&world, "t").await;
-        process(&world, "a").0.maintainer().run(sleep(15 * SECOND)).await.unwrap();
+        Maintainer::new(&process(&world, "a").0).run(sleep(15 * SECOND)).await.unwrap();
         sleep(60 * SECOND).await;
         assert_eq!(causes(&world).await, []);
         stream(&table, 2, 40).await;
         assert_eq!(causes(&world).await, [MaintainerMissing]);
-        let worst = &table.lake().status().await.unwrap().worst_tables[0];
+        let worst = &ledgerline_maintain::status(table.lake()).await.unwrap().worst_tables[0];
         assert_eq!((&*worst.name, worst.small_files), ("t", 80));
 
         let _running = maintain(&process(&world, "a").0);
@@ -110,7 +111,7 @@ fn one_that_may_not_write_knows_it_and_tells_the_relays() {
         let options = Options { network: Some(world.wires.clone()), ..Options::default() };
         let bucket = world.bucket();
         bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
-        let maintainer = Lake::new(bucket.clone(), world.env(), options).maintainer();
+        let maintainer = Maintainer::new(&Lake::new(bucket.clone(), world.env(), options));
         let watch = async {
             stream(&table, 2, 40).await;
             assert_eq!(maintainer.problems()[0].cause, MaintainerReadOnly);
@@ -134,10 +135,10 @@ fn one_that_keeps_failing_names_the_table_until_that_is_dropped() {
         bucket.script(move |_, key| key.starts_with(&home).then_some(Fault::Rejected));
         let _running = maintain(&lake);
         sleep(50 * SECOND).await;
-        let problems = table.lake().status().await.unwrap().problems;
+        let problems = ledgerline_maintain::status(table.lake()).await.unwrap().problems;
         assert_eq!(Problem::causes(&problems), [MaintainerFailing]);
         assert!(problems[0].detail.contains("\"broken\": the bucket refused"), "{problems:?}");
-        let problems = lake.status().await.unwrap().problems;
+        let problems = ledgerline_maintain::status(&lake).await.unwrap().problems;
         assert_eq!(Problem::causes(&problems), [MaintainerFailing, TableUnreadable]);
 
         table.lake().drop_table("broken").await.unwrap();
@@ -163,9 +164,9 @@ fn one_that_hangs_on_an_old_table_among_many_is_lagging_and_few_requests_show_it
         sleep(60 * SECOND).await;
 
         let (lake, bucket) = process(&world, "");
-        let findings = &mut ledgerline::TableFindings::default();
+        let findings = &mut ledgerline_maintain::TableFindings::default();
         for opened in [301, 64] {
-            let status = lake.status_after(findings).await.unwrap();
+            let status = ledgerline_maintain::status_after(&lake, findings).await.unwrap();
             assert_eq!(Problem::causes(&status.problems), [MaintainerLagging]);
             assert_eq!((status.tables, status.tables_examined), (301, 301));
             let gets = bucket.take_counts().gets;
@@ -188,12 +189,13 @@ fn maintainers_that_start_together_get_a_slot_each_and_later_ones_use_those_agai
                 }
                 None
             });
-            lake.maintainer().run(sleep(60 * SECOND + SECOND / 2)).await.unwrap();
+            Maintainer::new(&lake).run(sleep(60 * SECOND + SECOND / 2)).await.unwrap();
         };
         for apart in [0, 3] {
             let count = async {
                 sleep(45 * SECOND).await;
-                let servers = process(&world, "").0.status().await.unwrap().servers;
+                let servers =
+                    ledgerline_maintain::status(&process(&world, "").0).await.unwrap().servers;
                 assert_eq!(servers.iter().filter(|it| it.state == State::Running).count(), 10);
             };
             tokio::join!(futures::future::join_all((1..=10).map(|n| run(n * apart))), count);

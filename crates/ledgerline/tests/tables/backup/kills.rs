@@ -9,6 +9,7 @@ use std::future::pending;
 use ledgerline::{Snapshot, Via};
 use ledgerline_bucket::testing::Listing;
 use ledgerline_kit::{Process, edit};
+use ledgerline_maintain::Maintainer;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
@@ -134,7 +135,7 @@ async fn check(sites: &Sites, has_true_clocks: bool) -> Option<BTreeMap<String, 
         transaction.table(name).await.unwrap().append(rows(&[(-1, -1)])).await.unwrap();
     }
     transaction.commit().await.unwrap();
-    lake.maintainer().once(|_, _| ()).await.unwrap();
+    Maintainer::new(&lake).once(|_, _| ()).await.unwrap();
     lake.close().await;
     let lake = open_over(&sites.away, clone);
     assert_whole(&lake.snapshot(None, None).await.unwrap()).await;
@@ -161,7 +162,7 @@ async fn run(seed: u64) {
     }
     actors.spawn(chain(writer(), told.clone()));
     actors.spawn(administer(writer(), told.clone()));
-    let maintainer = open(&sites.home).maintainer();
+    let maintainer = Maintainer::new(&open(&sites.home));
     actors.spawn(async move { drop(maintainer.run(pending()).await) });
 
     let (late_by, listing) = (30 * SECOND, Listing::Lagging(5 * SECOND));

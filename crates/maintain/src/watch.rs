@@ -1,0 +1,205 @@
+//! A running maintainer's tasks: one for each log in its share.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline::{Result, Table};
+use ledgerline_format::LogId;
+use ledgerline_health::reports;
+use tokio::sync::{Notify, watch};
+use tokio::task::{AbortHandle, JoinError, JoinSet};
+use tokio::time::{Instant, sleep};
+
+use super::schedule::SHORTEST_PAUSE;
+use super::share::Share;
+use super::table::TableState;
+use super::{AFTER_FAILURE, AFTER_MANY_FAILURES, Maintainer, NEW_TABLES_EVERY, caught};
+
+const LAKE_VACUUM_EVERY: Duration = Duration::from_secs(120);
+/// Maintainers that start together have reported within this time.
+const SETTLING: Duration = Duration::from_secs(2);
+const ASK_RELAYS_EVERY: Duration = Duration::from_secs(2);
+/// So many tables that are new to it are opened at once. The others follow one by one: slowly if relays
+/// tell which are busy.
+const OPENED_AT_ONCE: u32 = 64;
+const OPENINGS_APART: Duration = Duration::from_millis(2);
+const OPENINGS_APART_BESIDE_RELAYS: Duration = Duration::from_millis(20);
+
+/// The task of one log.
+struct Watcher {
+    task: AbortHandle,
+    is_busy: Arc<Notify>,
+}
+
+pub struct Watch {
+    maintainer: Maintainer,
+    /// Under which it reports.
+    id: u64,
+    tasks: JoinSet<()>,
+    watchers: BTreeMap<LogId, Watcher>,
+    stopping: watch::Sender<bool>,
+    /// Whether any relay answered when last asked.
+    has_relays: bool,
+}
+
+impl Watch {
+    pub fn new(maintainer: Maintainer, id: u64) -> Self {
+        let (tasks, watchers, stopping) = Default::default();
+        Self { maintainer, id, tasks, watchers, stopping, has_relays: false }
+    }
+
+    /// The lake's tables.
+    pub async fn tables(&self) -> Result<Vec<Table>> {
+        let shared = &self.maintainer.0;
+        let tables = shared.lake.tables().await?;
+        *shared.last_contact.lock() = Some(Instant::now());
+        shared.places.report.lock().tables = tables.len() as u64;
+        Ok(tables)
+    }
+
+    /// Begins with these tables, and keeps up with those that come, go or turn busy.
+    pub async fn follow(&mut self, tables: Vec<Table>) -> Infallible {
+        if self.maintainer.pace().is_large() {
+            sleep(SETTLING).await;
+            self.wake_busy().await;
+        }
+        let mut tables = Ok(tables);
+        loop {
+            if let Err(error) = async { self.take_share(tables?).await }.await {
+                tracing::warn!(%error, "the lake's tables could not be read");
+            }
+            let due = Instant::now() + NEW_TABLES_EVERY;
+            while self.maintainer.pace().is_large() && Instant::now() < due {
+                self.wake_busy().await;
+                sleep(if self.has_relays { ASK_RELAYS_EVERY } else { NEW_TABLES_EVERY }).await;
+            }
+            tokio::time::sleep_until(due).await;
+            tables = self.tables().await;
+        }
+    }
+
+    /// Starts a task for each log that is new to its share, and ends those that have left it.
+    async fn take_share(&mut self, mut tables: Vec<Table>) -> Result<()> {
+        let maintainer = self.maintainer.clone();
+        let objects = maintainer.0.lake.logs().objects();
+        let share = match maintainer.pace().is_large() {
+            true => Share::new(self.id, reports(objects).await?),
+            false => Share::default(),
+        };
+        tables.retain(|table| share.has(Some(table)));
+        // Maintainers that start together begin with different tables.
+        tables.sort_by_cached_key(|_| objects.env().random());
+        let apart = if self.has_relays { OPENINGS_APART_BESIDE_RELAYS } else { OPENINGS_APART };
+        let (mut gone, mut opened) = (std::mem::take(&mut self.watchers), 0_u32);
+        for table in tables.into_iter().map(Some).chain(share.has(None).then_some(None)) {
+            let log = table.as_ref().map_or(LogId::Lake, |table| table.id().into());
+            let watcher = gone.remove(&log).filter(|it| !it.task.is_finished());
+            let watcher = watcher.unwrap_or_else(|| {
+                opened += 1;
+                self.start(table, apart * opened.saturating_sub(OPENED_AT_ONCE))
+            });
+            self.watchers.insert(log, watcher);
+        }
+        for (log, watcher) in gone {
+            watcher.task.abort();
+            maintainer.0.places.outcomes.lock().forget(log);
+        }
+        while let Some(ended) = self.tasks.try_join_next() {
+            if let Some(error) = ended.err().filter(JoinError::is_panic) {
+                maintainer.0.places.report.lock().failures += 1;
+                tracing::error!(%error, "the task of a log panicked, and is started again");
+            }
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, table: Option<Table>, delay: Duration) -> Watcher {
+        let (maintainer, is_busy) = (self.maintainer.clone(), Arc::<Notify>::default());
+        let rest = Rest { is_busy: is_busy.clone(), stopped: self.stopping.subscribe() };
+        let task = match table {
+            Some(table) => self.tasks.spawn(maintainer.watch_table(table, delay, rest)),
+            None => self.tasks.spawn(maintainer.watch_lake(rest)),
+        };
+        Watcher { task, is_busy }
+    }
+
+    /// Cuts short the rest of the tables that relays say are busy.
+    async fn wake_busy(&mut self) {
+        let busiest = self.maintainer.0.lake.router().busiest().await;
+        self.has_relays = busiest.is_some();
+        let watchers = busiest.iter().flatten().filter_map(|log| self.watchers.get(log));
+        watchers.for_each(|watcher| watcher.is_busy.notify_one());
+    }
+
+    /// Waits for the chores under way, and lets no other begin.
+    pub async fn drain(&mut self) {
+        self.stopping.send_replace(true);
+        while self.tasks.join_next().await.is_some() {}
+    }
+}
+
+/// How a task waits for its next visit. Each wait says whether the task was told to stop.
+struct Rest {
+    is_busy: Arc<Notify>,
+    stopped: watch::Receiver<bool>,
+}
+
+impl Rest {
+    /// Waits for `span`, or for as little as `least` if its log is said to be busy.
+    async fn wait(&mut self, span: Duration, least: Duration) -> bool {
+        let woken = async {
+            sleep(least.min(span)).await;
+            self.is_busy.notified().await;
+        };
+        tokio::select! {
+            biased;
+            _ = self.stopped.wait_for(|is_stopped| *is_stopped) => true,
+            () = sleep(span) => false,
+            () = woken => false,
+        }
+    }
+}
+
+impl Maintainer {
+    async fn watch_table(self, table: Table, delay: Duration, mut rest: Rest) {
+        if !delay.is_zero() && rest.wait(delay, Duration::ZERO).await {
+            return;
+        }
+        let (mut state, mut backoff) = (TableState::new(table, false), AFTER_FAILURE);
+        loop {
+            let place = self.0.visits.acquire().await;
+            if *rest.stopped.borrow() {
+                return;
+            }
+            // Boxed, so that the task of an idle table is small.
+            let _ = Box::pin(self.visit(&mut state)).await;
+            drop(place);
+            let pause = state.pause(self.pace());
+            backoff = pause.map_or(AFTER_MANY_FAILURES.min(backoff * 2), |_| AFTER_FAILURE / 2);
+            let least = pause.map_or(Duration::MAX, |_| SHORTEST_PAUSE);
+            if rest.wait(self.jitter(pause.unwrap_or(backoff)), least).await {
+                return;
+            }
+        }
+    }
+
+    async fn watch_lake(self, mut rest: Rest) {
+        loop {
+            let result = caught(Box::pin(self.maintain_lake())).await;
+            self.0.places.outcomes.lock().end(None, 0, result.as_ref().err());
+            if let Err(error) = result {
+                self.0.places.report.lock().failures += 1;
+                tracing::warn!(%error, "the lake's own log could not be looked after");
+            }
+            if rest.wait(self.jitter(LAKE_VACUUM_EVERY), Duration::MAX).await {
+                return;
+            }
+        }
+    }
+
+    fn jitter(&self, about: Duration) -> Duration {
+        self.0.lake.logs().objects().env().jitter(about)
+    }
+}

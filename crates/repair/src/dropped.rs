@@ -1,0 +1,143 @@
+//! Giving up a table whose log was damaged or lost after its drop.
+//!
+//! It has no name that `drop_table` could go by, and would fail every vacuum and backup until its purge.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::BoxFuture;
+use ledgerline_bucket::{Hedging, Objects};
+use ledgerline_cleanup::steps::{Listing, check_readable, confirmed, segment_at, shut_dropped};
+use ledgerline_format::{
+    Action, Catalog, DataFile, Error, Operation, Record, Result, Ruling, Table, TableId, Verdict,
+    layout,
+};
+use ledgerline_log::Logs;
+use ledgerline_manifest::Shape;
+
+use super::places::subscriber_id;
+use super::{Damage, Repair};
+
+/// Looks at one data file of a table, which this crate cannot read.
+pub type CheckFileOf<'a> = dyn Fn(TableId, DataFile) -> BoxFuture<'a, Result<()>> + Sync + 'a;
+
+/// The dropped table that an object belongs to. None also if the lake log is too damaged to tell.
+pub async fn dropped_owner(objects: &Objects, key: &str) -> Result<Option<TableId>> {
+    let Some(table) = layout::table_of(key) else { return Ok(None) };
+    let lake = match Logs::new(objects.clone(), Shape::USUAL).lake().refresh().await {
+        Err(Error::Corrupt { .. }) => return Ok(None),
+        lake => lake?,
+    };
+    let catalog = &lake.state.catalog;
+    Ok((catalog.dropped.contains_key(&table) && catalog.name_of(table).is_none()).then_some(table))
+}
+
+/// Whether what can still be read of a table's log shows it in use after the drop that the lake has.
+pub async fn tells_of_undrop(objects: &Objects, table: TableId) -> Result<bool> {
+    let logs = Logs::new(objects.clone(), Shape::USUAL);
+    let (log, dropped) =
+        (logs.log(table), logs.lake().refresh().await?.state.catalog.named_at(table));
+    let keys = Listing::all(log.id(), "log/").keys(objects).await?;
+    let positions = BTreeSet::from_iter(keys.iter().filter_map(|key| segment_at(log.id(), key)));
+    for position in positions.into_iter().rev() {
+        let segment = match log.segment(position, Hedging::Normal).await {
+            Err(Error::Corrupt { .. }) | Ok(None) => continue,
+            Ok(Some(segment)) => segment,
+            Err(error) => return Err(error),
+        };
+        let is_live = segment.records.iter().rev().find_map(|record| match record {
+            Record::Note(Verdict { ruling: Ruling::Commit { time, naming: Some(it) }, .. }) => {
+                (it.table == table).then_some(it.to.is_some() && *time > dropped)
+            }
+            Record::Accepted { action: Action::Change(change), .. } => match change.operation {
+                Operation::Drop => Some(false),
+                // It may have been aborted.
+                Operation::Undrop => None,
+                _ => Some(segment.time > dropped),
+            },
+            _ => None,
+        });
+        if let Some(is_live) = is_live {
+            return Ok(is_live);
+        }
+    }
+    Ok(false)
+}
+
+/// Verifies the dropped tables with these ids, since a repair by itself reads no data file.
+pub(super) async fn failing_to_verify(
+    objects: &Objects,
+    ids: &[String],
+    check_file: &CheckFileOf<'_>,
+) -> Result<BTreeMap<TableId, Damage>> {
+    let fresh = || Logs::new(objects.clone(), Shape::USUAL);
+    let (lake, mut damaged) = (fresh().lake().refresh().await?, BTreeMap::new());
+    let named = lake.state.catalog.dropped.keys().filter(|it| ids.contains(&it.to_string()));
+    for table in Vec::from_iter(named.copied()) {
+        let check = move |file| check_file(table, file);
+        let look =
+            || async { ledgerline_cleanup::verify(&fresh(), table.into(), &check).await.map(drop) };
+        match confirmed(look).await {
+            Err(Error::Corrupt { key, problem }) if layout::table_of(&key) == Some(table) => {
+                damaged.insert(table, Damage { key, problem });
+            }
+            Ok(()) | Err(Error::Corrupt { .. } | Error::NotFound(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(damaged)
+}
+
+impl Repair {
+    /// Has the user name each subscriber that has yet to read some of a dropped table's commits.
+    pub(super) async fn give_up_subscribers(&mut self, id: TableId, table: &Table) -> Result<()> {
+        // The last version is the drop.
+        let last = table.mark.version.saturating_sub(table.dropped.into());
+        for (name, record) in table.subscribers.iter() {
+            let version = match self.logs.place(id, name, *record).await {
+                Err(Error::Corrupt { .. }) => Some(record.version),
+                place => place?.version(),
+            };
+            if let Some(version) = version.filter(|it| *it < last) {
+                let what = format!(
+                    "the subscriber {name:?} will never get what the dropped table {id} had after \
+                     version {version}"
+                );
+                self.gives_up(&subscriber_id(record), &what);
+            }
+        }
+        Ok(())
+    }
+
+    /// Deals with a dropped table whose log seems to be empty, as it also may during a purge.
+    pub(super) async fn give_up_if_lost(
+        &mut self,
+        table: TableId,
+        catalog: &Catalog,
+    ) -> Result<()> {
+        match check_readable(&self.logs, table).await {
+            Err(Error::Corrupt { key, .. }) if layout::table_of(&key) == Some(table) => {
+                self.give_up_dropped(table, catalog, "has lost its whole log").await
+            }
+            Err(Error::NotFound(_)) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    pub(super) async fn give_up_dropped(
+        &mut self,
+        table: TableId,
+        catalog: &Catalog,
+        problem: &str,
+    ) -> Result<()> {
+        let last = catalog.dropped_tables().find(|(id, _)| *id == table);
+        let label = last.map_or(table.to_string(), |(_, name)| format!("{name:?}"));
+        let what = format!("the dropped table {label} {problem}, and cannot be undropped");
+        // A rehearsal goes on, to name the pins and subscribers that would be lost with it.
+        if self.gives_up(&table.to_string(), &what) || self.is_rehearsal {
+            Box::pin(shut_dropped(&self.writer, table, catalog.named_at(table))).await?;
+            self.heads.remove(&table);
+            self.shortened.insert(table.into());
+        }
+        Ok(())
+    }
+}

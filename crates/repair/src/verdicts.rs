@@ -1,0 +1,149 @@
+//! Putting a transaction in all of its tables, if one of them has noted that it was saved.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_cleanup::last_transactions;
+use ledgerline_format::{
+    Checkpoint, Commit, Entry, LogId, Record, Request, Result, Ruling, State, TableId, TxnId,
+    Verdict, Version,
+};
+use ledgerline_log::Head;
+
+use super::{Repair, each};
+
+impl Repair {
+    /// Gives each undecided part the commit verdict that another of its tables has noted.
+    pub(super) async fn copy_notes(&mut self, has_lake: bool) -> Result<()> {
+        let queues = self.heads.values().flat_map(|head| &head.state.queue);
+        let saved =
+            self.saved(Vec::from_iter(queues.filter(|it| it.undecided().is_some()))).await?;
+        let notes_for = |state: &State| {
+            let verdicts = state.undecided().filter_map(|part| saved.get(&part.txn));
+            Vec::from_iter(verdicts.cloned().map(Record::Note))
+        };
+        for (table, head) in self.heads.clone() {
+            let mut notes = notes_for(&head.state);
+            if has_lake && !notes.is_empty() {
+                // Versions may have been given out by a verdict that the lake log has now.
+                notes = notes_for(&self.logs.settled(&self.logs.log(table)).await?.state);
+            }
+            if let count @ 1.. = notes.len() {
+                let head = self.append(table.into(), &head, notes).await?;
+                self.heads.insert(table, head);
+                let label = self.label(table);
+                self.did(format!("{label} has its part of {count} saved transactions again"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells of the parts whose verdicts, if they had any, no table had noted.
+    pub(super) async fn report_undecided(&mut self) -> Result<()> {
+        for (table, head) in self.heads.clone() {
+            if head.state.undecided().next().is_some()
+                && let count @ 1.. =
+                    self.logs.settled(&self.logs.log(table)).await?.state.undecided().count()
+            {
+                let label = self.label(table);
+                self.did(format!("{count} transactions on {label} have no verdict left, and are in none of their tables"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Has a table refuse for good a transaction that the lake log has as saved, and all its tables have lost.
+    pub(super) async fn withdraw_lost_parts(&mut self) -> Result<()> {
+        for (table, request) in last_transactions(&self.logs).await? {
+            let lacks = |state: &State| state.position > 0 && !state.has_heard_of(request);
+            if self.heads.get(&table).is_some_and(|head| lacks(&head.state))
+                && lacks(&self.logs.log(table).refresh().await?.state)
+            {
+                self.writer.ask(table.into(), Request::Withdraw(request)).await?;
+                self.did(format!(
+                    "{} goes on without a transaction that it has lost",
+                    self.label(table)
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fills the positions that tables speak of, so that no new verdict takes one of them (R7).
+    pub(super) async fn lengthen_lake(&mut self) -> Result<()> {
+        let mut spoken_of = 0;
+        for State { table, queue, .. } in self.witnesses().map(|(_, head)| &head.state) {
+            let sinces = queue.iter().filter_map(|entry| Some(entry.part.as_ref()?.since));
+            let verdicts = queue.iter().filter_map(|entry| Some(entry.verdict.as_ref()?.position));
+            spoken_of = sinces.chain(verdicts).chain([table.mark.lake]).fold(spoken_of, u64::max);
+        }
+        let mut lake = self.logs.lake().refresh().await?;
+        if lake.state.position >= spoken_of {
+            return Ok(());
+        }
+        self.shortened.insert(LogId::Lake);
+        while lake.state.position < spoken_of {
+            lake = self.append(LogId::Lake, &lake, Vec::new()).await?;
+        }
+        self.did(format!("the log of the lake reaches its tables' verdicts again, at {spoken_of}"));
+        Ok(())
+    }
+
+    /// The commit verdicts on these parts that any of their tables has noted.
+    pub(super) async fn saved(&self, parts: Vec<&Entry>) -> Result<BTreeMap<TxnId, Verdict>> {
+        let txns = &BTreeSet::from_iter(parts.iter().filter_map(|entry| entry.txn()));
+        let parts = parts.iter().filter_map(|entry| entry.part.as_ref());
+        let tables = BTreeSet::from_iter(parts.flat_map(|part| part.tables.iter().copied()));
+        let search = |table| self.commit_notes(table, |verdict| txns.contains(&verdict.txn));
+        let found = each(tables.into_iter().map(search)).await?;
+        Ok(found.into_iter().flatten().map(|verdict| (verdict.txn, verdict)).collect())
+    }
+
+    /// Those of a table's notes that say "commit" and are wanted, in order.
+    pub(super) async fn commit_notes(
+        &self,
+        table: TableId,
+        is_wanted: impl Fn(&Verdict) -> bool,
+    ) -> Result<Vec<Verdict>> {
+        let mut found = Vec::new();
+        let see = |records: &[Record], _: &[Commit], _| {
+            for record in records {
+                if let Record::Note(verdict @ Verdict { ruling: Ruling::Commit { .. }, .. }) =
+                    record
+                    && is_wanted(verdict)
+                {
+                    found.push(verdict.clone());
+                }
+            }
+        };
+        if let Some(head) = self.witness(table) {
+            self.replay(table, head, see).await?;
+        }
+        Ok(found)
+    }
+
+    /// The checkpoint after which a table's log is still whole, unless all of it is.
+    pub(super) async fn start_of(&self, table: TableId, head: &Head) -> Result<Option<Checkpoint>> {
+        let log = self.logs.log(table);
+        log.checkpoint_where(head, |it| it.number <= head.state.fence.checkpoint).await
+    }
+
+    /// Shows all that is left of a table's log: each segment's records with the version before them,
+    /// and later the commits that came of them. Gives the last version.
+    pub(super) async fn replay(
+        &self,
+        table: TableId,
+        head: &Head,
+        mut see: impl FnMut(&[Record], &[Commit], Version),
+    ) -> Result<Version> {
+        let (log, start) = (self.logs.log(table), self.start_of(table, head).await?);
+        let (mut replay, mut version) =
+            (log.replay(head, start), start.map_or(0, |it| it.mark.version));
+        while let Some(run) = replay.next().await? {
+            for (segment, after) in run.segments.iter().zip(run.versions) {
+                see(&segment.records, &[], std::mem::replace(&mut version, after));
+            }
+            see(&[], &run.commits, version);
+        }
+        Ok(version)
+    }
+}
