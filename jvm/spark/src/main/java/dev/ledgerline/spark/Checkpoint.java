@@ -40,10 +40,10 @@ final class Checkpoint extends RDD<InternalRow> {
     this.source = source;
   }
 
-  /** What stands for the source in a plan. */
-  LogicalPlan plan() {
+  /** What stands in a plan for the source, or for another copy of that. */
+  LogicalPlan inPlaceOf(LogicalPlan copy) {
     return new LogicalRDD(
-        source.output(),
+        copy.output(),
         this,
         new UnknownPartitioning(0),
         asScala(List.<SortOrder>of()).toList(),

@@ -35,9 +35,15 @@ final class Checkpoints {
     if (Reruns.isRepeatable(whole)) {
       return source;
     }
+    // The optimizer copies a subquery to each place where it can filter by it.
+    for (Checkpoint earlier : planned) {
+      if (earlier.source.sameResult(whole)) {
+        return earlier.inPlaceOf(whole);
+      }
+    }
     var checkpoint = new Checkpoint(SparkSession.active(), whole);
     planned.add(checkpoint);
-    return checkpoint.plan();
+    return checkpoint.inPlaceOf(whole);
   }
 
   /** The same for each subquery of an expression. */

@@ -61,7 +61,8 @@ class CheckpointsTest extends WithSpark {
         "MERGE INTO t USING (SELECT next(kg) id FROM t) s ON t.id = s.id WHEN MATCHED THEN DELETE",
         "DELETE FROM t WHERE id IN (TABLE s)",
         "DELETE FROM t WHERE id = 6 OR id IN (SELECT next(id) FROM range(1))",
-        "UPDATE t SET kg = 0 WHERE id = (SELECT max(id) FROM s)"
+        "UPDATE t SET kg = 0 WHERE id = (SELECT max(id) FROM s)",
+        "UPDATE t SET kg = 0 WHERE id = (SELECT max(id) FROM s) OR id + 1 = (SELECT max(id) FROM s)"
       })
   void aStatementClaimsTheKeysOfItsOneRun(String statement) {
     sql("EXPLAIN " + statement);
