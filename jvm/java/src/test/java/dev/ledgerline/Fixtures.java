@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BigIntVector;
@@ -89,6 +91,20 @@ public final class Fixtures {
   /** Runs the check of a known issue, which asserts what should hold. */
   public static void expectedToFail(ThrowingCallable check) {
     assertThatThrownBy(check).isInstanceOf(AssertionError.class);
+  }
+
+  /** Copies what a release's connector stored to a folder, and gives the place of its lake. */
+  public static Path golden(String name, Path to) throws IOException {
+    Path from =
+        Path.of(System.getProperty("ledgerline.repository"), "tests/golden/connectors", name);
+    try (Stream<Path> all = Files.walk(from)) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        Path copy = to.resolve(from.relativize(file));
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy);
+      }
+    }
+    return to.resolve("lake");
   }
 
   /** Freezes or wakes a process that a test has started. */
