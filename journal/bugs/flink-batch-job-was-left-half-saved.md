@@ -12,4 +12,4 @@
 
 **Cost.** A table gets its rows only when the job's slowest sink ends, so its `grace` must cover the whole job.
 
-**Open.** With `execution.batch.job-recovery.enabled`, a new JobManager does not run finished sinks again, and would lack their rows. There each table still commits on its own, and a job that reads one of them is refused. `KnownIssuesTest` has that. Over 100 tables, or two sinks for one, take several commits, of which those that can conflict come first.
+With `execution.batch.job-recovery.enabled`, a new JobManager does not run finished sinks again, and would lack their rows. That and every other job whose tables would commit apart [is now refused, or saved whole](../flink-refusals.md).

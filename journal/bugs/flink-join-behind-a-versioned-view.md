@@ -12,4 +12,4 @@
 
 **Cost.** Two rows for each update.
 
-**Left.** A condition on that time itself fails for the old row too. `versionsWhoseTimeStopsMatchingLeaveJoins` is expected to fail.
+A condition on that time itself fails for the old row too, so it [is refused](../flink-refusals.md).

@@ -14,4 +14,4 @@ To plan every job with old rows would change the graphs that savepoints fit, and
 
 **Cost.** Those joins and a plain `SELECT` search for old rows. Such a join's sink gets a delete ahead of each new row. The connector reads more of Flink's private fields, and tells a `SELECT` by the planner's caller. If it missed one, the plan would be refused.
 
-**Open.** A program that builds a `JobGraph` and sends it by itself passes no executor.
+A `JobGraph` that a program sends by itself passes no executor, so it [fails unless the program has had it checked](../flink-refusals.md).

@@ -10,4 +10,4 @@
 
 **Test.** `UnionsTest`.
 
-**Open.** A program that builds a `JobGraph` and sends it by itself passes no executor. A join of sources with no equal columns has one subtask too, but `Changelog.mayUpdate` does not count it, so as a later branch it left stale rows in an independent test. It was right as the first branch, and with one subtask. No fix has been tried, and no test shows it, since the rows race. From reading, branches that have several subtasks each, but not as many, are still rebalanced.
+That missed a join with no equal columns, which has one subtask too, and left stale rows in an independent test. Now [every branch with one subtask is sent to one, and other unequal branches are refused](../flink-refusals.md).

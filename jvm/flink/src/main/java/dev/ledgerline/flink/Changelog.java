@@ -74,11 +74,6 @@ record Changelog(Step last) {
         : drivingInputs(step).stream().flatMap(Changelog::deciders);
   }
 
-  /** Whether a step's rows come from an aggregate, a rank or the like, which may replace them. */
-  static boolean mayUpdate(Step step) {
-    return deciders(step).anyMatch(Operators::decidesOldRows);
-  }
-
   /** Whether a step may give an update with no old row. */
   static boolean lacksOldRows(Step step) {
     return deciders(step)

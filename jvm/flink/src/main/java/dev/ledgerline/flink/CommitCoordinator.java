@@ -156,8 +156,8 @@ final class CommitCoordinator implements OperatorCoordinator, CoordinationReques
     if (end.sinks() > 1) {
       result.completeExceptionally(
           new InvalidInputException(
-              "this job reads a table that it writes, and saves its tables together at its end,"
-                  + " so it takes no savepoint. Let it end, or cancel it"));
+              "this job saves its tables together at its end, so it takes no savepoint."
+                  + " Let it end, or cancel it. One with checkpoints takes savepoints"));
       return;
     }
     begun = checkpoint;

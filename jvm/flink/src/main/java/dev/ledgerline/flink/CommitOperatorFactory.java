@@ -26,6 +26,9 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
   private final boolean isBounded;
   private JointEnd end = JointEnd.ALONE;
 
+  /** Whether {@link LakeJobs#check} has seen its job. */
+  boolean isChecked;
+
   /** A job's id alone will not do for a new writer's name, as a deployment may fix it. */
   private final UUID plan = UUID.randomUUID();
 
@@ -57,6 +60,10 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
     return read != null;
   }
 
+  boolean isBounded() {
+    return isBounded;
+  }
+
   boolean endsInExistingTable() {
     return isBounded && made == null;
   }
@@ -76,6 +83,7 @@ final class CommitOperatorFactory extends AbstractStreamOperatorFactory<Void>
   @SuppressWarnings("unchecked")
   public <T extends StreamOperator<Void>> T createStreamOperator(
       StreamOperatorParameters<Void> parameters) {
+    LakeJobs.requireChecked(isChecked);
     JobID job = parameters.getContainingTask().getEnvironment().getJobID();
     UUID run = UUID.nameUUIDFromBytes((plan + "/" + job).getBytes(UTF_8));
     return (T) new CommitOperator(parameters, target, made, read, run, replayFrom, onlyResumes);

@@ -11,4 +11,7 @@ final class Demands implements Serializable {
 
   /** Whether it gives old rows, though Flink's planner expects none. */
   boolean oldRows;
+
+  /** Whether {@link LakeJobs#check} has seen its job. */
+  boolean isChecked;
 }

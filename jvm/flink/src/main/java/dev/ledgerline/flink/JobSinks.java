@@ -14,9 +14,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 final class JobSinks {
   private static final Map<StreamExecutionEnvironment, JobSinks> BUILDING = new WeakHashMap<>();
 
-  private final Map<TableId, Sink> firsts = new HashMap<>();
-
-  private record TableId(String address, long id) {}
+  private final Map<Target.Id, Sink> firsts = new HashMap<>();
 
   private record Sink(UUID id, boolean readsItsTable) {}
 
@@ -33,10 +31,7 @@ final class JobSinks {
 
   /** Fails if the job could conflict with a commit of its own. */
   synchronized void add(UUID sink, Target target, boolean readsItsTable) {
-    Sink first =
-        firsts.computeIfAbsent(
-            new TableId(target.address(), target.destination().id()),
-            it -> new Sink(sink, readsItsTable));
+    Sink first = firsts.computeIfAbsent(target.id(), it -> new Sink(sink, readsItsTable));
     if (!first.id.equals(sink) && (readsItsTable || first.readsItsTable)) {
       throw new InvalidInputException(
           "this job reads \""

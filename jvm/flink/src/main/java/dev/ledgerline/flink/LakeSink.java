@@ -21,6 +21,7 @@ import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.types.logical.RowType;
 
@@ -39,6 +40,7 @@ public final class LakeSink {
   private Integer parallelism;
   private Long replayFrom;
   private Set<String> columns;
+  private ChangelogMode kinds = ChangelogMode.all();
   private TableOptions settings;
   private boolean replaces;
   private boolean onlyResumes;
@@ -88,6 +90,12 @@ public final class LakeSink {
   /** Has it write only these fields of its rows. */
   LakeSink columns(Set<String> columns) {
     this.columns = columns;
+    return this;
+  }
+
+  /** Tells it the kinds of rows that its query gives. */
+  LakeSink kinds(ChangelogMode kinds) {
+    this.kinds = kinds;
     return this;
   }
 
@@ -208,7 +216,9 @@ public final class LakeSink {
     }
     var updates =
         new StageOperator.Updates(
-            upstream.deletesToUpdate(), upstream.mayPartUpdates(env.getCheckpointConfig()));
+            upstream.deletesToUpdate(),
+            upstream.mayPartUpdates(env.getCheckpointConfig()),
+            layout.isKeyed() && !layout.covers(schema) && upstream.mayHideDeletes(kinds));
     return input.transform(
         "Stage " + table,
         PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO,

@@ -1,5 +1,7 @@
 package dev.ledgerline.flink;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.ledgerline.Lake;
 import dev.ledgerline.NotFoundException;
 import java.util.HashMap;
@@ -40,6 +42,9 @@ final class LakeTableSink
   private boolean isTaken;
 
   private boolean isAtomic;
+
+  /** The kinds of rows that its query gives, which the planner asks about before any others. */
+  private ChangelogMode kinds;
 
   LakeTableSink(LakeTableFactory lake, DynamicTableFactory.Context definition) {
     this.lake = lake;
@@ -92,6 +97,7 @@ final class LakeTableSink
 
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requested) {
+    kinds = requireNonNullElse(kinds, requested);
     // Flink holds even a delete that has only its key to every NOT NULL.
     long required = type.getChildren().stream().filter(it -> !it.isNullable()).count();
     return keyColumns > 0 && !requested.containsOnly(RowKind.INSERT)
@@ -120,6 +126,7 @@ final class LakeTableSink
   @Override
   public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
     LakeSink sink = LakeSink.into(lake.uri(), table).options(lake.options()).columns(columns);
+    sink.kinds(requireNonNullElse(kinds, ChangelogMode.all()));
     if (creates) {
       sink.creating(Definitions.settings(definition.getCatalogTable().copy(options)), replaces);
     } else if (isTaken) {
@@ -162,6 +169,7 @@ final class LakeTableSink
     copy.isTaken = isTaken;
     copy.isAtomic = isAtomic;
     copy.columns = columns;
+    copy.kinds = kinds;
     return copy;
   }
 

@@ -30,7 +30,7 @@ final class OtherSinks {
   private OtherSinks() {}
 
   static void mend(StreamGraph job) {
-    List<Step> steps = Step.Submitted.allOf(job).toList();
+    List<Step> steps = List.copyOf(Step.Submitted.allOf(job).toList());
     var changelog = new Changelog(new Step.Union(steps));
     changelog.requireAllDeletes();
     Extremes.requireRetractions(changelog.last());
@@ -61,6 +61,10 @@ final class OtherSinks {
         dropOldRows(step);
       }
     }
+  }
+
+  static boolean deletesOldRows(Step step) {
+    return step.factory() instanceof Deleting;
   }
 
   /** The sink's key is unknown here. It may be the rank, or any key of the input. */

@@ -31,16 +31,9 @@ record OwnRead(List<Reading> scans) implements Serializable {
    * cannot be checked, since they would conflict with each other.
    */
   static void refuseInEndless(Upstream query, Target written) {
-    boolean readsIt =
-        query
-            .readings()
-            .filter(it -> it.follows() || it.scans() != null)
-            .map(Reading::target)
-            .anyMatch(
-                it ->
-                    it.address().equals(written.address())
-                        && it.destination().id() == written.destination().id());
-    if (readsIt) {
+    if (query
+        .readings()
+        .anyMatch(it -> it.readsLatest() && it.target().id().equals(written.id()))) {
       throw new InvalidInputException(
           "this query never ends, and both reads and writes \""
               + written.destination().name()

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.flink.util.InstantiationUtil;
 
 /**
@@ -61,6 +62,14 @@ record Progress(long table, String writer, long saved, List<Progress.Batch> pend
               List.copyOf(staged)));
     }
     return new Progress(table, writer, saved, more);
+  }
+
+  /** With another sink's batches too, all as the one that follows what it has saved. */
+  Progress with(Progress other) {
+    long next = (saved / TAGS + 1) * TAGS;
+    var both = Stream.concat(pending.stream(), other.pending.stream());
+    return new Progress(
+        table, writer, saved, both.map(it -> new Batch(next, it.destination, it.staged)).toList());
   }
 
   /** What is left once the batches up to one of its own are saved. */

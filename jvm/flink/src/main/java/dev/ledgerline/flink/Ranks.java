@@ -60,6 +60,11 @@ final class Ranks {
     return step.is(UNPARTITIONED) && keepsOneRow(step) && !isPlannedAsInserts(step);
   }
 
+  /** Whether it is a Top-1 of inserts, whose every partition keeps a row for good. */
+  static boolean neverDeletes(Step step) {
+    return step.is(OF_INSERTS) && keepsOneRow(step) && !updatesRanks(step);
+  }
+
   /** Whether the planner may know a key of a Top-N's input. */
   static boolean mayHaveKey(Step top) {
     return top.readings().anyMatch(Reading::isKeyed)

@@ -80,9 +80,19 @@ record Reading(
     return isKeyed && (!isSql || demands.wholeUpdates);
   }
 
+  /** Whether it may give other rows than inserts. */
+  boolean givesChanges() {
+    return follows && (isKeyed || oldRows);
+  }
+
+  /** Whether it reads more than a version that its job names. */
+  boolean readsLatest() {
+    return follows || scans != null;
+  }
+
   /** Flink keeps the order of rows only from one subtask to another. */
   boolean isReadBy(int subtask) {
-    return subtask == 0 || !(follows && (isKeyed || oldRows));
+    return subtask == 0 || !givesChanges();
   }
 
   String name() {
@@ -190,6 +200,7 @@ record Reading(
 
   @Override
   public SourceReader<RowData, Piece> createReader(SourceReaderContext context) {
+    LakeJobs.requireChecked(demands.isChecked);
     return new PieceReader(this, context);
   }
 

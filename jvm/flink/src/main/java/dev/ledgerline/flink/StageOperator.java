@@ -65,14 +65,29 @@ final class StageOperator extends AbstractStreamOperator<byte[]>
    *
    * @param mayBeDeletes whether the first half of one may be a DELETE
    * @param mayBeParted whether a barrier may come between the halves
+   * @param mayKeepDeletedValues whether it leaves columns out, and could take a row that goes and
+   *     comes back for an update
    */
-  record Updates(boolean mayBeDeletes, boolean mayBeParted) implements Serializable {}
+  record Updates(boolean mayBeDeletes, boolean mayBeParted, boolean mayKeepDeletedValues)
+      implements Serializable {}
 
   StageOperator(Target target, Layout layout, RowKey key, Updates updates) {
     this.target = target;
     this.layout = layout;
     this.key = key;
     this.updates = updates;
+  }
+
+  Target target() {
+    return target;
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  Updates updates() {
+    return updates;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.graph.StreamNode;
+import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
 import org.apache.flink.streaming.api.operators.SourceOperatorFactory;
 import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
@@ -109,8 +110,27 @@ interface Step {
 
   /** A step of a job that is being submitted. */
   record Submitted(StreamGraph job, StreamNode step) implements Step {
-    static Stream<Step> allOf(StreamGraph job) {
+    static Stream<Submitted> allOf(StreamGraph job) {
       return job.getStreamNodes().stream().map(it -> new Submitted(job, it));
+    }
+
+    Stream<Submitted> outputs() {
+      return step.getOutEdges().stream().map(it -> new Submitted(job, job.getTargetVertex(it)));
+    }
+
+    /** Null unless it is a plain one. */
+    Object operator() {
+      return factory() instanceof SimpleOperatorFactory ? Operators.operator(this) : null;
+    }
+
+    boolean leadsToLake() {
+      return allOf(job)
+          .filter(it -> it.factory() instanceof CommitOperatorFactory)
+          .anyMatch(it -> it.upstream().anyMatch(this::equals));
+    }
+
+    boolean touchesLake() {
+      return readings().findAny().isPresent() || leadsToLake();
     }
 
     @Override

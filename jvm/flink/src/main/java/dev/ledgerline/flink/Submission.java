@@ -52,10 +52,7 @@ record Submission(PipelineExecutorServiceLoader planned) implements PipelineExec
     public PipelineExecutor getExecutor(Configuration settings) {
       PipelineExecutor executor = planned.getExecutor(settings);
       return (pipeline, options, classes) -> {
-        OtherSinks.mend((StreamGraph) pipeline);
-        Unions.keepOrder((StreamGraph) pipeline);
-        JointEnd.arrange((StreamGraph) pipeline);
-        return executor.execute(pipeline, options, classes);
+        return executor.execute(LakeJobs.check((StreamGraph) pipeline), options, classes);
       };
     }
   }

@@ -12,6 +12,13 @@ import java.io.Serializable;
  */
 record Target(String uri, LakeOptions options, String address, Destination destination)
     implements Serializable {
+  /** What tells its table from those of every lake. */
+  record Id(String address, long table) {}
+
+  Id id() {
+    return new Id(address, destination.id());
+  }
+
   Lake open() {
     return Lake.open(uri, options);
   }

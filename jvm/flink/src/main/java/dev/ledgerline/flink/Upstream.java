@@ -11,6 +11,8 @@ import org.apache.flink.streaming.api.environment.CheckpointConfig;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
+import org.apache.flink.table.connector.ChangelogMode;
+import org.apache.flink.types.RowKind;
 
 /**
  * The part of a job that leads to a sink. Flink tells a sink nothing of it, though it decides what
@@ -22,6 +24,12 @@ record Upstream(Transformation<?> last) {
       operator(
           "\\w*Group\\w*Aggregate|Join(?!\\(joinType=\\[Inner)|MultiJoin|"
               + "Rank|\\w*Limit|SinkMaterializer");
+
+  private static final Pattern MATERIALIZER = operator("SinkMaterializer");
+
+  /** Those that may pass on an update's old row and drop its new one. */
+  private static final Pattern FILTER =
+      operator("Calc(?=\\(.*where=\\[)|(Multi)?Join|\\w+Join(?=\\(.*joinType=\\[Inner)|Correlate");
 
   private static final Pattern VALUES = operator("Values");
 
@@ -45,8 +53,34 @@ record Upstream(Transformation<?> last) {
 
   /** Whether a DELETE may be the first half of an update. */
   boolean deletesToUpdate() {
-    return new Step.Planned(last).upstream().anyMatch(it -> it.is(DELETES_TO_UPDATE))
-        || readings().anyMatch(it -> it.follows() && it.oldRows() && !it.isKeyed());
+    return new Step.Planned(last).upstream().anyMatch(Upstream::deletesToUpdate);
+  }
+
+  private static boolean deletesToUpdate(Step step) {
+    return step.is(DELETES_TO_UPDATE)
+        || step.reading().filter(it -> it.follows() && it.oldRows() && !it.isKeyed()).isPresent();
+  }
+
+  /** Whether a row that goes and comes back may look like an update, among rows of these kinds. */
+  boolean mayHideDeletes(ChangelogMode kinds) {
+    var sink = new Step.Planned(last);
+    boolean deletes = kinds.contains(RowKind.DELETE);
+    return !kinds.containsOnly(RowKind.INSERT)
+        && (filtersUpdates(sink)
+            || sink.upstream()
+                .anyMatch(
+                    it ->
+                        it.is(MATERIALIZER)
+                            || deletes && deletesToUpdate(it) && !Ranks.neverDeletes(it)));
+  }
+
+  /** The planner leaves out old rows only ahead of a filter that no update can leave. */
+  private static boolean filtersUpdates(Step step) {
+    if (step.is(FILTER) && !Changelog.lacksOldRows(step)) {
+      return true;
+    }
+    return !Operators.decidesOldRows(step)
+        && step.inputs().stream().anyMatch(Upstream::filtersUpdates);
   }
 
   /** Whether a barrier may come between an update's halves even after {@link #keepUpdatesWhole}. */

@@ -5,6 +5,8 @@ import org.apache.flink.streaming.api.operators.Output;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.runtime.operators.bundle.KeyedMapBundleOperator;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.RowKind;
 
@@ -24,6 +26,13 @@ final class VersionedView extends Rewriting {
     super(planned);
     type = planned.rowType();
     this.timeField = timeField;
+  }
+
+  /** Its fields, of which the time is marked, since its old rows have another. */
+  Fields time() {
+    String field = getOperator() instanceof KeyedMapBundleOperator ? "stateType" : "typeInfo";
+    var named = (InternalTypeInfo<?>) Operators.read(Operators.function(getOperator()), field);
+    return Fields.of(named.toRowType().getFieldNames(), at -> at == timeField);
   }
 
   @Override

@@ -74,7 +74,8 @@ class FaultsTest extends WithCluster {
                     Pipeline.events(env, table, count)
                         .map(Pipeline::appended, InternalTypeInfo.of(Pipeline.TYPE)),
                     Pipeline.TYPE));
-    JobID job = cluster.submitJob(env.getStreamGraph().getJobGraph()).get().getJobID();
+    JobID job =
+        cluster.submitJob(LakeJobs.check(env.getStreamGraph()).getJobGraph()).get().getJobID();
     for (int version = 1; version <= 7; version += 2) {
       int wanted = version;
       Fixtures.await(
@@ -197,7 +198,7 @@ class FaultsTest extends WithCluster {
         .write(
             env.fromSequence(0, 99).map(Pipeline::appended, InternalTypeInfo.of(Pipeline.TYPE)),
             Pipeline.TYPE);
-    JobGraph graph = env.getStreamGraph().getJobGraph();
+    JobGraph graph = LakeJobs.check(env.getStreamGraph()).getJobGraph();
     // The same graph under the same id is what a JobManager that failed over runs again.
     for (int attempt = 0; attempt < 2; attempt++) {
       try (MiniCluster own = Pipeline.cluster(configuration)) {
@@ -220,7 +221,7 @@ class FaultsTest extends WithCluster {
     LakeSink.into(place.toString(), "latest")
         .parallelism(3)
         .write(events.map(Pipeline::changed, type), Pipeline.TYPE);
-    cluster.executeJobBlocking(env.getStreamGraph().getJobGraph());
+    cluster.executeJobBlocking(LakeJobs.check(env.getStreamGraph()).getJobGraph());
     assertThat(Pipeline.check(lake)).isEqualTo(1000);
   }
 
@@ -232,7 +233,7 @@ class FaultsTest extends WithCluster {
       edit.apply(LakeSink.into(place.toString(), table).uid(table))
           .write(events.map(Pipeline::appended, InternalTypeInfo.of(Pipeline.TYPE)), Pipeline.TYPE);
     }
-    return submit(env.getStreamGraph().getJobGraph(), savepoint);
+    return submit(LakeJobs.check(env.getStreamGraph()).getJobGraph(), savepoint);
   }
 
   private void awaitCommits(JobID job) throws Exception {
@@ -265,7 +266,7 @@ class FaultsTest extends WithCluster {
             env.fromSequence(1, 150_000)
                 .map(Pipeline::appended, InternalTypeInfo.of(Pipeline.TYPE)),
             Pipeline.TYPE);
-    cluster.executeJobBlocking(env.getStreamGraph().getJobGraph());
+    cluster.executeJobBlocking(LakeJobs.check(env.getStreamGraph()).getJobGraph());
     assertThat(lake.table("latest").latest().scan().count()).isEqualTo(150_000);
   }
 
@@ -276,7 +277,12 @@ class FaultsTest extends WithCluster {
         env.fromSequence(1, 9).map(Pipeline::appended, InternalTypeInfo.of(Pipeline.TYPE));
     LakeSink.into(place.toString(), "events").write(rows, Pipeline.TYPE);
     LakeSink.into(place.toString(), "events").write(rows, Pipeline.TYPE);
-    assertThat(failure(cluster.submitJob(env.getStreamGraph().getJobGraph()).get().getJobID()))
+    assertThat(
+            failure(
+                cluster
+                    .submitJob(LakeJobs.check(env.getStreamGraph()).getJobGraph())
+                    .get()
+                    .getJobID()))
         .contains("two sinks of this job");
   }
 }

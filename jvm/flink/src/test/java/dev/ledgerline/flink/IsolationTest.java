@@ -195,6 +195,11 @@ class IsolationTest extends WithSql {
     String both =
         "EXECUTE STATEMENT SET BEGIN INSERT INTO t %s; INSERT INTO audit VALUES (1, 1); END";
     refuses(both.formatted(ADD), "could leave it half saved");
+    refuses(both.formatted("VALUES (1, 5)"), "add 'separate-commits' to the setting");
+    assertThat(rows("audit")).isEmpty();
+    assertThat(rows("t")).containsExactly("1 10", "2 20", "7 70");
+    allow("separate-commits");
+    refuses(both.formatted(ADD), "could leave it half saved");
     run(both.formatted("VALUES (1, 5)"));
     assertThat(rows("audit")).containsExactly("1 1");
     assertThat(rows("t")).containsExactly("1 5", "2 20", "7 70");

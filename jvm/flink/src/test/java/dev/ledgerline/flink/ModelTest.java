@@ -63,7 +63,7 @@ class ModelTest extends WithCluster {
         .uid("latest")
         .parallelism(parallelism)
         .write(events.map(changes, type), Pipeline.TYPE);
-    return submit(env.getStreamGraph().getJobGraph(), savepoint);
+    return submit(LakeJobs.check(env.getStreamGraph()).getJobGraph(), savepoint);
   }
 
   private long sent() {

@@ -186,6 +186,7 @@ class OtherSinksTest extends WithSql {
 
   @Test
   void sinksKeepTheOldFirstRowsThatJoinsAskFor() throws Exception {
+    allow("displaced-rows");
     sql.getConfig().set("parallelism.default", "1");
     elsewhere(
         "CREATE TABLE t (id BIGINT NOT NULL, kg BIGINT)",

@@ -112,7 +112,7 @@ final class Pipeline {
         .write(events.map(Pipeline::appended, type).setParallelism(1), TYPE);
     edit.apply(LakeSink.into(lake, "latest").uid("latest"))
         .write(events.map(Pipeline::changed, type).setParallelism(1), TYPE);
-    return env.getStreamGraph().getJobGraph();
+    return LakeJobs.check(env.getStreamGraph()).getJobGraph();
   }
 
   /** Checks that a snapshot has events 0 to n - 1 once each, and just their changes. Gives n. */

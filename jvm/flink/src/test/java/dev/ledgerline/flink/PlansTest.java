@@ -1,9 +1,9 @@
 package dev.ledgerline.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans in which Flink would lose or miscount a retraction. */
 class PlansTest extends WithSql {
@@ -31,6 +32,7 @@ class PlansTest extends WithSql {
   @BeforeEach
   void create() throws Exception {
     sql.getConfig().set("execution.checkpointing.interval", "100 ms");
+    allow("unlisted-columns");
     elsewhere(
         "CREATE TABLE s (id BIGINT PRIMARY KEY, kg BIGINT)",
         "CREATE TABLE caps (id BIGINT PRIMARY KEY, cap BIGINT)",
@@ -185,11 +187,17 @@ class PlansTest extends WithSql {
     assertThat(joinVersions("kg < cap")).containsExactly("1 3");
   }
 
-  @Test
-  void versionsWhoseTimeStopsMatchingLeaveJoins() throws Exception {
-    List<String> rows =
-        joinVersions("CAST(ts AS TIMESTAMP_LTZ(3)) < TO_TIMESTAMP_LTZ(cap * 4000, 3)");
-    Fixtures.expectedToFail(() -> assertThat(rows).containsExactly("1 3"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void conditionsOnTheTimeOfVersionsAreRefused(boolean isAllowed) throws Exception {
+    String condition = "CAST(ts AS TIMESTAMP_LTZ(3)) < TO_TIMESTAMP_LTZ(cap * 4000, 3)";
+    if (isAllowed) {
+      allow("event-time-conditions");
+      assertThat(joinVersions(condition)).as("2 should have left").containsExactly("1 3", "2 2");
+    } else {
+      assertThatThrownBy(() -> joinVersions(condition))
+          .hasStackTraceContaining("add 'event-time-conditions' to the setting");
+    }
   }
 
   /** Key 1 has the versions 1 and 3. Key 2 has 2, and then 60. */

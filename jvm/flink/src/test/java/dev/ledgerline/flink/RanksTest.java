@@ -68,6 +68,7 @@ class RanksTest extends WithSql {
 
   @Test
   void rowsThatMoveKeepUnlistedColumns() throws Exception {
+    allow("unlisted-columns");
     sql.getConfig().set("execution.checkpointing.interval", "100 ms");
     elsewhere(
         "CREATE TABLE s (id BIGINT PRIMARY KEY, kg BIGINT)",

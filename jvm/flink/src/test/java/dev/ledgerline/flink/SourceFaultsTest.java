@@ -124,7 +124,7 @@ class SourceFaultsTest extends WithCluster {
                 .map(new Trail(), changes.getType())
                 .uid("last"),
             Pipeline.TYPE);
-    return submit(env.getStreamGraph().getJobGraph(), savepoint);
+    return submit(LakeJobs.check(env.getStreamGraph()).getJobGraph(), savepoint);
   }
 
   private List<String> rows(String table) {
@@ -219,7 +219,7 @@ class SourceFaultsTest extends WithCluster {
     DataStream<RowData> read = LakeSource.from(place.toString(), "events").follow().read(env);
     LakeSink.into(place.toString(), "events_copy")
         .write(read.map(new Busy(), read.getType()), Pipeline.TYPE);
-    JobID job = submit(env.getStreamGraph().getJobGraph(), null);
+    JobID job = submit(LakeJobs.check(env.getStreamGraph()).getJobGraph(), null);
     append();
     checkpointUntil(job, () -> rows("events_copy").size() == ROWS);
     Future<String> overtaking;

@@ -131,6 +131,7 @@ class SqlTest extends WithSql {
 
   @Test
   void changesAreAppliedByKeyAndUnlistedColumnsStay() throws Exception {
+    allow("unlisted-columns");
     sql.getConfig().set("execution.checkpointing.interval", "200 ms");
     run(
         "CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, n BIGINT, note STRING)",

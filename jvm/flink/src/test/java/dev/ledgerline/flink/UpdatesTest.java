@@ -44,6 +44,7 @@ class UpdatesTest extends WithSql {
         "id, kg FROM unkeyed" + OLD_ROWS
       })
   void unlistedColumnsOutliveUpdates(String query) throws Exception {
+    allow("unlisted-columns");
     int count = 10_000;
     elsewhere(
         "INSERT INTO weights SELECT value, 1 FROM generate_series(1, " + count + ")",
@@ -81,6 +82,7 @@ class UpdatesTest extends WithSql {
 
   @Test
   void olderRowsAreDeletedAfterTheVersionGiven() throws Exception {
+    allow("unlisted-columns");
     elsewhere(
         "INSERT INTO weights VALUES (1, 10), (2, 20), (3, 30)",
         "INSERT INTO parcels SELECT *, 'ann' FROM weights",

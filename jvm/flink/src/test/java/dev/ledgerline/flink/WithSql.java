@@ -123,6 +123,16 @@ abstract class WithSql {
     assertThatThrownBy(() -> run(statement)).hasStackTraceContaining(message);
   }
 
+  /** A job is refused for this {@link Hazard} before it reaches a cluster. */
+  void refusesToStart(String statement, String hazard) {
+    assertThatThrownBy(() -> start(statement), statement)
+        .hasStackTraceContaining("add '" + hazard + "' to the setting");
+  }
+
+  void allow(String hazards) {
+    sql.getConfig().set("ledgerline.allow", hazards);
+  }
+
   List<String> rows(String table) {
     return Fixtures.rows(lake.table(table));
   }
