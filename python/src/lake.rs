@@ -63,7 +63,7 @@ impl Lake {
         // With the GIL held, as it is during a fork, so that a child finds nothing locked.
         options.share_with_handles_on(uri);
         let lake = run(py, async { ledgerline::Lake::open(uri, options) })?;
-        let destination = lake.logs().objects().bucket().destination();
+        let destination = lake.site().endpoints.into_iter().reduce(|a, b| a ^ b);
         Ok(Self { lake: Local::new(lake), threads, surroundings, destination })
     }
 

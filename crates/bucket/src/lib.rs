@@ -27,6 +27,7 @@ mod surroundings;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::ops::Range;
 
@@ -103,10 +104,9 @@ pub trait Bucket: Debug + Send + Sync + 'static {
         Ok(())
     }
 
-    /// A digest of the endpoints or the account that it goes to, if its address does not say all.
-    /// Credentials have no part in it.
-    fn destination(&self) -> Option<u64> {
-        None
+    /// The `endpoints` of its [`ledgerline_format::Site`]. Credentials have no part in them.
+    fn destination(&self) -> BTreeSet<u64> {
+        BTreeSet::new()
     }
 
     /// Whether its replies should bear dates.

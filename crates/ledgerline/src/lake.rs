@@ -261,6 +261,12 @@ impl Lake {
         &self.0.address
     }
 
+    /// Where it lies, which tells it from its copies.
+    pub fn site(&self) -> ledgerline_format::Site {
+        let endpoints = self.logs().objects().bucket().destination();
+        ledgerline_format::Site { address: self.0.address.clone(), endpoints }
+    }
+
     /// Its logs, for tools that work below the level of rows.
     pub fn logs(&self) -> &Logs {
         self.0.writer.logs()

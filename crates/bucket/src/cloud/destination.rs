@@ -1,5 +1,7 @@
 //! The settings that choose among the stores which may each have a bucket of one name.
 
+use std::collections::BTreeSet;
+
 use ledgerline_format::Result;
 use object_store::aws::AmazonS3ConfigKey as S3;
 use object_store::azure::AzureConfigKey as Azure;
@@ -11,8 +13,12 @@ use super::settings::{Key, parse, settings};
 use crate::Surroundings;
 use crate::open::switch;
 
-/// The options must include what a profile or a connection string adds.
-pub fn digest(url: &Url, options: &[(String, String)], then: &Surroundings) -> Result<u64> {
+/// A hash of each. The options must include what a profile or a connection string adds.
+pub fn hashes(
+    url: &Url,
+    options: &[(String, String)],
+    then: &Surroundings,
+) -> Result<BTreeSet<u64>> {
     let choice = match url.scheme() {
         "s3" | "s3a" => first_set(&[S3::S3Endpoint, S3::Endpoint], options, then)?,
         "gs" => first_set(&[Google::BaseUrl], options, then)?,
@@ -24,9 +30,7 @@ pub fn digest(url: &Url, options: &[(String, String)], then: &Surroundings) -> R
         }
     };
     let choice = choice.unwrap_or_default();
-    let mut parts = Vec::from_iter(choice.split(',').map(|it| it.trim().trim_end_matches('/')));
-    parts.sort_unstable();
-    Ok(xxh3_64(parts.join(",").as_bytes()))
+    Ok(choice.split(',').map(|it| xxh3_64(it.trim().trim_end_matches('/').as_bytes())).collect())
 }
 
 /// Any of these keys among the options comes before all of them in the environment.

@@ -66,7 +66,7 @@ pub fn open(
     let clients = clients::build(url, &mut options, then, &heard, &pool)?;
     let endpoints = Endpoints::new(clients, Env::system().random());
     let order = Order::of(url, &options, then)?;
-    let destination = destination::digest(url, &options, then)?;
+    let destination = destination::hashes(url, &options, then)?;
     Ok(Arc::new(Cloud { root, destination, endpoints, pool, heard, trusts_minio, order }))
 }
 
@@ -118,7 +118,7 @@ impl Client {
 struct Cloud {
     /// Empty, or ends in a slash.
     root: String,
-    destination: u64,
+    destination: BTreeSet<u64>,
     endpoints: Endpoints<Client>,
     pool: Arc<Pool>,
     heard: Heard,
@@ -138,8 +138,8 @@ impl Cloud {
 
 #[async_trait]
 impl Bucket for Cloud {
-    fn destination(&self) -> Option<u64> {
-        Some(self.destination)
+    fn destination(&self) -> BTreeSet<u64> {
+        self.destination.clone()
     }
 
     fn dates_replies(&self) -> bool {
