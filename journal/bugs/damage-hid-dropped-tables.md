@@ -6,8 +6,8 @@
 
 **Cause.** `Corrupt` was taken for "purged".
 
-**Fix.** Damage outside the table is now an error. A table that is itself damaged is still left out, so that the others can be listed, but a warning names it and the object.
+**Fix.** Damage outside the table is now an error. A table that was itself damaged was at first still left out, with a warning. It is now [listed as damaged](../expiring-on-proof.md#what-a-report-may-say).
 
-**Test.** None of its own.
+**Test.** `test_it_is_listed_as_damaged`.
 
 **Cost.** None.

@@ -6,8 +6,6 @@
 
 **Cause.** A maintainer that may not write can prove no more than a reader can.
 
-**Fix.** The alarm counts only while no maintainer's report shows that one is running. Without one a reader can still raise it, as dropping it there would hide a real fault.
+**First fix.** The alarm counted only while no maintainer's report showed that one was running. Without one a reader could still raise it.
 
-**Test.** `test_a_maintainer_with_read_only_credentials_is_named_though_it_cannot_report`.
-
-**Cost.** A read-only maintainer beside a sound one shows only in its own `/health` and metrics.
+**Fix.** The call [is gone](../expiring-on-proof.md#what-a-report-may-say).

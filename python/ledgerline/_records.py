@@ -122,7 +122,7 @@ class Settings:
 
 @dataclass(frozen=True, slots=True)
 class DroppedTable:
-    """A table that `undrop_table` can bring back."""
+    """A table that `undrop_table` can bring back, once any damage is mended."""
 
     name: str
     id: str
@@ -131,11 +131,13 @@ class DroppedTable:
     """When it was dropped."""
     expires: datetime
     """When its retention is over, and cleanup may purge it."""
+    damage: str | None = None
+    """What is wrong with its log, if that cannot be read."""
 
     @classmethod
     def _of(cls, table: dict[str, Any]) -> DroppedTable:
-        times = (_convert.time(table[name]) for name in ("timestamp", "expires"))
-        return cls(table["name"], table["id"], *times)
+        timestamp, expires = (_convert.time(table[name]) for name in ("timestamp", "expires"))
+        return cls(table["name"], table["id"], timestamp, expires, table["damage"])
 
 
 @dataclass(frozen=True, slots=True)

@@ -56,6 +56,13 @@ pub struct Starts {
 }
 
 impl Starts {
+    /// For a lake that has no note, as one that was copied here. Like a restart, that puts in doubt
+    /// all the time since it was `written` to.
+    pub fn unwitnessed(up: &Uptime, wall: Time, written: Time) -> Self {
+        let lead = Some(wall.since(written)).filter(|lead| *lead > ERROR).unwrap_or_default();
+        Self { start: wall - up.elapsed, seen: up.elapsed, lead }
+    }
+
     /// What to believe, now that the wall clock says `wall`. With no `old` note, that clock.
     pub fn after(old: Option<Self>, up: &Uptime, wall: Time) -> Self {
         let (start, seen) = (wall - up.elapsed, up.elapsed);

@@ -164,12 +164,17 @@ impl Sweep<'_> {
         retention: Option<Duration>,
     ) -> Result<bool> {
         let kept: IdSet = self.objects.read_named(&layout::kept(table.into())).await?;
-        Ok(kept.contains(DAMAGED) && self.retains(dropped, retention))
+        Ok(kept.contains(DAMAGED) && self.retains(dropped, retention).await)
     }
 
     /// If a table was damaged before its drop, its own retention is unknown, and it gets the usual one.
-    fn retains(&self, dropped: Time, retention: Option<Duration>) -> bool {
-        self.now() - retention.unwrap_or(Definition::default().retention) < dropped
+    async fn retains(&self, dropped: Time, retention: Option<Duration>) -> bool {
+        let end = dropped + retention.unwrap_or(Definition::default().retention);
+        if end > self.now() {
+            return true;
+        }
+        self.objects.outlast(end).await;
+        false
     }
 
     /// In a backup that has been taken over, purges the copy of a damaged table when the original would have.
@@ -179,7 +184,7 @@ impl Sweep<'_> {
         dropped: Time,
         retention: Option<Duration>,
     ) -> Result<()> {
-        if self.retains(dropped, retention) {
+        if self.retains(dropped, retention).await {
             return Ok(());
         }
         // Nobody has held a position in it.
@@ -217,6 +222,7 @@ impl Sweep<'_> {
                 return Ok(false);
             }
         }
+        self.objects.outlast(self.now()).await;
         Ok(pin_holding(self.logs, table).await?.is_none())
     }
 

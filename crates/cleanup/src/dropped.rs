@@ -94,7 +94,10 @@ impl Sweep<'_> {
         if state.position == 0 || is_young || state.table.definition.is_some() {
             return Ok(());
         }
-        if self.has_files_since(self.now() - state.table.first_grace).await? {
+        if self
+            .has_files_since(self.now() - state.table.first_grace - self.objects.tolerance())
+            .await?
+        {
             return Ok(());
         }
         check_end(self.logs, &self.log, &head).await?;

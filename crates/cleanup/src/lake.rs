@@ -72,6 +72,7 @@ fn vacuum_unnamed(writer: &Writer, options: Options) -> BoxFuture<'_, Result<Rep
         let catalog = &head.state.catalog;
         for (name, pin) in &catalog.pins {
             if pin.expires <= sweep.now() {
+                sweep.objects.outlast(pin.expires).await;
                 sweep.record(Action::ForgetPin(name.clone(), pin.id)).await?;
                 if !options.dry_run {
                     writer.logs().relabel::<NamedPin>(name, None).await;

@@ -16,15 +16,40 @@ use crate::listing::Listing;
 use crate::sweep::{Kind, Sweep};
 use crate::trim::number;
 
+/// Whoever sets a retention under this would notice a vacuum that is a few seconds late.
+const SHORT_RETENTION: Duration = Duration::from_mins(1);
+
 impl Sweep<'_> {
-    /// The version that was the latest one retention ago. Those before it may go.
+    /// The version that was the latest one retention ago, whichever way the clocks err within their
+    /// tolerance. Those before it may go.
+    ///
+    /// Versions that are due only within the tolerance are left to the next run. Under a short
+    /// retention, this run waits for them instead.
     pub async fn oldest_due(
         &self,
         table: TableId,
         head: &Head,
         retention: Duration,
     ) -> Result<Version> {
-        let (then, fenced) = (self.now() - retention, head.state.fence.oldest);
+        let (then, tolerance) = (self.now() - retention, self.objects.tolerance());
+        // No clock is needed to see that a commit has landed.
+        if retention.is_zero() || tolerance.is_zero() {
+            return self.latest_at(table, head, then).await;
+        }
+        let surely = self.latest_at(table, head, then - tolerance).await?;
+        if retention >= SHORT_RETENTION || surely == head.state.table.mark.version {
+            return Ok(surely);
+        }
+        let due = self.latest_at(table, head, then).await?;
+        if due > surely {
+            self.objects.outlast(then + retention).await;
+        }
+        Ok(due)
+    }
+
+    /// The newest version that had landed by `then`.
+    async fn latest_at(&self, table: TableId, head: &Head, then: Time) -> Result<Version> {
+        let fenced = head.state.fence.oldest;
         let due = async {
             let last = head.state.table.mark;
             let dated = match last.time <= then {

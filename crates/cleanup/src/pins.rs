@@ -42,7 +42,7 @@ pub async fn pin(
     let lake = writer.logs().lake().refresh().await?;
     objects.prepare_to_write().await?;
     match lake.state.catalog.pins.get(name) {
-        Some(old) if old.expires > objects.now_to_expire_by() => return Err(name_taken(name)),
+        Some(old) if !objects.has_passed(old.expires).await => return Err(name_taken(name)),
         Some(old) => forget(writer, name, old).await?,
         None => {}
     }
@@ -139,9 +139,14 @@ pub async fn unpin(writer: &Writer, name: &str) -> Result<()> {
 
 /// The pins whose lifetime is not over, by name.
 pub async fn pins(logs: &Logs) -> Result<BTreeMap<String, NamedPin>> {
-    let mut pins = BTreeMap::from_iter(logs.lake().refresh().await?.state.catalog.pins.clone());
+    let (lake, mut pins) = (logs.lake().refresh().await?, BTreeMap::new());
     logs.objects().prepare_to_judge().await?;
-    pins.retain(|_, pin| pin.expires > logs.objects().now_to_expire_by());
+    let now = logs.objects().now_to_expire_by();
+    for (name, pin) in &lake.state.catalog.pins {
+        if pin.expires > now || !logs.objects().has_passed(pin.expires).await {
+            pins.insert(name.clone(), pin.clone());
+        }
+    }
     Ok(pins)
 }
 
@@ -150,7 +155,7 @@ pub async fn pin_named(logs: &Logs, name: &str) -> Result<NamedPin> {
     let lake = logs.look_up(Lookup::of(name)).await?;
     logs.objects().prepare_to_judge().await?;
     match lake.state.catalog.pins.get(name) {
-        Some(pin) if pin.expires > logs.objects().now_to_expire_by() => Ok(pin.clone()),
+        Some(pin) if !logs.objects().has_passed(pin.expires).await => Ok(pin.clone()),
         Some(_) => Err(Error::Expired(format!("the lifetime of the pin {name:?} is over"))),
         None => Err(no_such_pin(name)),
     }

@@ -124,7 +124,10 @@ impl Sweep<'_> {
     async fn release_lapsed_pins(&mut self, head: &Head) -> Result<Vec<Pin>> {
         let mut lapsed = self.nameless_pins(head).await?;
         lapsed.retain(|pin| pin.expires > self.now());
-        lapsed.extend(self.lapsed_pins(head));
+        for pin in self.lapsed_pins(head) {
+            self.objects.outlast(pin.expires).await;
+            lapsed.push(pin);
+        }
         let unpins = Vec::from_iter(lapsed.iter().map(|pin| self.record(Action::Unpin(pin.id))));
         stream::iter(unpins).buffered(PINS_AT_ONCE).try_collect::<()>().await?;
         self.report.pins_expired += lapsed.len() as u64;

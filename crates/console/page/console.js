@@ -98,12 +98,13 @@ function drawServers({ relays, stores }) {
   fill("servers", h("b", label), (relays ?? []).map(chip), stores.length ? h("b", "Store") : [], stores.map(chip));
 }
 
-function drawStatus({ is_well, problems, servers, worst_tables }) {
+function drawStatus({ is_well, problems, servers, worst_tables, examined_within_seconds }) {
   const running = (role) => servers.filter((it) => it.role === role && it.state === "running").length;
   const behind = ({ name, small_files, unresolved_keys, error }) =>
     h("a.tag", { href: href(name) },
       `${name}: ${error ? "unreadable" : `${count(small_files)} small files, ${count(unresolved_keys)} unresolved keys`}`);
   const facts = h("small", `Maintainers running: ${running("maintainer")}.`,
+    ` Every table was checked within the last ${span(Math.max(1, examined_within_seconds))}.`,
     worst_tables.length ? [" Furthest behind:", ...worst_tables.map(behind)] : []);
   const problem = ({ detail, remedy }) => h("p", h("span.error", `${detail}.`), h("br"), remedy);
   fill("status", is_well ? [h("b", "The lake is well. "), facts]
@@ -125,6 +126,7 @@ function drawTables({ lake, now, total, matching, page_size, tables }) {
     ...(table.error ? [h("span.error", { title: table.error }, table.error)] : [
       ago(table.time, now), rate(table.commits_per_second), count(table.version), count(table.rows),
       count(table.files), bytes(table.bytes), lag(table.checkpoint_lag), count(table.pin_count),
+      table.checked === null ? "not yet" : ago(table.checked, now),
     ]),
   ];
   fill("lake", lake);
@@ -132,7 +134,7 @@ function drawTables({ lake, now, total, matching, page_size, tables }) {
     h("small", tables.length ? `${count(state.offset + 1)}–${count(last)} of ${count(matching)}` : "No tables"),
     button("‹", state.offset > 0, turn(-1)), button("›", last < matching, turn(1))));
   const sum = (field) => tables.reduce((sum, table) => sum + (table[field] ?? 0), 0);
-  const headings = ["Table", "Last commit", ">Commits/s", ">Version", ">Stored rows", ">Files", ">Size", ">Checkpoint lag", ">Pins"];
+  const headings = ["Table", "Last commit", ">Commits/s", ">Version", ">Stored rows", ">Files", ">Size", ">Checkpoint lag", ">Pins", "Checked"];
   fill("overview", h("h1", "Tables"),
     figures([["In the lake", count(total)], ["Commits/s on this page", rate(sum("commits_per_second"))], ["Size of this page", bytes(sum("bytes"))]]),
     h("div.card", grid(headings, tables.map(row))));

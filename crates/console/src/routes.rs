@@ -122,7 +122,8 @@ fn answer(result: Result<impl Serialize>) -> Response {
 }
 
 async fn tables(State(service): Shared, Query(search): Query<Search>) -> Response {
-    answer(service.subject.page(search).await)
+    let status = service.status.last().unwrap_or_default();
+    answer(service.subject.page(search).await.map(|page| page.checked_at(&status.examined_at)))
 }
 
 async fn table(State(service): Shared, Path(name): Path<String>) -> Response {

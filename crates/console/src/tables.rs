@@ -1,5 +1,6 @@
 //! A page of the lake's tables, and one table in full.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -39,6 +40,15 @@ struct Row {
     #[serde(flatten)]
     summary: Option<Summary>,
     error: Option<String>,
+    /// When the lake's status last examined it.
+    checked: Option<Time>,
+}
+
+impl Page {
+    pub fn checked_at(mut self, times: &BTreeMap<String, Time>) -> Self {
+        self.tables.iter_mut().for_each(|row| row.checked = times.get(&row.name).copied());
+        self
+    }
 }
 
 #[derive(Serialize)]
@@ -94,7 +104,8 @@ impl Subject {
     async fn row(&self, name: &str, table: TableId) -> Row {
         let opened = self.open(table).await;
         let error = opened.as_ref().err().map(ToString::to_string);
-        Row { name: name.to_owned(), summary: opened.ok().map(|(summary, ..)| summary), error }
+        let summary = opened.ok().map(|(summary, ..)| summary);
+        Row { name: name.to_owned(), summary, error, checked: None }
     }
 
     async fn open(&self, table: TableId) -> Result<(Summary, Arc<Head>, Arc<Definition>)> {

@@ -1,9 +1,10 @@
 //! The judgement itself. No I/O.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_format::Error;
+use ledgerline_format::{Error, Time};
 use serde::Serialize;
 
 use crate::report::SILENCE;
@@ -135,7 +136,10 @@ impl Upkeep {
             problems.push(cause.problem(format!("The maintainer on {name} {what}")));
         };
         if self.is_refused {
-            add(Cause::MaintainerReadOnly, READ_ONLY);
+            add(
+                Cause::MaintainerReadOnly,
+                "has read-only credentials: the bucket refuses its writes",
+            );
         }
         for Failing { table, error } in &self.failures {
             let log = table.as_ref().map_or("the lake's log".into(), |it| format!("table {it:?}"));
@@ -150,8 +154,6 @@ impl Upkeep {
         problems
     }
 }
-
-const READ_ONLY: &str = "has read-only credentials: the bucket refuses its writes";
 
 impl Load {
     fn problems(&self, name: &str) -> Vec<Problem> {
@@ -267,6 +269,11 @@ pub struct Status {
     pub tables: usize,
     /// How many of them were looked at.
     pub tables_examined: usize,
+    /// How long ago the first of those was. Damage that has come since may not show yet.
+    pub examined_within_seconds: u64,
+    /// When each was, by name.
+    #[serde(skip)]
+    pub examined_at: BTreeMap<String, Time>,
     /// The few of those that are furthest behind, the worst first.
     pub worst_tables: Vec<TableHealth>,
 }
@@ -286,14 +293,8 @@ impl Status {
             }
             servers.push(server);
         }
-        let running = || heard.iter().filter(|it| it.is_running()).map(|it| &it.report.work);
-        let is_maintained = running().any(|work| work.role() == Role::Maintainer);
-        // Any reader can say this to a relay, so a maintainer's own report outweighs it.
-        if !is_maintained
-            && running().any(|work| matches!(work, Work::Relay(load) if load.hears_of_refusal))
-        {
-            problems.push(Cause::MaintainerReadOnly.problem(format!("A maintainer {READ_ONLY}")));
-        }
+        let mut running = heard.iter().filter(|it| it.is_running());
+        let is_maintained = running.any(|it| it.report.work.role() == Role::Maintainer);
         let tables_examined = examined.len();
         examined.retain(|table| table.burden() > (false, 0));
         examined
@@ -303,7 +304,16 @@ impl Status {
         problems.sort_by_key(|problem| problem.cause);
         servers.sort_by(|a, b| (a.role, &a.name).cmp(&(b.role, &b.name)));
         let is_well = problems.is_empty();
-        Self { is_well, problems, servers, tables, tables_examined, worst_tables: examined }
+        let worst_tables = examined;
+        Self {
+            is_well,
+            problems,
+            servers,
+            tables,
+            tables_examined,
+            worst_tables,
+            ..Self::default()
+        }
     }
 
     /// That of a lake of which nothing could be learned.

@@ -101,8 +101,6 @@ pub struct Load {
     pub write: Duration,
     /// Whether it seems that others cannot call it.
     pub is_unreachable: bool,
-    /// Whether a maintainer has just told it that the bucket refuses its writes.
-    pub hears_of_refusal: bool,
 }
 
 /// A report that has been read.

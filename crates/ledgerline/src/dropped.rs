@@ -2,14 +2,14 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_commit::not_dropped;
-use ledgerline_format::{Basis, Filter, layout};
+use ledgerline_format::{Basis, Catalog, Definition, Filter, layout};
 use serde::Serialize;
 
 use crate::{Error, Lake, Result, Table, TableId, Time, Version};
 
 const TABLES_AT_ONCE: usize = 32;
 
-/// A table that can be brought back.
+/// A table that can be brought back, once any damage is mended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct DroppedTable {
     /// Its last name, which other tables may have had too.
@@ -21,6 +21,8 @@ pub struct DroppedTable {
     pub timestamp: Time,
     /// When its retention is over, and cleanup may purge it.
     pub expires: Time,
+    /// What is wrong with its log, if that cannot be read.
+    pub damage: Option<String>,
 }
 
 impl Table {
@@ -34,11 +36,13 @@ impl Table {
 }
 
 impl Lake {
-    /// The tables that can be brought back, most recently dropped first.
+    /// The tables that can be brought back, and the damaged ones, most recently dropped first.
     pub async fn dropped(&self) -> Result<Vec<DroppedTable>> {
         let head = self.logs().lake().refresh().await?;
-        let tables = head.state.catalog.dropped_tables();
-        let tables = Vec::from_iter(tables.map(|(id, name)| self.describe_dropped(id, name)));
+        let catalog = &head.state.catalog;
+        let tables = catalog.dropped_tables();
+        let tables =
+            Vec::from_iter(tables.map(|(id, name)| self.describe_dropped(catalog, id, name)));
         let tables: Vec<_> = stream::iter(tables).buffered(TABLES_AT_ONCE).try_collect().await?;
         Ok(tables.into_iter().flatten().collect())
     }
@@ -56,28 +60,31 @@ impl Lake {
     }
 
     /// None if it has been brought back meanwhile, or can no longer be.
-    async fn describe_dropped(&self, id: TableId, name: &str) -> Result<Option<DroppedTable>> {
-        let head = match self.logs().settled(&self.logs().log(id)).await {
-            Err(Error::NotFound(_)) => return Ok(None),
-            Err(Error::Corrupt { key, problem }) if layout::table_of(&key) == Some(id) => {
-                tracing::warn!(
-                    table = name,
-                    key,
-                    problem,
-                    "a dropped table is damaged, and cannot be undropped until that is mended"
-                );
-                return Ok(None);
-            }
-            head => head?,
+    async fn describe_dropped(
+        &self,
+        catalog: &Catalog,
+        id: TableId,
+        name: &str,
+    ) -> Result<Option<DroppedTable>> {
+        let read = async {
+            let head = self.logs().settled(&self.logs().log(id)).await?;
+            let table = &head.state.table;
+            let Some(definition) = &table.definition else {
+                return ledgerline_cleanup::verify_known(self.logs(), id).await.map(|()| None);
+            };
+            Ok(head.state.can_undrop().then_some((table.mark.time, definition.retention)))
         };
-        let (table, name) = (&head.state.table, name.to_owned());
-        let definition = table.definition.as_ref().filter(|_| head.state.can_undrop());
-        let timestamp = table.mark.time;
-        Ok(definition.map(|it| DroppedTable {
-            name,
-            id,
-            timestamp,
-            expires: timestamp + it.retention,
-        }))
+        let ((timestamp, retention), damage) = match read.await {
+            Ok(Some(found)) => (found, None),
+            Ok(None) | Err(Error::NotFound(_)) => return Ok(None),
+            Err(Error::Corrupt { key, problem }) if layout::table_of(&key) == Some(id) => {
+                let retention = catalog.retentions.get(&id).copied();
+                let retention = retention.unwrap_or(Definition::default().retention);
+                ((catalog.named_at(id), retention), Some(format!("{key}: {problem}")))
+            }
+            Err(error) => return Err(error),
+        };
+        let (name, expires) = (name.to_owned(), timestamp + retention);
+        Ok(Some(DroppedTable { name, id, timestamp, expires, damage }))
     }
 }

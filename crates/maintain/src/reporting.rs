@@ -101,9 +101,6 @@ impl Maintainer {
             let (work, busiest) = self.work();
             let is_refused = matches!(reporter.report(work, busiest).await, Err(Error::Denied(_)));
             self.0.places.outcomes.lock().is_refused = is_refused;
-            if is_refused {
-                self.0.lake.router().tell_of_refusal().await;
-            }
             sleep(REPORT_EVERY).await;
         }
     }

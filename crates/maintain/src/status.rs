@@ -57,7 +57,14 @@ pub fn status_after<'a>(
             .map(|table| async move { (table.id(), (Instant::now(), health(&table).await)) });
         found.extend(looks.buffer_unordered(TABLES_AT_ONCE).collect::<Vec<_>>().await);
         let examined = found.values().map(|(_, health)| health.clone()).collect();
-        Ok(Status::judge(&heard, names.len(), examined))
+        let ages = || found.values().map(|(at, it)| (&it.name, at.elapsed()));
+        let oldest = ages().map(|(_, age)| age).max().unwrap_or_default();
+        let now = objects.now();
+        Ok(Status {
+            examined_within_seconds: oldest.as_secs(),
+            examined_at: ages().map(|(name, age)| (name.clone(), now - age)).collect(),
+            ..Status::judge(&heard, names.len(), examined)
+        })
     })
 }
 

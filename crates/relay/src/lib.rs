@@ -25,7 +25,6 @@ mod own_writes;
 mod pacer;
 mod pings;
 mod reads;
-mod refusal;
 mod rights;
 mod room;
 mod roster;
@@ -141,8 +140,6 @@ enum Call {
     Close(LogId, Time),
     /// It needs no pass either.
     Read(Read),
-    /// The bucket refuses a maintainer's writes. Such a one can have no pass.
-    MaintainerRefused,
     /// Which verdicts have these parts got? Relays ask so, for their readers.
     Inquire(Inquiry),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.

@@ -185,13 +185,6 @@ impl Router {
         &self.inbox
     }
 
-    /// Tells the relays that this process is a maintainer whose writes the bucket refuses.
-    pub async fn tell_of_refusal(&self) {
-        if let Some(relays) = &self.relays {
-            relays.tell_of_refusal().await;
-        }
-    }
-
     /// The logs that the relays say are their busiest. None if no relay answers.
     pub async fn busiest(&self) -> Option<Vec<LogId>> {
         self.relays.as_ref()?.busiest().await

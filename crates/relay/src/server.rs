@@ -15,7 +15,6 @@ use super::lookout::Traffic;
 use super::membership::Membership;
 use super::own_writes::Stalls;
 use super::reads::Reads;
-use super::refusal::Refusals;
 use super::rights::{Control, Lapses};
 use super::{Call, Member, Network, Place, Relays, Reply};
 use crate::{Router, Via};
@@ -35,8 +34,6 @@ pub struct Relay {
     pub(crate) me: Member,
     pub(crate) membership: Membership,
     pub(crate) traffic: Traffic,
-    /// What maintainers that may not write have told it.
-    pub refusals: Refusals,
     pub(crate) stalls: Stalls,
     /// Of its checks of permits.
     lapses: Lapses,
@@ -78,7 +75,6 @@ impl Relay {
             me,
             membership: Membership::new(),
             traffic: Traffic::new(),
-            refusals: Refusals::default(),
             intake: Intake::new(),
             closer: Closer::default(),
         }
@@ -184,7 +180,6 @@ impl Relay {
             Ok((Call::Read(read), _)) => {
                 return self.reads.answer(read).await.unwrap_or_else(encoded_refusal);
             }
-            Ok((Call::MaintainerRefused, _)) => self.refusals.note(),
             _ => Reply::Failed("a reader may only have a time closed, or read".to_owned()),
         })
     }
@@ -223,7 +218,6 @@ impl Relay {
             Call::Submit { log, request, forwarded, .. } => {
                 self.submit(log, request, forwarded, place).await?
             }
-            Call::MaintainerRefused => self.refusals.note(),
         };
         Ok(codec::encode(&reply))
     }

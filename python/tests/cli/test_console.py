@@ -1,6 +1,7 @@
 """The console's page, as a person uses it in Chromium."""
 
 import os
+import re
 import shutil
 import subprocess
 
@@ -120,6 +121,8 @@ def test_it_says_what_is_wrong_and_what_to_do_until_that_is_done(folder, lake, p
         page.goto(console.url)
         with Server("--lake", folder, "maintain") as maintainer:
             expect(shown).to_contain_text("The lake is well. Maintainers running: 1.")
+            expect(shown).to_contain_text("Every table was checked within the last")
+            expect(page.locator("#overview td").last).to_have_text(re.compile("ago|just now"))
             maintainer.process.kill()
         for id in range(130):
             table.append(rows(id))

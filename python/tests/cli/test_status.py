@@ -106,7 +106,7 @@ def test_a_dead_maintainer_shows_everywhere_but_at_the_relay(folder, table):
     assert causes(folder) == set()
 
 
-def test_a_maintainer_with_read_only_credentials_is_named_though_it_cannot_report(cluster):
+def test_a_maintainer_with_read_only_credentials_says_so_itself_and_no_reader_can(cluster):
     def read_only(method, _, forward):
         return forward() if method in ("GET", "HEAD") else s3_error(403, "AccessDenied")
 
@@ -118,15 +118,17 @@ def test_a_maintainer_with_read_only_credentials_is_named_though_it_cannot_repor
         Server("--lake", lake, "relay") as relay,
         Server("--lake", lake, "maintain", "--storage-option", f"endpoint={endpoint}") as it,
     ):
-        wait_until(lambda: "maintainer_read_only" in causes(lake))
+        wait_until(lambda: "maintainer_read_only" in gauges(it))
+        assert health(it) == (503, {"maintainer_read_only"})
+        # It has no more rights than a reader, so what it might tell a relay counts for nothing.
+        wait_until(lambda: judged(lake)["servers"])
+        assert causes(lake) == set() and health(relay)[0] == health(console)[0] == 200
+        table = ll.open(lake).table("t")
+        for id in range(130):
+            table.append(rows(id))
+        assert causes(lake) == {"maintainer_missing"}
         assert "read-only credentials" in status(lake).stdout
-        assert health(it)[0] == 503 and "maintainer_read_only" in health(it)[1] & gauges(it)
-        assert_console_shows(console, "maintainer_read_only")
-        assert health(relay)[0] == 200 and "maintainer_read_only" not in gauges(relay)
-        # Any reader could have said as much, so it counts for nothing beside one that does write.
-        with Server("--lake", lake, "maintain"):
-            wait_until(lambda: "maintainer_read_only" not in causes(lake))
-            assert health(it)[0] == 503
+        assert_console_shows(console, "maintainer_missing")
 
 
 @contextlib.contextmanager

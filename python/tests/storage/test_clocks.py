@@ -92,6 +92,30 @@ def test_vacuums_of_a_folder_under_a_fast_clock_end_nothing(folder, run_ahead, a
     lake.table("t").append(rows(4))
 
 
+@pytest.mark.parametrize("note", [None, b"damaged"])
+@pytest.mark.parametrize("ahead", [10 * MINUTE, 30 * DAY])
+def test_a_fast_clock_ends_nothing_in_a_lake_that_has_no_note_of_its_machine(
+    folder, run_ahead, ahead, note
+):
+    with ll.open(folder) as lake:
+        table = lake.create_table("t", SCHEMA, retention=5 * MINUTE)
+        table.append(rows(1))
+        lake.snapshot().pin("audit", ttl=5 * MINUTE)
+        table.overwrite(rows(2))
+        table.overwrite(rows(3))
+    # So it is when a lake has been copied out of a bucket.
+    (folder / "lake/probes/starts").unlink()
+    if note:
+        (folder / "lake/probes/starts").write_bytes(note)
+    for _ in range(2):
+        report = run_ahead(ahead, folder, "vacuum", is_refused=ahead > 15 * MINUTE)
+        assert report is None or not any(report.values())
+
+    lake = ll.open(folder)
+    assert ids(lake.snapshot(pin="audit").table("t").scan()) == [1]
+    assert ids(lake.table("t").scan(version=2)) == [2]
+
+
 def restart(folder):
     """Makes the lake's note of its machine one from an earlier start."""
     note = folder / "lake/probes/starts"

@@ -4,6 +4,7 @@ import datetime
 import re
 import shutil
 import time
+from dataclasses import replace
 
 import ledgerline as ll
 import pytest
@@ -64,6 +65,19 @@ def home(folder):
     with ll.open(folder) as lake:
         lake.create_table("other", SCHEMA)
         return make(lake, folder, "t")
+
+
+@pytest.mark.parametrize("damage", [spoil_first, spoil_log, lose_log, shutil.rmtree])
+def test_it_is_listed_as_damaged(folder, home, damage):
+    with ll.open(folder) as lake:
+        lake.drop_table("t")
+        lake.drop_table("other")
+        sound = lake.dropped()
+    damage(home)
+    other, table = ll.open(folder).dropped()
+    assert [it.damage for it in sound] == [None, None] and other == sound[0]
+    assert home.name in table.damage and replace(table, damage=None) == sound[1]
+    assert table.damage in run(folder, "dropped").stdout
 
 
 @pytest.mark.parametrize("is_drop_copied", [False, True])

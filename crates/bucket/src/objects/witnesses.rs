@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_format::{FileName, Result, Time, layout};
-use tokio::time::Instant;
+use ledgerline_format::{Bookmark, FileName, LogId, Result, Segment, Time, codec, layout};
+use tokio::time::{Instant, sleep};
 
 use super::{Hedging, Objects};
 use crate::clock::{ERROR, ROUNDING, Reading};
@@ -64,6 +64,29 @@ impl Objects {
         self.now_or_earlier().min(unleapt)
     }
 
+    /// How far the process that began a lifetime and this one may differ, though neither is wrong.
+    /// A folder's processes share one clock.
+    pub fn tolerance(&self) -> Duration {
+        if self.bucket.is_remote() { ERROR.saturating_mul(2) } else { Duration::ZERO }
+    }
+
+    /// Waits until a time that is past by [`Self::now_to_expire_by`] is so beyond the tolerance.
+    pub async fn outlast(&self, end: Time) {
+        let left = (end + self.tolerance()).since(self.now_to_expire_by()).min(self.tolerance());
+        if !left.is_zero() {
+            sleep(left).await;
+        }
+    }
+
+    /// Whether a lifetime is over. One that has only just ended is outlasted first.
+    pub async fn has_passed(&self, end: Time) -> bool {
+        let has_passed = end <= self.now_to_expire_by();
+        if has_passed {
+            self.outlast(end).await;
+        }
+        has_passed
+    }
+
     /// Makes [`Self::now_to_expire_by`] rest on two witnesses in a process that may not write.
     /// Call it after some request. Only in a folder does it make one.
     pub async fn prepare_to_judge(&self) -> Result<()> {
@@ -84,18 +107,44 @@ impl Objects {
         if self.bucket.uptime().is_none() {
             return Ok(Duration::ZERO);
         }
-        let note = self.get(layout::STARTS, None, Hedging::Normal).await?;
+        let (mut noted, mut written) = (self.read_starts().await?, None);
+        if noted.is_none() {
+            written = self.last_written().await?;
+        }
+        if written.is_some() {
+            // The maker of a lake writes the note before the first segment.
+            noted = self.read_starts().await?;
+        }
         let Some(up) = self.bucket.uptime() else { return Ok(Duration::ZERO) };
         let (wall, at) = (self.env.now(), Instant::now());
-        let old = note.and_then(|note| Starts::decode(&note.bytes, &up));
+        let old = noted.or(written.map(|it| Starts::unwitnessed(&up, wall, it)));
         let new = Starts::after(old.filter(|_| !is_trusted && !up.is_clock_trusted), &up, wall);
         // With no leap so far, this still keeps one that comes during a vacuum from counting.
         let unleapt = if new.lead.is_zero() { wall + ERROR } else { wall - new.lead };
         self.witnesses.lock().unleapt = Some((unleapt, at));
-        if may_write && old != Some(new) {
+        if may_write && noted != Some(new) {
             self.put(layout::STARTS, new.encode(&up).into(), Hedging::Normal).await?;
         }
         Ok(new.lead)
+    }
+
+    async fn read_starts(&self) -> Result<Option<Starts>> {
+        let note = self.get(layout::STARTS, None, Hedging::Normal).await?;
+        Ok(note.zip(self.bucket.uptime()).and_then(|(note, up)| Starts::decode(&note.bytes, &up)))
+    }
+
+    /// A time that the lake log has reached, or the epoch if that cannot be read. None for a new lake.
+    async fn last_written(&self) -> Result<Option<Time>> {
+        let fetch = async |key: String| self.fetch(&key, None, Hedging::Normal).await;
+        let bookmark = fetch(layout::bookmark(LogId::Lake)).await?;
+        let bookmark = bookmark.and_then(|it| codec::decode::<Bookmark>(&it.bytes).ok());
+        let position = bookmark.map_or(0, |it| it.position);
+        let Some(segment) = fetch(layout::segment(LogId::Lake, position.max(1))).await? else {
+            let is_new = position == 0 && fetch(layout::floor(LogId::Lake, 0)).await?.is_none();
+            return Ok((!is_new).then(Time::default));
+        };
+        let segment = codec::decode::<Segment>(&segment.bytes);
+        Ok(Some(segment.map_or(Time::default(), |it| it.time)))
     }
 
     /// Writes a file that a commit will bring, under a name from `names`.

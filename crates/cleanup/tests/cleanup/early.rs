@@ -8,7 +8,7 @@ use ledgerline_bucket::testing::Fault;
 use ledgerline_cleanup::{Report, pins, vacuum_lake, vacuum_table};
 use ledgerline_format::{Change, Definition, Operation};
 use ledgerline_log::Target;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -107,4 +107,45 @@ async fn pins_and_uploads_last_whichever_clock_is_behind() {
     assert_nothing_goes(&world, misled(&world, -120), world.process()).await;
     let world = World::new(1);
     assert_nothing_goes(&world, world.process_ahead_by(-120), world.process()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn clocks_that_err_both_ways_within_their_tolerance_end_nothing_early() {
+    for (lifetime, tenths) in
+        [10 * SECOND, HOUR].into_iter().flat_map(|it| (0..30).map(move |n| (it, n)))
+    {
+        let world = World::remote(tenths.into());
+        let (writer, cleaner) = (world.process_ahead_by(-1), world.process_ahead_by(1));
+        let table = writer.create("t", lifetime, HOUR).await;
+        let version = writer.append(table).await.unwrap();
+        let began = Instant::now();
+        writer.compact(table).await.unwrap();
+        writer.pin("p", table, version + 1, lifetime).await.unwrap();
+
+        sleep_until(began + lifetime - SECOND * tenths / 10).await;
+        let is_listed = pins(&cleaner.logs).await.unwrap().contains_key("p");
+        assert!(is_listed || began.elapsed() >= lifetime, "{lifetime:?}, {tenths}");
+        let report = cleaner.vacuum(table).await;
+        let is_kept = writer.files(table, Target::Version(version)).await.is_ok();
+        assert!(
+            is_kept && report.pins_expired == 0 || began.elapsed() >= lifetime,
+            "{lifetime:?}, {tenths}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vacuum_waits_out_the_tolerance_only_for_a_short_retention() {
+    for (retention, is_expired) in [(Duration::ZERO, true), (10 * SECOND, true), (HOUR, false)] {
+        let world = World::remote(0);
+        let cleaner = world.process();
+        let table = cleaner.create("t", retention, HOUR).await;
+        let version = cleaner.append(table).await.unwrap();
+        cleaner.compact(table).await.unwrap();
+        sleep(retention + 2 * SECOND).await;
+        let began = Instant::now();
+        cleaner.vacuum(table).await;
+        assert_eq!(began.elapsed() > 3 * SECOND, retention == 10 * SECOND, "{retention:?}");
+        assert_eq!(cleaner.files(table, Target::Version(version)).await.is_err(), is_expired);
+    }
 }

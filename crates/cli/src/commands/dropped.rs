@@ -27,13 +27,14 @@ impl Undrop {
 
 pub async fn list(context: &Context) -> Result<()> {
     let tables = context.lake()?.dropped().await?;
-    let row = |DroppedTable { name, id, timestamp, expires }: DroppedTable| {
-        [name, id.to_string(), time::show(timestamp), time::show(expires)]
-    };
-    let rows = Vec::from_iter(tables.into_iter().map(row));
-    let values = Vec::from_iter(rows.iter().map(|[name, id, timestamp, expires]| {
-        json!({ "name": name, "id": id, "timestamp": timestamp, "expires": expires })
-    }));
-    let header = ["table", "id", "dropped", "expires"];
-    context.print(values, grid(&header, rows.into_iter().map(Vec::from)))
+    let (mut values, mut rows) = (Vec::new(), Vec::new());
+    for DroppedTable { name, id, timestamp, expires, damage } in tables {
+        let (id, timestamp, expires) = (id.to_string(), time::show(timestamp), time::show(expires));
+        values.push(json!({
+            "name": name, "id": id, "timestamp": timestamp, "expires": expires, "damage": damage
+        }));
+        rows.push(vec![name, id, timestamp, expires, damage.unwrap_or_default()]);
+    }
+    let header = ["table", "id", "dropped", "expires", "damage"];
+    context.print(values, grid(&header, rows))
 }

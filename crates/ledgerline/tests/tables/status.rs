@@ -105,9 +105,9 @@ fn one_that_was_stopped_is_missed_only_once_a_table_needs_it() {
 }
 
 #[test]
-fn one_that_may_not_write_knows_it_and_tells_the_relays() {
+fn one_that_may_not_write_knows_it_and_is_missed() {
     on_seeds(async |world| {
-        let (table, relay) = (create(&world, "t").await, world.start_relay("r").await);
+        let (table, _relay) = (create(&world, "t").await, world.start_relay("r").await);
         let options = Options { network: Some(world.wires.clone()), ..Options::default() };
         let bucket = world.bucket();
         bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
@@ -115,12 +115,11 @@ fn one_that_may_not_write_knows_it_and_tells_the_relays() {
         let watch = async {
             stream(&table, 2, 40).await;
             assert_eq!(maintainer.problems()[0].cause, MaintainerReadOnly);
-            assert!(relay.refusals.is_recent());
             assert_eq!(causes(&world).await, [MaintainerMissing]);
 
             bucket.script(|_, _| None);
             sleep(120 * SECOND).await;
-            assert!(maintainer.problems().is_empty() && !relay.refusals.is_recent());
+            assert!(maintainer.problems().is_empty());
             assert_eq!(causes(&world).await, []);
         };
         maintainer.run(watch).await.unwrap();
@@ -172,6 +171,12 @@ fn one_that_hangs_on_an_old_table_among_many_is_lagging_and_few_requests_show_it
             let gets = bucket.take_counts().gets;
             assert!(gets < opened * 20, "{gets}");
         }
+        sleep(300 * SECOND).await;
+        let status = ledgerline_maintain::status_after(&lake, findings).await.unwrap();
+        let lately = lake.logs().objects().now() - 60 * SECOND;
+        let is_recent = Vec::from_iter(status.examined_at.values().map(|at| *at > lately));
+        assert_eq!((is_recent.len(), is_recent.iter().filter(|it| **it).count()), (301, 64));
+        assert!((300..360).contains(&status.examined_within_seconds));
     });
 }
 

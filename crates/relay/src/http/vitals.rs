@@ -33,7 +33,6 @@ impl Vitals {
             // Each is of a single write, which may have been unlucky.
             write: older.write.min(newer.write),
             is_unreachable: relay.is_unreachable(),
-            hears_of_refusal: relay.refusals.is_recent(),
         })
     }
 

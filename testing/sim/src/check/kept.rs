@@ -65,7 +65,7 @@ impl Evidence<'_> {
         let Some(next) = self.truth.commit(table, version + 1).or(drop) else { return false };
         let since = self.landed(table, next);
         let definitions = self.in_force(table, version + 1, time);
-        definitions.iter().any(|it| since + it.retention - CLOCK_ERROR <= time)
+        definitions.iter().any(|it| since + it.retention <= time)
     }
 
     /// Whether a table was dropped, and its retention was over, by `time`.
@@ -113,8 +113,7 @@ pub fn fences(evidence @ Evidence { truth, .. }: &Evidence, past: &Past) -> Find
             let Some(version) = (ahead as Version).checked_sub(1) else { continue };
             let Definition { retention, grace, .. } = truth.definitions(id, version)[0];
             let at = written(past, id.into(), position);
-            let is_over =
-                |commit: &Commit| evidence.landed(id, commit) + *retention <= at + CLOCK_ERROR;
+            let is_over = |commit: &Commit| evidence.landed(id, commit) + *retention <= at;
             require!(
                 (fence.stamp <= stamp || fence.stamp + *grace <= at)
                     && (fence.oldest <= oldest

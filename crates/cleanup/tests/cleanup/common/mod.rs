@@ -33,7 +33,16 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64) -> Self {
-        let mut kit = ledgerline_kit::World::new(Profile::default(), seed);
+        Self::with(Profile::default(), seed)
+    }
+
+    /// With the delays of a bucket, whose processes have clocks of their own.
+    pub fn remote(seed: u64) -> Self {
+        Self::with(Profile::Express, seed)
+    }
+
+    fn with(profile: Profile, seed: u64) -> Self {
+        let mut kit = ledgerline_kit::World::new(profile, seed);
         kit.policy = Policy { patience: HOUR * 24, hedge: false };
         kit.shape = Shape::TINY;
         (kit.options.timeout, kit.options.checkpoint_every) = (HOUR * 24, 6);
