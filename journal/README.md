@@ -86,6 +86,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 
 - [python.md](python.md): a package for many small processes, and for code that forks, threads and presses Ctrl-C.
 - [jvm.md](jvm.md): one native method for every class loader, one transaction for a Flink checkpoint, and offsets that need no coordinator.
+- [flink-refusals.md](flink-refusals.md): the plans that Flink's connector refuses in place of mending them, and the one setting that keeps their savepoints usable.
 - [spark.md](spark.md): one snapshot for a query, statements that workers stage, and a sink that knows an old checkpoint.
 - [spark-runs-once.md](spark-runs-once.md): overwrites that give every column, and sources that are checkpointed, in place of two guesses at Spark's plans.
 - [spark-unordered-rows.md](spark-unordered-rows.md): why a batch with no order fails if it gives a key two different rows, and why other shuffles are still put back in order.
