@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.Table;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.lit;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,6 +101,26 @@ class ErasuresTest extends WithSpark {
     assertThatThrownBy(spark.sql("SELECT 5 id, 1 day").writeTo("t")::overwritePartitions)
         .hasStackTraceContaining(REFUSAL);
     assertThat(sql("TABLE t")).containsExactly("1 1 4", "5 2 null");
+  }
+
+  @Test
+  void aValueThatComesMeanwhileIsNotErased() {
+    Table table = table("t", Fixtures.KEYED);
+    sql("INSERT INTO t (id) VALUES (1)");
+    meanwhile(() -> write(table::upsert, 1, 10));
+    refuses("INSERT OVERWRITE t (id) SELECT meanwhile(id) FROM range(1, 2)", "ConflictException");
+    assertThat(onlyRow()).isEqualTo("1 10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"array(1)", "map(1, 2)", "named_struct('a', 1)", "'text'", "0.5D"})
+  void valuesOfEveryKindCount(String value) throws NoSuchTableException {
+    sql("CREATE TABLE t AS SELECT 1 AS id, if(true, %s, NULL) AS c".formatted(value));
+    refuses("INSERT OVERWRITE t (id) VALUES (2)", REFUSAL);
+    spark.sql("SELECT 2 AS id WHERE false").writeTo("t").overwritePartitions();
+    sql("UPDATE t SET c = NULL");
+    sql("INSERT OVERWRITE t (id) VALUES (2)");
+    assertThat(onlyRow()).isEqualTo("2 null");
   }
 
   @Test
