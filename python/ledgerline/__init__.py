@@ -19,6 +19,7 @@ from ._table import Table
 from ._transaction import Transaction, TransactionTable
 from .errors import (
     AlreadyExistsError,
+    ColumnsChangedError,
     CommitUnknownError,
     ConflictError,
     CorruptError,
@@ -39,6 +40,7 @@ __all__ = [
     "AlreadyExistsError",
     "BackupReport",
     "Changes",
+    "ColumnsChangedError",
     "Commit",
     "CommitUnknownError",
     "CompactReport",

@@ -195,6 +195,14 @@ class Changes(Result):
         """The last version that it covers: the `after` of the next call."""
         return self._source.version()
 
+    @property
+    def changed_columns(self) -> list[str]:
+        """The columns that it drops or brings back, or whose names it reuses.
+
+        Its rows do not say what became of their values: read those at the version `through`.
+        """
+        return self._source.changed_columns()
+
     def done(self, transaction: Transaction | None = None) -> None:
         """Saves its named subscriber's place as just past these changes, and all before them.
 

@@ -19,6 +19,9 @@ class Subscription:
     Each `Changes` has whole commits, in the columns of their own version. After a drop it gives
     what came before, and then raises `NotFoundError`. If it falls behind the table's retention, it
     raises `ExpiredError`. A wait that fails, is cancelled or is interrupted skips nothing.
+
+    Before a version that drops a column, brings one back or reuses a name, it raises
+    `ColumnsChangedError` until you `accept` that version.
     """
 
     def __init__(self, lake: Lake, subscription: _native.Subscription) -> None:
@@ -29,6 +32,14 @@ class Subscription:
         """The next changes, or None if there are none within `timeout`, or so many seconds."""
         source = self._handle.poll(_convert.optional_span("timeout", timeout))
         return None if source is None else Changes(self._lake, source)
+
+    def accept(self, version: int) -> None:
+        """Lets it go on at this version, and at any earlier one.
+
+        Each such version comes as a `Changes` of its own, even if it has no rows. A name's place
+        passes it only once that is `done`.
+        """
+        self._handle.accept(_convert.whole("version", version))
 
     def __iter__(self) -> Subscription:
         return self

@@ -97,7 +97,12 @@ class Table(RowWrites[Commit]):
         return Changes(self._lake, self._handle.changes(_convert.whole("after", after), through))
 
     def subscribe(
-        self, after: int | None = None, *, name: str | None = None, old_rows: bool = False
+        self,
+        after: int | None = None,
+        *,
+        name: str | None = None,
+        old_rows: bool = False,
+        columns: Iterable[str] | None = None,
     ) -> Subscription:
         """The changes after a version, or after the latest, each as soon as it is saved.
 
@@ -106,9 +111,12 @@ class Table(RowWrites[Commit]):
 
         With a `name` it begins where that name was last `done`, and `after` counts only the first
         time. That place holds back expiry for a week, or the property `subscriber-hold-seconds`.
+
+        With `columns` it gives only those and the key's, and stops only where one of those changes.
         """
+        columns = None if columns is None else _convert.names(columns)
         after = None if after is None else _convert.whole("after", after)
-        return Subscription(self._lake, self._handle.subscribe(after, name, old_rows))
+        return Subscription(self._lake, self._handle.subscribe(after, name, old_rows, columns))
 
     def subscribers(self) -> dict[str, int]:
         """The named subscribers, each with the last version that it is done with."""

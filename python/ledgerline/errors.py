@@ -58,6 +58,22 @@ class ExpiredError(LedgerlineError):
     """A version's retention or a write's grace period is over."""
 
 
+class ColumnsChangedError(LedgerlineError):
+    """A subscription has come to a version at which some columns' values go or come.
+
+    Rebuild what you keep of those columns from that version, and `accept` it to go on.
+    """
+
+    def __init__(self, message: str, table: str, version: int, columns: list[str]) -> None:
+        super().__init__(message, table, version, columns)
+        self.table = table
+        """The table's name."""
+        self.version = version
+        """The version, which the subscription has not given yet."""
+        self.columns = columns
+        """The columns' names, or the paths of fields within them."""
+
+
 class NotFoundError(LedgerlineError, LookupError):
     """There is no such table, version, column or pin."""
 

@@ -6,6 +6,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 
 import_exception!(ledgerline.errors, AlreadyExistsError);
+import_exception!(ledgerline.errors, ColumnsChangedError);
 import_exception!(ledgerline.errors, CommitUnknownError);
 import_exception!(ledgerline.errors, ConflictError);
 import_exception!(ledgerline.errors, CorruptError);
@@ -31,6 +32,9 @@ pub fn raise(error: Error) -> PyErr {
         Error::Indeterminate(_) => IndeterminateError::new_err(message),
         Error::Unavailable(_) => UnavailableError::new_err(message),
         Error::Expired(_) => ExpiredError::new_err(message),
+        Error::ColumnsChanged { table, version, columns } => {
+            ColumnsChangedError::new_err((message, table, version, columns))
+        }
         Error::NotFound(_) | Error::NoLake(_) => NotFoundError::new_err(message),
         Error::AlreadyExists(_) => AlreadyExistsError::new_err(message),
         // Here the address and the credentials are the caller's own.

@@ -122,6 +122,10 @@ impl Source {
         Ok(self.changes()?.after())
     }
 
+    fn changed_columns(&self) -> PyResult<Vec<String>> {
+        Ok(self.changes()?.changed_columns())
+    }
+
     fn done(&self, py: Python<'_>, transaction: Option<&Transaction>) -> PyResult<()> {
         match transaction {
             Some(transaction) => self.changes()?.done_with(transaction.0.get()?).map_err(raise),

@@ -5,7 +5,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline::Changes;
+use ledgerline::{Changes, Error};
 use pyo3::prelude::*;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{Mutex, MutexGuard};
@@ -49,6 +49,13 @@ impl Subscription {
         let state = wait(py, async { tokio::time::timeout(timeout, shared.ready()).await })?;
         let ready = state.ok().and_then(|mut state| state.ready.take());
         Ok(ready.transpose().map_err(raise)?.map(Source::from))
+    }
+
+    fn accept(&self, py: Python<'_>, version: u64) -> PyResult<()> {
+        let mut state = wait(py, self.0.get()?.0.lock())?;
+        state.subscription.accept(version);
+        state.ready.take_if(|it| matches!(it, Err(Error::ColumnsChanged { .. })));
+        Ok(())
     }
 
     /// A socket whose other end closes once a poll need not wait. To close it ends the wait.

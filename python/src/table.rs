@@ -54,9 +54,17 @@ impl Table {
         after: Option<u64>,
         name: Option<String>,
         old_rows: bool,
+        columns: Option<Vec<String>>,
     ) -> PyResult<Subscription> {
         let options = SubscribeOptions { after, name, old_rows };
-        run(py, self.0.get()?.subscribe(options)).map(Subscription::from)
+        let table = self.0.get()?;
+        run(py, async {
+            let mut subscription = table.subscribe(options).await?;
+            if let Some(columns) = columns {
+                subscription.select(columns).await?;
+            }
+            Ok(subscription.into())
+        })
     }
 
     fn subscribers(&self, py: Python<'_>) -> PyResult<BTreeMap<String, u64>> {

@@ -12,7 +12,8 @@ Exit codes:
   1 other failure     5 corrupt object                   8 unavailable: try again
   2 invalid input     6 not found                        9 expired
   3 conflict: redo the work                             10 unsupported
- 11 saved in part, or perhaps: look at the lake before you run it again";
+ 11 saved in part, or perhaps: look at the lake before you run it again
+ 12 columns changed under `tail`: see --accept";
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
@@ -66,6 +67,7 @@ impl Failure {
             Self::Lake(Error::Expired(_)) => ("expired", 9),
             Self::Lake(Error::Unsupported(_)) => ("unsupported", 10),
             Self::Lake(Error::Indeterminate(_)) => ("indeterminate", 11),
+            Self::Lake(Error::ColumnsChanged { .. }) => ("columns_changed", 12),
         };
         let line = if as_json { self.to_json(kind).to_string() } else { format!("error: {self}") };
         let _ = writeln!(io::stderr(), "{line}");
@@ -76,6 +78,9 @@ impl Failure {
         let mut fields = match self {
             Self::Lake(Error::Conflict { table, version, reason, .. }) => {
                 json!({ "table": table, "version": version, "reason": reason })
+            }
+            Self::Lake(Error::ColumnsChanged { table, version, columns }) => {
+                json!({ "table": table, "version": version, "columns": columns })
             }
             Self::Lake(Error::CommitUnknown(id)) => json!({ "commit_id": id.to_string() }),
             Self::Lake(Error::Corrupt { key, .. }) => json!({ "key": key }),

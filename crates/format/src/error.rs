@@ -38,6 +38,21 @@ pub enum Error {
     /// A version's retention or a write's grace period is over.
     #[error("{0}")]
     Expired(String),
+    /// A subscription has come to a version at which some columns' values go or come. Accept it.
+    #[error(
+        "version {version} of table {table} drops, brings back or reuses the name of {columns:?}, \
+         and no change of a row tells of that. Rebuild whatever you keep of those columns from that \
+         version. To go on, call accept({version}), or give `tail` --after {} --accept {version}",
+        .version - 1
+    )]
+    ColumnsChanged {
+        /// The table's name.
+        table: String,
+        /// The version, which it has not given yet.
+        version: Version,
+        /// The columns' names, or the paths of fields within them.
+        columns: Vec<String>,
+    },
     /// There is no such table, version, column or pin.
     #[error("{0}")]
     NotFound(String),

@@ -42,6 +42,7 @@ pub struct Subscriber {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follows: Option<Version>,
     /// If `version` has passed the drop of a field with no batch since: the version before that drop.
+    /// Only 0.3.0 writes it, since a subscription now stops at a drop.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub untold: Option<Version>,
     /// Where its output had the place when that table was last dropped.

@@ -87,9 +87,9 @@ impl Failure {
             Self::NamespaceExists(_) | Self::Lake(Error::AlreadyExists(_)) => {
                 (Is::CONFLICT, "AlreadyExistsException")
             }
-            Self::Lake(Error::InvalidInput(_) | Error::Expired(_)) => {
-                (Is::BAD_REQUEST, "BadRequestException")
-            }
+            Self::Lake(
+                Error::InvalidInput(_) | Error::Expired(_) | Error::ColumnsChanged { .. },
+            ) => (Is::BAD_REQUEST, "BadRequestException"),
             Self::Lake(Error::Unsupported(_)) => {
                 (Is::NOT_ACCEPTABLE, "UnsupportedOperationException")
             }

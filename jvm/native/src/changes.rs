@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use ledgerline::{ChangeSplit, Changes, Lake, SubscribeOptions, Subscription, Version};
+use ledgerline::{ChangeSplit, Changes, Error, Lake, SubscribeOptions, Subscription, Version};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::c_data::SchemaAt;
 use crate::edits::Bound;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::handles::{Handle, Held};
 use crate::read::Cursor;
 use crate::runtime::{Caller, Job};
@@ -48,10 +48,12 @@ pub enum Call {
         table: Named,
         after: Option<Version>,
         old_rows: bool,
+        columns: Option<Vec<String>>,
     },
     Poll {
         subscription: Handle<Subscribed>,
         timeout: Duration,
+        accepted: Version,
     },
     Schema {
         changes: Handle<Changes>,
@@ -86,6 +88,7 @@ pub enum Call {
         changes: Handle<Changes>,
         to: Bound,
         columns: Vec<String>,
+        accepted: Version,
     },
 }
 
@@ -97,16 +100,22 @@ impl Call {
                 let changes = caller.wait(async move { table.changes(after, through).await })?;
                 hold(&named.lake, changes.with_old_rows(old_rows))
             }
-            Self::Subscribe { table: named, after, old_rows } => {
-                let (table, mut options) = (named.table()?, SubscribeOptions::default());
-                (options.after, options.old_rows) = (after, old_rows);
-                let subscription = caller.wait(async move { table.subscribe(options).await })?;
+            Self::Subscribe { table: named, after, old_rows, columns } => {
+                let table = named.table()?;
+                let options = SubscribeOptions { after, name: None, old_rows };
+                let subscription = caller.wait(async move {
+                    let mut subscription = table.subscribe(options).await?;
+                    if let Some(columns) = columns {
+                        subscription.select(columns).await?;
+                    }
+                    Ok(subscription)
+                })?;
                 let (version, waiting) = (subscription.version(), Mutex::default());
                 let held = Subscribed { subscription: Arc::new(subscription.into()), waiting };
                 Ok(json!({ "version": version, "handle": named.lake.hold(held)? }))
             }
-            Self::Poll { subscription, timeout } => {
-                match subscription.get()?.poll(timeout, caller)? {
+            Self::Poll { subscription, timeout, accepted } => {
+                match subscription.get()?.poll(timeout, accepted, caller)? {
                     Some((Some(changes), _)) => hold(&subscription, changes),
                     step => Ok(step.map(|(_, passed)| passed).into()),
                 }
@@ -134,8 +143,10 @@ impl Call {
                 let changes = changes.get()?;
                 caller.wait(async move { changes.limited(most_bytes).await.map(Value::from) })
             }
-            Self::PlannedBy { changes, to, columns } => {
-                hold(&to.lake, changes.get()?.planned_by(&to.get()?, &columns)?)
+            Self::PlannedBy { changes, to, columns, accepted } => {
+                let (changes, planned) = (changes.get()?, to.get()?);
+                let plan = async move { changes.planned_by(&planned, &columns, accepted).await };
+                hold(&to.lake, caller.wait(plan)?)
             }
             Self::OpenSplit { lake, split, by_key, wanted, schema } => {
                 let split = ChangeSplit::from_bytes(&split.0)?;
@@ -152,22 +163,35 @@ impl Call {
 }
 
 impl Subscribed {
-    fn poll(&self, timeout: Duration, caller: &mut Caller<'_>) -> Result<Option<Step>> {
+    fn poll(
+        &self,
+        timeout: Duration,
+        accepted: Version,
+        caller: &mut Caller<'_>,
+    ) -> Result<Option<Step>> {
         let (mut waiting, subscription) = (self.waiting.lock(), self.subscription.clone());
         let next = async move {
             let mut subscription = subscription.lock().await;
+            subscription.accept(accepted);
             Ok((subscription.step().await?, subscription.passed()))
         };
         let job = waiting.get_or_insert_with(|| Job::start(next.boxed()));
         let Some(result) = caller.watch(job, timeout)? else { return Ok(None) };
         *waiting = None;
-        result.map(Some)
+        match result {
+            // That wait began before the version was accepted.
+            Err(Failure::Core(Error::ColumnsChanged { version, .. })) if version <= accepted => {
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
     }
 }
 
 fn hold(owner: &Handle<impl Held>, changes: Changes) -> Result<Value> {
-    let (after, through) = (changes.after(), changes.through());
-    Ok(json!({ "after": after, "through": through, "handle": owner.hold(changes)? }))
+    let (after, through, changed) = (changes.after(), changes.through(), changes.changed_columns());
+    let handle = owner.hold(changes)?;
+    Ok(json!({ "after": after, "through": through, "changed": changed, "handle": handle }))
 }
 
 fn describe(split: &ChangeSplit) -> Value {

@@ -55,6 +55,9 @@ fn describe(error: &Error) -> Value {
         Error::Indeterminate(_) => json!({ "kind": "indeterminate" }),
         Error::Unavailable(_) => json!({ "kind": "unavailable" }),
         Error::Expired(_) => json!({ "kind": "expired" }),
+        Error::ColumnsChanged { table, version, columns } => {
+            json!({ "kind": "columns_changed", "table": table, "version": version, "columns": columns })
+        }
         Error::NotFound(_) | Error::NoLake(_) => json!({ "kind": "not_found" }),
         Error::AlreadyExists(_) => json!({ "kind": "already_exists" }),
         // Here the address and the credentials are the caller's own.

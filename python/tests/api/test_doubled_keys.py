@@ -158,3 +158,14 @@ def test_reads_and_updates_take_every_row_of_a_key(lake, table):
     version = table.upsert(rows(1)).version
     kinds = table.changes(version - 1).to_arrow()["_change_type"].to_pylist()
     assert kinds == ["update_preimage"] * 300 + ["update_postimage"]
+
+
+@pytest.mark.parametrize("rewrites", [False, True])
+def test_no_order_comes_of_the_writes_within_a_transaction(lake, table, rewrites):
+    with lake.transaction() as job:
+        job.table(table).upsert(rows(1, 2))
+        job.table(table).append(rows(1, depot="rome"))
+        if rewrites:
+            job.table(table).upsert(rows(2))
+    with pytest.raises(ll.InvalidInputError, match=DIFFER):
+        table.upsert(PART)

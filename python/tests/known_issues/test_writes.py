@@ -34,18 +34,6 @@ def test_an_append_to_a_purged_table_has_a_known_outcome(uri):
         assert operator.resolve(unknown.value.commit_id) is None
 
 
-@known("a batch without the column tells of no value that went")
-def test_a_sum_is_right_after_a_batch_between_the_drop_of_its_column_and_a_restore(table):
-    table.append({"id": [1], "kg": [20]})
-    subscription = table.subscribe(1, old_rows=True)
-    table.drop_column("kg")
-    table.append({"id": [2]})
-    table.restore(1)
-    given = [row for _ in range(2) for row in subscription.poll(60).to_arrow().to_pylist()]
-    signs = {"insert": 1, "update_postimage": 1, "delete": -1, "update_preimage": -1}
-    assert sum(signs[row["_change_type"]] * (row.get("kg") or 0) for row in given) == 0
-
-
 @known("nothing tells it that the change came before its write", ll.ConflictError)
 def test_a_transaction_on_an_open_handle_goes_by_the_present_columns(lake, folder, table):
     table.append(rows(1))

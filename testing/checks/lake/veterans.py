@@ -40,6 +40,7 @@ class Veteran(Director):
             lakes = [stack.enter_context(Client(self.place, self.recorder, it).lake) for it in WAYS]
             self._race(lakes, table)
             faults = [*itertools.islice(self._misstored(table), 1), *self._disobeyed(lakes)]
+            faults += [*self._misstopped(table), *self._chosen(lakes)]
         self._counts.update(step[0] for _, step in self._saved)
         self.client.note("tally", counts={f"{self.scene}: {k}": n for k, n in self._counts.items()})
         return faults, [[]]
@@ -163,6 +164,46 @@ class Veteran(Director):
                     [it for it in due if it not in rows],
                 )
                 yield f"after {step}, version {version} has {wrong} and lacks {lacking}"
+
+    def _misstopped(self, table: ll.Table) -> Iterator[str]:
+        """A subscriber must stop wherever a name has passed to another column, and nowhere else."""
+        due = {version: sorted(step[1]) for version, step in self._saved if step[0] == "rename"}
+        last, stops = patiently(partial(self._append, table)), {}
+        subscription, through = patiently(lambda: table.subscribe(0)), 0
+        while through < last:
+            try:
+                through = patiently(lambda: next(subscription)).through
+            except ll.ColumnsChangedError as stop:
+                stops[stop.version] = stop.columns
+                subscription.accept(stop.version)
+        if stops != due:
+            yield f"a subscriber stopped at {stops}, and not at {due}"
+
+    def _append(self, table: ll.Table) -> int:
+        while not (version := self.settled(lambda: table.append({self._key: [-1]}).version)):
+            pass
+        return int(version)
+
+    def _chosen(self, lakes: list[ll.Lake]) -> Iterator[str]:
+        """An append doubles a key as a partial upsert of it is sent, which must then be refused."""
+        name, table = self.create(SCHEMA, key=["id"])
+        table.append({"id": [1], "note": [1]})
+        one, other = (lake.table(name) for lake in random.sample(lakes, 2))
+        with ThreadPoolExecutor(1) as pool:
+            append = pool.submit(self.settled, lambda: one.append({"id": [1], "note": [2]}).version)
+            try:
+                upserted = self.settled(lambda: other.upsert({"id": [1], "memo": [5]}).version)
+            except ll.InvalidInputError:
+                upserted = None
+                if not append.result():
+                    yield "a partial upsert of a key with one row was refused"
+            appended = append.result()
+        self._counts["partial upserts of a doubled key"] += bool(appended and not upserted)
+        found = patiently(lambda: table.scan(["note", "memo"]).to_arrow()).sort_by("note")
+        due = [{"note": 1, "memo": 5 if upserted else None}]
+        due += [{"note": 2, "memo": None}] * bool(appended)
+        if found.to_pylist() != due:
+            yield f"an append at {appended} and an upsert at {upserted} left {found.to_pylist()}"
 
     def _disobeyed(self, lakes: list[ll.Lake]) -> Iterator[str]:
         """Changes two settings under open handles, and under a transaction that has read."""

@@ -18,6 +18,12 @@ pub struct Tail {
     /// Show the rows that each change by key replaced.
     #[arg(long)]
     old_rows: bool,
+    /// Print only these columns and the key's, and stop only where one of these changes.
+    #[arg(long, value_delimiter = ',')]
+    columns: Option<Vec<String>>,
+    /// Up to this version, do not stop where a column is dropped or brought back, or its name reused.
+    #[arg(long, value_name = "N")]
+    accept: Option<Version>,
     /// How to print them. With --json the default is jsonl.
     #[arg(long)]
     format: Option<Format>,
@@ -25,7 +31,7 @@ pub struct Tail {
 
 impl Tail {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self { table, after, name, old_rows, format } = self;
+        let Self { table, after, name, old_rows, columns, accept, format } = self;
         if format == Some(Format::Parquet) {
             return Err(
                 Error::InvalidInput("a Parquet file must end, and `tail` does not".into()).into()
@@ -33,6 +39,10 @@ impl Tail {
         }
         let options = SubscribeOptions { after, name: name.clone(), old_rows };
         let mut subscription = context.table(&table).await?.subscribe(options).await?;
+        if let Some(columns) = columns {
+            subscription.select(columns).await?;
+        }
+        subscription.accept(accept.unwrap_or(0));
         let (format, mut last_schema) = (format.or(context.json.then_some(Format::Jsonl)), None);
         loop {
             let changes = subscription.next().await?;

@@ -3,6 +3,7 @@
 //! Nothing extra is written for this: row ids and keys tell it all after the fact.
 
 mod by_key;
+mod columns;
 mod commit;
 mod label;
 mod split;
@@ -15,11 +16,13 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use itertools::Itertools;
 use ledgerline_data::{Batches, FileBatches, Reader, Shape, evolve};
 use ledgerline_format::{Attached, Commit, Definition, Set};
 use ledgerline_manifest::fetch;
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use self::columns::ColumnChange;
 use self::label::Updated;
 pub use self::split::ChangeSplit;
 pub(crate) use self::split::new_bytes;
@@ -54,6 +57,8 @@ pub struct Changes {
     commits: Option<Arc<[Commit]>>,
     /// Whether a restore among them may have brought back a column, or an adoption have remapped one.
     reverts: bool,
+    /// The names that mean something else at its end than at its start.
+    changed: Vec<ColumnChange>,
     /// Present if a named subscriber was given it.
     pub(crate) done: Option<Done>,
 }
@@ -75,9 +80,12 @@ impl Table {
             || last.may_have_remapped_since(first.definition());
         let held = earlier.iter().fold(last.clone(), |it, then| evolve::holding(&it, then).into());
         let shape = if reverts { Shape::new(held) } else { through.shape().clone() };
+        let mut changed = ColumnChange::between(first.definition(), last);
+        // Version 0 has no rows, and so no values that could go.
+        changed.retain(|it| after > 0 && it.stops(None));
         let first = first.cached();
         let changes = Changes::new(first.table(), after, through.version(), shape)?;
-        Ok(Changes { reverts, first: Some(first.into()), ..changes })
+        Ok(Changes { reverts, changed, first: Some(first.into()), ..changes })
     }
 
     /// Only a restore can narrow a column, or bring back one that later rows cannot fill.
@@ -125,45 +133,42 @@ impl Changes {
             updates_by_key: false,
             commits,
             reverts,
+            changed: Vec::new(),
             done,
         })
     }
 
-    /// The changes of some commits that follow the definition `before`, unless they can have none.
-    /// One that brings a definition must be alone. No other commit since `after` may change rows.
+    /// The changes of some commits that follow the definition `before`, unless they can have none
+    /// and no column has `changed`. One that brings a definition must be alone. No other commit since
+    /// `after` may change rows.
     pub(crate) fn of(
         table: &Table,
         after: Version,
         before: &Shape,
         commits: Vec<Commit>,
+        changed: Vec<ColumnChange>,
     ) -> Result<Option<Self>> {
         let Some(Commit { mark, change, .. }) = commits.last() else { return Ok(None) };
         let restored = change.definition.as_ref().filter(|next| {
             matches!(change.operation, Operation::Restore(_))
                 && next.fields != before.definition().fields
         });
-        if restored.is_none() && !commits.iter().any(may_change_rows) {
+        if restored.is_none() && changed.is_empty() && !commits.iter().any(may_change_rows) {
             return Ok(None);
         }
         let holding_both = restored.map(|it| Arc::new(evolve::holding(it, before.definition())));
         let shape = holding_both.or(change.definition.clone()).map_or(before.clone(), Shape::new);
         let (changes, reverts) =
             (Self::new(table, after, mark.version, shape)?, restored.is_some());
-        Ok(Some(Self { commits: Some(commits.into()), reverts, ..changes }))
+        Ok(Some(Self { commits: Some(commits.into()), reverts, changed, ..changes }))
     }
 
-    /// If these are a restore's, they gain those of the changes of columns that came since `after`,
-    /// each with the definition before it. Values that it brings back have then been seen to go.
-    pub(crate) fn following(mut self, alters: &[(Arc<Definition>, Commit)]) -> Self {
-        let Some(restore) = self.commits.clone().filter(|_| self.reverts) else { return self };
-        let mut held = self.shape.definition().clone();
-        for (before, _) in alters {
-            held = evolve::holding(&held, before).into();
-        }
-        self.shape = Shape::new(held);
-        self.schema = label::schema(&self.shape, self.old_rows);
-        let commits = alters.iter().map(|(_, commit)| commit).chain(restore.iter());
-        Self { commits: Some(commits.cloned().collect()), ..self }
+    /// With only those of the `listed` columns that it has, and the key's.
+    pub(crate) fn narrowed_to(self, listed: Option<&[String]>) -> Self {
+        let Some(listed) = listed else { return self };
+        let mut narrow = Definition::clone(self.shape.definition());
+        narrow.fields.retain(|it| listed.contains(&it.name) || narrow.key.contains(&it.id));
+        Self { shape: Shape::new(narrow.into()), ..self }.with_old_rows(self.old_rows)
     }
 
     /// Without old rows, a change by key gives an `upsert` for each row that it writes, and for each
@@ -180,6 +185,12 @@ impl Changes {
     /// The last version that it covers.
     pub fn through(&self) -> Version {
         self.through
+    }
+
+    /// The columns, and paths of fields, that it drops or brings back, or whose names it reuses. Its
+    /// rows do not say what became of their values: read those at [its last version](Self::through).
+    pub fn changed_columns(&self) -> Vec<String> {
+        names_of(&self.changed)
     }
 
     /// The schema of its batches.
@@ -316,6 +327,10 @@ impl Changes {
     fn may_refill(&self, commit: &Commit) -> bool {
         self.reverts && commit.change.definition.is_some()
     }
+}
+
+pub(crate) fn names_of<'a>(changes: impl IntoIterator<Item = &'a ColumnChange>) -> Vec<String> {
+    changes.into_iter().map(ColumnChange::name).sorted().dedup().collect()
 }
 
 pub(crate) fn may_change_rows(Commit { change, .. }: &Commit) -> bool {

@@ -10,8 +10,8 @@ use ledgerline_data::{Batches, Shape};
 use ledgerline_format::{Change, Commit, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{Changes, label, may_change_rows};
-use crate::{Definition, Lake, Result, TableId, Version, invalid};
+use super::{Changes, ColumnChange, label, may_change_rows, names_of};
+use crate::{Definition, Error, Lake, Result, TableId, Version, invalid};
 
 /// Fresh files mostly share their requests, so each costs less than one that is opened alone.
 const LEAST_FILE_BYTES: u64 = 64 << 10;
@@ -63,11 +63,51 @@ impl Changes {
     }
 
     /// The same changes for a job, as with [`TableView::planned_by`](crate::TableView::planned_by).
-    pub fn planned_by(&self, planned: &crate::Destination, columns: &[String]) -> Result<Self> {
+    ///
+    /// The job may keep values from an earlier plan. So this fails with [`Error::ColumnsChanged`] if one
+    /// of its columns is [changed](Self::changed_columns) by a version after the `accepted` one.
+    pub async fn planned_by(
+        &self,
+        planned: &crate::Destination,
+        columns: &[String],
+        accepted: Version,
+    ) -> Result<Self> {
+        planned.require_own(&self.table)?;
+        self.require_accepted(columns, accepted).await?;
+        let commits = self.commits.as_deref();
+        if !self.reverts && commits.is_some_and(|all| !all.iter().any(may_change_rows)) {
+            return Ok(self.clone());
+        }
         let shape = planned.shape_for(&self.table, &self.shape, columns)?;
         let shape = shape.unwrap_or_else(|| self.shape.clone());
         label::check_names(&shape)?;
         Ok(Self { shape, ..self.clone() }.with_old_rows(self.old_rows))
+    }
+
+    async fn require_accepted(&self, columns: &[String], accepted: Version) -> Result<()> {
+        let matters = |it: &ColumnChange| it.stops(None) && it.lies_in(columns);
+        let names = names_of(self.changed.iter().filter(|it| matters(it)));
+        if names.is_empty() {
+            return Ok(());
+        }
+        // A subscription's changes end with the commit that changes columns. A range may go on.
+        let mut version = self.through;
+        if let Some(first) = &self.first {
+            let (mut batches, mut before) = (self.commits(), first.definition().clone());
+            while let Some(commits) = batches.try_next().await? {
+                for Commit { mark, change, .. } in commits {
+                    let Some(next) = change.definition.clone() else { continue };
+                    if ColumnChange::between(&before, &next).iter().any(matters) {
+                        version = mark.version;
+                    }
+                    before = next;
+                }
+            }
+        }
+        if version <= accepted {
+            return Ok(());
+        }
+        Err(Error::ColumnsChanged { table: self.table.name().to_owned(), version, columns: names })
     }
 
     /// An append, as one commit of the same version for each of its files.

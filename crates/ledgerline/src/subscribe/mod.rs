@@ -5,21 +5,19 @@ mod named;
 mod names;
 mod output;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures::stream::{self, BoxStream, StreamExt};
 use ledgerline_data::Task;
-use ledgerline_data::evolve::all_fields;
-use ledgerline_format::{ColumnId, Commit, Definition, Mark};
+use ledgerline_format::{Commit, Mark};
 use ledgerline_log::{Follower, purged_under_follower};
 use tokio::sync::Mutex;
 
 pub(crate) use self::named::Done;
 use self::named::Named;
-use self::names::BEGIN_AGAIN;
-use crate::changes::{may_change_rows, new_bytes};
+use crate::changes::{ColumnChange, may_change_rows, names_of, new_bytes};
 use crate::{Changes, Error, Operation, Result, Shape, Table, TableView, Target, Version};
 
 /// The commits of one [`Changes`] add no more than this, unless the first does alone.
@@ -47,6 +45,10 @@ pub struct SubscribeOptions {
 pub struct Subscription {
     table: Table,
     old_rows: bool,
+    /// Those that it was told to select.
+    columns: Option<Vec<String>>,
+    /// It stops at no version up to this one.
+    accepted: Version,
     named: Option<Arc<Mutex<Named>>>,
     /// The last save of its place that it began by itself, until it has looked at the outcome.
     skipping: Option<Task<()>>,
@@ -56,10 +58,8 @@ pub struct Subscription {
     given: Version,
     /// The last commit that it has dealt with, and the table's columns then.
     passed: (Mark, Shape),
-    /// The changes of columns that it has passed since `given`, from the first that dropped a field.
-    alters: Vec<(Arc<Definition>, Commit)>,
-    /// The version before a drop that it passed with no batch since, if that had expired when it resumed.
-    expired_drop: Option<Version>,
+    /// The drops that an earlier release moved its place past in silence. The next commit stops for them.
+    untold: Vec<ColumnChange>,
     /// The commits after `passed`, as far as they have been fetched.
     waiting: VecDeque<Commit>,
     /// Where those end. None while `fetching` has it.
@@ -72,65 +72,47 @@ impl Table {
     /// Follows the table, whatever it is renamed to.
     pub async fn subscribe(&self, options: SubscribeOptions) -> Result<Subscription> {
         let table = self.lake.table_by_id(self.id, self.name());
-        let mut expired_drop = None;
-        let (start, waiting, named) = match options.name {
-            None => (table.start_after(options.after).await?, Vec::new(), None),
+        let (start, named) = match options.name {
+            None => (table.start_after(options.after).await?, None),
             Some(name) => {
                 let (record, start) = Box::pin(table.resume(&name, options.after)).await?;
                 let named = Named::new(table.clone(), name, record, start.version());
-                let (start, waiting) = Box::pin(table.back_to(named.untold(), start)).await?;
-                expired_drop = named.untold().filter(|it| *it < start.version());
-                (start, waiting, Some(Arc::new(named.into())))
+                (start, Some(named))
             }
         };
+        // A version raises the revision by one at most.
+        let revisions = named.as_ref().and_then(Named::untold).map_or(0, |it| start.version() - it);
         Ok(Subscription {
             table,
             old_rows: options.old_rows,
-            named,
+            columns: None,
+            accepted: 0,
+            named: named.map(|it| Arc::new(it.into())),
             skipping: None,
             skipped: 0,
             given: start.version(),
             passed: (start.log_view().mark, start.shape().clone()),
-            alters: Vec::new(),
-            expired_drop,
-            waiting: waiting.into(),
+            untold: ColumnChange::recent_drops(start.definition(), revisions),
+            waiting: VecDeque::new(),
             follower: None,
             fetching: None,
         })
     }
 
-    /// The table at the version `untold`, and the commits from there to a place, which change no row.
-    /// A subscription passes those again, so that a restore's batch can tell of their drops of fields.
-    async fn back_to(
-        &self,
-        untold: Option<Version>,
-        place: TableView,
-    ) -> Result<(TableView, Vec<Commit>)> {
-        let Some(untold) = untold else { return Ok((place, Vec::new())) };
-        let earlier = match self.view(Target::Version(untold)).await {
-            Err(Error::Expired(_) | Error::NotFound(_)) => return Ok((place, Vec::new())),
-            earlier => earlier?,
-        };
-        let versions = untold + 1..=place.version();
-        let commits = async { place.log_view().commits_in(versions).await?.try_concat().await };
-        match commits.await {
-            Err(Error::Expired(_)) => Ok((place, Vec::new())),
-            commits => Ok((earlier, commits?)),
-        }
+    async fn require_ever_had(&self, columns: &[String]) -> Result<()> {
+        let logs = self.lake.logs();
+        let now = logs.settled(&logs.log(self.id)).await?.state.table.definition.clone();
+        let former = now.iter().flat_map(|it| &it.former_names).filter(|it| it.parent == 0);
+        let present = now.iter().flat_map(|it| &it.fields).map(|field| &field.name);
+        let names = Vec::from_iter(present.chain(former.map(|it| &it.name)));
+        columns.iter().find(|name| !names.contains(name)).map_or(Ok(()), |name| {
+            Err(Error::NotFound(format!("{:?} has never had a column {name:?}", self.name())))
+        })
     }
 
     async fn start_after(&self, after: Option<Version>) -> Result<TableView> {
         self.view(after.map_or(Target::Latest, Target::Version)).await
     }
-}
-
-fn field_ids(definition: &Definition) -> BTreeSet<ColumnId> {
-    all_fields(&definition.fields).iter().map(|field| field.id).collect()
-}
-
-/// Whether `next` adds a field that was dropped.
-fn brings_back(before: &Definition, next: &Definition) -> bool {
-    field_ids(next).difference(&field_ids(before)).any(|id| *id < before.next_column)
 }
 
 impl Subscription {
@@ -144,6 +126,9 @@ impl Subscription {
     /// Rows have the columns of their own version, so the schema may differ from the last one's. Once
     /// all before a drop has been given, it fails with [`Error::NotFound`], and if it has fallen behind
     /// the table's retention with [`Error::Expired`]. A call that fails or is cancelled skips nothing.
+    ///
+    /// Before a version that drops a column, brings one back or reuses a name, it fails with
+    /// [`Error::ColumnsChanged`] until that is [accepted](Self::accept).
     pub async fn next(&mut self) -> Result<Changes> {
         loop {
             if let Some(changes) = self.step().await? {
@@ -168,9 +153,17 @@ impl Subscription {
         self.passed.0.version
     }
 
-    /// The version before the first drop of a field that it has passed since its last changes.
-    fn untold(&self) -> Option<Version> {
-        self.expired_drop.or(self.alters.first().map(|(_, drop)| drop.mark.version - 1))
+    /// Has it give only these columns and the key's, and stop only where one of these changes.
+    pub async fn select(&mut self, columns: Vec<String>) -> Result<()> {
+        self.table.require_ever_had(&columns).await?;
+        self.columns = Some(columns);
+        Ok(())
+    }
+
+    /// Lets it go on at this version, and at any earlier one. Each such version comes as changes of its
+    /// own, even if it has no rows, and a name's place passes it only once those are done.
+    pub fn accept(&mut self, version: Version) {
+        self.accepted = self.accepted.max(version);
     }
 
     /// All that [`Self::next`] gives, up to its first error.
@@ -193,10 +186,9 @@ impl Subscription {
             && named.version() >= given
         {
             let writer = self.table.lake.writer().clone();
-            let untold = self.untold();
             // A record would end a backup, which its reader has not asked for.
             let save = async move {
-                if writer.is_at_backup().await? { Ok(()) } else { named.skip(passed, untold).await }
+                if writer.is_at_backup().await? { Ok(()) } else { named.skip(passed).await }
             };
             self.skipped = passed.version;
             self.skipping = Some(Task::spawn(save));
@@ -253,34 +245,30 @@ impl Subscription {
         let (Some(last), count) = (commits.last().cloned(), commits.len()) else { return Ok(None) };
         let quiet = commits.iter().take_while(|it| !may_change_rows(it)).count().min(count - 1);
         last.change.definition.iter().try_for_each(|next| next.check_readable())?;
-        let before = self.passed.1.definition();
-        if let Some((untold, next)) = self.expired_drop.zip(last.change.definition.as_ref())
-            && self.old_rows
-            && brings_back(before, next)
-        {
-            return Err(Error::Expired(format!(
-                "version {} brings back a column whose values this subscriber has not seen go, and \
-                 version {untold}, which had them, has expired. {BEGIN_AGAIN}",
-                last.mark.version
-            )));
+        let changed = self.changed_by(&last);
+        if !changed.is_empty() && last.mark.version > self.accepted {
+            let (table, version) = (self.table.name().to_owned(), last.mark.version);
+            return Err(Error::ColumnsChanged { table, version, columns: names_of(&changed) });
         }
-        let changes = Changes::of(&self.table, self.given, &self.passed.1, commits)?;
-        let mut changes = changes.map(|it| it.following(&std::mem::take(&mut self.alters)));
+        let mut changes = Changes::of(&self.table, self.given, &self.passed.1, commits, changed)?;
         if let Some(changes) = &mut changes {
-            self.expired_drop = None;
             let skipped = (self.given, self.passed.0.version + quiet as u64);
             changes.done =
                 self.named.clone().map(|named| Done { named, skipped, through: last.mark });
             self.given = last.mark.version;
-        } else if let Some(next) = &last.change.definition
-            && (!self.alters.is_empty() || !field_ids(before).is_subset(&field_ids(next)))
-        {
-            self.alters.push((before.clone(), last.clone()));
         }
+        self.untold.clear();
         let redefined = last.change.definition.clone().map(Shape::new);
         self.waiting.drain(..count);
         self.passed = (last.mark, redefined.unwrap_or_else(|| self.passed.1.clone()));
-        Ok(changes.map(|changes| changes.with_old_rows(self.old_rows)))
+        Ok(changes.map(|it| it.with_old_rows(self.old_rows).narrowed_to(self.columns.as_deref())))
+    }
+
+    /// What it must stop for before it gives the next commit.
+    fn changed_by(&self, commit: &Commit) -> Vec<ColumnChange> {
+        let next = commit.change.definition.iter();
+        let own = next.flat_map(|next| ColumnChange::between(self.passed.1.definition(), next));
+        own.chain(self.untold.clone()).filter(|it| it.stops(self.columns.as_deref())).collect()
     }
 
     /// How many of the waiting commits go together.
@@ -291,7 +279,7 @@ impl Subscription {
             bytes = bytes.saturating_add(new_bytes(commit));
             rewrites += usize::from(change.changes_rows() && change.needs_basis());
             let is_alone = change.definition.is_some() || change.operation == Operation::Drop;
-            !is_alone && bytes <= MOST_BYTES && rewrites <= MOST_REWRITES
+            !is_alone && self.untold.is_empty() && bytes <= MOST_BYTES && rewrites <= MOST_REWRITES
         };
         self.waiting.iter().take_while(fits).count().max(1)
     }

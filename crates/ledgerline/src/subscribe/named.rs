@@ -63,7 +63,7 @@ impl Named {
         self.version
     }
 
-    /// The version before a field's drop, if its place has passed that with no batch since.
+    /// The version before a field's drop, if an earlier release moved its place past that in silence.
     pub(super) fn untold(&self) -> Option<Version> {
         self.record.untold.filter(|it| *it < self.version && self.record.version == self.version)
     }
@@ -85,7 +85,7 @@ impl Named {
 
     /// Saves its place by itself. A commit that this takes has the labels of `lake`.
     pub(super) async fn save(&mut self, lake: &Lake, through: Mark) -> Result<()> {
-        self.advance(Some(lake), through.into(), None).await
+        self.advance(Some(lake), through.into()).await
     }
 
     /// Its output, if it has one. Fails if its place could not be saved as things stand.
@@ -99,16 +99,11 @@ impl Named {
 
     /// Records that the commits from its place up to this one change no row. That claims no work, so
     /// it needs no commit in the output, which another subscriber would have to skip in turn.
-    pub(super) async fn skip(&mut self, through: Mark, untold: Option<Version>) -> Result<()> {
-        self.advance(None, through.into(), untold).await
+    pub(super) async fn skip(&mut self, through: Mark) -> Result<()> {
+        self.advance(None, through.into()).await
     }
 
-    async fn advance(
-        &mut self,
-        committing: Option<&Lake>,
-        to: Reached,
-        untold: Option<Version>,
-    ) -> Result<()> {
+    async fn advance(&mut self, committing: Option<&Lake>, to: Reached) -> Result<()> {
         if self.version >= to.version {
             return Ok(());
         }
@@ -124,7 +119,7 @@ impl Named {
             let left = place.clone().after(commit.as_ref().map(|(_, (_, moves))| moves));
             let has_moved = match commit {
                 Some((lake, moves)) => Box::pin(lake.move_place(&place.key, moves)).await?,
-                None => self.edit(&place, Subscriber { untold, ..place.skipped_to(to) }).await?,
+                None => self.edit(&place, place.skipped_to(to)).await?,
             };
             if has_moved {
                 (self.version, self.left) = (to.version, left);

@@ -13,7 +13,7 @@ use crate::{
     Error, Isolation, Lake, Offsets, Reason, Result, Table, TableId, TableView, Version, invalid,
 };
 
-pub(super) const BEGIN_AGAIN: &str = "Unsubscribe it, and say where it is to begin again";
+const BEGIN_AGAIN: &str = "Unsubscribe it, and say where it is to begin again";
 /// How often a place is read again because another process has changed it.
 pub(super) const ATTEMPTS: usize = 256;
 

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use itertools::Itertools;
 use ledgerline::arrow::array::{AsArray, RecordBatch};
 use ledgerline::arrow::datatypes::UInt64Type;
-use ledgerline::{ChangeSplit, Changes, Lake, SubscribeOptions, Table};
+use ledgerline::{ChangeSplit, Changes, Error, Lake, SubscribeOptions, Table};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -13,7 +14,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::plain::{Plain, Row, Values, values};
 
 pub struct Replica {
-    batches: UnboundedReceiver<(u64, u64, Vec<RecordBatch>)>,
+    /// Each range of versions, whether it had to be accepted, and its rows.
+    batches: UnboundedReceiver<(u64, u64, bool, Vec<RecordBatch>)>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -26,11 +28,19 @@ impl Replica {
         let task = tokio::spawn(async move {
             let mut through = 0;
             loop {
-                let changes = subscription.next().await.unwrap();
+                let changes = match subscription.next().await {
+                    Err(Error::ColumnsChanged { version, .. }) => {
+                        subscription.accept(version);
+                        subscription.next().await.inspect(|it| assert_eq!(it.through(), version))
+                    }
+                    next => next.inspect(|it| assert!(it.changed_columns().is_empty())),
+                };
+                let changes = changes.unwrap();
                 assert_eq!(std::mem::replace(&mut through, changes.through()), changes.after());
                 let batches = changes.collect().await.unwrap();
                 assert_eq!(sorted(&batches), sorted(&by_splits(table.lake(), &changes).await));
-                sender.send((changes.after(), through, batches)).unwrap();
+                let stopped = !changes.changed_columns().is_empty();
+                sender.send((changes.after(), through, stopped, batches)).unwrap();
                 if table.version().await == Ok(through) {
                     sleep(pause).await;
                 }
@@ -43,20 +53,14 @@ impl Replica {
     pub fn check(mut self, versions: &[Plain]) {
         assert!(!self.task.is_finished(), "a subscriber failed");
         let batches = Vec::from_iter(std::iter::from_fn(|| self.batches.try_recv().ok()));
-        let changes = batches.iter().flat_map(|&(after, through, ref batches)| {
-            let mut changes = Vec::from_iter(batches.iter().flat_map(listed));
-            for version in after + 1..through {
-                let [before, then, last] =
-                    [version - 1, version, through].map(|it| &versions[it as usize]);
-                if let Some(due) = undone_drop(before, then, last) {
-                    let given = changes.extract_if(.., |it| it.0 == version);
-                    let mut given = Vec::from_iter(given.map(|(_, kind, shown)| (kind, shown)));
-                    given.sort();
-                    assert_eq!(given, due, "the drop at version {version}");
-                }
+        for &(after, through, stopped, _) in &batches {
+            for version in after + 1..=through {
+                let places = |at: u64| versions[at as usize].columns.iter().map(|it| it.place);
+                let drops = places(version - 1).any(|it| !places(version).contains(&it));
+                assert!(!drops || stopped && version == through, "it passed the drop at {version}");
             }
-            changes
-        });
+        }
+        let changes = batches.iter().flat_map(|(.., batches)| batches.iter().flat_map(listed));
         let (mut changes, mut rows) = (changes.peekable(), Vec::new());
         for (version, plain) in versions.iter().enumerate() {
             while let Some((_, kind, shown)) = changes.next_if(|it| it.0 == version as u64) {
@@ -76,22 +80,6 @@ impl Replica {
         }
         assert_eq!(changes.next(), None);
     }
-}
-
-/// If `then` dropped a column that `last` has back, the updates that show its values go, in order.
-fn undone_drop(before: &Plain, then: &Plain, last: &Plain) -> Option<Vec<(String, Values)>> {
-    let has = |plain: &Plain, place| plain.columns.iter().any(|it| it.place == place);
-    let dropped = last.columns.iter().find(|it| has(before, it.place) && !has(then, it.place))?;
-    let rows = before.rows.iter().filter(|row| row.get(dropped.place).is_some());
-    let mut updates = Vec::from_iter(rows.flat_map(|row| {
-        [("update_preimage", before), ("update_postimage", then)].map(|(kind, plain)| {
-            let shown =
-                last.columns.iter().map(|it| row.get(it.place).filter(|_| has(plain, it.place)));
-            (kind.to_owned(), shown.collect())
-        })
-    }));
-    updates.sort();
-    Some(updates)
 }
 
 fn row(plain: &Plain, shown: Values) -> Row {

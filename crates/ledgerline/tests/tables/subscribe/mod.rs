@@ -127,30 +127,45 @@ async fn an_engine_can_limit_a_range_and_find_what_is_no_append() {
     assert_eq!(Vec::from_iter(splits.iter().map(|it| it.versions())), [1..=2, 4..=4]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn one_with_old_rows_passes_the_drop_of_a_column() {
-    let table = World::new(1).table("t", &[&[(1, 10)]]).await;
-    let options = SubscribeOptions { after: Some(1), old_rows: true, name: None };
-    let mut subscription = table.subscribe(options).await.unwrap();
-    table.drop_column("kg").await.unwrap();
-    assert!(is_quiet(&mut subscription).await);
-    assert_eq!(subscription.passed(), 2);
+fn stop_at(version: u64) -> Error {
+    Error::ColumnsChanged { table: "t".to_owned(), version, columns: vec!["kg".to_owned()] }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
-async fn one_with_no_name_that_resumes_where_it_has_passed_sees_a_restored_columns_values_go() {
+async fn one_with_no_name_passes_the_drop_of_a_column_only_once_it_is_accepted() {
     let table = World::new(1).table("t", &[&[(1, 10)]]).await;
-    let from = |after| SubscribeOptions { after: Some(after), old_rows: true, name: None };
-    let mut first = table.subscribe(from(1)).await.unwrap();
+    let mut first = after(&table, 1).await.unwrap();
     table.drop_column("kg").await.unwrap();
-    assert!(is_quiet(&mut first).await);
-    let mut second = table.subscribe(from(first.passed())).await.unwrap();
+    assert_eq!((first.next().await.unwrap_err(), first.passed()), (stop_at(2), 1));
+    first.accept(2);
+    assert_eq!((first.next().await.unwrap().through(), first.passed()), (2, 2));
+    let mut second = after(&table, first.passed()).await.unwrap();
     table.restore(1).await.unwrap();
-    assert_eq!(
-        shown(&second.next().await.unwrap()).await[0],
-        "2 update_preimage 1 10",
-        "a known issue"
-    );
-    assert_eq!(second.passed(), 3);
+    assert_eq!(second.next().await.unwrap_err(), stop_at(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_place_that_an_earlier_release_moved_past_a_drop_stops_at_the_next_commit() {
+    use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
+
+    let table = World::new(1).table("t", &[&[(1, 10)]]).await;
+    table.drop_column("kg").await.unwrap();
+    let version = table.rename_column("id", "number").await.unwrap().version;
+    vacuum_after(&table, 63).await;
+    let place = ledgerline_format::place::Reached { version, time: None };
+    let record = Subscriber { untold: Some(1), ..Subscriber::at(7, place) };
+    let edit = SubscriberEdit::new("scale".to_owned(), None, Some(record));
+    table.lake().writer().record(table.id().into(), edit.into()).await.unwrap().unwrap();
+    let options = SubscribeOptions { name: Some("scale".to_owned()), ..Default::default() };
+    let resume = async || table.subscribe(options.clone()).await.unwrap();
+
+    assert!(is_quiet(&mut resume().await).await);
+    table.rename_column("number", "id").await.unwrap();
+    table.append(rows(&[(2, 0)]).project(&[0]).unwrap()).await.unwrap();
+    assert_eq!(resume().await.next().await.unwrap_err(), stop_at(4));
+    let mut accepting = resume().await;
+    accepting.accept(4);
+    accepting.next().await.unwrap().done().await.unwrap();
+    let next = resume().await.next().await.unwrap();
+    assert_eq!((next.after(), next.through()), (4, 5));
 }

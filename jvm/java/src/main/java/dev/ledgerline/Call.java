@@ -67,6 +67,9 @@ final class Call {
       case "unavailable" -> new UnavailableException(message);
       case "interrupted" -> new InterruptedCallException(message);
       case "expired" -> new ExpiredException(message);
+      case "columns_changed" ->
+          new ColumnsChangedException(
+              message, table, version, Values.list(failure.get("columns"), JsonNode::asText));
       case "not_found" -> new NotFoundException(message);
       case "already_exists" -> new AlreadyExistsException(message);
       case "invalid_input" -> new InvalidInputException(message);

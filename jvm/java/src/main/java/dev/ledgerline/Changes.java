@@ -21,12 +21,14 @@ public final class Changes implements AutoCloseable {
   private final Handle handle;
   private final long after;
   private final long through;
+  private final List<String> changedColumns;
 
   Changes(JsonNode opened, Handle lake) {
     this.lake = lake;
     handle = new Handle(opened.get("handle"), lake);
     after = opened.get("after").asLong();
     through = opened.get("through").asLong();
+    changedColumns = Values.list(opened.get("changed"), JsonNode::asText);
   }
 
   /** The version that it follows. */
@@ -39,6 +41,14 @@ public final class Changes implements AutoCloseable {
     return through;
   }
 
+  /**
+   * The columns that it drops or brings back, or whose names it reuses. Its rows do not say what
+   * became of their values: read those at its last version.
+   */
+  public List<String> changedColumns() {
+    return changedColumns;
+  }
+
   /** The schema of its batches. Makes no request. */
   public Schema schema() {
     return Interchange.take(call("schema"), (schema, nothing) -> schema);
@@ -46,8 +56,16 @@ public final class Changes implements AutoCloseable {
 
   /** The same changes for a job, as with {@link TableView#plannedBy}. */
   public Changes plannedBy(Destination planned, List<String> columns) {
+    return plannedBy(planned, columns, 0);
+  }
+
+  /**
+   * The same. Both throw {@link ColumnsChangedException} if one of those columns is {@link
+   * #changedColumns changed}, but this one only by a version after the accepted one.
+   */
+  public Changes plannedBy(Destination planned, List<String> columns, long accepted) {
     Call call = planned.call("changes", "planned_by", lake).with("columns", columns);
-    return new Changes(call.with("changes", handle).run(), lake);
+    return new Changes(call.with("changes", handle).with("accepted", accepted).run(), lake);
   }
 
   /** Its rows. Close the reader before its allocator. */

@@ -10,7 +10,9 @@ import java.util.Optional;
  * another may close it. A call that fails, times out or is interrupted skips nothing.
  *
  * <p>Once it has given all before a drop, it throws {@link NotFoundException}, and if it has fallen
- * behind the table's retention, {@link ExpiredException}.
+ * behind the table's retention, {@link ExpiredException}. Before a version that drops a column,
+ * brings one back or reuses a name, it throws {@link ColumnsChangedException} until that is {@link
+ * #accept accepted}.
  */
 public final class Subscription implements AutoCloseable {
   /** How soon a wait notices that it has been closed. */
@@ -20,6 +22,7 @@ public final class Subscription implements AutoCloseable {
   private final Handle handle;
   private volatile long version;
   private volatile long passed;
+  private long accepted;
 
   Subscription(JsonNode opened, Handle lake) {
     this.lake = lake;
@@ -41,6 +44,14 @@ public final class Subscription implements AutoCloseable {
     return passed;
   }
 
+  /**
+   * Lets it go on at this version, and at any earlier one. Each such version comes as changes of
+   * its own, even if it has no rows.
+   */
+  public void accept(long through) {
+    accepted = Math.max(accepted, through);
+  }
+
   /** Waits for the next changes. Their columns may differ from those of the last. */
   public Changes next() {
     return poll(ChronoUnit.FOREVER.getDuration()).orElseThrow();
@@ -53,7 +64,7 @@ public final class Subscription implements AutoCloseable {
     do {
       Duration slice = left.compareTo(SLICE) < 0 ? left : SLICE;
       Call poll = new Call("changes", "poll").with("subscription", handle);
-      JsonNode found = poll.with("timeout", Values.span(slice)).run();
+      JsonNode found = poll.with("accepted", accepted).with("timeout", Values.span(slice)).run();
       if (found.isObject()) {
         var changes = new Changes(found, lake);
         version = changes.through();

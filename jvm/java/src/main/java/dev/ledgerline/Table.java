@@ -87,6 +87,12 @@ public final class Table {
     return new Subscription(call.with("old_rows", oldRows).run(), table.lake());
   }
 
+  /** The same with only these columns and the key's. It stops only where one of these changes. */
+  public Subscription subscribe(long after, boolean oldRows, List<String> columns) {
+    Call call = table.call("changes", "subscribe").with("after", after).with("columns", columns);
+    return new Subscription(call.with("old_rows", oldRows).run(), table.lake());
+  }
+
   /** Adds rows. This reads nothing, and conflicts with no change of rows. */
   public Commit append(Rows rows) {
     return Commit.of(table.write("append", rows, null));

@@ -47,6 +47,27 @@ class ChangesTest extends WithLake {
   }
 
   @Test
+  void aSubscriptionStopsWhereTheValuesOfItsColumnsGo() throws Exception {
+    Table table = keyed("t");
+    table.append(pairs(1, 10));
+    Subscription all = table.subscribe(1, false);
+    assertThat(all.poll(Duration.ZERO)).isEmpty();
+    table.alter(List.of(Alteration.dropColumn("kg")));
+    table.deleteKeys(pairs(1, 0));
+    assertThatThrownBy(all::next)
+        .isInstanceOfSatisfying(
+            ColumnsChangedException.class,
+            it -> assertThat(it.version() + " " + it.columns()).isEqualTo("2 [kg]"));
+    assertThat(all.passed()).isEqualTo(1);
+    all.accept(2);
+    assertThat(all.next().changedColumns()).containsExactly("kg");
+    assertThat(untimed(all.next()::read)).containsExactly("1 delete 3");
+    assertThat(untimed(table.subscribe(0, false, List.of("id")).next()::read))
+        .containsExactly("1 insert 1");
+    assertThat(table.subscribe(1, false, List.of("id")).next().through()).isEqualTo(3);
+  }
+
+  @Test
   void aSubscriptionSkipsNothingWhenItTimesOutOrIsInterrupted() throws Exception {
     Table table = keyed("t");
     Subscription subscription = table.subscribe(0, false);

@@ -122,6 +122,8 @@ final class Enumerator implements SplitEnumerator<Piece, Backlog> {
   private Backlog next(long after) {
     if (subscription == null) {
       subscription = reading.table(lake).subscribe(after, reading.oldRows());
+      // Each batch is held against the columns that the job reads, as it is cut.
+      subscription.accept(Long.MAX_VALUE);
     }
     try (Changes changes = subscription.next()) {
       changes.requireUniqueKeys();

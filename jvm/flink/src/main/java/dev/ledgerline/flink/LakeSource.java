@@ -38,6 +38,7 @@ public final class LakeSource {
   private String[] columns;
   private boolean follows;
   private boolean oldRows;
+  private long accepted;
   private WatermarkStrategy<RowData> watermarks = WatermarkStrategy.noWatermarks();
 
   private LakeSource(String uri, String table) {
@@ -102,6 +103,15 @@ public final class LakeSource {
     return this;
   }
 
+  /**
+   * Up to this version, goes on where one of its columns is dropped or brought back, or its name
+   * reused. Whatever the job keeps of that column's earlier values stays as it is.
+   */
+  public LakeSource acceptColumns(long version) {
+    accepted = version;
+    return this;
+  }
+
   /** How the rows get their times and watermarks. By default they have none. */
   public LakeSource watermarks(WatermarkStrategy<RowData> watermarks) {
     this.watermarks = requireNonNull(watermarks, "watermarks");
@@ -136,7 +146,8 @@ public final class LakeSource {
               false,
               env.getCheckpointConfig().isCheckpointingEnabled(),
               new Demands(),
-              isScan ? Scans.join(env, target) : null)
+              isScan ? Scans.join(env, target) : null,
+              accepted)
           .addTo(env, watermarks);
     }
   }

@@ -48,8 +48,11 @@ final class LakeTableSource
       ConfigOptions.key("scan.after-version").longType().noDefaultValue();
   private static final ConfigOption<Boolean> OLD_ROWS =
       ConfigOptions.key("scan.old-rows").booleanType().noDefaultValue();
+  private static final ConfigOption<Long> ACCEPTED =
+      ConfigOptions.key("scan.accept-columns").longType().defaultValue(0L);
   private static final List<String> OPTIONS =
-      Stream.of(FOLLOW, VERSION, TIMESTAMP, AFTER, OLD_ROWS, FactoryUtil.SOURCE_PARALLELISM)
+      Stream.of(
+              FOLLOW, VERSION, TIMESTAMP, AFTER, OLD_ROWS, ACCEPTED, FactoryUtil.SOURCE_PARALLELISM)
           .map(ConfigOption::key)
           .toList();
 
@@ -193,7 +196,8 @@ final class LakeTableSource
                 !oldRows && options.contains(OLD_ROWS),
                 env.getCheckpointConfig().isCheckpointingEnabled(),
                 demands,
-                follows || !start.equals(Start.LATEST) ? null : Scans.join(env, target));
+                follows || !start.equals(Start.LATEST) ? null : Scans.join(env, target),
+                options.get(ACCEPTED));
         DataStreamSource<RowData> rows = reading.addTo(env, WatermarkStrategy.noWatermarks());
         provider.generateUid("source").ifPresent(rows::uid);
         Integer parallelism = options.get(FactoryUtil.SOURCE_PARALLELISM);

@@ -2,6 +2,7 @@ package dev.ledgerline.flink;
 
 import dev.ledgerline.ChangeSplit;
 import dev.ledgerline.Changes;
+import dev.ledgerline.ColumnsChangedException;
 import dev.ledgerline.ExpiredException;
 import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Lake;
@@ -38,6 +39,7 @@ import org.apache.flink.util.FlinkRuntimeException;
  * @param declinesOldRows whether a hint asks for the plan that has none
  * @param awaitsCheckpoint whether the job takes checkpoints
  * @param scans those whose snapshot it shares, or null unless it reads the latest rows and ends
+ * @param accepted the version up to which its columns may be dropped, brought back or replaced
  */
 record Reading(
     Target target,
@@ -51,7 +53,8 @@ record Reading(
     boolean declinesOldRows,
     boolean awaitsCheckpoint,
     Demands demands,
-    Scans scans)
+    Scans scans,
+    long accepted)
     implements Source<RowData, Piece, Backlog> {
   private static final long SPLIT_BYTES = 32 << 20;
   static final String AFRESH = "Clear what the job wrote and start it with no state";
@@ -139,7 +142,8 @@ record Reading(
   }
 
   List<ChangeSplit> cut(Changes changes) {
-    try (Changes planned = changes.plannedBy(target.destination(), type.getFieldNames())) {
+    try (Changes planned =
+        changes.plannedBy(target.destination(), type.getFieldNames(), accepted)) {
       return planned.splits(SPLIT_BYTES);
     }
   }
@@ -181,6 +185,8 @@ record Reading(
               + AFRESH
               + ", to read a table that has taken its place",
           error);
+    } else if (error instanceof ColumnsChangedException it) {
+      return refusal("cannot go on: " + it.advice("'scan.accept-columns'"), null);
     } else if (error instanceof InvalidInputException) {
       return refusal("cannot go on", error);
     }

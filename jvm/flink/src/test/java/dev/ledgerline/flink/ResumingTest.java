@@ -84,6 +84,29 @@ class ResumingTest extends WithSql {
   }
 
   @Test
+  void sourcesThatArePlannedAgainStopAtReusedNamesUntilTheyAccept() throws Exception {
+    String savepoint =
+        startCopy("")
+            .getJobClient()
+            .orElseThrow()
+            .stopWithSavepoint(false, folder.toString(), SavepointFormatType.CANONICAL)
+            .get();
+    sql.getConfig().set("execution.state-recovery.path", savepoint);
+    elsewhere(
+        "ALTER TABLE t ADD COLUMN unused BIGINT",
+        "ALTER TABLE t DROP COLUMN unused",
+        "ALTER TABLE t DROP COLUMN kg",
+        "ALTER TABLE t ADD COLUMN kg BIGINT");
+    append(2);
+    String accepting = COPY + " /*+ OPTIONS('scan.accept-columns' = '%d') */";
+    assertThatThrownBy(start(COPY)::await).hasStackTraceContaining("'scan.accept-columns' to 4");
+    assertThatThrownBy(start(accepting.formatted(4))::await)
+        .hasStackTraceContaining("'scan.accept-columns' to 5");
+    await(start(accepting.formatted(5)), () -> rows("u").size() >= 2);
+    assertThat(rows("u")).containsExactly("1 10", "2 20");
+  }
+
+  @Test
   void sourcesResumeOnTablesThatWereOnlyCompacted() throws Exception {
     final TableResult job = startCopy("");
     for (long id = 2; id <= 8; id++) {

@@ -5,6 +5,7 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.ledgerline.Changes;
+import dev.ledgerline.ColumnsChangedException;
 import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.TableView;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import scala.Option;
 
 /** A table's rows and then its appends, or else its changes. Its offsets are versions. */
 final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow {
+  private static final String ACCEPTED = "acceptColumns";
   private static final String STARTING = "startingVersion";
 
   /** The offset of a stream that has yet to read the rows that its table began with. */
@@ -199,8 +201,15 @@ final class LakeStream implements MicroBatchStream, SupportsTriggerAvailableNow 
   private Changes changes(long after, long through) {
     boolean oldRows = givesChanges && options.given().getBoolean("oldRows", true);
     try (Changes found = table.open().changes(after, through, oldRows)) {
-      return found.plannedBy(table.planned, List.of(columns.fieldNames()));
+      return found.plannedBy(table.planned, List.of(columns.fieldNames()), accepted());
+    } catch (ColumnsChangedException stop) {
+      throw new InvalidInputException(stop.advice(ACCEPTED));
     }
+  }
+
+  /** A read that ends has no earlier batch whose values could go. */
+  private long accepted() {
+    return triggers == null ? Long.MAX_VALUE : options.count(ACCEPTED).orElse(0L);
   }
 
   private long version(Offset offset) {
