@@ -23,6 +23,17 @@ To compare the results, and not the old columns, makes the test exact for the fi
 
 `doubled.rs`, `copies.rs` and the successors in editors and in engines' shares went: about 510 lines, for 30 new ones. So did both refusals of large updates.
 
+**What lands.** Of 100 partial upserts of 10 random keys among 1,000, each after one other write, from one seed:
+
+| The other write | `e26faa0a` | Now |
+|---|--:|--:|
+| An upsert of a whole row | 100 | 100 |
+| An append of a new key | 100 | 100 |
+| An append that repeats a row's kept values | 100 | 100 |
+| An append that corrects a row | 100 | 64 |
+
+Corrections must now be upserts. The model test below fails at `e26faa0a` with each of its seeds.
+
 **How it meets the rest.**
 
 - `upsert`, `apply`, `INSERT OR REPLACE`, transactions and the connectors' staged changes all fill in that one place. A write that has not read its table is refused at its commit, and one that has, at the call.

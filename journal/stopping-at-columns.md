@@ -19,6 +19,8 @@
 - **A reused name stops again after its drop has.** It may have been freed by a rename, which stops nobody, and the rule would otherwise depend on what this subscriber had seen.
 - **A list of columns also narrows the batches,** or a program could use a column that it does not stop for. Such a subscriber also stops when a listed name is renamed away or into the list, since it is not given the column under its other name.
 
+**What goes on.** Beside 100 appends, 10 added columns stop a subscriber 0 times, 10 renames 0 times, and 10 drops 10 times. One that lists other columns stops 0 times in each case. At `e26faa0a` none stopped, and the model test below had a wrong sum by version 7 with each of its seeds.
+
 **Ranges.** `changes(after, through)` is not refused. Its caller chooses both ends, and it is exact for the earlier version as shown in the later one's columns. `changed_columns` names those that differ between its ends. A drop and its restore within one range still come as updates.
 
 **Connectors.** A running job already failed when a column that it read was no longer as planned. But one that was planned again and restored went on with the old column's state. Spark's batches and Flink's now both go through `Changes::planned_by`, which stops for the job's own columns until an option accepts the version.

@@ -9,3 +9,5 @@
 **Fix.** `Subscriber::back_at` keeps that note.
 
 **Test.** `test_a_drop_is_told_of_after_the_purge_of_the_subscribers_output`.
+
+**Since.** [A subscription stops where a column's values go](../stopping-at-columns.md), which ends this bug and replaces the tests named here.

@@ -11,3 +11,5 @@
 **Test.** `test_values_that_a_restore_brings_back_were_seen_to_go`.
 
 **Cost.** Such a batch has each row twice more.
+
+**Since.** [A subscription stops where a column's values go](../stopping-at-columns.md), which ends this bug and replaces the tests named here.

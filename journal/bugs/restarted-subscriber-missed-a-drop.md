@@ -17,3 +17,5 @@ The `ExpiredError` is needless if the field was dropped before the last batch, o
 **Test.** `test_so_they_were_by_a_subscriber_that_is_started_again_in_between`, `test_one_that_can_no_longer_be_told_is_refused_only_if_the_column_returns` and `one_with_old_rows_passes_the_drop_of_a_column`. `one_with_no_name_that_resumes_where_it_has_passed_sees_a_restored_columns_values_go` and `test_a_sum_is_right_after_a_batch_between_the_drop_of_its_column_and_a_restore` are expected to fail.
 
 **Cost.** Such a subscriber reads one more version, and the commits after it, when it starts.
+
+**Since.** [A subscription stops where a column's values go](../stopping-at-columns.md), which ends this bug and replaces the tests named here.

@@ -10,6 +10,6 @@
 
 An independent black-box check, run by a model, then showed two new bugs. The updates came in the columns of a later version, which breaks a promise. And a named subscriber that had passed the drop got `ExpiredError` for good, once the version before it had expired, though its place was retained. Plain use was enough for both, so the fix was undone.
 
-**Open.** An empty batch that lacks the column would need no old version. It was not built: a program that selects the column would stop at that batch, and a write with `merge_schema` leaves no version for it if the subscriber's place is just before that write.
-
 **Test.** `test_values_are_seen_to_go_when_a_new_column_takes_their_name` and its twin for a restored column are expected to fail. `test_a_copy_gets_no_row_again_when_a_new_column_takes_a_name` and `test_one_that_can_no_longer_be_told_is_refused_only_if_the_column_returns` fail with the fix that was undone.
+
+**Since.** [A subscription stops where a column's values go](../stopping-at-columns.md), which ends this bug and replaces the tests named here.
