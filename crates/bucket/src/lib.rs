@@ -109,6 +109,17 @@ pub trait Bucket: Debug + Send + Sync + 'static {
         BTreeSet::new()
     }
 
+    /// Whether a listing is known to show every object that was written before it.
+    fn lists_at_once(&self) -> bool {
+        self.is_folder()
+    }
+
+    /// The names of the folders within one, if [`Self::list`] would have to read all that they hold
+    /// to leap from one to the next.
+    async fn folders_at_once(&self, _prefix: &str) -> Result<Option<Vec<String>>, Failure> {
+        Ok(None)
+    }
+
     /// Whether its replies should bear dates.
     fn dates_replies(&self) -> bool {
         false

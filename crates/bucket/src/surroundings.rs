@@ -12,6 +12,9 @@ use parking_lot::Mutex;
 
 type Variables = Arc<BTreeMap<OsString, OsString>>;
 
+const PROXIES: [&str; 4] = ["ALL_PROXY", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY"];
+const CERTIFICATES: [&str; 3] = ["AWS_CA_BUNDLE", "SSL_CERT_DIR", "SSL_CERT_FILE"];
+
 /// The variables and the directory that a process had at one moment.
 #[derive(Clone, PartialEq)]
 pub struct Surroundings {
@@ -36,6 +39,42 @@ impl Surroundings {
             directory: std::env::current_dir().unwrap_or("/".into()),
             home: std::env::home_dir().unwrap_or_default(),
         }
+    }
+
+    /// The variables that name proxies and certificates, for a handle that goes to another process.
+    pub fn way_out(&self) -> BTreeMap<String, Option<OsString>> {
+        let proxies = PROXIES.iter().flat_map(|name| [(*name).to_owned(), name.to_lowercase()]);
+        let proxies = proxies.map(|name| (self.variable(&name).map(Into::into), name));
+        let paths =
+            |list| std::env::join_paths(std::env::split_paths(list).map(|it| self.path(it)));
+        let files =
+            CERTIFICATES.map(|it| (self.variable(it).and_then(|it| paths(it).ok()), it.into()));
+        proxies.chain(files).map(|(value, name)| (name, value)).collect()
+    }
+
+    /// The same with another's [`Self::way_out`], but for any certificates that this machine lacks.
+    pub fn with_way_out(mut self, theirs: BTreeMap<String, Option<OsString>>) -> Self {
+        let is_here = |list: &OsString| std::env::split_paths(list).any(|it| it.exists());
+        for (name, value) in theirs {
+            if !CERTIFICATES.contains(&name.as_str()) || value.as_ref().is_none_or(is_here) {
+                self.set(&name, value);
+            }
+        }
+        self
+    }
+
+    pub(crate) fn set(&mut self, name: &str, value: Option<OsString>) {
+        if self.variables.get(OsStr::new(name)) != value.as_ref() {
+            let variables = Arc::make_mut(&mut self.variables);
+            variables.remove(OsStr::new(name));
+            variables.extend(value.map(|value| (name.into(), value)));
+        }
+    }
+
+    /// Where a path led then, which may be relative or begin with `~`.
+    pub(crate) fn path(&self, path: impl AsRef<Path>) -> PathBuf {
+        let path = path.as_ref();
+        self.directory.join(path.strip_prefix("~").map_or(path.to_owned(), |it| self.home.join(it)))
     }
 }
 

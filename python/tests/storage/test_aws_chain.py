@@ -178,6 +178,26 @@ def test_a_named_profile_brings_its_region_and_endpoint_and_no_other_token(aws, 
         aws.open(profile="b", access_key_id="c", secret_access_key=SECRET)
 
 
+def test_either_variable_names_the_profile_and_the_two_must_agree(aws, monkeypatch):
+    aws.write("credentials", "".join(f"[{it}]\n{keys_of(it)}" for it in ("default", "a", "b")))
+    monkeypatch.setenv("AWS_DEFAULT_PROFILE", "a")
+    assert aws.key_of(aws.open()) == "a"
+    monkeypatch.setenv("AWS_PROFILE", "b")
+    with pytest.raises(ll.InvalidInputError, match="different profiles"):
+        aws.open()
+    assert aws.key_of(aws.open(profile="b")) == "b"
+
+
+def test_an_empty_variable_is_not_set(aws, monkeypatch):
+    aws.offer("environment")
+    monkeypatch.setenv("AWS_DEFAULT_REGION", "eu-north-1")
+    for name in "REGION", "SESSION_TOKEN", "ENDPOINT_URL_S3", "SKIP_SIGNATURE", "PROFILE":
+        monkeypatch.setenv(f"AWS_{name}", "")
+    assert aws.key_of(aws.open(region="")) and aws.signed[-1][1:] == ("eu-north-1", None)
+    monkeypatch.setenv("AWS_SECURITY_TOKEN", "older")
+    assert aws.key_of(aws.open()) and aws.signed[-1][2] == "older"
+
+
 def test_a_web_identity_in_the_options_comes_before_the_environment_and_a_profile(aws):
     aws.offer("environment")
     aws.offer("file")

@@ -13,6 +13,7 @@ import urllib.parse
 
 import pytest
 import trustme
+from conftest import NO_SERVICE
 from gateway import gateway
 
 # A process reads the system's certificates and proxies as it finds them, so each case has its own.
@@ -100,6 +101,39 @@ def test_a_certificate_must_be_trusted(write, store, authority, tmp_path):
     with over_tls(store, authority) as url:
         assert write({"endpoint": url}, timeout=1) != "True"
         assert write({"endpoint": url}, SSL_CERT_FILE=tmp_path / "ca.pem") == "True"
+
+
+@pytest.mark.parametrize("options", [{}, {"read_timeout": "60s"}], ids=["own", "general"])
+def test_awss_bundle_is_trusted(write, store, authority, tmp_path, options):
+    (tmp_path / "config").write_text(f"[default]\nca_bundle = {tmp_path / 'ca.pem'}")
+    with over_tls(store, authority) as url:
+        options = options | {"endpoint": url}
+        assert "AWS_CA_BUNDLE" in write(options, timeout=3)
+        by_variable = {"AWS_CA_BUNDLE": tmp_path / "ca.pem"}
+        by_profile = {"AWS_CA_BUNDLE": None, "AWS_CONFIG_FILE": tmp_path / "config"}
+        assert write(options, **by_profile if "read_timeout" in options else by_variable) == "True"
+
+
+LATER = """
+import os, sys, ledgerline as ll
+lake = ll.open(sys.argv[1], {"endpoint": sys.argv[2]})
+lake.sql("CREATE TABLE t (id INT)")
+os.environ.update(HTTPS_PROXY=sys.argv[3], SSL_CERT_FILE=os.devnull)
+if os.fork() == 0:
+    try:
+        print(lake.table("t").append({"id": [1]}).version, flush=True)
+    finally:
+        os._exit(0)
+os.wait()
+"""
+
+
+def test_a_handle_keeps_its_proxies_and_certificates(uri, store, authority, tmp_path):
+    env = {k: v for k, v in os.environ.items() if not k.lower().endswith("_proxy")}
+    env["SSL_CERT_FILE"] = str(tmp_path / "ca.pem")
+    with over_tls(store, authority) as url:
+        line = [sys.executable, "-c", LATER, uri, url, f"http://{NO_SERVICE}"]
+        assert subprocess.check_output(line, env=env, text=True).split() == ["1"]
 
 
 def test_an_option_waives_that(write, store, authority):

@@ -80,6 +80,52 @@ def test_the_environment_s_credentials_are_sent_only_if_none_are_given(
     assert any("inherited" in head for head in heads)
 
 
+@pytest.mark.parametrize(
+    ("scheme", "options", "variable"),
+    [
+        ("s3", KEYS, "AWS_ACCESS_KEY"),
+        ("gs", {"bearer_token": "given"}, "CLOUDSDK_AUTH_IMPERSONATE_SERVICE_ACCOUNT"),
+        ("az", {"sas_token": "sig=given"}, "AZURE_CLIENT_CERTIFICATE_PATH"),
+    ],
+)
+def test_a_variable_that_would_choose_another_account_is_not_passed_over(
+    cloud, monkeypatch, scheme, options, variable
+):
+    monkeypatch.setenv(variable, "other")
+    with pytest.raises(ll.InvalidInputError, match=variable):
+        read(scheme, cloud[0], {})
+    assert cloud[1] == []
+    read(scheme, cloud[0], options)
+
+
+@pytest.mark.parametrize(
+    ("uri", "options", "variable"),
+    [
+        ("gs://b/lake", {}, "STORAGE_EMULATOR_HOST"),
+        (
+            "az://b/lake",
+            {"account_name": "a", "sas_token": "s=1"},
+            "AZURE_STORAGE_SERVICE_ENDPOINT",
+        ),
+    ],
+)
+def test_the_providers_own_variable_names_the_endpoint(cloud, monkeypatch, uri, options, variable):
+    url, heads = cloud
+    monkeypatch.setenv(variable, url)
+    # Nothing that is meant for the provider can leave the machine.
+    options = options | {"allow_http": "true", "proxy_url": url, "proxy_excludes": "127.0.0.1"}
+    with pytest.raises(ll.NotFoundError):
+        ll.open(uri, options, create=False).tables()
+    assert heads and not any("authorization" in it.lower() for it in heads)
+
+
+def test_googles_login_is_found_where_its_own_tools_keep_it(cloud, monkeypatch, tmp_path):
+    (tmp_path / "application_default_credentials.json").write_text('{"type": "unheard-of"}')
+    monkeypatch.setenv("CLOUDSDK_CONFIG", str(tmp_path))
+    with pytest.raises(ll.InvalidInputError, match="unheard-of"):
+        read("gs", cloud[0], {})
+
+
 def test_an_import_sends_given_keys_without_the_environment_s_token(cloud, monkeypatch, folder):
     url, heads = cloud
     monkeypatch.setenv("AWS_SESSION_TOKEN", "inherited")

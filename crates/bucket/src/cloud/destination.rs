@@ -9,18 +9,31 @@ use object_store::gcp::GoogleConfigKey as Google;
 use url::Url;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::amazon;
 use super::settings::{Key, parse, settings};
 use crate::Surroundings;
 use crate::open::switch;
 
-/// A hash of each. The options must include what a profile or a connection string adds.
-pub fn hashes(
-    url: &Url,
-    options: &[(String, String)],
-    then: &Surroundings,
-) -> Result<BTreeSet<u64>> {
+/// Besides Amazon's.
+const CLOUDS: [&str; 5] = [
+    ".googleapis.com",
+    ".core.windows.net",
+    ".core.chinacloudapi.cn",
+    ".core.usgovcloudapi.net",
+    ".fabric.microsoft.com",
+];
+
+pub struct Destination {
+    /// Of each endpoint, or of the account.
+    pub hashes: BTreeSet<u64>,
+    /// Whether it is Amazon's, Google's or Azure's own store.
+    pub is_a_cloud: bool,
+}
+
+/// The options must include what a profile or a connection string adds.
+pub fn of(url: &Url, options: &[(String, String)], then: &Surroundings) -> Result<Destination> {
     let choice = match url.scheme() {
-        "s3" | "s3a" => first_set(&[S3::S3Endpoint, S3::Endpoint], options, then)?,
+        "s3" | "s3a" => first_set(S3::ENDPOINTS, options, then)?,
         "gs" => first_set(&[Google::BaseUrl], options, then)?,
         _ => {
             let is_in_address = url.host_str().is_some_and(|host| host.contains('.'));
@@ -30,7 +43,17 @@ pub fn hashes(
         }
     };
     let choice = choice.unwrap_or_default();
-    Ok(choice.split(',').map(|it| xxh3_64(it.trim().trim_end_matches('/').as_bytes())).collect())
+    let parts = || choice.split(',').map(|it| it.trim().trim_end_matches('/'));
+    let is_a_cloud = |part: &str| match Url::parse(part) {
+        Ok(url) => {
+            amazon::is_s3(&url)
+                || CLOUDS.iter().any(|it| url.domain().is_some_and(|host| host.ends_with(it)))
+        }
+        // An account, or nothing, unless it turns on Azure's emulator.
+        Err(_) => switch(part).is_none(),
+    };
+    let hashes = parts().map(|it| xxh3_64(it.as_bytes())).collect();
+    Ok(Destination { hashes, is_a_cloud: parts().all(is_a_cloud) })
 }
 
 /// Any of these keys among the options comes before all of them in the environment.

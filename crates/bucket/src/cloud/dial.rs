@@ -1,7 +1,6 @@
 //! Opens connections: the name's lookup, TCP and TLS.
 
 use std::collections::HashMap;
-use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, Weak};
@@ -16,11 +15,12 @@ use parking_lot::Mutex;
 use rustls_platform_verifier::Verifier;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 use tower::{ServiceExt, service_fn};
 
 use super::connection::Connection;
+use super::network::Trust;
 use super::transport::Fallible;
 use crate::Env;
 
@@ -37,17 +37,10 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    pub fn new(names: Names, trusts_system: bool, timeout: Duration) -> Fallible<Self> {
-        let provider = Arc::new(crypto::aws_lc_rs::default_provider());
-        let config = ClientConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?;
-        let config = match trusts_system {
-            true => config.dangerous().with_custom_certificate_verifier(system_verifier(provider)?),
-            false => config.with_root_certificates(RootCertStore::empty()),
-        };
-        let mut config = config.with_no_client_auth();
-        config.alpn_protocols = vec![b"http/1.1".to_vec()];
-        Ok(Self { names, tls: Arc::new(config).into(), timeout })
+    /// With no `trust`, it trusts no certificate.
+    pub fn new(names: Names, trust: Option<&Trust>, timeout: Duration) -> Fallible<Self> {
+        let tls = trust.map_or_else(|| config(Vec::new(), false), shared_config)?;
+        Ok(Self { names, tls: tls.into(), timeout })
     }
 
     pub fn dial<'a>(&'a self, origin: &'a Uri) -> BoxFuture<'a, Fallible<Box<Connection>>> {
@@ -79,22 +72,40 @@ impl Dialer {
     }
 }
 
-/// To read the system's certificates is most of what a handle costs to open, so live handles share them.
-fn system_verifier(provider: Arc<crypto::CryptoProvider>) -> Fallible<Arc<Verifier>> {
-    type Source = [Option<OsString>; 2];
-    // Never waited for, as a forked child may have inherited it locked.
-    static LAST: Mutex<Option<(Source, Weak<Verifier>)>> = Mutex::new(None);
+fn config(roots: Vec<CertificateDer<'static>>, with_system: bool) -> Fallible<Arc<ClientConfig>> {
+    let provider = Arc::new(crypto::aws_lc_rs::default_provider());
+    let config = ClientConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()?;
+    let config = if with_system {
+        let verifier = Verifier::new_with_extra_roots(roots, provider)?;
+        config.dangerous().with_custom_certificate_verifier(Arc::new(verifier))
+    } else {
+        let mut store = RootCertStore::empty();
+        store.add_parsable_certificates(roots);
+        config.with_root_certificates(store)
+    };
+    let mut config = config.with_no_client_auth();
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(Arc::new(config))
+}
 
-    let source = ["SSL_CERT_FILE", "SSL_CERT_DIR"].map(std::env::var_os);
-    let last = LAST.try_lock().and_then(|last| last.clone());
-    if let Some(shared) = last.filter(|(its, _)| *its == source).and_then(|(_, it)| it.upgrade()) {
+/// To read certificates is most of what a handle costs to open, so live handles share them.
+fn shared_config(trust: &Trust) -> Fallible<Arc<ClientConfig>> {
+    // Never waited for, as a forked child may have inherited it locked.
+    static LAST: Mutex<Option<(Trust, u32, Weak<ClientConfig>)>> = Mutex::new(None);
+
+    // The same goes for the sessions that a configuration remembers.
+    let (last, process) = (LAST.try_lock().and_then(|last| last.clone()), std::process::id());
+    let last = last.filter(|(its, owner, _)| its == trust && *owner == process);
+    if let Some(shared) = last.and_then(|(.., it)| it.upgrade()) {
         return Ok(shared);
     }
-    let verifier = Arc::new(Verifier::new(provider)?);
+    let (roots, with_system) = trust.load()?;
+    let made = config(roots, with_system)?;
     if let Some(mut last) = LAST.try_lock() {
-        *last = Some((source, Arc::downgrade(&verifier)));
+        *last = Some((trust.clone(), process, Arc::downgrade(&made)));
     }
-    Ok(verifier)
+    Ok(made)
 }
 
 type Addresses = Vec<SocketAddr>;

@@ -12,6 +12,7 @@ use reqwest::{Body, Certificate, Client, NoProxy, Proxy, redirect};
 
 use super::bodies::{Upload, download};
 use super::dial::Names;
+use super::network::Network;
 use super::transport::{Fallible, is_set, span};
 use crate::progress::Progress;
 
@@ -45,7 +46,7 @@ pub async fn exchange(
 }
 
 /// A client that goes by each of `object_store`'s options.
-pub fn client(options: &ClientOptions, names: Names) -> Fallible<Client> {
+pub fn client(options: &ClientOptions, names: Names, network: &Network) -> Fallible<Client> {
     let text = |key| options.get_config_value(&key);
     let (span, is_set) = (|key| span(options, key), |key| is_set(options, key));
     let mut builder = Client::builder()
@@ -80,10 +81,17 @@ pub fn client(options: &ClientOptions, names: Names) -> Fallible<Client> {
         builder = builder.proxy(Proxy::all(url)?.no_proxy(excluded));
         let pem = text(Key::ProxyCaCertificate);
         certificates.extend(pem.map(|pem| Certificate::from_pem(pem.as_bytes())).transpose()?);
+    } else {
+        builder = network.with_proxies(builder);
     }
-    builder = match is_set(Key::NoSystemCertificates)? {
-        true => builder.tls_certs_only(certificates),
-        false => builder.tls_certs_merge(certificates),
+    let (trusted, with_system) = match is_set(Key::NoSystemCertificates)? {
+        true => Default::default(),
+        false => network.trust.load()?,
+    };
+    certificates.extend(trusted.iter().flat_map(|it| Certificate::from_der(it)));
+    builder = match with_system {
+        true => builder.tls_certs_merge(certificates),
+        false => builder.tls_certs_only(certificates),
     };
     if is_set(Key::Http2Only)? {
         builder = builder.http2_prior_knowledge();

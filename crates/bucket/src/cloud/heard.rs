@@ -1,6 +1,6 @@
 //! Notes the date and the sender of each reply, which `object_store` does not pass on.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use async_trait::async_trait;
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 /// What replies have told of the store. Clones share it.
 #[derive(Clone, Debug, Default)]
-pub struct Heard(Arc<Mutex<Told>>);
+pub struct Heard(Arc<Mutex<Told>>, Arc<OnceLock<String>>);
 
 #[derive(Debug, Default)]
 struct Told {
@@ -25,6 +25,11 @@ impl Heard {
     /// The date on the last reply that had one.
     pub fn date(&self) -> Option<Time> {
         self.0.lock().date
+    }
+
+    /// The bucket's region, if a request has been refused for naming another.
+    pub fn region(&self) -> Option<&str> {
+        self.1.get().map(String::as_str)
     }
 
     /// Whether any reply came from MinIO.
@@ -47,6 +52,9 @@ impl<T: HttpConnector> HttpConnector for Listening<T> {
 impl HttpService for Listening<HttpClient> {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let response = self.0.execute(request).await;
+        if let Some(region) = response.as_ref().err().and_then(super::triage::region_of_refusal) {
+            self.1.1.get_or_init(|| region.to_owned());
+        }
         let headers = match &response {
             Ok(response) => Some(response.headers()),
             Err(error) => super::triage::headers_of_refusal(error),

@@ -76,6 +76,32 @@ impl Cloud {
         self.order.get() == Some(&Order::Unsorted)
     }
 
+    pub(super) async fn folders(&self, prefix: &str) -> Result<Option<Vec<String>>, Failure> {
+        if !self.is_unsorted() {
+            return Ok(None);
+        }
+        let (folder, mut tokens) = ([&self.root, prefix].concat(), BTreeSet::new());
+        let (mut names, mut page_token) = (Vec::new(), None);
+        loop {
+            let delimiter = Some("/".into());
+            let options = PaginatedListOptions { delimiter, page_token, ..Default::default() };
+            let store = self.endpoints().choose(prefix);
+            let page = store.store.list_paginated(Some(&folder), options).await;
+            let page = store.finish(page.map_err(failure))?;
+            names.extend(
+                page.result.common_prefixes.iter().filter_map(|it| it.filename()).map(Into::into),
+            );
+            page_token = page.page_token.filter(|token| !token.is_empty());
+            match &page_token {
+                None => return Ok(Some(names)),
+                Some(token) if tokens.insert(token.clone()) => {}
+                Some(_) => {
+                    return Err(Failure::Transient("its listing goes in circles".to_owned()));
+                }
+            }
+        }
+    }
+
     async fn list_whole(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
         let (mut all, mut token, mut tokens) = (Vec::new(), None, BTreeSet::new());
         while let Some((listed, next)) = self.page(prefix, None, token).await? {
@@ -102,7 +128,7 @@ impl Cloud {
         let offset = after.map(|key| [&self.root, key].concat());
         let options = PaginatedListOptions { offset, page_token, ..Default::default() };
         let _turn = self.pool.turn(0).await;
-        let store = self.endpoints.choose(prefix);
+        let store = self.endpoints().choose(prefix);
         let page = match store.store.list_paginated(folder.as_deref(), options).await {
             Err(error)
                 if after.is_some()
@@ -123,6 +149,9 @@ impl Cloud {
         after: Option<&str>,
     ) -> Result<Page, Failure> {
         let order = self.order.get().copied();
+        // With versioning on, SeaweedFS repeats the key that it was to start after. If that key is
+        // all of a page and more follow, the store may not have resumed at all.
+        let repeated = after.filter(|_| page.result.objects.len() > 1 || page.page_token.is_none());
         let mut listed: Vec<Listed> = Vec::new();
         for object in page.result.objects {
             let key = raw_keys::reveal(&object.location);
@@ -131,7 +160,7 @@ impl Cloud {
             else {
                 return Err(Failure::Transient("it sent the listing of another folder".to_owned()));
             };
-            if order == Some(Order::FromTheStart) && Some(key) <= after {
+            if Some(key) == repeated || order == Some(Order::FromTheStart) && Some(key) <= after {
                 continue;
             }
             // Consoles mark folders with empty objects. Azure's come without their slash.

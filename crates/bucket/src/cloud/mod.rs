@@ -1,7 +1,9 @@
 //! S3, Google Cloud Storage and Azure, through `object_store` with its own retries turned off.
 
+mod amazon;
 mod azure_cli;
 mod azure_login;
+mod batches;
 mod bodies;
 mod checksums;
 mod clients;
@@ -11,9 +13,11 @@ mod destination;
 mod dial;
 mod endpoints;
 mod general;
+mod google;
 mod heard;
 mod listing;
 mod minio;
+mod network;
 mod pool;
 mod proof;
 mod raw_keys;
@@ -41,6 +45,8 @@ use crate::{
     Bucket, Creation, Env, Failure, ListStep, Listed, Object, Surroundings, Undeleted, is_plain_key,
 };
 use checksums::Checksums;
+use clients::{Clients, Recipe};
+use destination::Destination;
 use endpoints::Endpoints;
 use heard::Heard;
 use listing::Order;
@@ -63,11 +69,19 @@ pub fn open(
 ) -> ledgerline_format::Result<Arc<dyn Bucket>> {
     let (mut options, heard, pool) = (options.to_vec(), Heard::default(), Pool::new());
     let trusts_minio = minio::take_trust(&mut options)?;
-    let clients = clients::build(url, &mut options, then, &heard, &pool)?;
-    let endpoints = Endpoints::new(clients, Env::system().random());
-    let order = Order::of(url, &options, then)?;
-    let destination = destination::hashes(url, &options, then)?;
-    Ok(Arc::new(Cloud { root, destination, endpoints, pool, heard, trusts_minio, order }))
+    let then = &mut then.clone();
+    let Clients { first, recipe } = clients::build(url, &mut options, then, &heard, &pool)?;
+    Ok(Arc::new(Cloud {
+        root,
+        destination: destination::of(url, &options, then)?,
+        endpoints: Endpoints::new(first, Env::system().random()),
+        in_its_region: OnceLock::new(),
+        recipe,
+        pool,
+        heard,
+        trusts_minio,
+        order: Order::of(url, &options, then)?,
+    }))
 }
 
 /// A provider's client.
@@ -118,8 +132,11 @@ impl Client {
 struct Cloud {
     /// Empty, or ends in a slash.
     root: String,
-    destination: BTreeSet<u64>,
+    destination: Destination,
     endpoints: Endpoints<Client>,
+    /// These take over once S3 has said that the bucket is in another region.
+    in_its_region: OnceLock<Option<Endpoints<Client>>>,
+    recipe: Option<Arc<Recipe>>,
     pool: Arc<Pool>,
     heard: Heard,
     trusts_minio: bool,
@@ -127,6 +144,16 @@ struct Cloud {
 }
 
 impl Cloud {
+    /// The request that was refused is sent again, as any is for a while, and so gets there too.
+    fn endpoints(&self) -> &Endpoints<Client> {
+        let moved = self.heard.region().zip(self.recipe.as_ref()).and_then(|(region, recipe)| {
+            let build =
+                || Some(Endpoints::new(recipe.clients(region).ok()?, Env::system().random()));
+            self.in_its_region.get_or_init(build).as_ref()
+        });
+        moved.unwrap_or(&self.endpoints)
+    }
+
     fn path(&self, key: &str) -> Result<Path, Failure> {
         if !is_plain_key(key) {
             return Err(Failure::Rejected(format!("{key:?} is not a plain path: rename it")));
@@ -139,7 +166,15 @@ impl Cloud {
 #[async_trait]
 impl Bucket for Cloud {
     fn destination(&self) -> BTreeSet<u64> {
-        self.destination.clone()
+        self.destination.hashes.clone()
+    }
+
+    fn lists_at_once(&self) -> bool {
+        self.destination.is_a_cloud
+    }
+
+    async fn folders_at_once(&self, prefix: &str) -> Result<Option<Vec<String>>, Failure> {
+        self.folders(prefix).await
     }
 
     fn dates_replies(&self) -> bool {
@@ -157,7 +192,7 @@ impl Bucket for Cloud {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
         let bytes = range.as_ref().map_or(0, |range| range.end.saturating_sub(range.start));
         let (path, _turn) = (self.path(key)?, self.pool.turn(bytes).await);
-        let store = self.endpoints.choose(key);
+        let store = self.endpoints().choose(key);
         let found = match read(&store, &path, range).await {
             Err(error) if is_missing(&error) => Ok(None),
             found => found.map(Some),
@@ -167,7 +202,7 @@ impl Bucket for Cloud {
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
         let (path, _turn) = (self.path(key)?, self.pool.turn(bytes.len() as u64).await);
-        let store = self.endpoints.choose(key);
+        let store = self.endpoints().choose(key);
         let creation = match store.put(&path, bytes, PutMode::Create).await {
             Ok(()) => Ok(Creation::Created),
             Err(error) => turned_away(&error).ok_or_else(|| failure(error)),
@@ -178,11 +213,11 @@ impl Bucket for Cloud {
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
         let (path, _turn) = (self.path(key)?, self.pool.turn(bytes.len() as u64).await);
         if bytes.len() > 2 * PART_BYTES {
-            let store = self.endpoints.choose_idlest(key);
+            let store = self.endpoints().choose_idlest(key);
             let written = Box::pin(store.put_in_parts(&path, bytes)).await;
             return store.finish(written.map_err(failure));
         }
-        let store = self.endpoints.choose(key);
+        let store = self.endpoints().choose(key);
         store.finish(store.put(&path, bytes, PutMode::Overwrite).await.map_err(failure))
     }
 
@@ -195,7 +230,7 @@ impl Bucket for Cloud {
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>();
         let paths = paths.map_err(|why| Undeleted { keys: keys.to_vec(), why })?;
         let _turn = self.pool.turn(0).await;
-        let store = self.endpoints.choose(first);
+        let store = self.endpoints().choose(first);
         let mut results = store.store.delete_stream(stream::iter(paths).map(Ok).boxed());
         let (mut gone, mut failures) = (BTreeSet::new(), Vec::new());
         while let Some(result) = results.next().await {

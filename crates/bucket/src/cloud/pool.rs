@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use http::{HeaderValue, Uri};
-use hyper_util::client::proxy::matcher::Matcher;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
@@ -16,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use url::{Position, Url};
 
 use super::connection::Connection;
+use super::network::Network;
 use super::transport::Fallible;
 use crate::progress::LONG;
 
@@ -72,7 +72,7 @@ impl Pool {
         timeout(LONGEST_WAIT, self.few.acquire()).await.ok()?.ok()
     }
 
-    pub fn origin(&self, uri: &Uri) -> Fallible<Arc<Origin>> {
+    pub fn origin(&self, uri: &Uri, network: &Network) -> Fallible<Arc<Origin>> {
         let mut origins = self.origins.lock();
         let is_its = |it: &&Arc<Origin>| {
             it.uri.authority().map(AsRef::as_ref) == uri.authority().map(AsRef::<str>::as_ref)
@@ -85,7 +85,7 @@ impl Pool {
         parts.path_and_query = Some("/".parse()?);
         let uri = Uri::from_parts(parts)?;
         let host = host_of(&uri.to_string().parse()?).parse()?;
-        let is_proxied = Matcher::from_system().intercept(&uri).is_some();
+        let is_proxied = network.is_proxied(&uri);
         let origin = Arc::new(Origin { uri, host, is_proxied, idle: Mutex::default() });
         origins.push(origin.clone());
         Ok(origin)

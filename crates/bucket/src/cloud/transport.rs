@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::bodies::{UNWANTED, Upload};
 use super::dial::{Dialer, Names};
 use super::general;
+use super::network::Network;
 use super::pool::Pool;
 use super::triage::Triage;
 use crate::Env;
@@ -33,19 +34,26 @@ const FOREVER: Duration = Duration::from_hours(365 * 24);
 pub type Fallible<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 /// Makes a [`Transport`], with its replies passing through [`Triage`].
-#[derive(Debug)]
-pub struct Connector(pub Arc<Pool>);
+pub struct Connector(pub Arc<Pool>, pub Arc<Network>);
+
+/// A proxy's address may hold a password.
+impl std::fmt::Debug for Connector {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Connector").finish_non_exhaustive()
+    }
+}
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let failed = |source| object_store::Error::Generic { store: "HTTP client", source };
-        Ok(HttpClient::new(Triage(Transport::new(self.0.clone(), options).map_err(failed)?)))
+        Ok(HttpClient::new(Triage(Transport::new(self, options).map_err(failed)?)))
     }
 }
 
 pub struct Transport {
     options: ClientOptions,
     pool: Arc<Pool>,
+    network: Arc<Network>,
     dialer: Dialer,
     agent: HeaderValue,
     allows_http: bool,
@@ -56,7 +64,7 @@ pub struct Transport {
 }
 
 impl Transport {
-    fn new(pool: Arc<Pool>, options: &ClientOptions) -> Fallible<Self> {
+    fn new(Connector(pool, network): &Connector, options: &ClientOptions) -> Fallible<Self> {
         let text = |key| options.get_config_value(&key);
         let span = |key| span(options, key).map(|span| span.unwrap_or(FOREVER));
         let names = Names::new(is_set(options, Key::RandomizeAddresses)?.then(Env::system));
@@ -66,8 +74,13 @@ impl Transport {
         let most_idle = text(Key::PoolMaxIdlePerHost).map_or(Ok(usize::MAX), |it| it.parse())?;
         let transport = Self {
             options: options.clone(),
-            pool,
-            dialer: Dialer::new(names, trusts_system, span(Key::ConnectTimeout)?)?,
+            pool: pool.clone(),
+            network: network.clone(),
+            dialer: Dialer::new(
+                names,
+                trusts_system.then_some(&network.trust),
+                span(Key::ConnectTimeout)?,
+            )?,
             agent: text(Key::UserAgent).as_deref().unwrap_or(agent).parse()?,
             allows_http: is_set(options, Key::AllowHttp)?,
             keeping: (span(Key::PoolIdleTimeout)?, most_idle),
@@ -110,7 +123,8 @@ impl Transport {
         if !self.allows_http && request.uri().scheme() != Some(&Scheme::HTTPS) {
             return Err("an address with http:// needs the option allow_http".into());
         }
-        let (origin, length) = (self.pool.origin(request.uri())?, request.body().content_length());
+        let (origin, length) =
+            (self.pool.origin(request.uri(), &self.network)?, request.body().content_length());
         if length > 0 {
             request.headers_mut().insert(CONTENT_LENGTH, length.into());
         }
@@ -135,7 +149,7 @@ impl Transport {
         if let Some(client) = self.general.get() {
             return Ok(client);
         }
-        let client = general::client(&self.options, self.dialer.names.clone())?;
+        let client = general::client(&self.options, self.dialer.names.clone(), &self.network)?;
         Ok(self.general.get_or_init(|| client))
     }
 }

@@ -9,8 +9,8 @@ use http::{HeaderMap, StatusCode};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
 
 use super::proof::{self, Asked, element, unescaped};
-use super::raw_keys;
 use super::transport::Transport;
+use super::{batches, raw_keys};
 use crate::{Creation, Failure};
 
 const MISSING_KEY: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
@@ -30,7 +30,14 @@ const KEY_REFUSED: [&str; 10] = [
     "409",
 ];
 /// How stores ask for fewer requests, whatever the status. A batch of Azure's or Google's gives only that.
-const THROTTLING: [&str; 5] = ["SlowDown", "Throttling", "ServerBusy", "429", "503"];
+const THROTTLING: [&str; 5] = ["SlowDown", "ServerBusy", "RequestLimitExceeded", "429", "503"];
+/// How S3 says that a bucket is in another region than the one that a request was signed for.
+const ELSEWHERE: [&str; 4] = [
+    "AuthorizationHeaderMalformed",
+    "IllegalLocationConstraintException",
+    "PermanentRedirect",
+    "TemporaryRedirect",
+];
 /// Other errors that come with a 4xx status, although the same request may work next time.
 const PASSING: [&str; 5] =
     ["BadDigest", "IncompleteBody", "NoSuchUpload", "RequestTimeout", "XAmzContentSHA256Mismatch"];
@@ -49,7 +56,13 @@ impl HttpService for Triage {
         let asked = Asked::by(&request);
         let sent = request.body().clone();
         let is_ranged = request.headers().contains_key(http::header::RANGE);
-        let (mut head, body) = self.0.send(request).await?;
+        let batch = (asked == Asked::Batch).then(|| request.uri().clone());
+        let (mut head, mut body) = self.0.send(request).await?;
+        if let Some(batch) = batch.filter(|it| it.query().is_some())
+            && head.status == StatusCode::BAD_REQUEST
+        {
+            (head, body) = Box::pin(batches::send_apart(&self.0, &batch, &sent)).await?;
+        }
         if is_ranged && proof::is_empty_range(&head) {
             head.status = StatusCode::RANGE_NOT_SATISFIABLE;
         }
@@ -73,13 +86,36 @@ impl HttpService for Triage {
             _ => (status, element(error, "Code")),
         };
         let code = code.to_owned();
-        let message = match element(error, "Message") {
-            "" if code.is_empty() => "from something other than the store, it seems".to_owned(),
+        let mut message = match element(error, "Message") {
+            "" if code.is_empty() => in_json(&body)
+                .unwrap_or_else(|| "from something other than the store, it seems".to_owned()),
             message => unescaped(message),
         };
-        let reply = BadReply { asked, status, is_marked, headers: head.headers, code, message };
+        let region = head.headers.get("x-amz-bucket-region").and_then(|it| it.to_str().ok());
+        let region = region.unwrap_or(element(error, "Region"));
+        // It becomes part of a host's name.
+        let is_a_name = region.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-');
+        let region = (ELSEWHERE.contains(&&*code) && is_a_name && !region.is_empty())
+            .then(|| region.to_owned());
+        message.extend(region.iter().map(|it| format!(" (the bucket is in the region {it})")));
+        let reply =
+            BadReply { asked, status, is_marked, headers: head.headers, code, message, region };
         Err(HttpError::new(HttpErrorKind::Unknown, reply))
     }
+}
+
+/// What a token service says, in the form of OAuth or of Google's and Azure's own services.
+fn in_json(body: &[u8]) -> Option<String> {
+    let json: serde_json::Value = serde_json::from_slice(body).ok()?;
+    let error = &json["error"];
+    let parts = [error, &error["code"], &error["message"], &json["error_description"]];
+    let parts = Vec::from_iter(parts.into_iter().filter_map(|it| it.as_str()?.lines().next()));
+    (!parts.is_empty()).then(|| parts.join(": "))
+}
+
+/// AWS has many codes with these words, such as KMS's `ThrottlingException`.
+fn is_throttling(code: &str) -> bool {
+    THROTTLING.contains(&code) || code.contains("Throttl") || code.starts_with("TooManyRequests")
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -91,12 +127,13 @@ struct BadReply {
     headers: HeaderMap,
     code: String,
     message: String,
+    /// Where the bucket is, if that is why.
+    region: Option<String>,
 }
 
 impl BadReply {
     fn failure(&self) -> Failure {
-        let is_throttling =
-            [self.status.as_str(), &self.code].iter().any(|it| THROTTLING.contains(it));
+        let is_throttling = is_throttling(self.status.as_str()) || is_throttling(&self.code);
         match self.status {
             StatusCode::TOO_MANY_REQUESTS if self.asked == Asked::Put => {
                 Failure::TooOften(self.to_string())
@@ -132,6 +169,11 @@ fn bad_reply(error: &object_store::Error) -> Option<&BadReply> {
 pub fn headers_of_refusal(error: &HttpError) -> Option<&HeaderMap> {
     let reply: &BadReply = std::error::Error::source(error)?.downcast_ref()?;
     (!reply.code.is_empty()).then_some(&reply.headers)
+}
+
+/// The region that a bucket is in, if the store refused a request because it was for another.
+pub fn region_of_refusal(error: &HttpError) -> Option<&str> {
+    std::error::Error::source(error)?.downcast_ref::<BadReply>()?.region.as_deref()
 }
 
 /// Whether the store said that there is no such key.
@@ -194,7 +236,7 @@ pub fn deletion(error: &object_store::Error) -> Option<Deletion> {
         _ => match text.strip_suffix(')')?.rsplit_once("(code: ")?.1 {
             code if MISSING_KEY.contains(&code) => return Some(Deletion::Needless),
             code if KEY_REFUSED.contains(&code) => Failure::Rejected,
-            code if THROTTLING.contains(&code) => Failure::Throttled,
+            code if is_throttling(code) => Failure::Throttled,
             _ => Failure::Transient,
         },
     };
@@ -214,7 +256,14 @@ pub fn failure(error: object_store::Error) -> Failure {
         }
         None => {
             let root = causes(&error).last().map(ToString::to_string).unwrap_or_default();
-            Failure::Transient(format!("{root} ({error})"))
+            // The error of TLS lies within one of I/O, which hides it from `causes`.
+            Failure::Transient(match root.starts_with("invalid peer certificate") {
+                true => format!(
+                    "{root}. If a private authority signed it, name that authority's certificate \
+                     in SSL_CERT_FILE or AWS_CA_BUNDLE"
+                ),
+                false => format!("{root} ({error})"),
+            })
         }
     }
 }

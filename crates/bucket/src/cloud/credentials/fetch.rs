@@ -216,7 +216,11 @@ impl Http {
         if request.uri().scheme_str() == Some("http") {
             options = options.with_config(ClientConfigKey::NoSystemCertificates, "true");
         }
-        let client = general::client(&options.with_timeout(REQUEST), Names::new(None))?;
+        let client = general::client(
+            &options.with_timeout(REQUEST),
+            Names::new(None),
+            &self.origin.network,
+        )?;
         let exchange = async {
             let reply = http::Response::from(client.execute(request.try_into()?).await?);
             let (head, body) = reply.into_parts();
@@ -233,7 +237,10 @@ impl Http {
         let text = String::from_utf8_lossy(&body);
         let is_busy = head.status.is_server_error()
             || matches!(head.status.as_u16(), 408 | 429)
-            || matches!(element(&text, "Code"), "Throttling" | "IDPCommunicationError");
+            || matches!(
+                element(&text, "Code"),
+                "Throttling" | "ThrottlingException" | "IDPCommunicationError"
+            );
         self.may_pass.fetch_or(is_busy, Relaxed);
         Ok(HttpResponse::try_from(http::Response::from_parts(head, body.into()))?)
     }

@@ -14,14 +14,24 @@ use object_store::ClientConfigKey;
 use object_store::aws::{AmazonS3ConfigKey as S3Key, AwsCredentialProvider};
 use parking_lot::Mutex;
 
-use super::settings::{Key, invalid, settings};
+use super::amazon::Hosts;
+use super::network::Network;
+use super::settings::{Key, check_followed, invalid, settings};
 use crate::Surroundings;
 use crate::open::switch;
 use profiles::Profiles;
 use renewal::Renewed;
 use services::Services;
 
-const REGION: &str = "us-east-1";
+pub const REGION: &str = "us-east-1";
+/// What `AWS_IGNORE_CONFIGURED_ENDPOINT_URLS` turns off, besides the endpoints of profiles.
+const ENDPOINTS: [&str; 5] = [
+    "AWS_ENDPOINT_URL",
+    "AWS_ENDPOINT_URL_S3",
+    "AWS_ENDPOINT_URL_SSO",
+    "AWS_ENDPOINT_URL_SSO_OIDC",
+    "AWS_ENDPOINT_URL_STS",
+];
 
 #[derive(Clone, PartialEq)]
 struct Role {
@@ -80,45 +90,81 @@ struct Origin {
     region: String,
     services: Services,
     client: Vec<(ClientConfigKey, String)>,
+    network: Network,
     surroundings: Surroundings,
     /// A forked child lacks the thread that renews its parent's credentials.
     process: u32,
 }
 
-type Settings = Vec<(S3Key, String)>;
+pub type Settings = Vec<(S3Key, String)>;
 
-/// S3's settings, and its credentials unless `object_store` has all that it needs, as with keys.
+/// All that the options, the variables and the profile say of the way to S3.
+pub struct Chosen {
+    pub settings: Settings,
+    /// None if `object_store` has all that it needs, as with keys.
+    pub credentials: Option<AwsCredentialProvider>,
+    pub hosts: Hosts,
+    pub network: Network,
+}
+
 /// Takes `profile` from among the options, and adds the profile's region and endpoint to them.
-pub fn with_settings(
-    options: &mut Vec<(String, String)>,
-    then: &Surroundings,
-) -> Result<(Settings, Option<AwsCredentialProvider>)> {
+/// Takes from `then` the endpoints that are to be ignored.
+pub fn choose(options: &mut Vec<(String, String)>, then: &mut Surroundings) -> Result<Chosen> {
     let named = options.extract_if(.., |(key, _)| key == "profile" || key == "aws_profile").last();
     let (so_far, mut surroundings) = (settings(options, then)?, then.clone());
-    let name = named.as_ref().map(|(_, name)| name.as_str());
-    let name = name.or(surroundings.variable("AWS_PROFILE")).filter(|name| !name.is_empty());
-    let name = name.unwrap_or("default").to_owned();
+    let name = match named.as_ref().map(|(_, name)| name.as_str()) {
+        Some(name) => Ok(Some(name).filter(|name| !name.is_empty())),
+        None => profile_in(then),
+    };
+    let name = name.map(|name| name.unwrap_or("default").to_owned());
     let is_credential = |name: &str| name.parse().is_ok_and(|key: S3Key| key.is_credential());
     let is_given = options.iter().any(|(name, value)| is_credential(name) && !value.is_empty());
     if is_given && named.is_some() {
         return Err(invalid("give a profile or credentials, not both"));
     }
     let may_sign = named.is_some() || !is_given && !needs_no_source(&so_far);
-    let has_endpoint = get(&so_far, S3Key::Endpoint).or(get(&so_far, S3Key::S3Endpoint)).is_some();
+    let has_endpoint =
+        |settings: &Settings| settings.iter().any(|it| S3Key::ENDPOINTS.contains(&it.0));
     // It reads two small files, and waits for nothing.
-    let load = || futures::executor::block_on(Profiles::load(&surroundings, &name));
+    let load = || {
+        futures::executor::block_on(Profiles::load(
+            &surroundings,
+            name.as_ref().map_err(|why| *why)?,
+        ))
+    };
     let profiles = match fetch::unlogged(load) {
-        Err(_) if has_endpoint && !may_sign => None,
+        Err(_) if has_endpoint(&so_far) && !may_sign => None,
         loaded => Some(loaded.map_err(invalid)?),
     };
-    let profiles = profiles.as_ref();
+    let (profiles, name) = (profiles.as_ref(), name.unwrap_or_default());
+    let either = |key: &str| {
+        surroundings.variable(&format!("AWS_{}", key.to_uppercase())).or_else(|| profiles?.get(key))
+    };
+    let flag = |key: &str| {
+        let says =
+            |text| switch(text).ok_or_else(|| invalid(format!("{key} must be true or false")));
+        either(key).map_or(Ok(false), says)
+    };
+    if flag("ignore_configured_endpoint_urls")? {
+        ENDPOINTS.iter().for_each(|name| then.set(name, None));
+    }
+    let so_far = settings(options, then)?;
+    let dual_stack = match get(&so_far, S3Key::UseDualstackEndpoint) {
+        Some(_) => is_on(&so_far, S3Key::UseDualstackEndpoint),
+        None => flag("use_dualstack_endpoint")?,
+    };
+    let hosts = Hosts { fips: flag("use_fips_endpoint")?, dual_stack };
+    let network = Network::of(then, either("ca_bundle"));
+    check_followed(&so_far, !may_sign || name != "default" || named.is_some(), then)?;
 
     let mut add = |key: &str, value: &str| options.push((key.to_owned(), value.to_owned()));
     let mut region = get(&so_far, S3Key::Region).or(get(&so_far, S3Key::DefaultRegion));
     if let (None, Some(its)) = (&region, profiles.and_then(Profiles::region)) {
         add("region", region.insert(its.to_owned()));
     }
-    if let Some(its) = profiles.and_then(Profiles::endpoint_of_store).filter(|_| !has_endpoint) {
+    if let Some(its) =
+        profiles.and_then(Profiles::endpoint_of_store).filter(|_| !has_endpoint(&so_far))
+    {
         add("endpoint", its);
     }
     let source = if may_sign && profiles.is_some_and(Profiles::has_credentials) {
@@ -131,9 +177,12 @@ pub fn with_settings(
             profiles.map_or_else(|| Source::instance(&surroundings, None), Profiles::instance);
         without_profile(&so_far, is_given, instance)?
     };
-    let Some(source) = source else { return Ok((settings(options, then)?, None)) };
+    let settings = settings(options, then)?;
+    let Some(source) = source else {
+        return Ok(Chosen { settings, credentials: None, hosts, network });
+    };
 
-    let services = Services::new(get(&so_far, S3Key::StsEndpoint), &surroundings, profiles);
+    let services = Services::new(get(&so_far, S3Key::StsEndpoint), then, profiles, hosts);
     if !matches!(source, Source::Profile(_)) {
         surroundings.keep_only_aws();
     }
@@ -142,17 +191,35 @@ pub fn with_settings(
         _ => None,
     });
     let (region, process) = (region.unwrap_or(REGION.to_owned()), std::process::id());
-    let origin =
-        Origin { source, region, services, client: client.collect(), surroundings, process };
-    Ok((settings(options, then)?, Some(shared(origin))))
+    let client = client.collect();
+    let origin = Origin {
+        source,
+        region,
+        services,
+        client,
+        network: network.clone(),
+        surroundings,
+        process,
+    };
+    Ok(Chosen { settings, credentials: Some(shared(origin)), hosts, network })
 }
 
-fn get(settings: &Settings, key: S3Key) -> Option<String> {
+/// AWS's command line prefers the first of these variables, and boto3 the second.
+fn profile_in(then: &Surroundings) -> Result<Option<&str>, &'static str> {
+    match ["AWS_PROFILE", "AWS_DEFAULT_PROFILE"].map(|name| then.variable(name)) {
+        [Some(one), Some(other)] if one != other => {
+            Err("AWS_PROFILE and AWS_DEFAULT_PROFILE name different profiles: unset one")
+        }
+        [one, other] => Ok(one.or(other)),
+    }
+}
+
+pub fn get(settings: &Settings, key: S3Key) -> Option<String> {
     let last = settings.iter().rfind(|(its, _)| *its == key);
-    last.map(|(_, value)| value.clone()).filter(|value| !value.is_empty())
+    last.map(|(_, value)| value.clone())
 }
 
-fn is_on(settings: &Settings, key: S3Key) -> bool {
+pub fn is_on(settings: &Settings, key: S3Key) -> bool {
     get(settings, key).is_some_and(|value| switch(&value) == Some(true))
 }
 

@@ -160,8 +160,7 @@ fn keys(get: impl Fn(&str) -> Option<String>) -> Fallible<Source> {
 fn files(then: &Surroundings) -> EnvConfigFiles {
     let text = |variable: &str, usual| {
         let path = then.variables.get(OsStr::new(variable)).map_or(Path::new(usual), Path::new);
-        let path = path.strip_prefix("~").map_or(path.to_owned(), |rest| then.home.join(rest));
-        let bytes = std::fs::read(then.directory.join(path)).unwrap_or_default();
+        let bytes = std::fs::read(then.path(path)).unwrap_or_default();
         String::from_utf8_lossy(&bytes).into_owned()
     };
     let credentials = text("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials");

@@ -5,16 +5,7 @@
 
 use super::profiles::Profiles;
 use crate::Surroundings;
-
-/// The domains of the regions that are not under `amazonaws.com`, by the start of their names.
-const PARTITIONS: [(&str, &str); 6] = [
-    ("cn-", "amazonaws.com.cn"),
-    ("eusc-", "amazonaws.eu"),
-    ("eu-isoe-", "cloud.adc-e.uk"),
-    ("us-iso-", "c2s.ic.gov"),
-    ("us-isob-", "sc2s.sgov.gov"),
-    ("us-isof-", "csp.hci.ic.gov"),
-];
+use crate::cloud::amazon::Hosts;
 
 /// The endpoints that were given for these very services.
 #[derive(Clone, PartialEq)]
@@ -22,19 +13,25 @@ pub struct Services {
     sts: Option<String>,
     sso: Option<String>,
     oidc: Option<String>,
+    hosts: Hosts,
 }
 
 impl Services {
-    pub fn new(sts: Option<String>, then: &Surroundings, profiles: Option<&Profiles>) -> Self {
+    pub fn new(
+        sts: Option<String>,
+        then: &Surroundings,
+        profiles: Option<&Profiles>,
+        hosts: Hosts,
+    ) -> Self {
         let given = |service: &str| {
             let variable = then.variable(&format!("AWS_ENDPOINT_URL_{}", service.to_uppercase()));
             variable.or_else(|| profiles?.endpoint_of(service)).map(str::to_owned)
         };
-        Self { sts: sts.or(given("sts")), sso: given("sso"), oidc: given("sso_oidc") }
+        Self { sts: sts.or(given("sts")), sso: given("sso"), oidc: given("sso_oidc"), hosts }
     }
 
     pub fn sts(&self, region: &str) -> String {
-        self.sts.clone().unwrap_or_else(|| amazons("sts", region))
+        self.sts.clone().unwrap_or_else(|| self.hosts.service("sts", region))
     }
 
     /// The endpoint for the call of single sign-on that has this path.
@@ -42,13 +39,8 @@ impl Services {
         let calls =
             [("/federation/credentials", &self.sso, "portal.sso"), ("/token", &self.oidc, "oidc")];
         let (call, given, host) = calls.into_iter().find(|(call, ..)| path.ends_with(call))?;
-        Some((given.clone().unwrap_or_else(|| amazons(host, region)), call))
+        Some((given.clone().unwrap_or_else(|| self.hosts.service(host, region)), call))
     }
-}
-
-fn amazons(host: &str, region: &str) -> String {
-    let partition = PARTITIONS.iter().find(|(start, _)| region.starts_with(start));
-    format!("https://{host}.{region}.{}", partition.map_or("amazonaws.com", |(_, domain)| domain))
 }
 
 #[cfg(test)]
@@ -60,7 +52,7 @@ mod tests {
         let mut then = Surroundings::now();
         then.variables =
             std::sync::Arc::new([("AWS_ENDPOINT_URL".into(), "http://127.0.0.1:1".into())].into());
-        let services = Services::new(None, &then, None);
+        let services = Services::new(None, &then, None, Hosts::default());
         assert_eq!(services.sts("cn-north-1"), "https://sts.cn-north-1.amazonaws.com.cn");
         let (sso, _) = services.sso("/store/federation/credentials", "eu-west-1").unwrap();
         assert_eq!(sso, "https://portal.sso.eu-west-1.amazonaws.com");
