@@ -7,6 +7,7 @@ import dev.ledgerline.Fixtures;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
@@ -16,6 +17,7 @@ import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs whose results could be wrong, and those that are much like them but right. */
@@ -198,6 +200,38 @@ class RefusalsTest extends WithSql {
     allow("tied-ranks");
     run(insert);
     assertThat(rows("a")).as("the ranks are 1, 1 and 3").containsExactly("2 2", "3 2", "4 3");
+  }
+
+  /** Both sides have a column "ts", which only in v is the time of a deduplication. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          v.id, v.kg FROM v JOIN d ON v.id = d.id AND v.ts < d.ts | true
+          v.id, v.kg FROM d JOIN v ON v.id = d.id AND v.ts < d.ts | true
+          v.id, v.kg FROM d JOIN v ON v.id = d.id AND HOUR(v.ts) < d.kg | true
+          id, kg FROM d WHERE EXISTS (SELECT 1 FROM v WHERE v.id = d.id AND v.ts < d.ts) | true
+          v.id, v.kg FROM v JOIN a ON v.id = a.id JOIN d ON v.id = d.id AND v.ts < d.ts | true
+          v.id, HOUR(v.ts) FROM v JOIN d ON v.id = d.id AND v.kg < HOUR(d.ts) | false
+          v.id, HOUR(v.ts) FROM d JOIN v ON v.id = d.id AND v.kg < HOUR(d.ts) | false
+          """)
+  void onlyTheTimeOfVersionsIsRefusedInConditions(String query, boolean isRefused) {
+    var env = new StreamExecutionEnvironment();
+    var streams = streams(env);
+    Stream.of(
+            "CREATE TEMPORARY TABLE ticks (id BIGINT NOT NULL, kg BIGINT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('connector' = 'datagen')",
+            "CREATE TEMPORARY VIEW v AS SELECT id, kg, CAST(ts AS TIMESTAMP(3)) AS ts FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts DESC) AS r FROM ticks) WHERE r = 1",
+            "CREATE TEMPORARY TABLE d (id BIGINT PRIMARY KEY NOT ENFORCED, kg BIGINT, ts TIMESTAMP(3)) WITH ('connector' = 'datagen')")
+        .forEach(streams::executeSql);
+    streams.createStatementSet().addInsertSql("INSERT INTO b SELECT " + query).attachAsDataStream();
+    if (isRefused) {
+      assertThatThrownBy(() -> LakeJobs.check(env.getStreamGraph()))
+          .hasMessageContaining("event-time-conditions");
+    } else {
+      assertThat(Step.Submitted.allOf(LakeJobs.check(env.getStreamGraph())))
+          .anyMatch(it -> it.factory() instanceof VersionedView);
+    }
   }
 
   @Test
