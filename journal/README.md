@@ -148,4 +148,6 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [reads-in-turn.md](reads-in-turn.md): a transaction that reads tables in turn.
 - [relay-rights.md](relay-rights.md): rights to single tables through a relay.
 - [connects-consumer-group.md](connects-consumer-group.md): what Connect keeps in its consumer group, and what in its tables.
+- [connects-start.md](connects-start.md): why Connect's start is a setting, and what a task does when its group is gone.
+- [connect-and-debezium.md](connect-and-debezium.md): how Connect follows a database's changes, and what a real Debezium showed.
 - [spark-extension.md](spark-extension.md): an extension for Spark.

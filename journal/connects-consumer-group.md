@@ -15,7 +15,7 @@ A task commits a table's name to the group before it first saves a partition's r
 So if the group names a table that has some set aside, the change which set them aside never reached the group.
 
 That costs one request to Kafka when a table first gets a partition's records. Each assignment costs another, and a read of each named table's offsets.
-Metadata holds about a hundred tables. Beyond that, those with the oldest records are left out.
+Metadata holds about a hundred tables. Beyond that, those with the oldest records are left out, and the next task [reads every table](connects-start.md#when-the-group-does-not-say-all).
 
 ## A copy of the group that was not kept
 

@@ -20,9 +20,10 @@ Saves slowed as reads did, and took about half of the time. On one core, the 10t
 
 An optimised build has the same growth, with no Connect and no race. After 10, 1,000, 2,000 and 4,000 such commits, `get` of the key took 1.3, 34, 66 and 150 ms on one core (medians of three). After `compact`, which removed 2,000 files, it took 1.8 ms. This is the cost of a busy table with no maintainer, since writers [merge files themselves](../../spec/compaction.md#with-none) only once over 8,192 are due. The product is unchanged.
 
-**Fix.** The rival has no thread. `Rival` acts within the task's own calls to its reporter and its records, so it deletes the row just before a save and puts it back just before the next read. The test has the task lose one to four races in a row, then six, so that it gives up after five and gets the records again. Last, the row stays away and the record is reported.
+**Fix.** The rival has no thread. `Rival` first acted within the task's own calls to its reporter and its records, so it deleted the row just before a save and put it back just before the next read. The test has the task lose one to four races in a row, then six, so that it gives up after five and gets the records again. Last, the row stays away and the record is reported.
 
-The old test also met rows that went between the write and the commit, in 46 of 106 refusals. A task calls nothing of the test's there, so `rowsThatGoAfterTheWriteAreMissedAtTheCommit` checks that this refusal is of the kind that the task handles.
+The old test also met rows that went between the write and the commit, in 46 of 106 refusals. A task called nothing of the test's there, so this first rival missed that race. It could also act only by changing a column, and never made the task meet a conflict.
+So a task now tells a watcher of three steps of a save, and `Rival` acts at those: the same races run before the write and before the commit, with the columns unchanged. `conflictsHaveTheRecordsReadAgain` has the conflict.
 
 **Test.** With parts of [the fix that it guards](connect-stopped-at-a-row-that-came-back.md) taken out:
 

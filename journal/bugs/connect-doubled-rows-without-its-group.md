@@ -6,6 +6,6 @@
 
 **Cause.** With `earliest`, only the group had the offset that was set, and the id of the renamed table.
 
-**Open.** [A copy of the group in the lake](../connects-consumer-group.md#a-copy-of-the-group-that-was-not-kept) fixed this, but lost records in other ways.
+**Fix.** [A copy of the group in the lake](../connects-consumer-group.md#a-copy-of-the-group-that-was-not-kept) fixed this, but lost records in other ways. It ended when [the start became a setting, and tables kept what was set](../connects-start.md).
 
-**Test.** `LostGroupTest.offsetsThatWereSetForwardHoldByDefault` and `theNextTableGetsNoRecordOfTheRenamedOne` are expected to fail.
+**Test.** `LostGroupTest.offsetsThatWereSetForwardHoldByDefault` and `theNextTableGetsNoRecordOfTheRenamedOneUnasked`.

@@ -6,6 +6,6 @@
 
 **Cause.** An offset was kept only in a table that existed, and a change only in one that had the partition.
 
-**Open.** [A copy of the group in the lake](../connects-consumer-group.md#a-copy-of-the-group-that-was-not-kept) fixed this, but lost records in other ways.
+**Fix.** [A copy of the group in the lake](../connects-consumer-group.md#a-copy-of-the-group-that-was-not-kept) fixed this, but lost records in other ways. It ended when [the start became a setting, and tables kept what was set](../connects-start.md).
 
-**Test.** `LostGroupTest.offsetsThatWereSetBeforeTheFirstStartHold` is expected to fail.
+**Test.** `LostGroupTest.offsetsThatWereSetBeforeTheFirstStartHoldOrAreRefused`.

@@ -12,4 +12,4 @@
 
 **Cost.** One look-up for each table at those checks. A table with a topic's name gets one commit with no rows, though transforms may route that topic elsewhere.
 
-**Open.** A task that is killed between the table's replacement and its next check leaves no start in the new table.
+**Since then,** [the start is a setting](../connects-start.md), which ended the rest and replaced this fix.

@@ -6,6 +6,6 @@
 
 **Cause.** The task resumed at the lowest offset of the tables that had one.
 
-**Open.** [A copy of the group in the lake](../connects-consumer-group.md#a-copy-of-the-group-that-was-not-kept) fixed this, but lost records in other ways.
+**Fix.** [A copy of the group in the lake](../connects-consumer-group.md#a-copy-of-the-group-that-was-not-kept) fixed this, but lost records in other ways. It ended when [the start became a setting, and tables kept what was set](../connects-start.md).
 
-**Test.** `LostGroupTest.routesGetTheirRecordsThoughAnotherTableIsAhead` is expected to fail.
+**Test.** `LostGroupTest.routesGetTheirRecordsThoughAnotherTableIsAhead`.

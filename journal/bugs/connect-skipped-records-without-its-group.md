@@ -8,8 +8,8 @@
 
 **Fix.** The consumer resets to the earliest record, and `Starts` finds the start: from the tables' offsets, or else from a start that a table keeps, or else by time.
 
-**Test.** `OffsetsTest.onlyTheFirstStartGoesByTime` and `routedRecordsResumeWithoutTheirGroup`.
+**Test.** `StartsTest.idlePartitionsAndLateRecordsAreNotSkipped` and `routedRecordsResumeWithoutTheirGroup`.
 
 **Cost.** With those two settings, a table gets one commit with no rows for a task's new partitions. If transforms choose tables, a start with no group reads the offsets of every table in the lake.
 
-**Open.** If the group is gone and no table that the connector writes has a start, it looks new. So it is if its table was replaced while it was stopped, or if transforms choose tables, none has the topic's name, and its task had written to none.
+**Since then,** [the start is a setting](../connects-start.md), which ended the rest and replaced this fix.

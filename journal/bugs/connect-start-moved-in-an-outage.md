@@ -8,8 +8,8 @@
 
 **Fix.** The task keeps Kafka's first answer. If the lake does not answer, it commits that start to the group, marked as tentative, for any later task. The tables' offsets still overrule it, since the group may have been lost.
 
-**Test.** `StartsTest.partitionsThatComeInAnOutageSkipNothing` and `tablesOverruleTentativeStarts`.
+**Test.** `StartsTest.partitionsThatComeInAnOutageSkipNothing`.
 
 **Cost.** One commit to the group for each failed attempt.
 
-**Open.** A task that is killed before its first attempt ends has saved no start, so the next one goes by the time.
+**Since then,** [the start is a setting](../connects-start.md), which ended the rest and replaced this fix.

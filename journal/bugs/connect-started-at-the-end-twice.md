@@ -8,6 +8,8 @@
 
 **Fix.** `Starts` commits the starting position of each partition that the group lacks, and the task saves no record before that.
 
-**Test.** `OffsetsTest.tasksThatStartAtTheEndSkipNothingLater`.
+**Test.** `StartsTest.startsByTheTimeOfDayAreRefused`.
 
 **Cost.** With `latest` or `by_duration`, two requests to Kafka for each assignment.
+
+**Since then,** [the start is a setting](../connects-start.md), which ended the rest and replaced this fix.

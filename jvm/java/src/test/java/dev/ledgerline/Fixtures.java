@@ -1,7 +1,6 @@
 package dev.ledgerline;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +23,6 @@ import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** What the tests of every module share. */
 public final class Fixtures {
@@ -86,25 +84,6 @@ public final class Fixtures {
       assertThat(deadline - System.nanoTime()).as("the time left for " + what).isPositive();
       Thread.sleep(20);
     }
-  }
-
-  /** Runs the check of a known issue, which asserts what should hold. */
-  public static void expectedToFail(ThrowingCallable check) {
-    assertThatThrownBy(check).isInstanceOf(AssertionError.class);
-  }
-
-  /** Copies what a release's connector stored to a folder, and gives the place of its lake. */
-  public static Path golden(String name, Path to) throws IOException {
-    Path from =
-        Path.of(System.getProperty("ledgerline.repository"), "tests/golden/connectors", name);
-    try (Stream<Path> all = Files.walk(from)) {
-      for (Path file : all.filter(Files::isRegularFile).toList()) {
-        Path copy = to.resolve(from.relativize(file));
-        Files.createDirectories(copy.getParent());
-        Files.copy(file, copy);
-      }
-    }
-    return to.resolve("lake");
   }
 
   /** Freezes or wakes a process that a test has started. */

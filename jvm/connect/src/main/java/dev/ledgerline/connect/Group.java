@@ -5,19 +5,19 @@ import dev.ledgerline.ConflictException;
 import dev.ledgerline.Lake;
 import dev.ledgerline.Table;
 import dev.ledgerline.UnavailableException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.WakeupException;
@@ -36,47 +36,31 @@ final class Group {
   private final Worker worker;
   private final TableNames names;
   private final Places places;
-  private final Starts starts;
+  private final SinkConfig config;
   private final Map<TopicPartition, GroupOffset> offsets = new HashMap<>();
   private final Set<TopicPartition> unread = new HashSet<>();
   private final Set<TopicPartition> unsaved = new HashSet<>();
-
-  /** The offsets of the partitions that it has just given up, until it is given others. */
-  private Map<TopicPartition, Long> closed = Map.of();
 
   Group(Lake lake, Worker worker, TableNames names, SinkConfig config) {
     this.lake = lake;
     this.worker = worker;
     this.names = names;
-    places = new Places(lake, config.writer());
-    starts = new Starts(lake, worker, config);
+    this.config = config;
+    places = new Places(lake, config);
+    if (config.start().isPresent() && worker.consumer().isEmpty()) {
+      throw new ConfigException("this worker does not give its consumer, which lake.start needs");
+    }
   }
 
   void open(Collection<TopicPartition> partitions) {
-    closed = Map.of();
     worker.consumer().ifPresent(it -> unread.addAll(partitions));
     read();
     save();
   }
 
   void close(Collection<TopicPartition> partitions) {
-    closed =
-        each(
-            partitions.stream().filter(offsets::containsKey).collect(Collectors.toSet()),
-            GroupOffset::offset);
     for (var each : List.of(offsets.keySet(), unread, unsaved)) {
       partitions.forEach(each::remove);
-    }
-  }
-
-  /** Leaves the starts in any table that has taken another's name while no record came. */
-  void stop() {
-    if (!closed.isEmpty()) {
-      attempt(
-          () -> {
-            starts.checkKeepers();
-            starts.keep(closed, List.of());
-          });
     }
   }
 
@@ -92,55 +76,81 @@ final class Group {
   }
 
   private void resume(Consumer<?, ?> consumer) {
-    var committed = new HashMap<>(consumer.committed(unread()));
-    committed.values().removeIf(Objects::isNull);
-    committed.entrySet().removeIf(it -> starts.adopt(it.getKey(), it.getValue()));
-    var lacking = new HashSet<>(unread);
-    lacking.removeAll(committed.keySet());
-    try {
-      resume(consumer, committed, lacking);
-    } catch (UnavailableException | CommitUnknownException outage) {
-      starts.saveTentative(consumer, lacking);
-      throw outage;
+    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(unread());
+    var read = new HashMap<Long, Map<TopicPartition, Place>>();
+    var named = new HashMap<TopicPartition, List<Held>>();
+    unread.forEach(it -> named.put(it, namedBy(committed.get(it), it, read)));
+    // Any table may have records of these, or have had its place set aside.
+    Set<TopicPartition> doubted =
+        unread.stream()
+            .filter(
+                it ->
+                    !GroupOffset.saysAll(committed.get(it))
+                        || named.get(it).stream().anyMatch(held -> held.place().isSetAside()))
+            .collect(Collectors.toSet());
+    Map<TopicPartition, List<Held>> surveyed = survey(doubted);
+    var bySetting = new StartSetting(consumer, unread(), config.start());
+    var starts = new HashMap<TopicPartition, Long>();
+    var sought = new HashMap<TopicPartition, Long>();
+    var settled = new HashMap<Held, Place>();
+    for (TopicPartition it : unread) {
+      var others = new ArrayList<>(surveyed.getOrDefault(it, List.of()));
+      named
+          .get(it)
+          .forEach(held -> others.removeIf(other -> other.table().id() == held.table().id()));
+      String topicId = worker.topicId(it.topic());
+      var resumption =
+          new Resumption(config, it, topicId, committed.get(it), named.get(it), others);
+      long start = resumption.start(() -> bySetting.of(it));
+      settled.putAll(resumption.settle(start));
+      starts.put(it, start);
+      if (!resumption.goesByGroup()) {
+        sought.put(it, start);
+      }
     }
-  }
-
-  private void resume(
-      Consumer<?, ?> consumer,
-      Map<TopicPartition, OffsetAndMetadata> committed,
-      Set<TopicPartition> lacking) {
-    Map<TopicPartition, Long> found = starts.find(consumer, lacking);
-    found.forEach((it, at) -> offsets.put(it, new GroupOffset(at)));
-    var held = new HashMap<Long, Map<TopicPartition, Place>>();
-    committed.forEach((it, at) -> offsets.put(it, inherit(it, at, held)));
-    starts.keep(each(unread, GroupOffset::offset), List.of());
-    if (starts.goByTime()) {
-      worker.seek(found);
-      unsaved.addAll(lacking);
-    }
+    places.move(settled);
+    starts.forEach((it, start) -> offsets.put(it, new GroupOffset(start)));
+    settled.forEach(
+        (held, place) -> {
+          if (named.get(place.partition()).contains(held)
+              || !place.isEmpty() && !new Held(held.table(), place).isRenamed(config)) {
+            names.note(held.table(), place);
+            offsets.get(place.partition()).add(held.table(), place.next());
+          }
+        });
+    worker.seek(sought);
+    unsaved.addAll(doubted);
     unread.clear();
   }
 
-  private GroupOffset inherit(
-      TopicPartition partition,
+  private List<Held> namedBy(
       OffsetAndMetadata committed,
-      Map<Long, Map<TopicPartition, Place>> held) {
-    var inherited = new GroupOffset(committed.offset());
+      TopicPartition partition,
+      Map<Long, Map<TopicPartition, Place>> read) {
+    var named = new ArrayList<Held>();
     for (GroupOffset.Holder holder : GroupOffset.holders(committed)) {
       Table table = lake.table(holder.id(), holder.name());
-      Place place =
-          held.computeIfAbsent(table.id(), it -> places.ofAny(table))
-              .getOrDefault(partition, Place.none(partition));
-      if (place.isSetAside()) {
-        // The group still names the table, so the change of its offset has failed.
-        places.move(table, List.of(place), Place::takenBack);
-        held.remove(table.id());
-        place = place.takenBack();
-      }
-      names.note(table, place);
-      inherited.add(table, place.next());
+      Map<TopicPartition, Place> all = read.computeIfAbsent(table.id(), it -> places.ofAny(table));
+      named.add(new Held(table, all.getOrDefault(partition, Place.none(partition))));
     }
-    return inherited;
+    return named;
+  }
+
+  /** The places in some partitions. If no table has one, it gives a table that can keep a start. */
+  private Map<TopicPartition, List<Held>> survey(Set<TopicPartition> partitions) {
+    if (partitions.isEmpty()) {
+      return Map.of();
+    }
+    Set<String> needed =
+        partitions.stream().map(it -> config.table(it.topic())).collect(Collectors.toSet());
+    var found = new HashMap<TopicPartition, List<Held>>();
+    partitions.forEach(it -> found.put(it, new ArrayList<>()));
+    List<Held> all = places.survey(needed::contains);
+    all.stream()
+        .filter(it -> partitions.contains(it.place().partition()))
+        .forEach(it -> found.get(it.place().partition()).add(it));
+    found.forEach((it, held) -> places.keeper(it, held, all).ifPresent(held::add));
+    return found;
   }
 
   /** Notes that a table is to have a record. It must not be saved there before {@link #save}. */
@@ -156,7 +166,7 @@ final class Group {
     if (!unsaved.isEmpty()) {
       attempt(
           () -> {
-            worker.consumer().orElseThrow().commitSync(each(unsaved, GroupOffset::toCommit));
+            worker.consumer().orElseThrow().commitSync(toCommit(unsaved));
             unsaved.clear();
           });
     }
@@ -164,21 +174,18 @@ final class Group {
   }
 
   /** What Connect is to commit, once the tables in use have all the records before some offsets. */
-  Map<TopicPartition, OffsetAndMetadata> pass(
-      Map<TopicPartition, OffsetAndMetadata> reached, Collection<Table> used) {
+  Map<TopicPartition, OffsetAndMetadata> pass(Map<TopicPartition, OffsetAndMetadata> reached) {
     var own = new HashSet<>(reached.keySet());
     own.retainAll(offsets.keySet());
-    starts.keep(each(own, GroupOffset::offset), used);
     own.forEach(it -> offsets.get(it).moveTo(reached.get(it).offset()));
     var passed = new HashMap<>(reached);
-    passed.putAll(each(own, GroupOffset::toCommit));
+    passed.putAll(toCommit(own));
     return passed;
   }
 
-  private <T> Map<TopicPartition, T> each(
-      Set<TopicPartition> partitions, Function<GroupOffset, T> value) {
+  private Map<TopicPartition, OffsetAndMetadata> toCommit(Set<TopicPartition> partitions) {
     return partitions.stream()
-        .collect(Collectors.toMap(it -> it, it -> value.apply(offsets.get(it))));
+        .collect(Collectors.toMap(it -> it, it -> offsets.get(it).toCommit()));
   }
 
   private void attempt(Runnable step) {

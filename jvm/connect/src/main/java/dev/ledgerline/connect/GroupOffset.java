@@ -11,13 +11,20 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
  * What the consumer group keeps for a partition: an offset, and in its metadata the tables that may
- * have later records. Whoever else sets the offset clears the metadata.
+ * have later records, after a word that says whether those are all. Whoever else sets the offset
+ * clears the metadata.
  */
 final class GroupOffset {
   private static final Pattern HOLDER = Pattern.compile("([^ =]+)=([0-9a-f]{16}) ");
 
   /** Brokers take 4,096 by default. */
   private static final int MOST_BYTES = 4000;
+
+  private static final String ALL = "all ";
+  private static final String SOME = "some ";
+
+  /** A table's name of 255 bytes, with its id. */
+  private static final int LONGEST_ENTRY = 273;
 
   /** A table, and the name by which records went to it. */
   record Holder(long id, String name) {}
@@ -33,14 +40,32 @@ final class GroupOffset {
 
   static List<Holder> holders(OffsetAndMetadata committed) {
     return HOLDER
-        .matcher(committed.metadata())
+        .matcher(committed == null ? "" : committed.metadata())
         .results()
         .map(it -> new Holder(Long.parseUnsignedLong(it.group(2), 16), it.group(1)))
         .toList();
   }
 
-  long offset() {
-    return offset;
+  /** Whether a task of this release has committed it, after settling any change of offsets. */
+  static boolean isOwn(OffsetAndMetadata committed) {
+    return committed.metadata().startsWith(ALL) || committed.metadata().startsWith(SOME);
+  }
+
+  /** Whether there is an offset, and only the tables that it names need be read. */
+  static boolean saysAll(OffsetAndMetadata committed) {
+    return committed != null && committed.metadata().startsWith(ALL);
+  }
+
+  /** Whether it names every table with later records. Release 0.3 named as many as fitted. */
+  static boolean namesAll(OffsetAndMetadata committed) {
+    int bytes = committed.metadata().getBytes(StandardCharsets.UTF_8).length;
+    return isOwn(committed)
+        ? saysAll(committed)
+        : !holders(committed).isEmpty() && bytes + LONGEST_ENTRY <= MOST_BYTES;
+  }
+
+  static boolean isTentative(OffsetAndMetadata committed) {
+    return committed.metadata().equals("tentative");
   }
 
   /** Notes that a table may have records before an offset, and tells whether it is new here. */
@@ -71,6 +96,6 @@ final class GroupOffset {
         metadata.append(entry);
       }
     }
-    return new OffsetAndMetadata(offset, metadata.toString());
+    return new OffsetAndMetadata(offset, (bytes <= MOST_BYTES ? ALL : SOME) + metadata);
   }
 }

@@ -2,13 +2,16 @@ package dev.ledgerline.connect;
 
 import dev.ledgerline.Lake;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkConnector;
 
 /**
@@ -69,14 +72,32 @@ public final class LakeSinkConnector extends SinkConnector {
           }
           return place;
         };
-    List<String> named = offsets.keySet().stream().map(it -> config.table(it.topic())).toList();
     try (Lake lake = config.open()) {
-      var places = new Places(lake, config.writer());
-      lake.tables().stream()
-          .filter(name -> named.contains(name) || config.mayWrite(name))
-          .map(lake::table)
-          .forEach(table -> places.move(table, places.of(table).values(), alter));
+      var places = new Places(lake, config);
+      List<Held> all = places.survey(name -> config.mayRoute() || config.writes(name));
+      var changes = new HashMap<Held, Place>();
+      all.forEach(it -> changes.put(it, alter.apply(it.place())));
+      offsets.forEach(
+          (partition, offset) -> {
+            if (offset != null) {
+              keeper(places, partition, all)
+                  .ifPresent(it -> changes.put(it, alter.apply(it.place())));
+            }
+          });
+      places.move(changes);
     }
     return true;
+  }
+
+  /** Fails if only the group would have the offset, since that may expire. */
+  private static Optional<Held> keeper(Places places, TopicPartition partition, List<Held> all) {
+    List<Held> held = all.stream().filter(it -> it.place().partition().equals(partition)).toList();
+    Optional<Held> keeper = places.keeper(partition, held, all);
+    if (keeper.isEmpty() && held.isEmpty()) {
+      throw new ConnectException(
+          "no table can keep the offset of %s. Create the table \"%s\" first, or set lake.start"
+              .formatted(partition, places.config().likelyTable(partition.topic())));
+    }
+    return keeper;
   }
 }

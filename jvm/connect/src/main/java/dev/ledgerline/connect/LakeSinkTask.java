@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -44,6 +45,7 @@ public final class LakeSinkTask extends SinkTask {
    */
   private final Set<TopicPartition> behind = new HashSet<>();
 
+  private final Consumer<TableBuffer.Step> watcher;
   private SinkConfig config;
   private Worker worker;
   private Positions positions;
@@ -55,12 +57,22 @@ public final class LakeSinkTask extends SinkTask {
   private Long dueNanos;
   private RuntimeException failure;
 
+  /** The constructor that Connect calls. */
+  public LakeSinkTask() {
+    this(step -> {});
+  }
+
+  /** Lets a test act as another writer at each step of a save. */
+  LakeSinkTask(Consumer<TableBuffer.Step> watcher) {
+    this.watcher = watcher;
+  }
+
   @Override
   public void start(Map<String, String> given) {
     config = new SinkConfig(given);
     worker = new Worker(context);
     positions = new Positions(worker);
-    config.refuseAutoCommit(worker.settings("consumer."));
+    config.checkConsumer(worker.settings("consumer."));
     decoder = config.decoder(worker);
     badRecords = new BadRecords(context.errantRecordReporter(), config.toleratesBadRecords());
     lake = config.open();
@@ -89,21 +101,22 @@ public final class LakeSinkTask extends SinkTask {
     if (!group.save()) {
       records.forEach(it -> behind.add(Place.partitionOf(it)));
     }
-    askForCommit();
+    askForCommit(!records.isEmpty());
   }
 
   private void take(SinkRecord record) {
     TableBuffer buffer =
         tables.computeIfAbsent(
             config.table(record.topic()),
-            name -> new TableBuffer(lake, names, name, config, decoder, badRecords));
+            name -> new TableBuffer(lake, names, name, config, decoder, badRecords, watcher));
     buffer.add(record, worker.topicId(record.originalTopic()));
     group.expect(buffer.table(), Place.partitionOf(record), record.originalKafkaOffset());
   }
 
-  private void askForCommit() {
+  /** Records that were only skipped count too, or the group would pass them a minute later. */
+  private void askForCommit(boolean gotRecords) {
     long values = tables.values().stream().mapToLong(TableBuffer::values).sum();
-    if (values == 0 && behind.isEmpty()) {
+    if (!gotRecords && dueNanos == null && values == 0 && behind.isEmpty()) {
       context.timeout(IDLE_MILLIS);
       return;
     }
@@ -127,8 +140,7 @@ public final class LakeSinkTask extends SinkTask {
     }
     try {
       tables.values().forEach(table -> table.commit(current.keySet()));
-      return group.pass(
-          positions.forGroup(current), tables.values().stream().map(TableBuffer::table).toList());
+      return group.pass(positions.forGroup(current));
     } catch (RuntimeException error) {
       forget(current.keySet());
       boolean mayPass =
@@ -162,10 +174,8 @@ public final class LakeSinkTask extends SinkTask {
 
   @Override
   public void stop() {
-    try (Lake closing = lake) {
-      if (group != null) {
-        group.stop();
-      }
+    if (lake != null) {
+      lake.close();
     }
   }
 

@@ -21,6 +21,7 @@ final class Lane {
 
   private record Entry(SinkRecord record, Change change, Place before) {}
 
+  private final String mark;
   private final BadRecords badRecords;
   private final List<Entry> entries = new ArrayList<>();
   private final List<Future<Void>> reports = new ArrayList<>();
@@ -31,7 +32,8 @@ final class Lane {
   /** Why it has dropped a record that it had taken, and all those after that one. */
   private ConnectException failure;
 
-  Lane(Place saved, BadRecords badRecords) {
+  Lane(Place saved, String table, BadRecords badRecords) {
+    mark = Place.markOf(table);
     this.saved = saved;
     this.badRecords = badRecords;
     reached = saved;
@@ -47,7 +49,7 @@ final class Lane {
 
   /** Takes the next record, or passes it if it is bad and that is tolerated. */
   void add(SinkRecord record, String topicId, Function<SinkRecord, Change> convert) {
-    Place next = reached.after(record, topicId);
+    Place next = reached.after(record, topicId, mark);
     try {
       Change change = convert.apply(record);
       if (change.deletes()) {

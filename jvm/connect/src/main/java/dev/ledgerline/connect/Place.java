@@ -1,12 +1,14 @@
 package dev.ledgerline.connect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ledgerline.Move;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -20,11 +22,12 @@ import org.apache.kafka.connect.sink.SinkRecord;
  *
  * <ul>
  *   <li>{@code gps-0} is the offset after that of the last record.
- *   <li>{@code gps-0/time/ID} is the latest time of any record, or 0 if none had one. Its name has
- *       the topic's id, or ends at {@code time} if that was not known.
+ *   <li>{@code gps-0/time/ID@MARK} is the latest time of any record, or 0 if none had one. Its name
+ *       has the topic's id and a hash of the table's name at that time, where those were known.
  *   <li>{@code gps-0/reset} is there while a reset may have been meant for this partition too.
  *   <li>{@code gps-0/other-key} is the offset of the first record whose key was not its row's.
- *   <li>{@code gps-0/start/ID} is where the connector started by time, until a record is saved.
+ *   <li>{@code gps-0/start/ID} is an offset before which the connector wants no record for any
+ *       table.
  *   <li>{@code gps-0/was} and the like hold all those after a change of offsets, which may fail.
  *   <li>{@code gps-0/set} is the offset that this change asked for, if it was no reset.
  * </ul>
@@ -82,40 +85,66 @@ record Place(TopicPartition partition, Map<String, Long> held) {
     return times().mapToLong(held::get).max().orElse(0);
   }
 
-  private String topicId() {
-    var ids = times().filter(it -> !it.equals(TIME)).map(it -> it.substring(TIME.length() + 1));
-    return ids.findAny().orElse(null);
+  /** Null if it is not known. */
+  String topicId() {
+    return times()
+        .map(it -> it.split("@")[0])
+        .filter(it -> !it.equals(TIME))
+        .map(it -> it.substring(TIME.length() + 1))
+        .findAny()
+        .orElse(null);
   }
 
-  /**
-   * Where these places say to go on in a partition of the topic with this id, which may be null.
-   */
-  static OptionalLong resume(List<Place> all, TopicPartition partition, String id) {
-    List<Place> own = all.stream().filter(it -> it.partition.equals(partition)).toList();
-    OptionalLong next =
-        own.stream().filter(it -> it.next() > 0 && it.isOf(id)).mapToLong(Place::next).min();
-    Stream<Long> starts = own.stream().map(it -> it.held.get(withId(START, id)));
-    OptionalLong start = starts.filter(Objects::nonNull).mapToLong(it -> it).max();
-    OptionalLong set =
-        own.stream().filter(it -> it.isSetIn(id)).mapToLong(it -> it.held.get(SET)).min();
-    return Stream.of(next, start, set).flatMapToLong(OptionalLong::stream).findFirst();
+  /** The mark of the table's name when it got its last record. */
+  Optional<String> mark() {
+    return times().filter(it -> it.contains("@")).map(it -> it.split("@")[1]).findAny();
   }
 
-  /** Whether an offset was asked for that holds in this topic. Only 0 holds in one made again. */
-  private boolean isSetIn(String id) {
-    return held.containsKey(SET) && (held.get(SET) == 0 || takenBack().isOf(id));
+  /** A name itself would not fit beside a long topic's. */
+  static String markOf(String table) {
+    return UUID.nameUUIDFromBytes(table.getBytes(UTF_8)).toString().substring(0, 8);
+  }
+
+  /** With this mark, if it has records and no mark. */
+  Place marked(String mark) {
+    if (next() == 0 || mark().isPresent()) {
+      return this;
+    }
+    var marked = new HashMap<>(held);
+    times().forEach(marked::remove);
+    marked.put(withId(TIME, topicId()) + "@" + mark, newest());
+    return new Place(partition, marked);
+  }
+
+  boolean isEmpty() {
+    return held.isEmpty();
   }
 
   private static String withId(String name, String id) {
     return id == null ? name : name + "/" + id;
   }
 
-  /** With a start, unless it says where to go on already. */
+  private OptionalLong find(String name) {
+    return held.containsKey(name) ? OptionalLong.of(held.get(name)) : OptionalLong.empty();
+  }
+
+  OptionalLong start(String id) {
+    return find(withId(START, id));
+  }
+
   Place startedAt(long offset, String id) {
-    String start = withId(START, id);
-    return next() > 0 || held.containsKey(start)
-        ? this
-        : new Place(partition, Map.of(start, offset));
+    var started = new HashMap<>(held);
+    started.put(withId(START, id), offset);
+    return new Place(partition, started);
+  }
+
+  /** The offset that was asked for when it was set aside. */
+  OptionalLong asked() {
+    return find(SET);
+  }
+
+  boolean mayBeReset() {
+    return held.containsKey(RESET);
   }
 
   /**
@@ -133,7 +162,7 @@ record Place(TopicPartition partition, Map<String, Long> held) {
   }
 
   boolean isSetAside() {
-    return held.keySet().stream().anyMatch(it -> it.startsWith(WAS));
+    return held.keySet().stream().anyMatch(it -> it.startsWith(WAS) || it.equals(SET));
   }
 
   Place takenBack() {
@@ -157,7 +186,7 @@ record Place(TopicPartition partition, Map<String, Long> held) {
     }
   }
 
-  private boolean isOf(String id) {
+  boolean isOf(String id) {
     String own = topicId();
     return own == null || id == null || own.equals(id);
   }
@@ -195,12 +224,12 @@ record Place(TopicPartition partition, Map<String, Long> held) {
             .formatted(partition, next(), problem, HOW_TO_SET, remedy));
   }
 
-  Place after(SinkRecord record, String id) {
+  Place after(SinkRecord record, String id, String mark) {
     String known = id == null ? topicId() : id;
-    String time = withId(TIME, known);
+    String time = withId(TIME, known) + "@" + mark;
     long newest = Math.max(newest(), record.timestamp() == null ? 0 : record.timestamp());
     var next = new HashMap<>(held);
-    next.keySet().retainAll(Set.of(OTHER_KEY));
+    next.keySet().removeIf(it -> it.startsWith(TIME) || it.equals(RESET));
     next.putAll(Map.of(NEXT, record.originalKafkaOffset() + 1, time, newest));
     return new Place(partition, next);
   }

@@ -3,11 +3,15 @@ package dev.ledgerline.connect;
 import dev.ledgerline.Lake;
 import dev.ledgerline.LakeOptions;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -19,11 +23,11 @@ import org.apache.kafka.connect.sink.SinkTask;
 /** A connector's options. Those of {@link LakeOptions} begin with {@code lake.} too. */
 final class SinkConfig extends AbstractConfig {
   private static final String OVERRIDE = "consumer.override.";
-  private static final String BY_DURATION = "by_duration:";
   private static final String PREFIX = "lake.";
   private static final String URI = "lake.uri";
   private static final String TABLE = "lake.table";
   private static final String WRITER = "lake.writer";
+  private static final String START = "lake.start";
   private static final String INTERVAL = "lake.commit.interval.ms";
   private static final String CONVERTER = "value.converter";
   private static final String REPLACES_NULLS = "replace.null.with.default";
@@ -50,6 +54,12 @@ final class SinkConfig extends AbstractConfig {
               ConfigDef.Importance.MEDIUM,
               "How long a task gathers records before it commits them.")
           .define(
+              START,
+              ConfigDef.Type.STRING,
+              null,
+              ConfigDef.Importance.MEDIUM,
+              "A past instant at which new partitions start. By default they are read whole.")
+          .define(
               WRITER,
               ConfigDef.Type.STRING,
               null,
@@ -59,6 +69,18 @@ final class SinkConfig extends AbstractConfig {
   SinkConfig(Map<String, String> given) {
     super(DEFINITION, given, false);
     options();
+    // Records that came before a later instant could not be skipped by a seek.
+    if (start().filter(it -> it.isAfter(Instant.now()) || it.isBefore(Instant.EPOCH)).isPresent()) {
+      throw new ConfigException(START, getString(START), "it must lie between 1970 and now");
+    }
+  }
+
+  Optional<Instant> start() {
+    try {
+      return Optional.ofNullable(getString(START)).map(Instant::parse);
+    } catch (DateTimeParseException error) {
+      throw new ConfigException(START, getString(START), "give it as 2027-01-05T10:00:00Z");
+    }
   }
 
   Lake open() {
@@ -81,6 +103,18 @@ final class SinkConfig extends AbstractConfig {
     return getString(TABLE) == null ? topic : getString(TABLE);
   }
 
+  /** The table for a topic if only Kafka's {@code RegexRouter} routes it. It is a hint. */
+  String likelyTable(String topic) {
+    String routed = topic;
+    for (String prefix : transforms()) {
+      if (setting(prefix + "type").endsWith(".RegexRouter")) {
+        Matcher matcher = Pattern.compile(setting(prefix + "regex")).matcher(routed);
+        routed = matcher.matches() ? matcher.replaceFirst(setting(prefix + "replacement")) : routed;
+      }
+    }
+    return table(routed);
+  }
+
   /** Whether the connector subscribes to a topic. */
   boolean reads(String topic) {
     String listed = setting(SinkTask.TOPICS_CONFIG);
@@ -90,20 +124,22 @@ final class SinkConfig extends AbstractConfig {
         : Stream.of(listed.split(",")).map(String::strip).anyMatch(topic::equals);
   }
 
-  /** Whether records may go to a table. A transform may send them to any. */
-  boolean mayWrite(String table) {
-    return getString(TABLE) == null
-        ? reads(table) || hasTransforms()
-        : getString(TABLE).equals(table);
+  /** Whether records go to a table unless a transform sends them elsewhere. */
+  boolean writes(String table) {
+    return getString(TABLE) == null ? reads(table) : getString(TABLE).equals(table);
   }
 
   /** Whether a record's table is known only once the transforms have had it. */
   boolean mayRoute() {
-    return getString(TABLE) == null && hasTransforms();
+    return getString(TABLE) == null && !transforms().isEmpty();
   }
 
-  private boolean hasTransforms() {
-    return !setting("transforms").isEmpty();
+  /** What the settings of each transform begin with. */
+  private List<String> transforms() {
+    return Stream.of(setting("transforms").split(","))
+        .filter(it -> !it.isBlank())
+        .map(it -> "transforms." + it.strip() + ".")
+        .toList();
   }
 
   Decoder decoder(Worker worker) {
@@ -121,29 +157,24 @@ final class SinkConfig extends AbstractConfig {
         .filter(it -> setting(it).isEmpty())
         .forEach(defaulting::add);
     boolean isTransformed =
-        hasTransforms()
-            && Stream.of(setting("transforms").split(","))
-                .map(alias -> setting("transforms." + alias.strip() + ".type"))
-                .anyMatch(type -> !KEEPS_VALUES.matcher(type).matches());
+        transforms().stream().anyMatch(it -> !KEEPS_VALUES.matcher(setting(it + "type")).matches());
     return new Decoder(isTransformed, defaulting);
   }
 
   /** Fails if the consumer would pass records that no table has yet. */
-  void refuseAutoCommit(Map<String, Object> ofWorker) {
+  void checkConsumer(Map<String, Object> ofWorker) {
     String name = ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG;
     if (Boolean.parseBoolean(ofConsumer(name, ofWorker))) {
       throw new ConfigException(
           "with " + name + ", a crash would lose records: set " + OVERRIDE + name + " to false");
     }
-  }
-
-  /** How far back a new partition starts, if that goes by the time of its assignment. */
-  Optional<Duration> ageOfFirstRecords(Map<String, Object> ofWorker) {
-    String reset = ofConsumer(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, ofWorker);
-    if (reset.startsWith(BY_DURATION)) {
-      return Optional.of(Duration.parse(reset.substring(BY_DURATION.length())));
+    String reset = ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
+    if (ofConsumer(reset, ofWorker).matches("(?i)latest|by_duration.*")) {
+      throw new ConfigException(
+          ("with this %s, a task whose consumer group is gone would skip records: set %s%s to"
+                  + " earliest, and %s to the instant from which you want records")
+              .formatted(reset, OVERRIDE, reset, START));
     }
-    return reset.equals("latest") ? Optional.of(Duration.ZERO) : Optional.empty();
   }
 
   private String ofConsumer(String name, Map<String, Object> ofWorker) {

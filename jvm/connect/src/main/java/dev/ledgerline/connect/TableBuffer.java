@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
@@ -30,6 +31,9 @@ final class TableBuffer {
   /** How often a commit is tried while other writers change the rows that it needs. */
   private static final int MOST_TRIES = 5;
 
+  /** The core's words for a partial row that has no one old row. Trying again cannot help. */
+  private static final String DOUBLED_KEY = "a key is in several rows";
+
   /** The table has changed under its records, so they must be read again. */
   static final class ReadAgainException extends ConnectException {
     private static final long serialVersionUID = 1L;
@@ -39,12 +43,21 @@ final class TableBuffer {
     }
   }
 
+  /** The moments of a save at which it matters what other writers do. */
+  enum Step {
+    BEFORE_WRITE,
+    BEFORE_COMMIT,
+    AFTER_REFUSAL
+  }
+
   private final Lake lake;
   private final TableNames names;
   private final Table table;
   private final String writer;
+  private final Places places;
   private final Decoder decoder;
   private final BadRecords badRecords;
+  private final Consumer<Step> watcher;
   private final Map<TopicPartition, Lane> lanes = new HashMap<>();
   private Columns columns;
   private boolean areColumnsFresh = true;
@@ -58,10 +71,13 @@ final class TableBuffer {
       String name,
       SinkConfig config,
       Decoder decoder,
-      BadRecords badRecords) {
+      BadRecords badRecords,
+      Consumer<Step> watcher) {
+    this.watcher = watcher;
     this.lake = lake;
     this.names = names;
     writer = config.writer();
+    places = new Places(lake, config);
     this.decoder = decoder;
     this.badRecords = badRecords;
     table = names.find(name);
@@ -97,18 +113,18 @@ final class TableBuffer {
 
   /** No partition of a new topic is written until all are reset, or the reset would double it. */
   private Lane open(TopicPartition partition, String topicId) {
-    Map<TopicPartition, Place> places = Place.allOf(table.offsets(writer));
-    places.values().stream()
+    Map<TopicPartition, Place> held = places.of(table);
+    held.values().stream()
         .filter(it -> it.partition().topic().equals(partition.topic()))
         .forEach(it -> it.requireTopic(topicId));
     Place none = Place.none(partition);
-    Place place = places.getOrDefault(partition, none);
+    Place place = held.getOrDefault(partition, none);
     if (place.isSetAside()) {
       // Once the group names this table again, the change of offsets would seem to have failed.
-      new Places(lake, writer).move(table, List.of(place), it -> none);
+      places.move(Map.of(new Held(table, place), none));
       place = none;
     }
-    return new Lane(place, badRecords);
+    return new Lane(place, table.name(), badRecords);
   }
 
   private boolean fits(SinkRecord record) {
@@ -164,6 +180,10 @@ final class TableBuffer {
         save(due, changes);
         break;
       } catch (InvalidInputException error) {
+        watcher.accept(Step.AFTER_REFUSAL);
+        if (error.getMessage().contains(DOUBLED_KEY)) {
+          throw error;
+        }
         // A column or an old row may have gone since the records were judged.
         // A row may be back by now, so only a table that stood still shows that it was not that.
         long version = table.version();
@@ -216,6 +236,7 @@ final class TableBuffer {
     if (moves.isEmpty()) {
       return;
     }
+    watcher.accept(Step.BEFORE_WRITE);
     try (Transaction transaction = lake.transaction()) {
       TransactionTable joined = transaction.join(table);
       if (!changes.isEmpty()) {
@@ -224,6 +245,7 @@ final class TableBuffer {
         Change.write(columns, changes, needsOldRows ? joined.since(oldRowsVersion) : joined);
       }
       joined.moveOffsets(writer, moves);
+      watcher.accept(Step.BEFORE_COMMIT);
       transaction.commit();
     }
   }

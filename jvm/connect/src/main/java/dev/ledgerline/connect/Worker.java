@@ -3,7 +3,6 @@ package dev.ledgerline.connect;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Map;
-import java.util.NoSuchElementException;
 import java.util.Optional;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -47,18 +46,6 @@ final class Worker {
   /** Has Connect go on from these offsets, before it next polls. */
   void seek(Map<TopicPartition, Long> offsets) {
     context.offset(offsets);
-  }
-
-  /** Has the consumer go to a partition's first record whenever it has no valid position. */
-  void resetToEarliest() {
-    Optional<Object> state = read(Object.class, context, "consumer", "delegate", "subscriptions");
-    try {
-      Field strategy = state.orElseThrow().getClass().getDeclaredField("defaultResetStrategy");
-      strategy.setAccessible(true);
-      strategy.set(state.get(), strategy.getType().getField("EARLIEST").get(null));
-    } catch (ReflectiveOperationException | NoSuchElementException absent) {
-      LOG.warn("On this worker, set auto.offset.reset to earliest, or records may be skipped");
-    }
   }
 
   /** The worker's own settings that begin with a prefix, without it. */

@@ -5,15 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Fixtures;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Known issues: connectors whose consumer group is gone should go on as they would with it. */
+/** A connector whose consumer group is gone, or names too few tables, goes on rightly or fails. */
 class LostGroupTest extends WithWorker {
-  private static final String RESET = "consumer.override.auto.offset.reset";
+  private final long minute =
+      Duration.ofMillis(System.currentTimeMillis()).toMinutes() * 60_000 - 600_000;
 
   private void send(int... ids) throws Exception {
     for (int id : ids) {
@@ -21,96 +28,185 @@ class LostGroupTest extends WithWorker {
     }
   }
 
-  private String ids(String table) {
-    return String.join(" ", Fixtures.rows(lake.table(table).latest().scan().columns("id")::read));
+  /** Sends each record to the table that a pattern makes of its time. */
+  private static Map<String, String> byTime(String table, String pattern) {
+    return Map.of(
+        "transforms",
+        "r",
+        "transforms.r.type",
+        "org.apache.kafka.connect.transforms.TimestampRouter",
+        "transforms.r.topic.format",
+        table + "${timestamp}",
+        "transforms.r.timestamp.format",
+        pattern);
   }
 
-  private void writeAndStop(int... ids) throws Exception {
+  private void writeAndStop(Map<String, String> settings, int... ids) throws Exception {
     lake.createTable(name, Fixtures.PAIRS);
     send(ids);
-    connect(Map.of());
+    connect(settings);
     drain();
     stop();
-  }
-
-  private void setOffset(long offset) throws Exception {
-    var partition = Map.of("kafka_topic", name, "kafka_partition", 0);
-    var change = Map.of("partition", partition, "offset", Map.of("kafka_offset", offset));
-    rest("PATCH", "offsets", Map.of("offsets", List.of(change)));
-  }
-
-  private void resume() throws Exception {
-    rest("PUT", "resume", null);
-    drain();
-  }
-
-  private void resumeWithoutGroup() throws Exception {
-    insist(() -> admin.deleteConsumerGroups(List.of(group)).all().get());
-    resume();
   }
 
   @Test
   void routesGetTheirRecordsThoughAnotherTableIsAhead() throws Exception {
-    failOneRoute(2);
-    resumeWithoutGroup();
-    Fixtures.expectedToFail(() -> assertThat(ids("s2")).isEqualTo("1"));
-  }
-
-  /** Stops a connector after one of its two tables has refused its first commit, and mends that. */
-  private void failOneRoute(int failing) throws Exception {
     var fields =
         List.of(Field.nullable("id", Fixtures.LONG), Field.notNullable("kg", Fixtures.LONG));
     lake.createTable("s1", new Schema(fields), Fixtures.KEYED);
     lake.createTable("s2", new Schema(fields), Fixtures.KEYED);
-    send(0);
-    connect(
-        Map.ofEntries(
-            Map.entry(RESET, "latest"),
-            Map.entry("transforms", "r"),
-            Map.entry("transforms.r.type", "org.apache.kafka.connect.transforms.TimestampRouter"),
-            Map.entry("transforms.r.topic.format", "s${timestamp}"),
-            Map.entry("transforms.r.timestamp.format", "s")));
+    produce(name, minute - 1, null, "{\"id\": 0}");
+    var settings = new HashMap<>(byTime("s", "s"));
+    settings.put("lake.start", Instant.ofEpochMilli(minute).toString());
+    connect(settings);
     drain();
     stop();
-    long minute = Duration.ofMillis(System.currentTimeMillis()).toMinutes() * 60_000;
-    int ahead = 3 - failing;
-    produce(name, minute + failing * 1000L, null, "{\"id\": 1}");
-    produce(name, minute + ahead * 1000L, null, "{\"id\": 2, \"kg\": 2}");
+    produce(name, minute + 2000, null, "{\"id\": 1}");
+    produce(name, minute + 1000, null, "{\"id\": 2, \"kg\": 2}");
     assertThatThrownBy(this::resume).hasMessageContaining("no old value");
+    assertThat(ids("s1")).isEqualTo("2");
     stop();
-    lake.dropTable("s" + failing);
-    lake.createTable("s" + failing, Fixtures.PAIRS);
+    lake.dropTable("s2");
+    lake.createTable("s2", Fixtures.PAIRS);
+    deleteGroup();
+    resume();
+    assertThat(List.of(ids("s1"), ids("s2"))).containsExactly("2", "1");
   }
 
   @Test
   void offsetsThatWereSetForwardHoldByDefault() throws Exception {
-    writeAndStop(0, 1, 2);
+    writeAndStop(Map.of(), 0, 1, 2);
     send(3, 4);
-    setOffset(4);
-    resumeWithoutGroup();
-    Fixtures.expectedToFail(() -> assertThat(ids(name)).isEqualTo("0 1 2 4"));
+    setOffset(name, 4L);
+    deleteGroup();
+    resume();
+    assertThat(ids(name)).isEqualTo("0 1 2 4");
   }
 
   @Test
-  void offsetsThatWereSetBeforeTheFirstStartHold() throws Exception {
+  void offsetsThatWereSetHoldForEveryRoute() throws Exception {
+    lake.createTable("s1", Fixtures.PAIRS);
+    lake.createTable("s2", Fixtures.PAIRS);
+    produce(name, minute + 1000, null, "{\"id\": 0}");
+    connect(byTime("s", "s"));
+    drain();
+    stop();
+    produce(name, minute + 2000, null, "{\"id\": 1}");
+    produce(name, minute + 1000, null, "{\"id\": 2}");
+    setOffset(name, 2L);
+    resume();
+    stop();
+    produce(name, minute + 2000, null, "{\"id\": 3}");
+    deleteGroup();
+    resume();
+    assertThat(List.of(ids("s1"), ids("s2"))).containsExactly("0 2", "3");
+  }
+
+  @Test
+  void offsetsThatWereSetBeforeTheFirstStartHoldOrAreRefused() throws Exception {
     connect(Map.of("topics", name + "-none"));
     Fixtures.await("the task", () -> !task().isMissingNode());
     stop();
-    connect(Map.of(RESET, "latest"));
+    connect(Map.of());
     send(0, 1, 2);
-    setOffset(1);
+    assertThatThrownBy(() -> setOffset(name, 1L)).hasMessageContaining("no table can keep");
     lake.createTable(name, Fixtures.PAIRS);
-    resumeWithoutGroup();
-    Fixtures.expectedToFail(() -> assertThat(ids(name)).isEqualTo("1 2"));
+    setOffset(name, 1L);
+    deleteGroup();
+    // Nothing shows that the topic is still the one for which the offset was meant.
+    rest("PUT", "resume", null);
+    assertThat(awaitFailure()).contains("lost it since its offset was changed");
+    assertThat(ids(name)).isEmpty();
+    stop();
+    setOffset(name, 1L);
+    resume();
+    assertThat(ids(name)).isEqualTo("1 2");
   }
 
-  @Test
-  void theNextTableGetsNoRecordOfTheRenamedOne() throws Exception {
-    writeAndStop(0, 1);
+  @ParameterizedTest
+  @CsvSource({"false, 2, 2", "true, 2, 2", "false, 0, 0 1 2", "true, , 0 1 2"})
+  void theNextTableGetsNoRecordOfTheRenamedOneUnasked(boolean routes, Long offset, String expected)
+      throws Exception {
+    writeAndStop(routes ? route(name) : Map.of(), 0, 1);
     lake.renameTable(name, "archive");
     lake.createTable(name, Fixtures.PAIRS);
     send(2);
-    resumeWithoutGroup();
-    Fixtures.expectedToFail(() -> assertThat(ids(name)).isEqualTo("2"));
+    deleteGroup();
+    for (int tries = 0; tries < 2; tries++) {
+      rest("PUT", "resume", null);
+      assertThat(awaitFailure()).contains("\"archive\"", "to 2 to skip those");
+      stop();
+    }
+    assertThat(ids(name)).isEmpty();
+    setOffset(name, offset);
+    resume();
+    stop();
+    deleteGroup();
+    resume();
+    assertThat(List.of(ids("archive"), ids(name))).containsExactly("0 1", expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void renamedTablesRaiseNoDoubtOnceTheNextHasRecords(boolean routes) throws Exception {
+    writeAndStop(routes ? route(name) : Map.of(), 0, 1);
+    lake.renameTable(name, "archive");
+    lake.createTable(name, Fixtures.PAIRS);
+    send(2);
+    resume();
+    stop();
+    send(3);
+    deleteGroup();
+    resume();
+    assertThat(List.of(ids("archive"), ids(name))).containsExactly("0 1", "2 3");
+  }
+
+  @Test
+  void tablesThatTheConnectorLeftAreNotTakenForRenamed() throws Exception {
+    writeAndStop(Map.of(), 0, 1);
+    lake.createTable("next", Fixtures.PAIRS);
+    connect(Map.of("lake.table", "next"));
+    deleteGroup();
+    resume();
+    assertThat(List.of(ids(name), ids("next"))).containsExactly("0 1", "0 1");
+  }
+
+  /** Their names are so long that the group can hold only some of the twenty. */
+  private List<String> feedManyTables() throws Exception {
+    String prefix = "s".repeat(240);
+    List<String> tables = IntStream.range(0, 20).mapToObj(n -> prefix + n).toList();
+    for (int n = 0; n < tables.size(); n++) {
+      lake.createTable(tables.get(n), Fixtures.PAIRS);
+      produce(name, minute + n * 1000L, null, "{\"id\": " + n + "}");
+    }
+    connect(byTime(prefix, "s"));
+    drain();
+    stop();
+    assertThat(committed(name).metadata()).doesNotContain(tables.get(0) + "=");
+    loseCommitsOfGroup(0);
+    return tables;
+  }
+
+  @Test
+  void renamedTablesThatTheGroupDoesNotNameAreFound() throws Exception {
+    String first = feedManyTables().get(0);
+    lake.renameTable(first, "archive");
+    lake.createTable(first, Fixtures.PAIRS);
+    rest("PUT", "resume", null);
+    assertThat(awaitFailure()).contains("\"archive\"", "its name back");
+    stop();
+    assertThat(ids(first)).isEmpty();
+    lake.dropTable(first);
+    lake.renameTable("archive", first);
+    resume();
+    assertThat(ids(first)).isEqualTo("0");
+  }
+
+  @Test
+  void failedChangesAreTakenBackInTablesThatTheGroupDoesNotName() throws Exception {
+    List<String> tables = feedManyTables();
+    failToSetOffset(0);
+    resume();
+    assertThat(tables).allMatch(it -> ids(it).equals(String.valueOf(tables.indexOf(it))));
   }
 }

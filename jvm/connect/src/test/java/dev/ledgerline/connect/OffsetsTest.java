@@ -1,11 +1,9 @@
 package dev.ledgerline.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Move;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,19 +34,10 @@ class OffsetsTest extends WithWorker {
     }
   }
 
-  private String ids(String table) {
-    return String.join(" ", Fixtures.rows(lake.table(table).latest().scan().columns("id")::read));
-  }
-
   private void connectBoth() throws Exception {
     connect(Map.of("topics", name + ", " + other));
     send(name, 1, 2, 3);
     send(other, 7);
-    drain();
-  }
-
-  private void resume() throws Exception {
-    rest("PUT", "resume", null);
     drain();
   }
 
@@ -78,7 +67,7 @@ class OffsetsTest extends WithWorker {
   void resetsWriteRecordsAgainThoughTheGroupIsGone() throws Exception {
     connectBoth();
     stop();
-    insist(() -> admin.deleteConsumerGroups(List.of(group)).all().get());
+    deleteGroup();
     rest("DELETE", "offsets", null);
     resume();
     assertThat(ids(name)).isEqualTo("1 1 2 2 3 3");
@@ -146,7 +135,7 @@ class OffsetsTest extends WithWorker {
     assertThat(ids(name)).isEqualTo("3");
     var id = admin.describeTopics(List.of(name)).allTopicNames().get().get(name).topicId();
     assertThat(lake.table(name).offsets("connect/" + name))
-        .isEqualTo(Map.of(name + "-0", 4L, name + "-0/time/" + id, now));
+        .isEqualTo(Map.of(name + "-0", 4L, name + "-0/time/" + id + "@" + Place.markOf(name), now));
   }
 
   @Test
@@ -170,109 +159,27 @@ class OffsetsTest extends WithWorker {
   }
 
   @Test
-  void tasksThatStartAtTheEndSkipNothingLater() throws Exception {
-    send(name, 1);
-    connect(Map.of("consumer.override.auto.offset.reset", "latest"));
-    Fixtures.await(
-        "the group to have the task's start",
-        () ->
-            !admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get().isEmpty());
-    stop();
-    send(name, 2, 3);
-    resume();
-    assertThat(ids(name)).isEqualTo("2 3");
-  }
-
-  private OffsetAndMetadata committed(String topic) throws Exception {
-    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
-    return offsets.get().get(new TopicPartition(topic, 0));
-  }
-
-  /** Leaves the group as a crash would have, if its last commit had been of this offset. */
-  private void loseCommitsOfGroup(long offset) throws Exception {
-    var last = new OffsetAndMetadata(offset, committed(name).metadata());
-    var behind = Map.of(new TopicPartition(name, 0), last);
-    insist(() -> admin.alterConsumerGroupOffsets(group, behind).all().get());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"latest, true", "by_duration:PT1H, true", "by_duration:PT1H, false"})
-  void onlyTheFirstStartGoesByTime(String reset, boolean losesGroup) throws Exception {
-    long old = now - Duration.ofHours(2).toMillis();
-    produce(name, old, null, "{\"id\": 1}");
-    produce(other, old, null, "{\"id\": 7}");
-    connect(Map.of("topics", name + "," + other, "consumer.override.auto.offset.reset", reset));
-    Fixtures.await("the starts", () -> committed(name) != null && committed(other) != null);
-    send(name, 2);
-    drain();
-    stop();
-    produce(name, old, null, "{\"id\": 3}");
-    produce(other, old, null, "{\"id\": 8}");
-    if (losesGroup) {
-      insist(() -> admin.deleteConsumerGroups(List.of(group)).all().get());
-    }
-    resume();
-    assertThat(List.of(ids(name), ids(other))).containsExactly("2 3", "8");
-    assertThat(lake.table(other).offsets("connect/" + name)).hasSize(2);
-  }
-
-  @Test
-  void routedRecordsResumeWithoutTheirGroup() throws Exception {
-    long old = now - Duration.ofHours(2).toMillis();
-    lake.dropTable(name);
-    produce(name, old, null, "{\"id\": 1}");
-    send(name, 2);
-    connect(
-        Map.of(
-            "consumer.override.auto.offset.reset", "by_duration:PT1H",
-            "transforms", "route",
-            "transforms.route.type", "org.apache.kafka.connect.transforms.RegexRouter",
-            "transforms.route.regex", ".+",
-            "transforms.route.replacement", other));
-    drain();
-    stop();
-    produce(name, old, null, "{\"id\": 3}");
-    insist(() -> admin.deleteConsumerGroups(List.of(group)).all().get());
-    resume();
-    assertThat(ids(other)).isEqualTo("2 3");
-  }
-
-  @Test
-  void resetsStartAtTheEndAgain() throws Exception {
-    connect(Map.of("consumer.override.auto.offset.reset", "latest"));
-    Fixtures.await("the start", () -> committed(name) != null);
-    send(name, 1);
-    drain();
-    stop();
-    send(name, 2);
-    rest("DELETE", "offsets", null);
-    resume();
-    send(name, 3);
-    drain();
-    assertThat(ids(name)).isEqualTo("1 3");
-  }
-
-  @Test
   void groupsNameTablesBeforeThoseGetRecords() throws Exception {
     send(name, 1);
     connect(Map.of("lake.commit.interval.ms", "600000"));
-    Fixtures.await("the group's first commit", () -> committed(name) != null);
+    Fixtures.await(
+        "the group to name a table", () -> !GroupOffset.holders(committed(name)).isEmpty());
     assertThat(GroupOffset.holders(committed(name)))
         .containsExactly(new GroupOffset.Holder(lake.table(name).id(), name));
     assertThat(ids(name)).isEmpty();
   }
 
   @ParameterizedTest
-  @CsvSource({"crash, 4", "set, 1 2 3 4", "delete, 1 2 3 4"})
+  @CsvSource({"crash, 4", "set, 1 2 3 4"})
   void theNextTableGetsSavedRecordsOnlyIfAsked(String how, String expected) throws Exception {
     connectBoth();
     stop();
     lake.renameTable(name, "archive");
     lake.createTable(name, Fixtures.PAIRS);
-    switch (how) {
-      case "crash" -> loseCommitsOfGroup(0);
-      case "set" -> setOffset(name, 0L);
-      default -> insist(() -> admin.deleteConsumerGroups(List.of(group)).all().get());
+    if (how.equals("crash")) {
+      loseCommitsOfGroup(0);
+    } else {
+      setOffset(name, 0L);
     }
     send(name, 4);
     resume();
@@ -283,13 +190,8 @@ class OffsetsTest extends WithWorker {
   void changesOfOffsetsThatFailDoubleNoRows() throws Exception {
     connectBoth();
     stop();
-    // The group is behind the table, as after a crash, and has a member that stops any change.
     loseCommitsOfGroup(2);
-    try (var member = consumer()) {
-      member.subscribe(List.of(name));
-      Fixtures.await("a member", () -> !member.poll(Duration.ofMillis(100)).isEmpty());
-      assertThatThrownBy(() -> setOffset(name, 0L)).hasMessageContaining("consumer group offsets");
-    }
+    failToSetOffset(0);
     send(name, 4);
     resume();
     assertThat(ids(name)).isEqualTo("1 2 3 4");

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Alteration;
+import dev.ledgerline.ConflictException;
 import dev.ledgerline.FencedException;
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.InvalidInputException;
 import dev.ledgerline.Lake;
 import dev.ledgerline.Move;
 import dev.ledgerline.NotFoundException;
+import dev.ledgerline.Rows;
 import dev.ledgerline.Table;
 import dev.ledgerline.TableOptions;
+import dev.ledgerline.connect.TableBuffer.Step;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -26,12 +29,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
@@ -52,6 +55,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A task by itself, given what Connect would give it. */
 class TaskTest {
@@ -61,7 +67,7 @@ class TaskTest {
   private Lake lake;
   private final List<LakeSinkTask> tasks = new ArrayList<>();
   private final List<String> reported = new ArrayList<>();
-  private Supplier<Future<Void>> reportResult = () -> CompletableFuture.completedFuture(null);
+  private Consumer<Step> watcher = step -> {};
 
   @BeforeEach
   void open() {
@@ -82,10 +88,10 @@ class TaskTest {
     ErrantRecordReporter reporter =
         (record, error) -> {
           reported.add(error.getMessage());
-          return reportResult.get();
+          return CompletableFuture.completedFuture(null);
         };
     Class<?>[] types = {SinkTaskContext.class};
-    var task = new LakeSinkTask();
+    var task = new LakeSinkTask(step -> watcher.accept(step));
     task.initialize(
         (SinkTaskContext)
             Proxy.newProxyInstance(
@@ -186,11 +192,11 @@ class TaskTest {
         .hasMessageContaining("each of the topic's partitions to 0");
   }
 
-  private void store(Table table, Map<String, Long> offsets) {
+  private void store(Table table, String writer, Map<String, Long> offsets) {
     var moves = new HashMap<String, Move>();
     offsets.forEach((name, to) -> moves.put(name, new Move(null, to)));
     try (var transaction = lake.transaction()) {
-      transaction.join(table).moveOffsets("connect/sink", moves);
+      transaction.join(table).moveOffsets(writer, moves);
       transaction.commit();
     }
   }
@@ -198,7 +204,7 @@ class TaskTest {
   @Test
   void resetsLeaveOtherConnectorsTopicsUnderOneWriter() {
     Table table = lake.createTable("all", Fixtures.PAIRS);
-    store(table, Map.of("t-1-0", 3L, "t-1-0/time", 5L, "other-0", 4L));
+    store(table, "connect/sink", Map.of("t-1-0", 3L, "t-1-0/time", 5L, "other-0", 4L));
     var config =
         Map.of(
             "name",
@@ -415,11 +421,11 @@ class TaskTest {
   }
 
   /** Gives a bad record, one that needs the rival's row, and one for the new row {@code n}. */
-  private static void deliver(LakeSinkTask task, Rival rival, long n) {
+  private static void deliver(LakeSinkTask task, long n) {
     task.put(
         List.of(
             record(FIRST, 3 * n, 5, n, "text"),
-            rival.partialRecord(FIRST, 3 * n + 1),
+            record(FIRST, 3 * n + 1, 5, 0, Map.of()),
             record(FIRST, 3 * n + 2, 5, n, Map.of("kg", n))));
     commit(task, FIRST);
   }
@@ -430,45 +436,117 @@ class TaskTest {
     return lake.createTable("t", new Schema(fields), Fixtures.KEYED);
   }
 
-  /** A task meets this refusal as it does the one of its write, so both must be of one kind. */
-  @Test
-  void rowsThatGoAfterTheWriteAreMissedAtTheCommit() {
+  @ParameterizedTest
+  @EnumSource(names = {"BEFORE_WRITE", "BEFORE_COMMIT"})
+  void rowsThatOthersDeleteAndPutBackDoNotStopTheTask(Step moment) {
     Table table = tableWithRequiredColumn();
-    var rival = new Rival(lake, table);
-    Columns columns = Columns.of(lake, table.destination());
-    try (var transaction = lake.transaction()) {
-      var partial = new Change(columns, Map.of("id", 0L), false);
-      Change.write(columns, List.of(partial), transaction.join(table));
-      rival.deleteNow();
-      assertThatThrownBy(transaction::commit).isInstanceOf(InvalidInputException.class);
-    }
-    assertThat(Fixtures.rows(table)).isEmpty();
-  }
-
-  @Test
-  void rowsThatOthersDeleteAndPutBackDoNotStopTheTask() {
-    Table table = tableWithRequiredColumn();
-    var rival = new Rival(lake, table);
-    reportResult = rival::report;
+    var rival = new Rival(lake, table, moment);
+    watcher = rival::at;
     LakeSinkTask task = task(true);
     for (int races = 1; races <= 4; races++) {
       rival.deleteAndPutBack(races);
-      deliver(task, rival, races);
+      deliver(task, races);
       assertThat(rival.isDone()).isTrue();
     }
 
     rival.deleteAndPutBack(6);
-    assertThatThrownBy(() -> deliver(task, rival, 5)).hasMessageContaining("others keep changing");
+    assertThatThrownBy(() -> deliver(task, 5)).hasMessageContaining("others keep changing");
     assertThat(Fixtures.rows(table)).containsExactly("0 0", "1 1", "2 2", "3 3", "4 4");
-    deliver(task, rival, 5);
+    deliver(task, 5);
     assertThat(rival.isDone()).isTrue();
     assertThat(reported).noneMatch(it -> it.contains("no old value"));
 
     rival.deleteForGood();
-    deliver(task, rival, 6);
+    deliver(task, 6);
     assertThat(reported).last().asString().contains("offset 19 of t-0", "no old value");
     assertThat(Fixtures.rows(table)).containsExactly("1 1", "2 2", "3 3", "4 4", "5 5", "6 6");
     assertThat(table.offsets("connect/sink")).containsEntry("t-0", 21L);
+  }
+
+  @Test
+  void conflictsHaveTheRecordsReadAgain() {
+    Table table = tableWithRequiredColumn();
+    new Rival(lake, table, null);
+    LakeSinkTask task = task(true);
+    // The task's rows are written for a column that then passes its name to another.
+    table.alter(List.of(Alteration.addColumn(Field.nullable("note", Fixtures.LONG))));
+    watcher =
+        step -> {
+          if (step == Step.BEFORE_COMMIT) {
+            table.alter(
+                List.of(
+                    Alteration.renameColumn("note", "old"),
+                    Alteration.addColumn(Field.nullable("note", Fixtures.LONG))));
+          }
+        };
+    var records = values(Map.of("id", 0, "note", 7), Map.of("id", 1, "kg", 1));
+    task.put(records);
+    assertThatThrownBy(() -> commit(task, FIRST)).isExactlyInstanceOf(ConflictException.class);
+    assertThat(table.offsets("connect/sink")).isEmpty();
+    watcher = step -> {};
+    task.put(records);
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(table)).containsExactly("0 0 null 7", "1 1 null null");
+    assertThat(reported).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BEFORE_WRITE", "BEFORE_COMMIT"})
+  void unchangedValuesNeverBecomeNullsThoughTheirRowGoes(Step moment) {
+    Table table = lake.createTable("t", Fixtures.PAIRS, Fixtures.KEYED);
+    var rival = new Rival(lake, table, moment);
+    watcher = rival::at;
+    LakeSinkTask task = task(true);
+    var unchanged = Map.of("id", 0, "kg", "__debezium_unavailable_value");
+    var records = values(unchanged, Map.of("id", 1, "kg", 1));
+
+    rival.deleteForGood();
+    task.put(records);
+    assertThatThrownBy(() -> commit(task, FIRST)).isExactlyInstanceOf(ConflictException.class);
+    assertThat(Fixtures.rows(table)).isEmpty();
+    rival.putBack();
+    task.put(records);
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(table)).containsExactly("0 0", "1 1");
+
+    rival.deleteForGood();
+    var later = List.of(record(FIRST, 2, 5, null, unchanged));
+    task.put(later);
+    assertThatThrownBy(() -> commit(task, FIRST)).isExactlyInstanceOf(ConflictException.class);
+    task.put(later);
+    commit(task, FIRST);
+    assertThat(reported).singleElement().asString().contains("offset 2 of t-0", "did not send");
+    assertThat(Fixtures.rows(table)).containsExactly("1 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void partialRecordsForDoubledKeysFailTheTaskAndLoseNothing(boolean isRequired) {
+    Table table =
+        isRequired
+            ? tableWithRequiredColumn()
+            : lake.createTable("t", Fixtures.PAIRS, Fixtures.KEYED);
+    var records = values(Map.of("id", 1, "kg", 1), Map.of("id", 0));
+    try (var allocator = new RootAllocator();
+        var doubled = Fixtures.pairs(allocator, 0, 5, 0, 6);
+        var single = Fixtures.pairs(allocator, 0, 7)) {
+      table.append(Rows.of(doubled));
+      // The table never stands still, so the refusal could pass for a lost race.
+      watcher = step -> store(table, "other", Map.of("o" + table.version(), 0L));
+      LakeSinkTask task = task(true);
+      task.put(records);
+      assertThatThrownBy(() -> commit(task, FIRST)).isInstanceOf(InvalidInputException.class);
+      assertThatThrownBy(() -> task.put(records))
+          .hasMessageContaining("a key is in several rows of \"t\"");
+      assertThat(reported).isEmpty();
+      assertThat(table.offsets("connect/sink")).isEmpty();
+      assertThat(Fixtures.rows(table)).containsExactly("0 5", "0 6");
+      table.upsert(Rows.of(single));
+    }
+    LakeSinkTask restarted = task(true);
+    restarted.put(records);
+    commit(restarted, FIRST);
+    assertThat(Fixtures.rows(table)).containsExactly("0 7", "1 1");
   }
 
   @Test

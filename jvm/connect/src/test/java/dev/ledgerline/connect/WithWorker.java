@@ -1,6 +1,7 @@
 package dev.ledgerline.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,6 +13,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -149,6 +152,53 @@ abstract class WithWorker {
   void stop() throws Exception {
     rest("PUT", "stop", null);
     Fixtures.await("the task to stop", () -> task().isMissingNode());
+  }
+
+  void resume() throws Exception {
+    rest("PUT", "resume", null);
+    drain();
+  }
+
+  /** The settings of a transform that sends every record to one table. */
+  static Map<String, String> route(String table) {
+    return Map.of(
+        "transforms", "route",
+        "transforms.route.type", "org.apache.kafka.connect.transforms.RegexRouter",
+        "transforms.route.regex", ".+",
+        "transforms.route.replacement", table);
+  }
+
+  String ids(String table) {
+    return String.join(" ", Fixtures.rows(lake.table(table).latest().scan().columns("id")::read));
+  }
+
+  OffsetAndMetadata committed(String topic) throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
+    return offsets.get().get(new TopicPartition(topic, 0));
+  }
+
+  void setGroup(long offset, String metadata) throws Exception {
+    var given = Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(offset, metadata));
+    insist(() -> admin.alterConsumerGroupOffsets(group, given).all().get());
+  }
+
+  /** Leaves the group as a crash would have, if its last commit had been of this offset. */
+  void loseCommitsOfGroup(long offset) throws Exception {
+    setGroup(offset, committed(name).metadata());
+  }
+
+  void deleteGroup() throws Exception {
+    insist(() -> admin.deleteConsumerGroups(List.of(group)).all().get());
+  }
+
+  /** The tables take the change, and the group refuses it because it has a member. */
+  void failToSetOffset(long offset) throws Exception {
+    try (var member = consumer()) {
+      member.subscribe(List.of(name));
+      Fixtures.await("a member", () -> !member.poll(Duration.ofMillis(100)).isEmpty());
+      assertThatThrownBy(() -> setOffset(name, offset))
+          .hasMessageContaining("consumer group offsets");
+    }
   }
 
   /** Another consumer in the connector's group, which commits nothing. */

@@ -1,0 +1,54 @@
+# Connect follows a database as Debezium reports it, or stops
+
+**The problem.** A run of other projects' bug reports against a real broker and worker found four silent faults, and one refusal of nearly every record:
+
+| Record | What the sink did |
+|---|---|
+| A tombstone whose key is `{"id":"P1"}`, read by `StringConverter` | It took all that text for the key, and deleted nothing. Upserts took their key from the value, so all else looked right |
+| A null in a field with a default | It stored the default, which `JsonConverter` had put there |
+| Debezium's placeholder for a long, unchanged value | It stored the placeholder over the value |
+| An empty message | It deleted the row, since `JsonConverter` gives null for it |
+| Debezium's dates and times | It refused them as bare numbers, though the schema's name gives the unit |
+
+All had one cause: the tests wrote their own records. `DebeziumTest` now runs the manual's two connectors between a real PostgreSQL and a lake, and compares every row with the database.
+
+## Keys
+
+| Option | Outcome |
+|---|---|
+| Read a JSON key | Built, but not enough: `Struct{id=P1}`, `"P1"` in quotes and a key that is another column lose deletes too, and the last can delete the wrong row |
+| Refuse every record whose two keys differ | Not built. A topic of orders that is keyed by customer, with no tombstones, is ordinary and lands rightly |
+| Remember in the task that keys differed | Not built. A restart would forget it |
+| Remember it in the table's offsets, and fail at the next tombstone | Chosen. It costs one more offset, in such partitions only |
+
+That failure ignores `errors.tolerance`. The fault is in the settings, so every later delete would become a dead letter while the task showed as running.
+
+## Nulls
+
+The task already reads each record's original JSON for its numbers, so it puts a null back by its path. The same walk restores `NaN`, which the converter writes as text and reads as zero.
+A transform may move a field, and several of Kafka's own put defaults for nulls again. So behind a transform such a record fails the task, which names each setting that nobody has set. Routers and `Filter` change no value, and do not count.
+Reconfiguring the worker's converter by reflection was weighed and not built: a required field that is left out would then lose its default.
+
+## Events and truncates
+
+The usual advice is to unwrap events with `ExtractNewRecordState`. That transform drops a truncate, so the sink reads whole events, which it knows by their schema's name.
+It does not apply a truncate. Several databases may feed one table, and a truncate has no key, so it has no order against the topic's other partitions. The task stops and says which offset to set.
+
+A placeholder counts as a column that was left out, but only if the table has the row. After a change of the key it does not, and a plain partial upsert would have stored null.
+The write is made with `since` the version at which the old rows were read, so a row that goes meanwhile refuses the commit.
+Copying the value from the old key was not built: its delete may be in another partition, and saved already.
+
+## What the real Debezium showed
+
+- The placeholder has eight forms. An array of integers gets the placeholder's 28 bytes as numbers, and one of UUIDs a hash of them.
+- For an unchanged array of floats it sends null. We guessed from its settings that `event.converting.failure.handling.mode=fail` would stop it, and waited two minutes for that in a test. Its PostgreSQL connector 3.4.3 does not pass that setting on. So the sink refuses such a null in an update with no old row.
+- The converter at the source also puts defaults for nulls, and then the bytes hold no trace. Only the manual can prevent that.
+- The infinite timestamps come as the years 294247 and -290308. We first knew them by their count of microseconds, and `timestamp(3)` got through.
+- An interval of 1.000001 seconds came as 1 second, because Debezium computes it in a double.
+
+`debeziumSendsNullForValuesThatItCannotConvert` and `kafkasConverterWritesDefaultsForNullsAtTheSource` show the faults that no sink can see, with no lake.
+
+## Where it meets other features
+
+Records are converted again when columns change, so all these checks go by the columns at the commit. The mark of differing keys is set aside with a partition's other offsets, and a restore leaves it, as it does them.
+A table with no key stores the placeholder as it is, since it is a history of messages and replaces no value. Nothing here changes commits, reads or cleanup.
