@@ -10,7 +10,16 @@ import numbers
 import re
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized, ValuesView
+from collections.abc import (
+    Callable,
+    Collection,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+    Sized,
+    ValuesView,
+)
 from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
@@ -64,10 +73,10 @@ def lit(value: object) -> Literal:
     return Literal(value)
 
 
-def stream(rows: Any) -> object:
+def stream(rows: Any, for_sql: bool = False) -> object:
     """A native source, or else the capsule of an Arrow stream."""
     source = getattr(rows, "_source", None)
-    return source if isinstance(source, _native.Source) else _capsule(rows)
+    return source if isinstance(source, _native.Source) else _capsule(rows, for_sql)
 
 
 def has_parts(rows: object) -> bool:
@@ -92,10 +101,10 @@ def is_reader(rows: object) -> bool:
     return is_a(rows, "pyarrow", "RecordBatchReader")
 
 
-def _capsule(rows: Any) -> object:
+def _capsule(rows: Any, for_sql: bool = False) -> object:
     try:
         if is_a(rows, "pandas", "DataFrame") or not hasattr(rows, "__arrow_c_stream__"):
-            rows = _to_arrow(rows)
+            rows = _to_arrow(rows, for_sql)
         if is_a(rows, "polars", "DataFrame"):
             _refuse_objects(rows.schema)
         if is_a(rows, "duckdb", "DuckDBPyRelation"):
@@ -133,14 +142,15 @@ def _has_null_rows(rows: Any) -> bool:
     return isinstance(nulls, int) and nulls > 0
 
 
-def _to_arrow(rows: Any) -> Any:
+def _to_arrow(rows: Any, for_sql: bool = False) -> Any:
     import pyarrow as pa
 
     if is_a(rows, "pandas", "DataFrame"):
         keeps_index = _is_index_data(rows)
-        table, rows = _with_uuids(lambda it: _of_frame(it, keeps_index), rows)
+        table, spelt = _with_uuids(lambda it: _of_frame(it, keeps_index), rows)
         levels = map(rows.index.get_level_values, range(rows.index.nlevels))
-        return _checked(table, [*(values for _, values in rows.items()), *levels])
+        columns = [*(values for _, values in spelt.items()), *levels]
+        return _checked(table, columns, types_uuids=for_sql and spelt is not rows)
     if isinstance(rows, Mapping):
         for name, values in rows.items():
             # pyarrow would make a row of each letter of a text.
@@ -150,13 +160,19 @@ def _to_arrow(rows: Any) -> Any:
                 )
         _check_order(rows)
         given = {name: _column(name, values) for name, values in rows.items()}
-        table, given = _with_uuids(_of_columns, given)
-        return _checked(table, given.values())
+        try:
+            table, spelt = _with_uuids(_of_columns, given)
+        except (TypeError, ValueError):
+            if not is_rereadable(given):
+                raise
+            given = {name: _with_nones(values) for name, values in given.items()}
+            table, spelt = _with_uuids(_of_columns, given)
+        return _checked(table, spelt.values(), types_uuids=for_sql and spelt is not given)
     if is_row_list(rows):
-        columns = dict.fromkeys(name for row in rows for name in row)
-        if not columns:  # Rows that leave out every column are rows all the same.
+        names = dict.fromkeys(name for row in rows for name in row)
+        if not names:  # Rows that leave out every column are rows all the same.
             return pa.table({"": pa.nulls(len(rows))}).select([]) if rows else pa.table({})
-        return _to_arrow({name: [row.get(name) for row in rows] for name in columns})
+        return _to_arrow({name: [row.get(name) for row in rows] for name in names}, for_sql)
     raise _not_rows(rows)
 
 
@@ -226,7 +242,7 @@ def _with_uuids(to_table: Callable[[Any], Any], columns: Any) -> tuple[Any, Any]
     return to_table(columns), columns
 
 
-class _UuidText(str):
+class UuidText(str):
     """Text that was given as a `UUID`."""
 
 
@@ -237,24 +253,37 @@ def _spelt_if_needed(values: Any) -> Any:
         if not isinstance(values, Iterator):  # A trial would use it up.
             pa.array(values)
     except (pa.ArrowException, OverflowError):
-        return uuids_as_text(values, _UuidText)
+        return uuids_as_text(values, UuidText)
     return values
 
 
 def uuids_as_text(value: Any, spell: Callable[[Any], str] = str) -> Any:
-    if is_a(value, "uuid", "UUID"):
-        return spell(value)
+    return _map_scalars(value, lambda it: spell(it) if is_a(it, "uuid", "UUID") else it)
+
+
+def _with_nones(values: Any) -> Any:
+    """A column with None for what pandas calls missing, as `to_dict` leaves it in rows."""
+    if type(values) in (list, tuple) and any(isinstance(it, str) for it in values):
+        values = [None if isinstance(it, float) and it != it else it for it in values]
+    return _map_scalars(values, lambda it: None if is_pandas_null(it) else it)
+
+
+def is_pandas_null(value: object) -> bool:
+    return type(value).__name__ in ("NAType", "NaTType")
+
+
+def _map_scalars(value: Any, change: Callable[[Any], Any]) -> Any:
     if isinstance(value, dict):
-        return {name: uuids_as_text(member, spell) for name, member in value.items()}
+        return {name: _map_scalars(member, change) for name, member in value.items()}
     if type(value) in (list, tuple):
-        return type(value)(uuids_as_text(item, spell) for item in value)
+        return type(value)(_map_scalars(item, change) for item in value)
     if isinstance(value, deque | ValuesView):
-        return uuids_as_text(list(value), spell)
+        return _map_scalars(list(value), change)
     if is_a(value, "pandas", "Series") and value.dtype == object:
-        return type(value)(uuids_as_text(value.tolist(), spell), value.index, dtype=object)
+        return type(value)(_map_scalars(value.tolist(), change), value.index, dtype=object)
     if is_a(value, "numpy", "ndarray") and value.dtype == object and value.ndim == 1:
-        return uuids_as_text(value.tolist(), spell)
-    return value
+        return _map_scalars(value.tolist(), change)
+    return change(value)
 
 
 def _is_index_data(frame: Any) -> bool:
@@ -285,7 +314,7 @@ def _column(name: str, values: Any) -> Any:
     return values
 
 
-def _checked(table: Any, columns: Iterable[Any]) -> Any:
+def _checked(table: Any, columns: Collection[Any], types_uuids: bool) -> Any:
     """The table, if pyarrow has changed none of the Python values that it was made from."""
     for at, (name, values) in enumerate(zip(table.column_names, columns, strict=False)):
         array = table.column(at)
@@ -301,6 +330,10 @@ def _checked(table: Any, columns: Iterable[Any]) -> Any:
         has_times = is_a(values, "numpy", "ndarray") and values.dtype.kind in "Mm"
         if has_times and ((array.to_numpy() != values) & array.is_valid().to_numpy()).any():
             raise _changed(name, values.dtype)
+    if types_uuids:
+        from . import _uuids
+
+        return _uuids.typed(table, columns)
     return table
 
 
@@ -311,7 +344,7 @@ def _check_values(name: str, array: Any, values: list[Any]) -> None:
     kinds = set(map(type, values)) - {type(None)}
     if len(kinds) < 2 and kinds <= _PLAIN:
         return
-    if _UuidText in kinds and pa.types.is_binary(array.type):
+    if UuidText in kinds and pa.types.is_binary(array.type):
         raise InvalidInputError(f"the column {name!r} has both bytes and UUIDs: give only one kind")
     if str in kinds and is_uuid(array.type):
         # pyarrow takes any 16 letters for the bytes of one.

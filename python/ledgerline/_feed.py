@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping, Sized
+from collections.abc import Callable, Iterator, Mapping, Sized
+from functools import partial
 from typing import Any
 
 from . import _convert, _left_out, _maps, _native, _spent
@@ -16,19 +17,21 @@ def feed(
     *,
     needs_all: bool = False,
     keeps: bool = False,
+    for_sql: bool = False,
 ) -> Any:
     """Gives the call all the rows, and returns its result.
 
     What is left of a reader may be appended. It cannot stand for all of a table, as `needs_all`.
     A call that `keeps` old values is told which names each dict leaves out.
-    The columns of a `table` tell which dicts are maps.
+    The columns of a `table` tell which dicts are maps. Rows `for_sql` have only their own types.
     """
     _spent.let_go()
     # The code that makes one part may overwrite the memory of the last.
     may_change = _convert.has_parts(rows) or not isinstance(rows, Sized)
+    convert = _left_out.stream if keeps else partial(_convert.stream, for_sql=for_sql)
     try:
         try:
-            for stream in _streams(rows, table, needs_all, keeps):
+            for stream in _streams(rows, table, needs_all, convert):
                 call.give(stream, may_change)
         except CommitUnknownError as error:
             # Nothing is sent before the last row. To resolve it would pass for word of this call.
@@ -45,7 +48,11 @@ def feed(
 
 
 def _streams(
-    rows: Any, table: _native.Table | None, needs_all: bool, keeps: bool, is_part: bool = False
+    rows: Any,
+    table: _native.Table | None,
+    needs_all: bool,
+    convert: Callable[[Any], object],
+    is_part: bool = False,
 ) -> Iterator[object]:
     """Whatever is lazy is iterated here, so that its exceptions reach the caller as they are."""
     _spent.claim(rows, needs_all)
@@ -53,7 +60,7 @@ def _streams(
         rows = {name: _spent.listed(values) for name, values in rows.items()}
     if not (_convert.is_reader(rows) if is_part else _convert.has_parts(rows)):
         rows = rows if table is None else _maps.with_entries(rows, table)
-        yield _left_out.stream(rows) if keeps else _convert.stream(rows)
+        yield convert(rows)
         return
     for part in rows:
-        yield from _streams(part, table, needs_all, keeps, is_part=True)
+        yield from _streams(part, table, needs_all, convert, is_part=True)

@@ -55,7 +55,7 @@ def _value(name: str, value: Any, uuids: set[tuple[str, str]]) -> object:
     is_array = getattr(value, "ndim", 0) == 1 or hasattr(value, "to_pylist")
     if isinstance(value, Set | range) or is_array or _convert.is_a(value, "polars", "Series"):
         value = list(value)
-    elif type(value).__name__ in ("NAType", "NaTType"):
+    elif _convert.is_pandas_null(value):
         value = None
     return _convert.one_value(name, _convert.uuids_as_text(value, spell))
 
@@ -68,5 +68,5 @@ def _frame(rows: Any) -> _native.Frame:
         import pyarrow
 
         call.give(_convert.stream(pyarrow.Table.from_batches([], rows.schema)), False)
-    frame: _native.Frame = feed(call, rows, needs_all=True)
+    frame: _native.Frame = feed(call, rows, needs_all=True, for_sql=True)
     return frame

@@ -9,7 +9,8 @@ use crate::{invalid, uuids};
 /// The key of a field's metadata that names its extension type.
 pub const NAME: &str = "ARROW:extension:name";
 const DETAILS: &str = "ARROW:extension:metadata";
-const JSON: &str = "arrow.json";
+/// Text or bytes in a standard format, which say by themselves what they are.
+const FORMATS: [&str; 3] = ["arrow.json", "geoarrow.wkb", "geoarrow.wkt"];
 
 /// Refuses a field of any extension type but UUID. Its parts are not looked at.
 pub(crate) fn check_type(field: &Field) -> Result<()> {
@@ -19,16 +20,20 @@ pub(crate) fn check_type(field: &Field) -> Result<()> {
     let (name, storage) = (field.name(), field.data_type());
     Err(invalid(format!(
         "{name:?} has the extension type {extension}, which tables cannot hold: cast it to its \
-         storage type, {storage}, or convert it to another"
+         storage type, {storage}, or convert it to another. A file must be written again with that type"
     )))
 }
 
-/// Refuses values that have such a type at any depth. JSON passes, as it means the same as text.
+/// Refuses values that have such a type at any depth. JSON and geometries pass, as plain text or bytes.
 pub fn check_values(field: &Field) -> Result<()> {
-    if field.extension_type_name() != Some(JSON) {
+    if !is_format(field) {
         check_type(field)?;
     }
     check_parts(field.data_type())
+}
+
+fn is_format(field: &Field) -> bool {
+    field.extension_type_name().is_some_and(|name| FORMATS.contains(&name))
 }
 
 fn check_parts(kind: &DataType) -> Result<()> {
@@ -40,9 +45,9 @@ fn check_parts(kind: &DataType) -> Result<()> {
     }
 }
 
-/// The same columns, with text for JSON. In Parquet and in SQL that is only a name for text.
+/// The same columns, with plain text or bytes for JSON and for geometries.
 pub fn json_as_text(schema: &Schema) -> Schema {
-    let text = |it: Field| if it.extension_type_name() == Some(JSON) { storage(it) } else { it };
+    let text = |it: Field| if is_format(&it) { storage(it) } else { it };
     let fields = Vec::from_iter(schema.fields().iter().map(|field| map_fields(field, &text)));
     Schema::new_with_metadata(fields, schema.metadata().clone())
 }

@@ -36,10 +36,17 @@ pub(crate) fn sample(
 
 /// The columns of a table for files with these. JSON is text, and so is what holds only nulls.
 pub fn for_new_table(files: &Schema) -> Schema {
+    let kept = data_columns(files.fields(), &Fields::empty()).into_iter();
+    json_as_text(&nulls_as_text(&Schema::new(Vec::from_iter(
+        kept.map(|at| files.field(at).clone()),
+    ))))
+}
+
+/// The same columns, with text for whatever holds only nulls. A new table must give each a type.
+pub fn nulls_as_text(columns: &Schema) -> Schema {
     let typed =
         |it: Field| if it.data_type().is_null() { it.with_data_type(DataType::Utf8) } else { it };
-    let kept = data_columns(files.fields(), &Fields::empty()).into_iter();
-    json_as_text(&Schema::new(Vec::from_iter(kept.map(|at| map_fields(files.field(at), &typed)))))
+    Schema::new(Vec::from_iter(columns.fields().iter().map(|field| map_fields(field, &typed))))
 }
 
 /// The fields that hold no others, in the order of a Parquet file's leaf columns.

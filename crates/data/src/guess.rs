@@ -86,16 +86,20 @@ impl Guess {
         }
     }
 
-    /// The type. Values that no other would keep stay text.
+    /// The type. Values that no other would keep stay text, and nulls alone have the null type.
     pub fn finish(&self) -> DataType {
-        let mut kinds = self.leaves.iter().map(Leaf::kind);
-        map_leaves(&self.first, &mut |_| kinds.next().flatten().unwrap_or(DataType::Utf8))
+        let kind = |leaf: &Leaf| match leaf.values {
+            0 => DataType::Null,
+            _ => leaf.kind().unwrap_or(DataType::Utf8),
+        };
+        let mut kinds = self.leaves.iter().map(kind);
+        map_leaves(&self.first, &mut |_| kinds.next().unwrap_or(DataType::Null))
     }
 }
 
 impl Leaf {
     fn see(&mut self, array: &ArrayRef) {
-        self.values += array.len() - array.null_count();
+        self.values += array.len() - array.logical_null_count();
         let Some(texts) = array.as_string_opt::<i32>() else { return };
         let texts = || texts.iter().flatten();
         let is_truth =

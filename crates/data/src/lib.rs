@@ -49,6 +49,7 @@ mod spool;
 mod stats;
 mod text;
 mod types;
+pub mod untyped;
 mod uuid_order;
 pub mod uuids;
 mod value;

@@ -22,13 +22,21 @@ pub fn decode_metadata(thrift: &[u8]) -> Result<ParquetMetaData> {
         None => "its schema cannot be read".to_owned(),
         Some(depth) if depth > DEEPEST => format!("its schema nests more than {DEEPEST} deep"),
         // Given the first schema, the decoder passes over any other.
-        Some(_) => {
-            let schema = ParquetMetaDataReader::decode_schema(thrift)?;
-            let options = ParquetMetaDataOptions::new().with_schema(schema);
-            return ParquetMetaDataReader::decode_metadata_with_options(thrift, Some(&options));
-        }
+        Some(_) => match decode_whole(thrift) {
+            Ok(metadata) => return Ok(metadata),
+            Err(error) => format!(
+                "its footer is damaged, or breaks Parquet's format ({error}). If a more lenient \
+                 program such as pyarrow reads the file, have that write it again"
+            ),
+        },
     };
     Err(ParquetError::General(problem))
+}
+
+fn decode_whole(thrift: &[u8]) -> Result<ParquetMetaData> {
+    let schema = ParquetMetaDataReader::decode_schema(thrift)?;
+    let options = ParquetMetaDataOptions::new().with_schema(schema);
+    ParquetMetaDataReader::decode_metadata_with_options(thrift, Some(&options))
 }
 
 /// What is still to be read. Each method gives none if that is malformed.

@@ -40,6 +40,9 @@ pub fn from_text(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     if array.data_type() == to {
         return Ok(array.clone());
     }
+    if to.is_null() && array.null_count() == array.len() {
+        return Ok(arrow::array::new_null_array(to, array.len()));
+    }
     if let Some(texts) = array.as_string_opt() {
         return parse(texts, to);
     }

@@ -204,6 +204,13 @@ impl Numbering<'_> {
                 _ => field,
             };
             extension::check_type(values)?;
+            if matches!(field.data_type(), DataType::Struct(members) if members.is_empty()) {
+                return Err(invalid(format!(
+                    "{:?} is a struct with no fields, as JSON's {{}} is, which tables cannot hold: \
+                     create the table with a STRUCT or a MAP for it, and then append the rows",
+                    field.name()
+                )));
+            }
             let (kind, uuid) = (self.kind(field, depth + 1)?, uuids::is_uuid(values));
             Ok(Field { id, name: field.name().clone(), kind, nullable: field.is_nullable(), uuid })
         };

@@ -24,7 +24,7 @@ pub struct Premise {
     /// Each of these fields has kept the name that it had at the revision beside it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub named: BTreeSet<(ColumnId, u32)>,
-    /// No column has one of these names, under which it has passed over nulls.
+    /// No column, nor field of a struct, has one of these paths, under which it has passed over nulls.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub no_column: BTreeSet<String>,
     /// No column of the key has one of these names, which it passed over as it took its keys.
@@ -74,7 +74,7 @@ impl Premise {
             !now.former_names.iter().any(|former| former.id == *id && former.until > *since)
         };
         let was_passed_over = |column: &Field| {
-            self.no_column.contains(&column.name)
+            self.no_column.iter().any(|path| column.has_path(path))
                 || self.no_key.contains(&column.name) && now.key.contains(&column.id)
         };
         let has_same_fields = |since| {
@@ -166,6 +166,17 @@ impl Definition {
 }
 
 impl Field {
+    /// Whether this is its name, or that of a field of its struct after its own and a dot.
+    fn has_path(&self, path: &str) -> bool {
+        match (path.strip_prefix(&self.name), &self.kind) {
+            (Some(""), _) => true,
+            (Some(rest), Type::Struct(members)) if let Some(rest) = rest.strip_prefix('.') => {
+                members.iter().any(|member| member.has_path(rest))
+            }
+            _ => false,
+        }
+    }
+
     /// Itself or the field within it that has this id.
     fn find(&self, id: ColumnId) -> Option<&Self> {
         match &self.kind {

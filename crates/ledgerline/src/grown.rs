@@ -1,18 +1,17 @@
 //! The columns that a write with `merge_schema` needs, before any commit has saved them.
 
-use std::collections::BTreeSet;
 use std::slice::from_ref;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, StructArray};
 use arrow::datatypes::{FieldRef, Fields};
 use futures::{TryStreamExt, stream};
-use ledgerline_data::{Shape, Spool, evolve, foreign, slices};
+use ledgerline_data::{Shape, Spool, evolve, foreign, slices, untyped};
 use ledgerline_format::Premise;
 use serde::{Deserialize, Serialize};
 
 use crate::draft::omissions::NOTES_COLUMN;
-use crate::{Definition, Missing, Result, Rows, invalid};
+use crate::{Definition, Missing, Result, Rows};
 
 /// A definition to write by, and the saved one that it was made from.
 ///
@@ -60,9 +59,10 @@ impl Grown {
 /// A write's rows, taken to their end so that all their columns are known before a file is written.
 pub(crate) struct Gathered {
     spool: Spool,
+    /// Those of each batch that have types.
     pub columns: Vec<Fields>,
-    /// The names of those that have no type.
-    untyped: BTreeSet<String>,
+    /// The same, with those that have none.
+    given: Vec<Fields>,
 }
 
 impl Gathered {
@@ -70,21 +70,18 @@ impl Gathered {
     pub async fn of(rows: &mut Rows, deleted: Option<&str>) -> Result<Self> {
         let is_column = |field: &&FieldRef| {
             let name = field.name().as_str();
-            !field.data_type().is_null() && name != NOTES_COLUMN && Some(name) != deleted
+            name != NOTES_COLUMN && Some(name) != deleted
         };
-        let (mut spool, mut columns, mut untyped) = (Spool::default(), Vec::new(), BTreeSet::new());
+        let (mut spool, mut given) = (Spool::default(), Vec::new());
         while let Some(batch) = rows.batches.try_next().await? {
             ledgerline_data::RangeIndex::refuse(batch.schema_ref())?;
-            let given = batch.schema_ref().fields().iter();
-            let nulls = given.clone().filter(|field| field.data_type().is_null());
-            untyped.extend(nulls.map(|field| field.name().clone()));
-            let fields = given.filter(is_column).cloned().collect();
-            if columns.last() != Some(&fields) {
-                columns.push(fields);
+            let fields = batch.schema_ref().fields().iter().filter(is_column).cloned().collect();
+            if given.last() != Some(&fields) {
+                given.push(fields);
             }
             slices(&batch).filter(|it| it.num_rows() > 0).try_for_each(|it| spool.push(it))?;
         }
-        Ok(Self { spool, columns, untyped })
+        Ok(Self { spool, columns: given.iter().map(untyped::typed).collect(), given })
     }
 
     /// A name that they give would be added again if its field lost it. A null that is left out for
@@ -93,26 +90,21 @@ impl Gathered {
         let is_given = |name: &str| self.columns.iter().any(|it| it.find(name).is_some());
         let given = grown.saved.fields.iter().filter(|column| is_given(&column.name));
         let fields = given.flat_map(|column| evolve::all_fields(from_ref(column)));
-        let is_left_out = |name: &&String| {
-            missing == Missing::Keep && grown.definition.fields.iter().all(|it| it.name != **name)
-        };
+        let shape = grown.shape();
+        let kept = self.given.iter().filter(|_| missing == Missing::Keep);
+        let left_out = kept.flat_map(|it| untyped::unknown(it, shape.schema().fields()));
         Premise {
             named: fields.map(|field| (field.id, grown.saved.revision)).collect(),
-            no_column: self.untyped.iter().filter(is_left_out).cloned().collect(),
+            no_column: left_out.collect(),
             ..Premise::default()
         }
     }
 
-    /// The rows again. A new column with no type has only nulls, so it is left out.
+    /// The rows again. A new column or field with no type has no value, so it is left out.
     pub fn rows(self, shape: Shape) -> Rows {
         let trim = move |batch: RecordBatch| {
-            let is_kept = |at: &usize| {
-                let field = batch.schema_ref().field(*at);
-                !field.data_type().is_null() || shape.column(field.name()).is_ok()
-            };
-            batch
-                .project(&Vec::from_iter((0..batch.num_columns()).filter(is_kept)))
-                .map_err(invalid)
+            untyped::trimmed(&StructArray::from(batch), shape.schema().fields())
+                .map(RecordBatch::from)
         };
         Rows::stream(stream::iter(self.spool.batches().map(move |batch| trim(batch?))))
     }

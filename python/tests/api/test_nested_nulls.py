@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from conftest import command
+from refusals import refused, refused_case
 
 # How each holds a field, and a value of that field.
 HOLDERS = {
@@ -172,11 +173,7 @@ def test_a_null_in_a_required_part_is_refused(lake, points, folder, tmp_path, na
     assert points.version() == 1
 
 
-@pytest.mark.xfail(
-    raises=ll.InvalidInputError,
-    strict=True,
-    reason="journal/bugs/valid-queries-that-are-refused.md",
-)
+@refused("Cannot cast to FixedSizeList(2)")
 def test_sql_stores_a_null_list_as_a_fixed_one_with_another_within(lake):
     values = [None, [{"pair": [1, 2]}]]
     lake.create_table("free", pa.table({"v": values}).schema).append({"v": values})
@@ -186,30 +183,21 @@ def test_sql_stores_a_null_list_as_a_fixed_one_with_another_within(lake):
     assert table.scan().to_arrow()["v"].to_pylist() == values
 
 
-@pytest.mark.xfail(
-    raises=ll.InvalidInputError,
-    strict=True,
-    reason="journal/bugs/valid-queries-that-are-refused.md",
-)
 @pytest.mark.parametrize(
     "condition",
     [
-        "(MAP {1: 7})[id] = 7",
-        "{'a': id, 'b': 2} = (1, 2)",
-        "array_has(free, '1')",
-        "array_remove([{'a': id}], {'a': 1}) = []",
-        "map_extract(MAP {1: 7}, id = 1) = [7]",
+        refused_case("(MAP {1: 7})[id] = 7", "arguments to be scalars"),
+        refused_case("{'a': id, 'b': 2} = (1, 2)", "Unsupported CAST from Struct"),
+        refused_case("array_has(free, '1')", "Failed to coerce arguments"),
+        refused_case("array_remove([{'a': id}], {'a': 1}) = []", "Nested comparison"),
+        refused_case("map_extract(MAP {1: 7}, id = 1) = [7]", "cast the Boolean"),
     ],
 )
 def test_a_condition_on_parts_that_duckdb_answers_is_not_refused(points, condition):
     assert points.scan(where=condition).count() == 1
 
 
-@pytest.mark.xfail(
-    raises=ll.InvalidInputError,
-    strict=True,
-    reason="journal/bugs/valid-queries-that-are-refused.md",
-)
+@refused("Unsupported CAST from Map")
 def test_sql_casts_a_map_of_structs(lake):
     kind = pa.map_(pa.int32(), pa.struct({"a": pa.int64()}))
     table = lake.create_table("maps", pa.schema({"v": kind}))
@@ -217,11 +205,7 @@ def test_sql_casts_a_map_of_structs(lake):
     assert table.scan().to_arrow()["v"].to_pylist() == [[(1, {"a": 2})]]
 
 
-@pytest.mark.xfail(
-    raises=ll.InvalidInputError,
-    strict=True,
-    reason="journal/bugs/valid-queries-that-are-refused.md",
-)
+@refused("cast the non-recursive term")
 @pytest.mark.parametrize(
     ("first", "then"), [("many", "array_append(v, id)"), ("one", "{'item': id::DOUBLE}")]
 )

@@ -1,6 +1,5 @@
 """A `UUID` among Python's values is not taken for its text where bytes are meant."""
 
-from contextlib import suppress
 from uuid import UUID
 
 import ledgerline as ll
@@ -40,12 +39,38 @@ def test_a_uuid_after_bytes_is_refused(lake, form):
     assert table.version() == 1
 
 
-@pytest.mark.xfail(reason="a nested UUID is passed as text", raises=AssertionError, strict=True)
-def test_a_frames_nested_uuids_match_their_bytes_or_are_refused(lake):
-    table = filled(lake)
-    with suppress(ll.InvalidInputError):
-        lake.sql(DELETE_OTHERS.format("unnest(k)"), tables={"f": {"k": [[ONE, TWO]]}})
-    assert table.scan().count() == 2
+@pytest.mark.parametrize("kind", ["BYTEA", "UUID", "TEXT"])
+@pytest.mark.parametrize(
+    "form", [dict, pd.DataFrame, lambda it: pd.DataFrame(it).to_dict("records")]
+)
+@pytest.mark.parametrize(
+    "keys, values",
+    [
+        ("unnest(k)", [[ONE], None, [], [None, TWO]]),
+        ("k.u", [{"u": ONE, "n": "a"}, None, {"u": TWO}]),
+        ("k[1]['u'][1]", [[{"u": [ONE]}], [None], [{"u": [TWO]}, {"u": None}]]),
+        ("k", [str(ONE), TWO]),
+    ],
+)
+def test_a_frames_uuids_match_at_any_depth(lake, kind, form, keys, values):
+    lake.sql(f"CREATE TABLE t (k {kind})")
+    stored = [it if kind != "TEXT" else str(it) for it in (ONE, TWO, UUID(int=3))]
+    lake.table("t").append({"k": stored})
+    given = f"SELECT u FROM (SELECT {keys} AS u FROM f) s WHERE u IS NOT NULL"
+    lake.sql(f"DELETE FROM t WHERE k NOT IN ({given})", tables={"f": form({"k": values})})
+    assert lake.table("t").scan().count() == 2
+
+
+def test_nested_uuids_still_go_into_lists_of_text(lake):
+    lake.sql("CREATE TABLE t (k TEXT[])")
+    lake.table("t").append({"k": [[ONE]]})
+    lake.sql("INSERT INTO t SELECT k FROM f", tables={"f": {"k": [[ONE]]}})
+    assert lake.table("t").scan().to_arrow()["k"].to_pylist() == [[str(ONE)]] * 2
+
+
+def test_a_frame_with_uuids_beside_other_text_is_refused(lake):
+    with pytest.raises(ll.InvalidInputError, match="'k' has both UUIDs and other text"):
+        lake.sql("FROM f", tables={"f": {"k": [[ONE, "oslo"]]}})
 
 
 def test_duckdb_joins_relations_on_a_uuid(lake):

@@ -137,7 +137,9 @@ def test_a_program_s_own_handler_runs_once_and_its_exception_arrives(handlers):
 
 
 @pytest.mark.xfail(
-    reason="the handler cannot run, so nothing says what one press means", strict=False
+    reason="the handler cannot run, so nothing says what one press means",
+    raises=pytest.RaisesExc(AssertionError, match="the query ran on"),
+    strict=False,
 )
 def test_a_program_s_own_handler_stops_what_duckdb_pulls():
     program = """
@@ -149,6 +151,7 @@ def test_a_program_s_own_handler_stops_what_duckdb_pulls():
             os.kill(os.getpid(), signal.SIGINT)
             while time.process_time() < start + 5:
                 time.sleep(0.01)
+            os.write(2, b"the query ran on")
             os._exit(1)
         rows, start = lake.sql(sys.argv[1]), time.process_time()
         threading.Thread(target=press, daemon=True).start()

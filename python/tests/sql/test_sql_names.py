@@ -5,6 +5,7 @@ from collections import Counter
 import duckdb
 import ledgerline as ll
 import pytest
+from refusals import refused, refused_case
 
 TABLES = """
     CREATE TABLE a (k INT, x INT);
@@ -187,54 +188,124 @@ def test_a_correlated_subquery_that_gives_a_second_row_is_an_error(lake):
         lake.sql("UPDATE b SET y = (SELECT x FROM a WHERE a.k = b.k)")
 
 
-# Not strict, since an optimised build answers the scalar subquery with groups.
-@pytest.mark.xfail(
-    strict=False,
-    raises=ll.InvalidInputError,
-    reason="journal/bugs/valid-queries-that-are-refused.md",
-)
+# Two are not strict, since an optimised build may answer a scalar subquery with groups.
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT (SELECT count(*) FROM a WHERE c.z > 7) FROM c",
-        "SELECT z FROM c WHERE EXISTS (SELECT k FROM a WHERE c.z > 7 GROUP BY ROLLUP (k))",
-        "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM a LEFT JOIN "
-        "(SELECT DISTINCT k FROM b WHERE b.k = c.k) s ON a.k = s.k)",
-        "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM b, "
-        "(SELECT DISTINCT x FROM a WHERE a.k < c.k) s WHERE b.k = c.k)",
-        "SELECT (SELECT max(x) FROM a JOIN b ON a.k < b.k AND c.z > 7 WHERE b.k = c.k "
-        "GROUP BY b.k) FROM c",
-        "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM a, b WHERE a.k = c.k "
-        "AND b.k IN (SELECT k FROM a))",
-        "SELECT (SELECT max(y) FROM b WHERE b.k = c.k GROUP BY b.k, y) FROM c",
-        "SELECT z FROM c WHERE z < ALL (SELECT x FROM a WHERE a.k = c.k "
-        "QUALIFY row_number() OVER (ORDER BY x) = 1)",
-        "SELECT z FROM c WHERE EXISTS (WITH w AS (SELECT row_number() OVER (ORDER BY x) AS n "
-        "FROM a WHERE a.k = c.k) SELECT 1 FROM w u JOIN w v ON u.n = v.n)",
-        "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM a WHERE EXISTS "
-        "(SELECT 1 FROM b WHERE b.k = a.k AND b.k = c.k))",
-        "SELECT z FROM c JOIN b ON (SELECT min(x) FROM a WHERE a.k = c.k) > ANY (SELECT y FROM b)",
-        "WITH w AS (SELECT z FROM a, LATERAL (SELECT z FROM c WHERE c.k = a.k) s LIMIT 9) "
-        "SELECT * FROM (SELECT max(z) FROM w) w, w v",
-        "SELECT max(y) AS k FROM a JOIN b USING (k) GROUP BY x HAVING k > 2",
-        "SELECT (k + 1, x) FROM a",
-        "SELECT a.k FROM a JOIN b USING (k) GROUP BY ROLLUP (k)",
-        "MERGE INTO c USING b ON c.k = b.k WHEN NOT MATCHED THEN INSERT VALUES (k, y); "
-        "SELECT * FROM c",
-        "SELECT z FROM c WHERE EXISTS (SELECT x FROM a WHERE a.k = c.k UNION SELECT y FROM b)",
-        "SELECT z FROM c WHERE z IN (SELECT count(*) OVER () FROM a WHERE a.k < c.k)",
-        "SELECT z FROM c JOIN b ON y = (SELECT count(*) FROM a WHERE a.k = c.k)",
-        "SELECT z FROM c WHERE z < ANY (SELECT x FROM a WHERE a.k = c.k AND random() < 2)",
-        "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM (SELECT DISTINCT x FROM a WHERE a.k < c.k) s "
-        "WHERE x IN (SELECT y * 10 FROM b))",
-        "SELECT k FROM a JOIN b USING (k) GROUP BY ROLLUP (a.k)",
-        "SELECT DISTINCT ON (k) k, x + 1 FROM a ORDER BY k, 2",
-        "SELECT k AS p, k AS q FROM a UNION ALL SELECT 1, 2 FROM b ORDER BY p, q",
-        "SELECT -n FROM (SELECT rank() OVER (ORDER BY x) AS n FROM a) s",
-        "WITH RECURSIVE r AS (SELECT (SELECT count(*) FROM a WHERE a.k = c.k) AS n FROM c "
-        "UNION SELECT 1 FROM r WHERE n = 0) SELECT n FROM r",
-        "SELECT a.k AS p, a.x AS k, unnest([a.k, 1]) AS u FROM a",
-        "SELECT sum((k + x) * 2) AS p, sum(k + x * 2) AS q FROM a",
+        refused_case("SELECT (SELECT count(*) FROM a WHERE c.z > 7) FROM c", "ScalarSubquery"),
+        refused_case(
+            "SELECT z FROM c WHERE EXISTS (SELECT k FROM a WHERE c.z > 7 GROUP BY ROLLUP (k))",
+            "correlated aggregate is not supported",
+        ),
+        refused_case(
+            "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM a LEFT JOIN "
+            "(SELECT DISTINCT k FROM b WHERE b.k = c.k) s ON a.k = s.k)",
+            "expression Exists",
+        ),
+        refused_case(
+            "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM b, "
+            "(SELECT DISTINCT x FROM a WHERE a.k < c.k) s WHERE b.k = c.k)",
+            "@pulled_1",
+        ),
+        refused_case(
+            "SELECT (SELECT max(x) FROM a JOIN b ON a.k < b.k AND c.z > 7 WHERE b.k = c.k "
+            "GROUP BY b.k) FROM c",
+            "ScalarSubquery",
+            strict=False,
+        ),
+        refused_case(
+            "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM a, b WHERE a.k = c.k "
+            "AND b.k IN (SELECT k FROM a))",
+            "say whose it is",
+        ),
+        refused_case(
+            "SELECT (SELECT max(y) FROM b WHERE b.k = c.k GROUP BY b.k, y) FROM c",
+            "cannot contain non-correlated columns",
+            strict=False,
+        ),
+        refused_case(
+            "SELECT z FROM c WHERE z < ALL (SELECT x FROM a WHERE a.k = c.k "
+            "QUALIFY row_number() OVER (ORDER BY x) = 1)",
+            "draw or choose its rows twice",
+        ),
+        refused_case(
+            "SELECT z FROM c WHERE EXISTS (WITH w AS (SELECT row_number() OVER (ORDER BY x) AS n "
+            "FROM a WHERE a.k = c.k) SELECT 1 FROM w u JOIN w v ON u.n = v.n)",
+            "draw or choose its rows twice",
+        ),
+        refused_case(
+            "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM a WHERE EXISTS "
+            "(SELECT 1 FROM b WHERE b.k = a.k AND b.k = c.k))",
+            "only the query just around it",
+        ),
+        refused_case(
+            "SELECT z FROM c JOIN b ON (SELECT min(x) FROM a WHERE a.k = c.k) > "
+            "ANY (SELECT y FROM b)",
+            "before ANY or ALL",
+        ),
+        refused_case(
+            "WITH w AS (SELECT z FROM a, LATERAL (SELECT z FROM c WHERE c.k = a.k) s LIMIT 9) "
+            "SELECT * FROM (SELECT max(z) FROM w) w, w v",
+            "rename one",
+        ),
+        refused_case(
+            "SELECT max(y) AS k FROM a JOIN b USING (k) GROUP BY x HAVING k > 2",
+            "must be in GROUP BY",
+        ),
+        refused_case("SELECT (k + 1, x) FROM a", "supported in tuples"),
+        refused_case(
+            "SELECT a.k FROM a JOIN b USING (k) GROUP BY ROLLUP (k)", "write either k or a.k"
+        ),
+        refused_case(
+            "MERGE INTO c USING b ON c.k = b.k WHEN NOT MATCHED THEN INSERT VALUES (k, y); "
+            "SELECT * FROM c",
+            "Ambiguous reference",
+        ),
+        refused_case(
+            "SELECT z FROM c WHERE EXISTS (SELECT x FROM a WHERE a.k = c.k UNION SELECT y FROM b)",
+            "expression Exists",
+        ),
+        refused_case(
+            "SELECT z FROM c WHERE z IN (SELECT count(*) OVER () FROM a WHERE a.k < c.k)",
+            "expression InSubquery",
+        ),
+        refused_case(
+            "SELECT z FROM c JOIN b ON y = (SELECT count(*) FROM a WHERE a.k = c.k)",
+            "can only be used in Projection",
+        ),
+        refused_case(
+            "SELECT z FROM c WHERE z < ANY (SELECT x FROM a WHERE a.k = c.k AND random() < 2)",
+            "draw or choose its rows twice",
+        ),
+        refused_case(
+            "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM (SELECT DISTINCT x "
+            "FROM a WHERE a.k < c.k) s "
+            "WHERE x IN (SELECT y * 10 FROM b))",
+            "@pulled_1",
+        ),
+        refused_case(
+            "SELECT k FROM a JOIN b USING (k) GROUP BY ROLLUP (a.k)", "write either k or a.k"
+        ),
+        refused_case("SELECT DISTINCT ON (k) k, x + 1 FROM a ORDER BY k, 2", "No field named"),
+        refused_case(
+            "SELECT k AS p, k AS q FROM a UNION ALL SELECT 1, 2 FROM b ORDER BY p, q",
+            "SanityCheckPlan",
+        ),
+        refused_case(
+            "SELECT -n FROM (SELECT rank() OVER (ORDER BY x) AS n FROM a) s", "only supports signed"
+        ),
+        refused_case(
+            "WITH RECURSIVE r AS (SELECT (SELECT count(*) FROM a WHERE a.k = c.k) AS n FROM c "
+            "UNION SELECT 1 FROM r WHERE n = 0) SELECT n FROM r",
+            "field nullability differs",
+        ),
+        refused_case(
+            "SELECT a.k AS p, a.x AS k, unnest([a.k, 1]) AS u FROM a", "would be ambiguous"
+        ),
+        refused_case(
+            "SELECT sum((k + x) * 2) AS p, sum(k + x * 2) AS q FROM a",
+            "duplicate unqualified field",
+        ),
     ],
 )
 def test_what_duckdb_answers_is_not_refused(lake, query):
@@ -242,7 +313,7 @@ def test_what_duckdb_answers_is_not_refused(lake, query):
     assert Counter(rows(lake.sql(query).to_arrow())) == Counter(expected)
 
 
-@pytest.mark.xfail(strict=True, raises=ll.InvalidInputError, reason="it is cast before the filter")
+@refused("While casting struct field 'a'")
 def test_a_struct_is_not_cast_in_a_row_that_is_left_out(lake):
     lake.sql("CREATE TABLE s (i INT, v DOUBLE, l INT[])")
     lake.sql("INSERT INTO s VALUES (1, 1, [1]), (2, 'NaN'::DOUBLE, [2])")
@@ -251,7 +322,7 @@ def test_a_struct_is_not_cast_in_a_row_that_is_left_out(lake):
     assert rows(found) == [({"a": 1, "b": ["1"]},)]
 
 
-@pytest.mark.xfail(strict=True, raises=ll.InvalidInputError, reason="DuckDB refuses it too")
+@refused("expression Exists")  # DuckDB refuses it too.
 def test_a_subquery_may_read_the_outer_row_in_the_on_of_an_outer_join(lake):
     joined = "SELECT 1 FROM a LEFT JOIN b ON a.k = b.k AND b.k = c.k WHERE y > 1"
     assert rows(lake.sql(f"SELECT z FROM c WHERE EXISTS ({joined})").to_arrow()) == [(8,)]

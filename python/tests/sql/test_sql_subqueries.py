@@ -5,6 +5,7 @@ from collections import Counter
 import duckdb
 import ledgerline as ll
 import pytest
+from refusals import refused
 
 from sql.test_sql_names import TABLES, rows
 
@@ -179,7 +180,7 @@ def test_two_named_subqueries_of_one_name_are_not_taken_for_each_other(lake, inn
         lake.sql(f"{named} SELECT * FROM w u, w v, o")
 
 
-@pytest.mark.xfail(strict=True, raises=ll.InvalidInputError, reason="their uses are found by name")
+@refused("w names two WITH queries")
 @pytest.mark.parametrize("inner", ["w", "w JOIN w v USING (r)"])
 def test_two_named_subqueries_of_one_name_keep_their_own_draws(lake, inner):
     named = f"WITH o AS (WITH w AS ({DRAWN}) SELECT r FROM {inner}), w AS ({DRAWN})"

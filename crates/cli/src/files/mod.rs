@@ -81,10 +81,11 @@ impl Input {
         if schema.fields().is_empty() {
             return Err(self.source.bad("it is empty, and so names no columns"));
         }
-        Ok(schema)
+        Ok(foreign::nulls_as_text(&schema).into())
     }
 
     /// `known`, and after its own the columns and nested fields that only this file has.
+    /// Those that have no value in it have no type yet.
     pub async fn with_new_columns(&mut self, known: &Schema) -> Result<SchemaRef> {
         let own = self.columns(known).await?;
         foreign::check_spellings(known.fields(), own.fields())
@@ -92,9 +93,9 @@ impl Input {
         // Text must not be rounded for a column that this file widens.
         let yields: fn(&DataType, &DataType) -> bool = match self.kind {
             Kind::Parquet | Kind::Arrow => {
-                |a, b| (a, b) == (&DataType::Float32, &DataType::Float64)
+                |a, b| a.is_null() || (a, b) == (&DataType::Float32, &DataType::Float64)
             }
-            _ => |_, _| false,
+            _ => |known, _| known.is_null(),
         };
         Ok(Schema::new(foreign::union(known.fields(), own.fields(), yields)).into())
     }
@@ -105,7 +106,10 @@ impl Input {
         match self.kind {
             Kind::Csv(separator) => csv::schema(source, separator, dialect, table).await,
             Kind::Json => json::schema(source, dialect).await,
-            _ => Ok(foreign::for_new_table(&self.typed(table).await?.schema()).into()),
+            _ => {
+                Ok(ledgerline_data::extension::json_as_text(&self.typed(table).await?.schema())
+                    .into())
+            }
         }
     }
 
