@@ -67,6 +67,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [changes-by-key.md](changes-by-key.md): upserts that read nothing, and what it takes to keep every reader exact until they are resolved.
 - [partial-upserts.md](partial-upserts.md): keeping the columns that an upsert leaves out, with no read while they are empty and no feature.
 - [rows-of-one-key.md](rows-of-one-key.md): four fixes that kept the order of a doubled key's rows, and the refusal that replaced them.
+- [values-with-no-type.md](values-with-no-type.md): new columns that hold only nulls or empty lists, and other ordinary input that was refused.
 - [key-index.md](key-index.md): one row from fifty million in a few requests, by an index that names files and not versions.
 - [upkeep.md](upkeep.md): why resolves took nine seconds, what scans pay beside a stream, and where a maintainer still fell behind.
 - [resolving-from-memory.md](resolving-from-memory.md): why a heavy stream is resolved without the key index, and who slows the writers when upkeep is behind.

@@ -10,4 +10,5 @@
 
 **Test.** `python/tests/api/test_uuid_values.py`.
 
-**Open.** UUIDs within a frame's lists and structs are still text to SQL, which is right beside columns of UUIDs or text, and wrong beside plain bytes. To pass them as bytes would refuse the appends to lists of text that work today.
+**Then.** UUIDs within a frame's lists and structs were still text to SQL, which is wrong beside plain bytes. To pass them as bytes everywhere would have refused the appends to lists of text that work. A refusal was the plan, but SQL proved to handle nested UUIDs of Arrow's type beside bytes, UUIDs and text alike.
+So a frame for SQL gets that type back (`_uuids.py`), and only one that has UUIDs and other text in one place is refused.
