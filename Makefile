@@ -19,11 +19,22 @@ CORES := $(shell nproc)
 # The integration tests of Rust, by the names that `cargo test --test` takes.
 SUITES := $(wildcard $(foreach crate,bench crates/* testing/*,$(crate)/tests/*.rs $(crate)/tests/*/main.rs))
 SUITES := $(sort $(basename $(notdir $(SUITES:/main.rs=))))
+# Those that use sockets, other processes or the machine's clock.
+REAL_SUITES := api busy cloud cluster connections contract full_link http impostors listening replies rights run sessions volumes
+
+PROFILE ?= dev
+BUILT := $(TARGET)/$(PROFILE:dev=debug)
+CARGO_TEST := cargo test --locked --profile $(PROFILE) --workspace
+STAGES := $(MAKE) --output-sync --keep-going --no-print-directory PROFILE=optimised
+# A second run of a commit draws the same cases. The targets `check-*` draw new ones.
+TEST_SEED ?= $(shell echo $$((0x0$$(git rev-parse HEAD 2>/dev/null | cut -c1-5))))
+export TEST_SEED := $(TEST_SEED)
+export PROPTEST_RNG_SEED := $(TEST_SEED)
 
 .PHONY: build wheel check-wheel demo bench bench-peers bench-calls bench-queries bench-lineitem bench-spark bench-adopt bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway check-races check-losses check-subscribers check-openings check-backups check-veterans
-.PHONY: jvm test-jvm small-core compile packages test-units test-docs test-buckets
+.PHONY: test-simulated test-real jvm test-jvm small-core compile packages test-units test-docs test-buckets
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
 build:
@@ -104,10 +115,14 @@ bench/peers/.venv/ready: bench/peers/requirements.txt
 	$(@D)/bin/pip install --quiet --requirement $<
 	touch $@
 
-## Runs one stage for each four cores, and prints the output of each when it ends.
+## Builds, then runs all that goes by simulated time, and then the tests with real processes and clocks.
+## Those have the machine to themselves, since a starved server looks like a dead one.
 test:
-	$(MAKE) --jobs $$((($(CORES) + 3) / 4)) --output-sync --keep-going --no-print-directory \
-		test-python test-checks test-jvm test-engines lint test-rust
+	failed=0; \
+	$(STAGES) --jobs 4 develop packages engines $(MORE_ENGINES) $(JAVA25_HOME)/bin/java lint || failed=1; \
+	scripts/with-scratch $(STAGES) --jobs $$((($(CORES) + 3) / 4)) test-simulated || failed=1; \
+	scripts/with-scratch $(STAGES) --jobs $$((($(CORES) + 7) / 8)) test-checks test-jvm test-python test-engines test-real || failed=1; \
+	exit $$failed
 
 # Clippy has a folder of its own, so that it does not wait for the build.
 lint: .tools/ready small-core
@@ -123,21 +138,23 @@ small-core:
 	crates=$$(cargo tree --locked -p ledgerline -p ledgerline-bench -p ledgerline-jni --all-features --edges no-dev --prefix none) \
 		&& ! grep -E '^(datafusion|sqlparser)' <<<"$$crates"
 
-test-rust: $(SUITES:%=suite-%) test-units test-docs test-buckets
+test-rust: test-simulated test-real
+test-simulated: $(addprefix suite-,$(filter-out $(REAL_SUITES),$(SUITES))) test-docs
+test-real: $(REAL_SUITES:%=suite-%) test-units test-buckets
 
 suite-%: compile
-	time cargo test --locked --workspace --no-fail-fast --test $*
+	time $(CARGO_TEST) --no-fail-fast --test $*
 
 test-units: compile
-	time cargo test --locked --workspace --no-fail-fast --lib --bins
+	time $(CARGO_TEST) --no-fail-fast --lib --bins
 
 test-docs: compile
-	time cargo test --locked --workspace --no-fail-fast --doc
+	time $(CARGO_TEST) --no-fail-fast --doc
 
 test-buckets: develop packages
-	time scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored s3
-	time scripts/with-cluster cargo test --locked --workspace --test contract -- --ignored s3
-	time scripts/with-azurite cargo test --locked --workspace --test contract -- --ignored azure
+	time scripts/with-radosgw $(CARGO_TEST) --test contract -- --ignored s3
+	time scripts/with-cluster $(CARGO_TEST) --test contract -- --ignored s3
+	time scripts/with-azurite $(CARGO_TEST) --test contract -- --ignored azure
 	time scripts/with-azurite .tools/bin/pytest -m azure python/tests/storage/test_azure.py
 
 # No test may ask for the role of the machine that runs it.
@@ -151,11 +168,11 @@ test-python: develop engines packages
 	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native
 	time .tools/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal --durations 10
 
-## Lints the Java, and tests it against the debug library, and then each packaged jar alone.
+## Lints the Java, and tests it against the library as it is built, and then each packaged jar alone.
 ## Two runs of Maven must not download at once.
 test-jvm: compile packages | engines $(MORE_ENGINES)
-	time $(MAVEN) -Dnative=$(TARGET)/debug --threads 2 --fail-at-end spotless:check checkstyle:check test
-	time $(MAVEN) -Dnative=$(TARGET)/debug --threads 3 --fail-at-end -Pdist -Ddist=$(TARGET)/jars \
+	time $(MAVEN) -Dnative=$(BUILT) -Dscratch=$(or $(TMPDIR),/tmp) --threads 2 --fail-at-end spotless:check checkstyle:check test
+	time $(MAVEN) -Dnative=$(BUILT) -Dscratch=$(or $(TMPDIR),/tmp) --threads 3 --fail-at-end -Pdist -Ddist=$(TARGET)/jars \
 		-Dtest=none -Dsurefire.failIfNoSpecifiedTests=false verify
 
 ## Trino, Iceberg's sink for Kafka Connect, and its compatibility kit.
@@ -265,14 +282,14 @@ check-bundle:
 # Building the tests too gives every crate the features that `cargo test` asks for, so that
 # DataFusion is compiled once. Clippy checks the examples, which need not be linked.
 compile:
-	time cargo build --locked --workspace --lib --bins --tests
+	time cargo build --locked --profile $(PROFILE) --workspace --lib --bins --tests
 
 ## A debug build in .tools, apart from .venv.
 develop: compile .tools/ready
 	rm -f .tools/bin/ledgerline
 	printf '#!$(CURDIR)/.tools/bin/python\nfrom ledgerline_command import main\nmain()\n' > .tools/bin/ledgerline
 	chmod +x .tools/bin/ledgerline
-	ln -sf $(TARGET)/debug/$(LIBRARY) python/ledgerline/_native.abi3.so
+	ln -sf $(BUILT)/$(LIBRARY) python/ledgerline/_native.abi3.so
 
 format: .tools/ready
 	cargo fmt --all

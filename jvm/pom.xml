@@ -22,6 +22,8 @@
     <repository>${project.basedir}/../..</repository>
     <!-- The folder with libledgerline_jni.so. -->
     <native>${repository}/target/debug</native>
+    <!-- Where the tests keep their lakes, brokers and databases. -->
+    <scratch>${java.io.tmpdir}</scratch>
     <dist>${repository}/dist</dist>
     <dist.jar>${dist}/${project.artifactId}-${project.version}.jar</dist.jar>
     <dist.skip>true</dist.skip>
@@ -79,7 +81,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED -Xmx2g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:ActiveProcessorCount=4</argLine>
+            <argLine>-Djava.io.tmpdir=${scratch} --add-opens=java.base/java.nio=ALL-UNNAMED -Xmx2g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:ActiveProcessorCount=4</argLine>
             <forkCount>3</forkCount>
             <systemPropertyVariables>
               <ledgerline.library>${native}/libledgerline_jni.so</ledgerline.library>

@@ -1,6 +1,8 @@
 //! The shipped relay, with its requests counted.
 
-use anyhow::Result;
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result};
 use ledgerline_relay::http::Args;
 use ledgerline_relay::roster;
 use ledgerline_serve::{Listen, terminated};
@@ -11,7 +13,13 @@ use crate::workload::Victim;
 
 pub async fn serve(process: &Process) -> Result<()> {
     let host = process.plan.host.as_str();
-    let listen = std::net::TcpListener::bind((host, 0))?.local_addr()?.to_string();
+    let address = tokio::net::lookup_host((host, 0)).await?.find(SocketAddr::is_ipv4);
+    let address = address.with_context(|| format!("{host} has no IPv4 address"))?;
+    // While this socket lasts, the system gives its port to nobody else.
+    let holder = tokio::net::TcpSocket::new_v4()?;
+    holder.set_reuseaddr(true)?;
+    holder.bind(address)?;
+    let listen = holder.local_addr()?.to_string();
     let address = format!("http://{listen}");
     let listen = Listen { listen, ..Listen::loopback() };
     let args = Args { listen, advertise: Some(address.clone()) };

@@ -79,7 +79,7 @@ def test_sparks_times_are_imported_into_columns_with_a_zone(lake, tmp_path):
 
 def test_frames_that_are_spread_over_many_partitions_give_each_one_row_group(lake):
     """Kept apart, their pieces of a row or two would take more room than a writer has."""
-    draw, names = np.random.default_rng().integers, [f"c{at}" for at in range(60)]
+    draw, names = np.random.default_rng(0).integers, [f"c{at}" for at in range(60)]
     frames = [pa.table({name: draw(0, 50, 100) for name in names}) for _ in range(500)]
     table = lake.create_table("t", frames[0].schema, partition_by=["c0"])
     table.append(iter(frames))

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 import random
 import re
 import signal
@@ -75,7 +76,7 @@ def found(lake):
 
 @pytest.mark.parametrize("has_relay", [False, True])
 def test_it_gives_duckdbs_answer_whenever_it_is_killed(lake, folder, tmp_path, has_relay):
-    seed, sent, errors = random.randrange(1 << 32), [], tmp_path / "errors"
+    seed, sent, errors = int(os.environ.get("TEST_SEED", "0")), [], tmp_path / "errors"
     print("seed", seed)
     chance = random.Random(seed)
     with contextlib.ExitStack() as stack:

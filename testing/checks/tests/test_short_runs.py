@@ -1,5 +1,6 @@
 """The short form of each check, with real processes."""
 
+import os
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -46,6 +47,7 @@ RUNS = {
 def test_short_run(check):
     verb = next(filter(check.startswith, ["store", "losses", "sequences"]), "lake")
     command = [sys.executable, "-m", "testing.checks", verb, *RUNS[check].split()]
+    command += ["--seed", os.environ.get("TEST_SEED", "0")]
     assert subprocess.run(command, cwd=ROOT).returncode == 0
 
 
