@@ -229,7 +229,8 @@ class Lake:
 
         It holds no write without those before it. At a time, the names are those of that time.
         With `barrier`, the order of other processes' writes does not rest on their clocks. If the
-        tables are changing, that takes the right to write, and holds up their writers once.
+        tables are changing, that takes the right to write, and holds up their writers once. It is
+        refused in a backup, and if over 100 of them keep changing.
         """
         names = None if tables is None else _convert.names(tables)
         if barrier:

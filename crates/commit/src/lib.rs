@@ -41,6 +41,7 @@ mod undrop;
 mod worker;
 mod writer;
 
+pub use barrier::NoBarrier;
 pub use commit::{Edit, MOST_LISTED_BYTES, Saved, explain};
 pub use committer::{Committer, Orders, Setback, Stance, Tactics, write_time};
 pub use inspect::Inspection;

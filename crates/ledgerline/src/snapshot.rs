@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledgerline_format::is_valid_name;
 use ledgerline_log::{Cut, View};
 
-use crate::{Error, Lake, Result, Table, TableView, Time, Version, invalid};
+use crate::{Error, Lake, NoBarrier, Result, Table, TableView, Time, Version, invalid};
 
 /// One version of each of several tables. A transaction is in all of them or in none,
 /// and no commit is in it without those that came before.
@@ -30,9 +30,18 @@ impl Lake {
     /// The latest, in the true order of other processes' writes, whatever their clocks say.
     ///
     /// If its tables are changing, it needs the right to write, and holds up their writers once.
-    /// It goes by dates in a backup, and if over 100 of them keep changing.
+    /// It is refused in a backup, and if over 100 of them keep changing.
     pub async fn snapshot_at_barrier(&self, names: Option<&[String]>) -> Result<Snapshot> {
         Ok(self.snapshot_of(self.writer().snapshot_at_barrier(names).await?))
+    }
+
+    /// The same, or else a snapshot that goes by dates like any other, with the reason.
+    pub async fn snapshot_trying_barrier(
+        &self,
+        names: Option<&[String]>,
+    ) -> Result<(Snapshot, Option<NoBarrier>)> {
+        let (views, why) = self.writer().snapshot_trying_barrier(names).await?;
+        Ok((self.snapshot_of(views), why))
     }
 
     fn snapshot_of(&self, views: BTreeMap<String, View>) -> Snapshot {

@@ -49,6 +49,7 @@ def test_the_commands(table, folder, monkeypatch):
     table.append(rows(1))
     pin = run_json("pin", "close", "shipments", "--ttl", "7d")
     table.delete("true")
+    assert pin.pop("by_dates") is False
     assert run_json("pins") == [pin]
     assert run_json("scan", "shipments", "--pin", "close", "--count") == {"version": 1, "rows": 1}
     assert run_json("restore", "shipments", "--pin", "close")["version"] == 3

@@ -26,12 +26,19 @@ pub struct Pin {
 impl Pin {
     pub async fn run(self, context: &Context) -> Result<()> {
         let tables = Some(self.tables.as_slice()).filter(|tables| !tables.is_empty());
-        let snapshot = match self.as_of {
-            Some(_) => context.lake()?.snapshot(tables, self.as_of).await?,
-            None => context.lake()?.snapshot_at_barrier(tables).await?,
+        let (snapshot, no_barrier) = match self.as_of {
+            Some(_) => (context.lake()?.snapshot(tables, self.as_of).await?, None),
+            None => context.lake()?.snapshot_trying_barrier(tables).await?,
         };
         let pin = snapshot.pin(&self.name, self.ttl).await?;
-        context.print_saved(to_json(&pin), to_grid(&[pin]))
+        let (mut json, mut text) = (to_json(&pin), to_grid(&[pin]));
+        json["by_dates"] = (self.as_of.is_some() || no_barrier.is_some()).into();
+        if let Some(why) = no_barrier {
+            text += &format!(
+                "\nIt goes by the commits' dates, since {why}. Every transaction in it is whole."
+            );
+        }
+        context.print_saved(json, text)
     }
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_commit::NoBarrier;
 use ledgerline_kit::{World, on_each_seed, simulate};
 use ledgerline_relay::Via;
 use tokio::time::sleep;
@@ -89,6 +90,41 @@ async fn it_is_refused_while_tables_keep_coming_unless_its_own_are_named() {
         all.map(|it| it.len())
     );
     assert_eq!(reader.writer.snapshot_at_barrier(Some(&names)).await.unwrap().len(), 2);
+}
+
+/// Tries both kinds of snapshot of 160 tables, whose pairs are written in turn by so many streams.
+async fn snapshots_of_many_tables(streams: usize) -> Option<NoBarrier> {
+    let world = World::new(Profile::S3, 1);
+    let _relay = world.start_relay("relay").await;
+    let (maker, reader) = (world.process(Via::Relay), world.process(Via::Relay));
+    let names = Vec::from_iter((0..160).map(|number| format!("t{number:03}")));
+    let tables = join_all(names.iter().map(|name| maker.create(name))).await;
+    for share in tables.chunks(tables.len() / streams) {
+        let (writer, share) = (world.process(Via::Relay), share.to_vec());
+        tokio::spawn(async move {
+            for pair in share.chunks(2).cycle() {
+                writer.append(pair).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(500)).await;
+            }
+        });
+    }
+    let refusal = reader.writer.snapshot_at_barrier(None).await.err().unwrap().to_string();
+    assert!(refusal.contains("no barrier can be had"), "{refusal}");
+    let (views, why) = reader.writer.snapshot_trying_barrier(None).await.unwrap();
+    assert_eq!(views.len(), names.len());
+    let mut appends = Vec::new();
+    for view in views.values() {
+        appends.push(view.files(&ledgerline_format::Filter::ALL).await.unwrap().len());
+    }
+    assert!(appends.iter().any(|count| *count > 0));
+    assert!(appends.chunks(2).all(|pair| pair[0] == pair[1]), "{appends:?}");
+    why
+}
+
+#[test]
+fn where_no_barrier_can_be_had_a_snapshot_is_refused_or_says_that_it_goes_by_dates() {
+    assert_eq!(simulate(snapshots_of_many_tables(1)), Some(NoBarrier::Restless));
+    assert_eq!(simulate(snapshots_of_many_tables(80)), Some(NoBarrier::ManyBusyTables));
 }
 
 #[tokio::test(start_paused = true)]
