@@ -118,7 +118,7 @@ def main() -> None:
             for call in ("first", "again"):
                 lake = ll.open(f"{home}/lake", create=True, allow_imports=[home])
                 began, used = time.perf_counter(), time.process_time()
-                report = lake.adopt(f"{name}{repeat}", place)
+                report = lake.adopt(f"{name}{repeat}", place, trust_listing=True)
                 took, used = time.perf_counter() - began, time.process_time() - used
                 print(f"{name:8}{call:6}{took:7.2f} s, {used:6.1f} s of processor time", flush=True)
                 assert report.rows == given.files * given.rows

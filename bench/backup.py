@@ -94,7 +94,7 @@ def main() -> None:
         subprocess.run([arguments.runner, "prepare", *choice], check=True)
         work = ["work", *choice, f"--seed={random.getrandbits(32)}", f"--start={time.time() + 5}"]
         follow = ["ledgerline", *place, "backup", away["lake"] + "-copy", "--follow"]
-        follow += [f"--to-storage-option={key}={value}" for key, value in options(away).items()]
+        os.environ.update({f"LEDGERLINE_TO_{key.upper()}": it for key, it in options(away).items()})
         away["lake"] += "-copy"
         with subprocess.Popen([arguments.runner, *work, "--out", out], text=True) as run:
             if arguments.mode == "kills":

@@ -27,7 +27,6 @@ from ._transaction import Transaction
 from .errors import InvalidInputError
 
 _PATIENCE_AT_CLOSE = timedelta(seconds=3)
-_TABLES_IN_PICKLE = 8
 _lakes: weakref.WeakSet[Lake] = weakref.WeakSet()
 
 
@@ -73,7 +72,9 @@ def open(
     places = None if allow_imports is None else [os.fspath(place) for place in allow_imports]
     patience = _convert.optional_span("timeout", timeout)
     sizes = [None if size is None else str(size) for size in (cache, memory_limit)]
-    lake = Lake(os.path.expanduser(uri), create, options, via, patience, hedge, places, *sizes)
+    lake = Lake(
+        None, os.path.expanduser(uri), create, options, via, patience, hedge, places, *sizes
+    )
     if create or lake._handle.address().startswith("/"):
         lake._handle.ready()
         # A copy in another process must not start a second lake if this one's volume has gone.
@@ -90,17 +91,18 @@ class Lake:
     """A handle on a lake, made by `open`. Keep it: it holds connections and caches.
 
     Threads may share it. After a fork or a pickle it opens itself again; its pickle includes its
-    storage options, and refuses to work where the variables lead to another lake.
+    storage options and proxies, and refuses to work where the variables name another endpoint.
     """
 
-    def __init__(self, uri: str, create: bool | None, *options: Any) -> None:
+    def __init__(
+        self, way_out: dict[str, str | None] | None, uri: str, create: bool | None, *options: Any
+    ) -> None:
         self._create, self._options = create, options
-        self._opened = os.getpid(), _native.Lake(None, uri, create, *options)
+        self._opened = os.getpid(), _native.Lake(way_out, uri, create, *options)
         self.uri = self._opened[1].uri()
         """Where it lies, with a trailing slash."""
-        # In a pickle's copy this is the original's, until the lake has proved to be the same.
-        self._destination = self._opened[1].destination()
-        self._known_tables: tuple[int, ...] = ()
+        # In a pickle's copy these are the original's.
+        self._endpoints = self._opened[1].endpoints()
         _lakes.add(self)
 
     def create_table(
@@ -258,6 +260,7 @@ class Lake:
         *,
         only_new: bool = False,
         trust_listing: bool = False,
+        trust_nulls: bool = False,
         labels: _convert.Labels | None = None,
     ) -> ImportReport:
         """Adds the Parquet files under a folder or an `s3://` prefix to a table, as one commit.
@@ -267,15 +270,17 @@ class Lake:
         `AlreadyExistsError`, or with `only_new` is passed over. Every row is decoded first, and a
         file that is damaged, is not Parquet or belongs to another table raises `InvalidInputError`.
 
-        `folder` may also be one file, or a list of files. A prefix is refused if the bucket's
-        listing lags, unless `trust_listing` states that it shows every file.
+        `folder` may also be one file, or a list of files. Outside Amazon S3, Google Cloud Storage
+        and Azure, a prefix needs `trust_listing`, which states that the listing shows every file.
+        Files in which Spark gives a column a default are refused while the table has nulls there,
+        unless `trust_nulls` states that those are true nulls.
         """
         if isinstance(folder, str | os.PathLike):
             place, files = os.fspath(folder), []
         else:
             place, files = None, [os.fspath(file) for file in folder]
         report = self._handle.import_files(
-            table, place, files, only_new, trust_listing, _convert.labels(labels)
+            table, place, files, only_new, trust_listing, trust_nulls, _convert.labels(labels)
         )
         return ImportReport(**json.loads(report))
 
@@ -287,6 +292,7 @@ class Lake:
         key: Iterable[str] | None = None,
         partition_types: Mapping[str, Any] | None = None,
         trust_listing: bool = False,
+        moved: bool = False,
         labels: _convert.Labels | None = None,
     ) -> AdoptReport:
         """Gives a table the rows of a Delta table, an Iceberg metadata file or a Hive-style folder.
@@ -294,7 +300,8 @@ class Lake:
         It makes one commit and copies no data, so the source's files must stay there unchanged.
         A missing table is created, with `key` if that is given. A later call catches up with the
         source, or raises `AlreadyExistsError` if the table has been changed in this lake. A source
-        that a table would misread raises `UnsupportedError`, which names the feature.
+        that a table would misread raises `UnsupportedError`, which names the feature. Another
+        address than the last may be a copy, so it is refused unless `moved` is set.
 
         For a Hive-style folder, `partition_types` overrules the types that are guessed from the
         names of its folders, and `trust_listing` is as for `import_files`.
@@ -308,6 +315,7 @@ class Lake:
             _convert.names(key or []),
             types,
             trust_listing,
+            moved,
             _convert.labels(labels),
         )
         return AdoptReport(**json.loads(report))
@@ -345,7 +353,7 @@ class Lake:
         options = given if storage_options is None else _as_text(storage_options)
         address = os.path.expanduser(uri)
         schemes = {_native.address(it).partition(":")[0] for it in (address, self.uri)}
-        is_alike = self._destination and len(schemes) == 1
+        is_alike = self._endpoints and len(schemes) == 1
         parent = self._handle if is_alike and storage_options is None else None
         place = _native.Lake(parent, address, False, options, *rest)
         rates = requests_per_second, bytes_per_second
@@ -389,8 +397,8 @@ class Lake:
         self.close()
 
     def __reduce__(self) -> tuple[type[Lake], tuple[Any, ...], dict[str, Any]]:
-        state = {"_destination": self._destination, "_known_tables": self._known_tables}
-        return Lake, self._to_reopen(), state
+        arguments = self._opened[1].way_out(), *self._to_reopen()
+        return Lake, arguments, {"_endpoints": self._endpoints}
 
     def __repr__(self) -> str:
         return f"<Lake {self.uri!r}>"
@@ -399,27 +407,17 @@ class Lake:
     def _handle(self) -> _native.Lake:
         if self._opened[0] != os.getpid():
             self._opened = os.getpid(), _native.Lake(self._opened[1], *self._to_reopen())
-        if self._destination != self._opened[1].destination():
-            self._require_same_lake(self._opened[1])
-        return self._opened[1]
-
-    def _require_same_lake(self, handle: _native.Lake) -> None:
-        # Another machine may have another way to the same store. Tables' ids are random.
-        if not (self._known_tables and handle.has_any_table(self._known_tables)):
+        # A copy of a lake has all its ids, so nothing but the endpoint tells the two apart.
+        if not self._opened[1].is_at(self._endpoints):
             raise InvalidInputError(
-                f"{self.uri} was pickled with another endpoint or account than the variables here "
+                f"{self.uri} was opened with another endpoint or account than the variables here "
                 "name, so this may be another lake: give the endpoint or account in "
                 "storage_options, or open the lake in this process"
             )
-        self._destination = handle.destination()
+        return self._opened[1]
 
     def _table(self, id: int, name: str) -> Table:
-        self._remember(id)
         return Table(self, id, name)
-
-    def _remember(self, id: int) -> None:
-        if id not in self._known_tables:
-            self._known_tables = (id, *self._known_tables)[:_TABLES_IN_PICKLE]
 
     def _to_reopen(self) -> tuple[Any, ...]:
         if self.uri.startswith("memory://"):

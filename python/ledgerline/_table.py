@@ -240,10 +240,6 @@ class Table(RowWrites[Commit]):
         saved = self._handle.upgrade()
         return None if saved is None else Commit._of(saved)
 
-    def __getstate__(self) -> dict[str, Any]:
-        self._lake._remember(self._id)
-        return self.__dict__
-
     def __repr__(self) -> str:
         return f"<Table {self.name!r} in {self._lake.uri!r}>"
 

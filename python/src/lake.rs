@@ -1,6 +1,7 @@
 //! Lakes, transactions and snapshots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::time::Duration;
 
 use ledgerline::{
@@ -9,6 +10,7 @@ use ledgerline::{
 use ledgerline_adopt::ImportOptions;
 use ledgerline_adopt::{AdoptOptions, adopt};
 use ledgerline_cli::Progress;
+use ledgerline_format::Site;
 use ledgerline_sql::Session;
 use pyo3::prelude::*;
 
@@ -28,7 +30,17 @@ pub struct Lake {
     /// A forked process opens the lake again by these.
     surroundings: Surroundings,
     /// Kept apart from `lake`, which a forked process may not touch.
-    destination: Option<u64>,
+    site: Site,
+}
+
+/// The variables that name a handle's proxies and certificates.
+type WayOut = BTreeMap<String, Option<OsString>>;
+
+/// What a handle takes from an earlier one.
+#[derive(FromPyObject)]
+enum Parent<'py> {
+    InMemory(PyRef<'py, Lake>),
+    Pickled(WayOut),
 }
 
 #[pymethods]
@@ -37,7 +49,7 @@ impl Lake {
     #[allow(clippy::too_many_arguments, reason = "they are Python's keywords")]
     fn new(
         py: Python<'_>,
-        parent: Option<&Self>,
+        parent: Option<Parent<'_>>,
         uri: &str,
         create: Option<bool>,
         storage_options: BTreeMap<String, String>,
@@ -56,15 +68,18 @@ impl Lake {
             Options { create, storage_options, allow_imports, via, timeout, hedge, ..defaults };
         let size = |text: Option<&str>| text.map(ledgerline::parse_size).transpose().map_err(raise);
         (options.cache, options.memory_limit) = (size(cache)?, size(memory_limit)?);
-        let surroundings = parent.map_or_else(Surroundings::now, |it| it.surroundings.clone());
+        let surroundings = match parent {
+            Some(Parent::InMemory(lake)) => lake.surroundings.clone(),
+            Some(Parent::Pickled(way_out)) => Surroundings::now().with_way_out(way_out),
+            None => Surroundings::now(),
+        };
         options.surroundings = Some(surroundings.clone());
         let threads = Threads::get(py)?;
         let _entered = threads.runtime.enter();
         // With the GIL held, as it is during a fork, so that a child finds nothing locked.
         options.share_with_handles_on(uri);
         let lake = run(py, async { ledgerline::Lake::open(uri, options) })?;
-        let destination = lake.site().endpoints.into_iter().reduce(|a, b| a ^ b);
-        Ok(Self { lake: Local::new(lake), threads, surroundings, destination })
+        Ok(Self { site: lake.site(), lake: Local::new(lake), threads, surroundings })
     }
 
     fn ready(&self, py: Python<'_>) -> PyResult<()> {
@@ -75,12 +90,16 @@ impl Lake {
         Ok(self.lake.get()?.uri())
     }
 
-    fn destination(&self) -> Option<u64> {
-        self.destination
+    fn endpoints(&self) -> BTreeSet<u64> {
+        self.site.endpoints.clone()
     }
 
-    fn has_any_table(&self, py: Python<'_>, ids: Vec<u64>) -> PyResult<bool> {
-        Ok(run(py, self.lake.get()?.tables())?.iter().any(|table| ids.contains(&table.id().0)))
+    fn is_at(&self, endpoints: BTreeSet<u64>) -> bool {
+        self.site.is_same(&Site { endpoints, ..self.site.clone() })
+    }
+
+    fn way_out(&self) -> WayOut {
+        self.surroundings.way_out()
     }
 
     fn address(&self) -> PyResult<&str> {
@@ -212,9 +231,11 @@ impl Lake {
         files: Vec<String>,
         only_new: bool,
         trust_listing: bool,
+        trust_nulls: bool,
         labels: Labels,
     ) -> PyResult<String> {
-        let options = ImportOptions { only_new, trust_listing, ..ImportOptions::default() };
+        let options =
+            ImportOptions { only_new, trust_listing, trust_nulls, ..ImportOptions::default() };
         let progress = Progress::new("importing").callback();
         let lake = self.labelled(labels)?;
         json(match folder {
@@ -236,12 +257,13 @@ impl Lake {
         key: Vec<String>,
         partition_types: &Capsule<'_>,
         trust_listing: bool,
+        moved: bool,
         labels: Labels,
     ) -> PyResult<String> {
         let partition_types =
             import_schema::<arrow::datatypes::Schema>(partition_types)?.fields().clone();
         let mut options =
-            AdoptOptions { partition_types, trust_listing, ..AdoptOptions::default() };
+            AdoptOptions { partition_types, trust_listing, moved, ..AdoptOptions::default() };
         options.table.key = key;
         let (lake, progress) = (self.labelled(labels)?, Progress::new("adopting").callback());
         json(run(py, adopt(&lake, table, source, &options, &progress))?)

@@ -17,6 +17,7 @@ mod inventory;
 mod misread;
 mod seal;
 mod settings;
+mod site;
 mod store;
 mod sync;
 mod vector;
@@ -46,6 +47,8 @@ pub struct AdoptOptions {
     pub partition_types: Fields,
     /// For a Hive-style folder: states that the bucket's listing shows every file already.
     pub trust_listing: bool,
+    /// States that the table's source has moved here. Otherwise this may be a copy, and is refused.
+    pub moved: bool,
     /// For the table, if it has to be created. Its partitions are the source's.
     pub table: TableOptions,
 }
@@ -140,13 +143,12 @@ async fn take_in(
     progress: &(dyn Fn(u64, u64) + Sync),
 ) -> Result<AdoptReport> {
     let earlier = before.definition();
-    if let Some(adoption) = earlier.and_then(|it| it.adoption.as_ref())
-        && adoption.source != inventory.source
-    {
-        let root = &adoption.root;
-        return Err(Error::AlreadyExists(format!("{name:?} adopted another table, at {root}")));
-    }
+    let site = site::note(store, &mut inventory)?;
+    site::check_source(name, earlier, &inventory, options.moved)?;
     let definition = define::definition(&mut inventory, earlier, &options.table)?;
+    if let Some(earlier) = earlier.filter(|_| !options.moved) {
+        site::check_unmoved(name, earlier, &site)?;
+    }
     let (definition, files) =
         inspect::inspect(store, &mut inventory, definition, earlier, progress).await?;
     inventory.warnings.extend(misread::judge(before, &definition, &files)?);

@@ -34,6 +34,10 @@ impl Memory {
 
 #[async_trait]
 impl Bucket for Memory {
+    fn lists_at_once(&self) -> bool {
+        true
+    }
+
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
         let mut object = self.objects.lock().get(key).cloned();
         if let (Some(Object { bytes, .. }), Some(range)) = (&mut object, range) {

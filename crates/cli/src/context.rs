@@ -10,6 +10,8 @@ use ledgerline_bucket::Objects;
 use crate::failure::Result;
 
 const PATIENCE_AT_EXIT: Duration = Duration::from_secs(3);
+/// Begins the name of a variable that holds a storage option of a backup's bucket.
+const OPTION_ELSEWHERE: &str = "LEDGERLINE_TO_";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options of every command")]
@@ -29,7 +31,7 @@ pub struct Context {
     /// Print JSON: one document on stdout, and a line for each log event or error on stderr.
     #[arg(long, global = true)]
     pub json: bool,
-    /// Credentials or an endpoint, as object_store names them. The AWS_* variables suffice.
+    /// An endpoint, a profile or another option, as object_store names it. Give secrets as variables.
     #[arg(long, global = true, value_name = "KEY=VALUE")]
     storage_option: Vec<String>,
     /// Read imported files only under these folders or prefixes [default: what the lake's
@@ -121,8 +123,13 @@ impl Context {
 
     /// A handle on another place, with these storage options or else with the lake's.
     pub fn elsewhere(&self, uri: &str, given: &[String]) -> Result<Lake> {
-        let given = if given.is_empty() { &self.storage_option } else { given };
-        let (storage_options, defaults) = (storage_options(given)?, Options::default());
+        let (mut options, defaults) = (storage_options(given)?, Options::default());
+        options.extend(std::env::vars_os().filter_map(|(name, value)| {
+            let key = name.to_str()?.strip_prefix(OPTION_ELSEWHERE)?.to_ascii_lowercase();
+            Some((key, value.to_string_lossy().into_owned()))
+        }));
+        let storage_options =
+            if options.is_empty() { storage_options(&self.storage_option)? } else { options };
         let timeout = self.timeout.unwrap_or(defaults.timeout);
         Ok(Lake::open(uri, Options { storage_options, timeout, ..defaults })?)
     }
@@ -158,8 +165,17 @@ impl Context {
 
 /// Not parsed by clap, which would repeat a mistyped secret in its error.
 fn storage_options(given: &[String]) -> Result<BTreeMap<String, String>> {
-    let options: Result<_, _> = given.iter().map(|text| pair(text)).collect();
-    Ok(options.map_err(|why| Error::InvalidInput(format!("--storage-option: {why}")))?)
+    let refuse = |why: &str| Error::InvalidInput(format!("--storage-option: {why}"));
+    let options: Result<BTreeMap<_, _>, _> = given.iter().map(|text| pair(text)).collect();
+    let options = options.map_err(refuse)?;
+    let has_password = |value: &str| ledgerline_bucket::refuse_credentials(value).is_err();
+    if options.iter().any(|(key, value)| crate::secrets::is_secret(key) || has_password(value)) {
+        Err(refuse(&format!(
+            "other users can read a command line: give credentials in the provider's variables, and \
+             a backup's in such as {OPTION_ELSEWHERE}SECRET_ACCESS_KEY"
+        )))?;
+    }
+    Ok(options)
 }
 
 pub fn pair(text: &str) -> Result<(String, String), &'static str> {

@@ -42,13 +42,9 @@ struct Arguments {
 ///
 /// If this were generic, every command would be compiled in the crate that calls it.
 pub fn main(words: Vec<OsString>) -> u8 {
-    let Arguments { mut context, command } = Arguments::try_parse_from(words)
-        .unwrap_or_else(|error| secrets::without_stray_word(error).exit());
-    let hidden = secrets::hide_from_other_users();
+    let Arguments { mut context, command } =
+        secrets::parse(words).unwrap_or_else(|error| error.exit());
     logging::start(command.log_filter(), context.json);
-    if cfg!(target_os = "linux") && hidden.is_err() {
-        tracing::warn!("other users can see this command's arguments: give secrets as variables");
-    }
     hush_damaged_files();
     if command.acts_for_others() {
         context.distrust_imports();

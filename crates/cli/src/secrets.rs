@@ -1,25 +1,46 @@
-//! Keeps the secrets of a command line out of its errors, and out of the list of processes.
+//! Keeps secrets off the command line, which every user of the machine can read, and out of its errors.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::ffi::OsString;
 
 use clap::error::{ContextKind, ContextValue, ErrorKind};
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Command, Parser};
 
-/// The options whose values may be secret.
-const SECRET: [&str; 6] = [
-    "--token",
-    "--read-token",
-    "--secret",
-    "--secret-access-key",
-    "--storage-option",
-    "--to-storage-option",
-];
-/// Where `/proc/self/stat` has `arg_start`, counted from the field after the program's name.
-const ARG_START: usize = 45;
+/// How the names of secret options end.
+const SECRET: [&str; 5] = ["token", "secret", "_key", "_base64", "password"];
+
+pub fn is_secret(option: &str) -> bool {
+    SECRET.iter().any(|ending| option.to_ascii_lowercase().ends_with(ending))
+}
+
+/// Takes a secret only from its variable.
+pub fn parse<T: Parser>(words: Vec<OsString>) -> Result<T, clap::Error> {
+    let mut command = T::command();
+    let mut given = command.try_get_matches_from_mut(words).map_err(without_stray_word)?;
+    if let Some(why) = misplaced(&command, &given) {
+        return Err(clap::Error::raw(ErrorKind::ValueValidation, why));
+    }
+    T::from_arg_matches_mut(&mut given).map_err(|error| error.format(&mut command))
+}
+
+fn misplaced(command: &Command, given: &ArgMatches) -> Option<String> {
+    let mut secrets = command
+        .get_arguments()
+        .filter(|it| it.is_hide_env_values_set() && is_secret(it.get_id().as_str()));
+    if let Some(it) = secrets
+        .find(|it| given.value_source(it.get_id().as_str()) == Some(ValueSource::CommandLine))
+    {
+        let (flag, variable) = (it.get_long()?, it.get_env()?.display());
+        return Some(format!(
+            "other users can read a command line: set {variable} in place of --{flag}\n"
+        ));
+    }
+    let (name, given) = given.subcommand()?;
+    misplaced(command.find_subcommand(name)?, given)
+}
 
 /// Takes a word that has no place in the command line out of the error about it.
-pub fn without_stray_word(mut error: clap::Error) -> clap::Error {
+fn without_stray_word(mut error: clap::Error) -> clap::Error {
     let is_option = |word: &ContextValue| word.to_string().starts_with('-');
     let stray = match error.kind() {
         ErrorKind::InvalidSubcommand => ContextKind::InvalidSubcommand,
@@ -34,27 +55,4 @@ pub fn without_stray_word(mut error: clap::Error) -> clap::Error {
     error.insert(stray, ContextValue::String("***".to_owned()));
     error.remove(ContextKind::Suggested);
     error
-}
-
-/// Overwrites secret values in the command line that Linux shows to every user of the machine.
-pub fn hide_from_other_users() -> io::Result<()> {
-    let shown = fs::read("/proc/self/cmdline")?;
-    let (mut masked, mut is_value) = (shown.clone(), false);
-    for word in masked.split_mut(|byte| *byte == 0) {
-        let name = word.iter().position(|byte| *byte == b'=').unwrap_or(word.len());
-        if std::mem::take(&mut is_value) {
-            word.fill(b'*');
-        } else if SECRET.iter().any(|option| option.as_bytes() == &word[..name]) {
-            is_value = name == word.len();
-            word.get_mut(name + 1..).unwrap_or_default().fill(b'*');
-        }
-    }
-    if masked == shown {
-        return Ok(());
-    }
-    let stat = fs::read_to_string("/proc/self/stat")?;
-    let fields = stat.rsplit(')').next().unwrap_or_default();
-    let start = fields.split_whitespace().nth(ARG_START).unwrap_or_default();
-    let start = start.parse().map_err(io::Error::other)?;
-    File::options().write(true).open("/proc/self/mem")?.write_all_at(&masked, start)
 }

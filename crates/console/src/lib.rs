@@ -28,8 +28,7 @@ pub struct Args {
     /// Where it listens.
     #[command(flatten)]
     pub listen: Listen,
-    /// What viewers must know. By default one is made up and printed. Set it by the variable:
-    /// other users can read a command line.
+    /// What viewers must know. By default one is made up and printed. Taken only from its variable.
     #[arg(long, env = "LEDGERLINE_CONSOLE_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
     /// What to do without one.

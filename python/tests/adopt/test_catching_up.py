@@ -7,7 +7,7 @@ import ledgerline as ll
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import ids
+from conftest import endpoint, ids, run_json
 from deltalake import DeltaTable, write_deltalake
 
 from adopt import iceberg_table, put
@@ -37,15 +37,46 @@ def test_an_older_copy_of_a_delta_table_does_not_take_a_table_backwards(lake, so
     write_deltalake(source, pa.table({"id": [2]}), mode="append")
     version = lake.adopt("t", source).version
     with pytest.raises(ll.InvalidInputError, match="version 1 of its source"):
-        lake.adopt("t", copy)
+        lake.adopt("t", copy, moved=True)
     assert lake.adopt("t", source).version == version
     assert ids(lake.table("t").scan()) == [1, 2]
 
     shutil.copytree(source, copy, dirs_exist_ok=True)
-    assert lake.adopt("t", copy).rows == 2
+    assert lake.adopt("t", copy, moved=True).rows == 2
     DeltaTable(copy).restore(0)
     lake.adopt("t", copy)
     assert ids(lake.table("t").scan()) == [1]
+
+
+@pytest.mark.parametrize("kind", ["delta", "iceberg", "hive"])
+def test_another_address_is_a_copy_until_the_source_is_said_to_have_moved(lake, source, kind):
+    rows, copy = pa.table({"id": [1]}), source.with_name("copy")
+    if kind == "iceberg":
+        theirs = iceberg_table(source, rows.schema)
+        theirs.append(rows)
+        path = theirs.metadata_location.removeprefix(str(source))
+    else:
+        write_deltalake(source, rows) if kind == "delta" else put(source / "a.parquet", rows)
+        path = ""
+    shutil.copytree(source, copy)
+    source.with_name("link").symlink_to(source)
+    version = lake.adopt("t", f"{source}{path}").version
+    with pytest.raises((ll.InvalidInputError, ll.AlreadyExistsError), match="--moved"):
+        lake.adopt("t", f"{copy}{path}")
+    assert lake.adopt("t", f"file://{source.with_name('link')}{path}").version == version
+    assert run_json("--lake", lake.uri, "adopt", "t", f"{copy}{path}", "--moved")["rows"] == 1
+    with pytest.raises((ll.InvalidInputError, ll.AlreadyExistsError), match="--moved"):
+        lake.adopt("t", f"{source}{path}")
+
+
+def test_a_source_at_another_endpoint_may_be_a_copy(folder, uri, proxy):
+    options = {"allow_http": "true", "region": "us-east-1", "endpoint": endpoint()}
+    write_deltalake(uri, pa.table({"id": [1]}), storage_options=options)
+    ll.open(folder).adopt("t", uri)
+    elsewhere = ll.open(folder, proxy(lambda _method, _path, forward: forward()))
+    with pytest.raises(ll.InvalidInputError, match="another endpoint"):
+        elsewhere.adopt("t", uri)
+    assert elsewhere.adopt("t", uri, moved=True).rows == elsewhere.adopt("t", uri).rows == 1
 
 
 def test_the_default_that_spark_gave_a_parquet_table_does_not_become_null(lake, source):
@@ -158,10 +189,7 @@ def test_catching_up_goes_on_once_the_96_bit_times_have_gone(lake, source):
         lake.adopt("t", source)
 
 
-@pytest.mark.parametrize(
-    "are_kept",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no footer is left"))],
-)
+@pytest.mark.parametrize("are_kept", [True, False])
 def test_listed_files_count_for_a_default_after_a_compaction(lake, source, are_kept):
     older = [put_as_spark(source / f"{it}.parquet", {"id": [it]}) for it in range(6)]
     for path in older:
@@ -178,10 +206,13 @@ def test_listed_files_count_for_a_default_after_a_compaction(lake, source, are_k
 
 
 @pytest.mark.parametrize("fate", ["kept", "deleted", "replaced"])
-def test_imports_with_nulls_go_on_after_earlier_files_were_rewritten(lake, source, fate):
+def test_nulls_need_the_users_word_once_the_earlier_files_were_rewritten(lake, source, fate):
     for day in range(3):
         path = put_as_spark(source / f"{day}.parquet", {"id": [1, 2], "state": ["shut", None]})
-        assert lake.import_files("t", [path]).rows == 2
+        if day:
+            with pytest.raises(ll.InvalidInputError, match="--trust-nulls"):
+                lake.import_files("t", [path])
+        assert lake.import_files("t", [path], trust_nulls=day > 0).rows == 2
         lake.table("t").overwrite(lake.table("t").scan().to_arrow())
         if fate == "deleted":
             path.unlink()
@@ -190,11 +221,13 @@ def test_imports_with_nulls_go_on_after_earlier_files_were_rewritten(lake, sourc
 
 
 @pytest.mark.parametrize("mending", ["UPDATE t SET state = 'open'", "DELETE FROM t"])
-def test_a_true_null_stops_no_import_once_the_older_files_are_deleted(lake, source, mending):
+def test_a_true_null_stops_no_import_that_is_told_of_it_once_the_older_files_are_deleted(
+    lake, source, mending
+):
     older = put_as_spark(source / "0.parquet", {"id": [1]})
     lake.import_files("t", [older])
     lake.table("t").overwrite(lake.table("t").scan().to_arrow())
     older.unlink()
     lake.sql(f"ALTER TABLE t ADD COLUMN state TEXT; {mending}; INSERT INTO t VALUES (9, NULL)")
     newer = put_as_spark(source / "1.parquet", {"id": [2], "state": ["shut"]})
-    assert lake.import_files("t", [newer]).rows == 1
+    assert lake.import_files("t", [newer], trust_nulls=True).rows == 1

@@ -41,7 +41,7 @@ def test_engines_read_adopted_tables(catalog):
     catalog.restart("--allow-imports", uri)
     places = {name: f"{uri}/{name}" for name in ("plain", "parted", "mapped", "hive")}
     for name, place in (places | {"iceberg": iceberg.metadata_location}).items():
-        catalog.lake.adopt(name, place)
+        catalog.lake.adopt(name, place, trust_listing=name == "hive")
         table = catalog.lake.table(name)
         catalog.check(name, table.scan())
         paths = [task.file.file_path for task in catalog.load(name).scan().plan_files()]
@@ -63,7 +63,7 @@ def test_the_catalog_notices_a_file_that_was_written_over(catalog):
     uri, numbers = f"{catalog.uri}-source", list(range(100_000))
     options = {"filesystem": catalog.store(), "compression": "none", "use_dictionary": False}
     pq.write_table(pa.table({"id": numbers}), f"{uri[5:]}/a.parquet", **options)
-    catalog.lake.adopt("t", uri)
+    catalog.lake.adopt("t", uri, trust_listing=True)
     catalog.restart("--allow-imports", uri)
     catalog.load("t")
     numbers[2] = 3

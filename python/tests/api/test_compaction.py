@@ -97,7 +97,7 @@ def test_import_from_another_prefix_of_a_bucket(cluster):
     pq.write_table(rows(1, 2), f"{status['bucket']}/old/a.parquet", filesystem=store)
     wait_until(lambda: store.get_file_info(FileSelector(f"{status['bucket']}/old", True)))
     lake = ll.open(f"s3://{status['bucket']}/lake")
-    lake.import_files("t", f"s3://{status['bucket']}/old")
+    lake.import_files("t", f"s3://{status['bucket']}/old", trust_listing=True)
     assert ids(lake.table("t").scan()) == [1, 2]
 
 
@@ -110,7 +110,7 @@ def test_a_file_is_imported_by_name_before_any_listing_shows_it(cluster, count):
     pq.write_table(data, path, filesystem=store, compression="none")
     lake = ll.open(f"s3://{status['bucket']}/lake")
     # A name that is no file's may be that of a folder which the listing hides.
-    with pytest.raises(ll.InvalidInputError, match="lags"):
+    with pytest.raises(ll.InvalidInputError, match="may lag"):
         ll.open(lake.uri, timeout=5).import_files("t", f"s3://{status['bucket']}/old/b.parquet")
     lake.import_files("t", f"s3://{path}")
     assert lake.table("t").scan().to_arrow().equals(data)

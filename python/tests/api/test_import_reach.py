@@ -72,7 +72,7 @@ def test_a_writer_cannot_make_a_reader_open_the_rest_of_its_bucket(shared_cluste
     pq.write_table(rows(1, 2), "corvid/closed/rows.parquet", filesystem=store)
     uri = "s3://corvid/beside"
     with ll.open(uri) as lake:
-        lake.import_files("t", "s3://corvid/opened")
+        lake.import_files("t", "s3://corvid/opened", trust_listing=True)
     assert ids(ll.open(uri).table("t").scan()) == [3, 4]
 
     # The writer names a file that it cannot read, and so cannot seal.

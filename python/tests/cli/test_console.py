@@ -81,8 +81,9 @@ def test_it_pages_searches_and_follows_new_commits(folder, lake, table, page):
         expect(newest).to_have_text("21")
 
 
-def test_it_asks_for_its_token(folder, table, page):
-    with Server("--lake", folder, "console", "--token", TOKEN) as console:
+def test_it_asks_for_its_token(folder, table, page, monkeypatch):
+    monkeypatch.setenv("LEDGERLINE_CONSOLE_TOKEN", TOKEN)
+    with Server("--lake", folder, "console") as console:
         page.goto(console.url)
         expect(page.locator("#login")).to_be_visible()
         assert table.name not in page.content()

@@ -6,7 +6,6 @@ import re
 import subprocess
 import sys
 import traceback
-from pathlib import Path
 
 import ledgerline as ll
 import pytest
@@ -57,9 +56,14 @@ def test_in_errors(uri, options):
     assert_hidden("".join(traceback.format_exception(raised.value)) + repr(raised.value))
 
     flags = [f"--storage-option={key}={value}" for key, value in options.items()]
-    code, text = output_of(command(), "--lake", uri, "--timeout", "0.2", *flags, "tables")
-    assert code in (2, 8) and "panicked" not in text, text
-    assert_hidden(text)
+    prefix = {"gs": "GOOGLE", "az": "AZURE_STORAGE"}.get(uri[:2], "AWS")
+    variables = {f"{prefix}_{key.upper()}": value for key, value in options.items()}
+    for words, given in (flags, {}), (flags[:1] if "endpoint" in options else [], variables):
+        code, text = output_of(
+            command(), "--lake", uri, "--timeout", "0.2", *words, "tables", **given
+        )
+        assert code in (2, 8) and "panicked" not in text, text
+        assert_hidden(text)
 
 
 @pytest.mark.parametrize(
@@ -100,14 +104,33 @@ def test_in_the_name_of_an_option():
     assert_hidden(text.lower(), key.rstrip("=").lower())
 
 
-def test_in_the_list_of_processes(folder, table):
-    words = ["--token", SECRET, f"--read-token={SECRET}-reads"]
-    with Server("--lake", folder, "iceberg", *words) as server:
-        shown = Path(f"/proc/{server.process.pid}/cmdline").read_text()
-        headers = {"authorization": f"Bearer {SECRET}"}
-        assert requests.get(f"{server.url}/v1/namespaces", headers=headers).ok
-    assert f"{folder}\0iceberg\0--token\0" in shown
-    assert_hidden(shown)
+@pytest.mark.parametrize(
+    ("words", "variable"),
+    [
+        (f"console --token {SECRET}", "LEDGERLINE_CONSOLE_TOKEN"),
+        (f"maintain --once --token {SECRET}", "LEDGERLINE_MAINTAIN_TOKEN"),
+        (f"iceberg --read-token={SECRET}", "LEDGERLINE_ICEBERG_READ_TOKEN"),
+        (f"store keys --secret {SECRET}", "LEDGERLINE_STORE_SECRET"),
+        (f"store keys --access-key-id a --secret-access-key {SECRET}", "STORE_SECRET_ACCESS_KEY"),
+        (f"tables --storage-option AWS_SESSION_TOKEN={SECRET}", "variables"),
+        (f"tables --storage-option proxy_url=http://me:{SECRET}@127.0.0.1:1", "variables"),
+        (f"backup copy --to-storage-option account_key={SECRET}", "LEDGERLINE_TO_"),
+    ],
+    ids=range(8),
+)
+def test_no_secret_is_taken_as_an_argument(folder, table, words, variable):
+    """Every user of the machine can read a process's arguments."""
+    code, text = output_of(command(), "--lake", folder, *words.split())
+    assert code == 2 and variable in text
+    assert_hidden(text)
+
+
+def test_a_backups_credentials_have_variables_of_their_own(folder, table, uri):
+    names = "ACCESS_KEY_ID", "SECRET_ACCESS_KEY"
+    variables = {f"LEDGERLINE_TO_{name}": os.environ[f"AWS_{name}"] for name in names}
+    variables["AWS_SECRET_ACCESS_KEY"] = SECRET
+    assert output_of(command(), "--lake", folder, "backup", uri, **variables)[0] == 0
+    assert ll.open(uri).tables() == [table.name]
 
 
 def test_in_reprs(shared_cluster):
@@ -128,9 +151,11 @@ ll.open({LAKE!r}, via="relay").table("t").append({{"id": [1]}})
 
 
 def test_in_the_logs_and_answers_of_a_working_lake(tmp_path, monkeypatch):
-    keys = run_json("store", "keys", "--secret", SECRET)
+    for name in "STORE_SECRET", "CONSOLE_TOKEN", "ICEBERG_TOKEN", "MAINTAIN_TOKEN":
+        monkeypatch.setenv(f"LEDGERLINE_{name}", SECRET)
+    keys = run_json("store", "keys")
     monkeypatch.setenv("LEDGERLINE_LOG", "trace")
-    node = ["--dir", tmp_path / "node", "--listen", "127.0.0.1:0", "--secret", SECRET]
+    node = ["--dir", tmp_path / "node", "--listen", "127.0.0.1:0"]
     found_store(tmp_path / "node")
     with Server("store", "serve", *node) as store:
         store.wait_until_healthy()
@@ -141,9 +166,9 @@ def test_in_the_logs_and_answers_of_a_working_lake(tmp_path, monkeypatch):
         assert output_of(command(), "sql", "CREATE TABLE t (id BIGINT)")[0] == 0
         with (
             Server("relay") as relay,
-            Server("console", "--token", SECRET) as console,
-            Server("iceberg", "--token", SECRET) as catalog,
-            Server("maintain", "--token", SECRET) as maintainer,
+            Server("console") as console,
+            Server("iceberg") as catalog,
+            Server("maintain") as maintainer,
         ):
             relay.wait_until_healthy()
             code, said = output_of(sys.executable, "-c", WRITER)

@@ -71,19 +71,24 @@ def test_it_speaks_tls_when_given_a_certificate(words, name, tmp_path):
 
 
 @pytest.mark.parametrize("name", GUARDED)
-@pytest.mark.parametrize("token", [[], ["--token", "short"]])
-def test_it_stays_on_loopback_without_a_good_token(words, name, token):
-    arguments = [command(), *words(name), "--listen", "0.0.0.0:0", *token]
+@pytest.mark.parametrize("token", [None, "short"])
+def test_it_stays_on_loopback_without_a_good_token(words, name, token, monkeypatch):
+    if token:
+        monkeypatch.setenv(f"LEDGERLINE_{name.upper()}_TOKEN", token)
+    arguments = [command(), *words(name), "--listen", "0.0.0.0:0"]
     done = subprocess.run(arguments, capture_output=True, text=True, timeout=60)
     assert done.returncode == 2 and "token" in done.stderr
 
 
 @pytest.mark.parametrize("name", GUARDED)
-def test_it_asks_for_its_token_or_else_for_a_local_name(words, name):
+def test_it_asks_for_its_token_or_else_for_a_local_name(words, name, monkeypatch):
     def status(**headers):
         return requests.get(server.url + GUARDED[name], headers=headers).status_code
 
-    with Server(*words(name), "--token", TOKEN) as server:
+    with monkeypatch.context() as patch:
+        patch.setenv(f"LEDGERLINE_{name.upper()}_TOKEN", TOKEN)
+        server = Server(*words(name))
+    with server:
         assert status() == status(authorization=f"Bearer {TOKEN[1:]}") == 401
         assert status(authorization=f"Bearer {TOKEN}", host="lake.example.com") == 200
     with Server(*words(name)) as server:

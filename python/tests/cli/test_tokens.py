@@ -106,8 +106,9 @@ def test_a_file_that_takes_the_printed_token_is_closed_to_other_users(name, tmp_
 
 
 @pytest.mark.parametrize("name", [*GUARDED, "maintain"])
-def test_a_token_leaves_loopback_without_tls_only_if_asked(name):
-    words = [name, "--listen", "0.0.0.0:0", "--token", TOKEN]
+def test_a_token_leaves_loopback_without_tls_only_if_asked(name, monkeypatch):
+    monkeypatch.setenv(f"LEDGERLINE_{name.upper()}_TOKEN", TOKEN)
+    words = [name, "--listen", "0.0.0.0:0"]
     done = subprocess.run([command(), *words], capture_output=True, text=True, timeout=60)
     assert done.returncode == 2 and "--tls-cert" in done.stderr and "--no-tls" in done.stderr
     with Server(*words, "--no-tls") as server:

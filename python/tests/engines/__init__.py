@@ -29,13 +29,18 @@ class Catalog:
         self.uri, self.lake = uri, ll.open(uri)
         self.endpoint = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
         self.key, self.secret = os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
-        self.tokens = ["--token", TOKEN, "--read-token", READ_TOKEN]
+        self.tokens = {
+            "LEDGERLINE_ICEBERG_TOKEN": TOKEN,
+            "LEDGERLINE_ICEBERG_READ_TOKEN": READ_TOKEN,
+        }
         self.start("127.0.0.1:0")
 
     def start(self, address, *flags):
-        flags += ("--listen", address, *self.tokens)
+        flags += ("--listen", address)
         run = [command(), "--json", "--lake", self.uri, "iceberg", *flags]
-        self.process = subprocess.Popen(run, stderr=subprocess.PIPE, text=True)
+        self.process = subprocess.Popen(
+            run, stderr=subprocess.PIPE, text=True, env=os.environ | self.tokens
+        )
         events = map(json.loads, self.process.stderr)
         for event in events:
             if "url" in event:
@@ -107,7 +112,7 @@ class Catalog:
         path = f"{folder}/0.parquet".removeprefix("s3://")
         pq.write_table(pa.Table.from_pylist([row]), path, filesystem=self.store())
         wait_until(lambda: self.store().get_file_info(FileSelector(os.path.dirname(path), True)))
-        self.lake.import_files(name, folder)
+        self.lake.import_files(name, folder, trust_listing=True)
         self.restart("--allow-imports", folder)
         table = self.lake.table(name)
         for step in [

@@ -62,7 +62,7 @@ def test_a_java_client_that_lacks_a_setting_is_told_them_as_it_connects(catalog,
 def test_a_java_client_needs_a_token_though_the_catalog_asks_for_none(catalog, monkeypatch):
     catalog.lake.create_table("t", SCHEMA)
     monkeypatch.setenv("LEDGERLINE_NO_TOKEN", "1")
-    catalog.tokens = []
+    catalog.tokens = {}
     catalog.restart()
     trino = JAVA | {"user-agent": "Apache-HttpClient/5 (Java/25)"}
     config, table = f"{catalog.url}/v1/config", f"{catalog.url}/v1/namespaces/default/tables/t"

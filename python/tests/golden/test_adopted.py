@@ -16,7 +16,7 @@ def test_it_catches_up_with_a_warning_and_takes_no_more_such_files(cluster):
     for rows in FILES:
         pq.write_table(rows, new, filesystem=store())
         with pytest.raises(ll.UnsupportedError, match=r"new\.parquet"):
-            lake.adopt("t", IMPORTS)
+            lake.adopt("t", IMPORTS, trust_listing=True)
     pq.write_table(pa.table({"id": [5], "kg": [4]}), new, filesystem=store())
-    assert "misreads 3 of the files" in lake.adopt("t", IMPORTS).warnings[-1]
+    assert "misreads 3 of the files" in lake.adopt("t", IMPORTS, trust_listing=True).warnings[-1]
     assert ids(lake.table("t").scan()) == [1, 2, 3, 4, 5]

@@ -1,7 +1,6 @@
 """Adopting, importing and exporting files."""
 
 import contextlib
-import re
 
 import ledgerline as ll
 import pyarrow.fs
@@ -9,7 +8,7 @@ import pytest
 from adopt import put
 from conftest import endpoint
 
-from known_issues import known, or_refused, values
+from known_issues import known, values
 
 
 @pytest.fixture
@@ -34,25 +33,7 @@ def test_damage_to_a_file_adopted_by_its_end_gives_no_wrong_row(uri, proxy, sour
     store = pyarrow.fs.S3FileSystem(endpoint_override=endpoint(), region="us-east-1")
     with store.open_output_stream(f"{uri.removeprefix('s3://')}-old/a.parquet") as stream:
         stream.write(file.read_bytes())
-    ll.open(uri, options).adopt("t", f"{uri}-old")
+    ll.open(uri, options).adopt("t", f"{uri}-old", trust_listing=True)
     is_damaged.append(True)
     with contextlib.suppress(ll.CorruptError):
         assert set(values(ll.open(uri, options, cache=0).table("t"), "id")) - set(ids) == set()
-
-
-@known("a listing that shows the marker at once is taken to show everything")
-def test_an_import_misses_no_file_that_alone_is_hidden(uri, proxy, source):
-    def shown(entry):
-        return b"" if b"2.parquet<" in entry[0] else entry[0]
-
-    def hide(method, path, forward):
-        status, headers, body = forward()
-        return status, headers, re.sub(rb"(?s)<Contents>.*?</Contents>", shown, body)
-
-    lake = ll.open(uri, proxy(hide))
-    store = pyarrow.fs.S3FileSystem(endpoint_override=endpoint(), region="us-east-1")
-    for id in 1, 2:
-        with store.open_output_stream(f"{uri.removeprefix('s3://')}-old/{id}.parquet") as stream:
-            stream.write(put(source / "a.parquet", {"id": [id]}).read_bytes())
-    with or_refused():
-        assert lake.import_files("t", f"{uri}-old").rows == 2

@@ -130,7 +130,9 @@ def test_an_import_sends_given_keys_without_the_environment_s_token(cloud, monke
     url, heads = cloud
     monkeypatch.setenv("AWS_SESSION_TOKEN", "inherited")
     with pytest.raises(ll.NotFoundError):
-        ll.open(folder, KEYS | {"endpoint": url}).import_files("t", "s3://b/files")
+        ll.open(folder, KEYS | {"endpoint": url}).import_files(
+            "t", "s3://b/files", trust_listing=True
+        )
     assert heads and all("given" in head and "inherited" not in head for head in heads)
 
 

@@ -8,8 +8,8 @@ import sys
 import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
-from conftest import NO_SERVICE, SCHEMA, ids, rows
-from pyarrow.fs import S3FileSystem
+from conftest import NO_SERVICE, SCHEMA, endpoint, ids, rows, running_cluster
+from pyarrow.fs import FileSelector, S3FileSystem
 
 SCRIPT = """
 import os, sys, ledgerline as ll
@@ -56,18 +56,19 @@ def test_a_pickle_is_refused_where_the_variables_name_another_store(uri, monkeyp
             lake.create_table("t", SCHEMA)
 
 
-def test_a_pickle_knows_its_lake_at_another_endpoint_by_its_tables(uri, monkeypatch):
-    lake = ll.open(uri)
-    sent = pickle.dumps((lake, lake.create_table("t", SCHEMA)))
-    alias = os.environ["AWS_ENDPOINT_URL"].replace("127.0.0.1", "localhost")
-    monkeypatch.setenv("AWS_ENDPOINT_URL", alias)
-    pickle.loads(sent)[0].table("t").append(rows(1))
-    pickle.loads(sent)[1].append(rows(2))
-    assert ids(lake.table("t").scan()) == [1, 2]
-    lake.drop_table("t")
-    lake.create_table("t", SCHEMA)
-    with pytest.raises(ll.InvalidInputError, match="another endpoint"):
-        pickle.loads(sent)[0].table("t")
+def test_a_pickled_table_does_not_write_to_a_copy_in_another_store(uri, tmp_path):
+    sent = pickle.dumps(ll.open(uri).create_table("t", SCHEMA))
+    first = S3FileSystem(endpoint_override=endpoint(), region="us-east-1")
+    listed = first.get_file_info(FileSelector(uri.removeprefix("s3://"), recursive=True))
+    objects = {it.path: first.open_input_stream(it.path).read() for it in listed if it.is_file}
+    with running_cluster(tmp_path):
+        second = S3FileSystem(endpoint_override=endpoint(), region="us-east-1")
+        for path, body in objects.items():
+            with second.open_output_stream(path) as copy:
+                copy.write(body)
+        with pytest.raises(ll.InvalidInputError, match="another endpoint"):
+            pickle.loads(sent).append(rows(1))
+        assert ids(ll.open(uri).table("t").scan()) == []
 
 
 def test_a_pickle_works_where_other_variables_name_the_same_store(uri, monkeypatch):
@@ -83,16 +84,13 @@ def test_a_pickle_works_where_other_variables_name_the_same_store(uri, monkeypat
     assert pickle.loads(sent).tables() == ["t"]
 
 
-def test_a_pickled_table_is_known_however_many_were_opened_after_it(uri, monkeypatch):
-    lake = ll.open(uri)
-    table = lake.create_table("t", SCHEMA)
-    for _ in range(9):
-        lake.create_table("scratch", SCHEMA)
-        lake.drop_table("scratch")
-    sent = pickle.dumps(table)
-    alias = os.environ["AWS_ENDPOINT_URL"].replace("127.0.0.1", "localhost")
-    monkeypatch.setenv("AWS_ENDPOINT_URL", alias)
-    assert pickle.loads(sent).append(rows(1)).version == 1
+def test_a_pickle_keeps_its_proxies_and_may_know_fewer_of_the_stores_nodes(uri, monkeypatch):
+    for name in [it for it in os.environ if it.lower().endswith("_proxy")]:
+        monkeypatch.delenv(name)
+    sent = pickle.dumps(ll.open(uri).create_table("t", SCHEMA))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint())
+    monkeypatch.setenv("HTTP_PROXY", f"http://{NO_SERVICE}")
+    assert pickle.loads(pickle.dumps(pickle.loads(sent))).append(rows(1)).version == 1
 
 
 @pytest.mark.parametrize("scheme", ["s3:", "s3a:", "S3:"])

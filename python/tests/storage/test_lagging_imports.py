@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 from conftest import ids, rows, run_json
 from gateway import gateway, s3_error
-from pyarrow.fs import FileSelector, S3FileSystem
+from pyarrow.fs import S3FileSystem
 
 OLD = "s3://corvid/old"
 FILES = [f"{OLD}/a.parquet", f"{OLD}/deeper/b.parquet"]
@@ -35,16 +35,31 @@ def through(hook):
 
 
 @pytest.mark.parametrize("is_local", [False, True])
-def test_a_prefix_is_taken_only_if_the_listing_does_not_lag(upload, cluster, folder, is_local):
-    lake = ll.open(folder if is_local else "s3://corvid/lake")
-    store = upload(lag=600_000)
-    with pytest.raises(ll.InvalidInputError, match="lags"):
-        lake.import_files("t", OLD)
-    cluster("set", "--listing-lag-ms", 0)
-    report = lake.import_files("t", OLD)
-    assert (report.left_out, ids(lake.table("t").scan())) == ([], [0, 1])
-    left = store.get_file_info(FileSelector("corvid", recursive=True))
-    assert not [file for file in left if "listing" in file.path]
+@pytest.mark.parametrize("call", ["import_files", "adopt"])
+def test_a_prefix_in_an_unknown_store_needs_the_users_word(upload, folder, is_local, call):
+    """The store shows every new object at once, and hides one older file. It takes no write."""
+
+    def hide(method, path, forward):
+        if method not in ("GET", "HEAD") and path.startswith("/corvid/old"):
+            return s3_error(403, "AccessDenied")
+        status, headers, body = forward()
+        return status, headers, re.sub(rb"(?s)<Contents>.*?</Contents>", shown, body)
+
+    def shown(entry):
+        return b"" if is_hiding and b"b.parquet<" in entry[0] else entry[0]
+
+    upload(lag=0)
+    with through(hide) as url:
+        lake, is_hiding = (
+            ll.open(folder if is_local else "s3://corvid/lake", {"endpoint": url}),
+            True,
+        )
+        with pytest.raises(ll.InvalidInputError, match=r"list of the files.*--trust-listing"):
+            getattr(lake, call)("t", OLD)
+        assert lake.tables() == []
+        is_hiding = False
+        assert getattr(lake, call)("t", OLD, trust_listing=True).files == 2
+        assert ids(lake.table("t").scan()) == [0, 1]
 
 
 def test_a_list_of_databricks_files_needs_a_listing_of_their_markers(upload):
@@ -66,41 +81,6 @@ def test_a_list_of_files_needs_no_listing(upload, tmp_path):
     (tmp_path / "list").write_text("\r\n".join(FILES) + "\n\n")
     run_json("--lake", uri, "import", "c", "--files-from", tmp_path / "list")
     assert [ids(lake.table(name).scan()) for name in "abc"] == [[0, 1]] * 3
-
-
-@pytest.mark.parametrize("call", ["import_files", "adopt"])
-@pytest.mark.parametrize("looks", [1, 1000])
-def test_a_listing_that_lags_at_all_is_refused(upload, call, looks):
-    """The marker shows after so many looks, and one file never does."""
-    due = [True] * looks
-
-    def shown(entry):
-        is_late = b".tmp<" in entry[0] and due and due.pop()
-        return b"" if is_late or b"b.parquet<" in entry[0] else entry[0]
-
-    def hide(_method, _path, forward):
-        status, headers, body = forward()
-        return status, headers, re.sub(rb"(?s)<Contents>.*?</Contents>", shown, body)
-
-    upload(lag=0)
-    with through(hide) as url:
-        lake = ll.open("s3://corvid/lake", storage_options={"endpoint": url}, timeout=5)
-        with pytest.raises(ll.InvalidInputError, match="list of the files"):
-            getattr(lake, call)("t", OLD)
-        assert lake.tables() == []
-        assert getattr(lake, call)("t", OLD, trust_listing=True).files == 1
-
-
-def test_a_lag_that_cannot_be_measured_needs_the_users_word(upload, folder):
-    def only_read(method, _, forward):
-        return forward() if method in ("GET", "HEAD") else s3_error(403, "AccessDenied")
-
-    upload(lag=0)
-    with through(only_read) as url:
-        lake = ll.open(folder, storage_options={"endpoint": url})
-        with pytest.raises(ll.InvalidInputError, match="trust_listing"):
-            lake.import_files("t", OLD)
-        assert lake.import_files("t", OLD, trust_listing=True).files == 2
 
 
 def test_a_list_of_files_is_held_to_the_rules_of_a_folder(lake, tmp_path):

@@ -99,7 +99,10 @@ def test_no_server_writes_to_minio(store):
         words = [command(), "--lake", store.uri, *line.split()]
         done = subprocess.run(words, capture_output=True, text=True, timeout=60)
         assert done.returncode and "LEDGERLINE_TRUST_MINIO" in done.stderr, line
-    with Server("--lake", store.uri, "iceberg", "--token", "a-token-for-this-test") as catalog:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LEDGERLINE_ICEBERG_TOKEN", "a-token-for-this-test")
+        catalog = Server("--lake", store.uri, "iceberg")
+    with catalog:
         token = {"Authorization": "Bearer a-token-for-this-test"}
         reply = requests.delete(f"{catalog.url}/v1/namespaces/default/tables/t", headers=token)
     assert reply.status_code == 406 and "MinIO" in reply.text

@@ -67,7 +67,7 @@ def test_a_reply_that_is_no_listing_does_not_end_an_import(uri):
         return faults.pop() if faults and path.endswith("/export/") else forward()
 
     with behind(hook) as url, ll.open(uri, {"endpoint": url}, allow_imports=[uri]) as lake:
-        lake.import_files("t", f"{uri}/export")
+        lake.import_files("t", f"{uri}/export", trust_listing=True)
         assert not faults and ids(lake.table("t").scan()) == [0, 1, 2]
 
 
@@ -84,8 +84,8 @@ def test_an_import_that_may_not_look_above_its_folder_is_refused(uri):
         ll.open(f"{uri}/lake", {"endpoint": url}, allow_imports=[uri]) as lake,
     ):
         with pytest.raises(ll.InvalidInputError, match="may belong to another table"):
-            lake.import_files("t", f"{uri}/theirs/data")
-        assert lake.import_files("t", f"{uri}/lake/incoming").rows == 1
+            lake.import_files("t", f"{uri}/theirs/data", trust_listing=True)
+        assert lake.import_files("t", f"{uri}/lake/incoming", trust_listing=True).rows == 1
 
 
 def test_an_import_sees_a_tables_log_through_a_link(lake, tmp_path):

@@ -50,7 +50,7 @@ class Upload:
 
 
 def _import(lake, _, new, file):
-    """Imports the file's folder, or the file by name if the listing lags."""
+    """Imports the file's folder, or the file by name if the listing may lag."""
     try:
         lake.import_files(new, file.folder)
     except ll.NotFoundError:
@@ -58,7 +58,7 @@ def _import(lake, _, new, file):
             raise
         lake.import_files(new, file.uri)
     except ll.InvalidInputError as error:
-        if "lags, and may hide files" not in str(error):
+        if "may lag and hide files" not in str(error):
             raise
         lake.import_files(new, file.uri)
 

@@ -22,7 +22,12 @@ pub struct KeyFlags {
     #[arg(long, requires = "secret_access_key")]
     access_key_id: Option<String>,
     /// The read-write key's secret
-    #[arg(long, requires = "access_key_id")]
+    #[arg(
+        long,
+        requires = "access_key_id",
+        env = "LEDGERLINE_STORE_SECRET_ACCESS_KEY",
+        hide_env_values = true
+    )]
     secret_access_key: Option<String>,
 }
 
@@ -45,7 +50,9 @@ impl KeyFlags {
             (None, None, None) => String::new(),
         };
         if secret.is_empty() {
-            return Err(Error::Flags("give the cluster's secret with --secret or --secret-file"));
+            return Err(Error::Flags(
+                "give the cluster's secret in LEDGERLINE_STORE_SECRET or --secret-file",
+            ));
         }
         Ok(secret)
     }

@@ -16,35 +16,47 @@ use crate::invalid;
 /// The bytes of files, by their addresses.
 type Sizes = BTreeMap<String, u64>;
 
-/// Fails if the table would have null where Spark reads a default. `new` has what the new files
+/// Fails if the table may have null where Spark reads a default. `new` has what the new files
 /// say, and `old` are the folder's other files.
-pub async fn check(view: &TableView, new: &Defaults, old: &[&Found]) -> Result<()> {
-    let mut in_doubt = Vec::new();
+pub async fn check(
+    view: &TableView,
+    new: &Defaults,
+    old: &[&Found],
+    trusts_nulls: bool,
+) -> Result<()> {
+    let (mut lacking, mut with_nulls) = (Vec::new(), Vec::new());
     for column in &view.definition().fields {
-        let name = &column.name;
-        if new.is_by_spark() && new.is_lacking(name)
-            || new.has_default(name) && has_nulls(view, column).await?
-        {
-            in_doubt.push(name);
+        if new.is_by_spark() && new.is_lacking(&column.name) {
+            lacking.push(&column.name);
+        } else if new.has_default(&column.name) && !trusts_nulls && has_nulls(view, column).await? {
+            with_nulls.push(&column.name);
         }
     }
-    if in_doubt.is_empty() {
+    let names = [&*lacking, &with_nulls].concat();
+    if names.is_empty() {
         return Ok(());
     }
-    let earlier = of_earlier_files(view, old, &in_doubt).await?;
-    for name in in_doubt {
-        if earlier.has_default(name) && new.is_lacking(name) {
-            return Err(invalid(Defaults::lost(name)));
-        }
-        // Once a default has been imported, a null may be one that Spark has too.
-        if new.has_default(name) && !earlier.has_default(name) && earlier.is_lacking(name) {
-            return Err(invalid(format!(
-                "the files that were imported before lack {name:?}, whose default for older rows \
-                 is null here: update those rows to that default, and import again"
-            )));
-        }
+    let mut files = Sizes::from_iter(old.iter().map(|it| (it.uri.clone(), it.bytes)));
+    files.extend(view.files(&Filter::ALL).await?.iter().filter_map(|it| imported(&it.file)));
+    let mut earlier = Defaults::default();
+    note_footers(view, &files, &names, &mut earlier, |_| false).await?;
+    // An earlier file with the default has passed this check, so the nulls are Spark's too.
+    if let Some(name) = with_nulls.iter().find(|name| !earlier.has_default(name)) {
+        return Err(invalid(format!(
+            "these files give {name:?} a default for older rows, and the table has nulls there: \
+             update those rows to that default, or if they are true nulls, pass --trust-nulls or \
+             trust_nulls=True"
+        )));
     }
-    Ok(())
+    if !lacking.iter().all(|name| earlier.has_default(name)) {
+        let mut former = in_history(view).await?;
+        former.retain(|uri, _| !files.contains_key(uri));
+        // The table has let go of these, so their owner is free to delete or replace them.
+        let is_gone = |it: &Error| matches!(it, Error::InvalidInput(_) | Error::NotFound(_));
+        note_footers(view, &former, &lacking, &mut earlier, is_gone).await?;
+    }
+    let lost = lacking.iter().find(|name| earlier.has_default(name));
+    lost.map_or(Ok(()), |name| Err(invalid(Defaults::lost(name))))
 }
 
 async fn has_nulls(view: &TableView, column: &Field) -> Result<bool> {
@@ -56,32 +68,14 @@ async fn has_nulls(view: &TableView, column: &Field) -> Result<bool> {
         .await
 }
 
-/// Reads footers until all of `names` are seen to have defaults. The table may have compacted some
-/// of the folder's files away, and have others from elsewhere.
-async fn of_earlier_files(view: &TableView, old: &[&Found], names: &[&String]) -> Result<Defaults> {
-    let mut files = Sizes::from_iter(old.iter().map(|it| (it.uri.clone(), it.bytes)));
-    for (uri, bytes) in view.files(&Filter::ALL).await?.iter().filter_map(|it| imported(&it.file)) {
-        files.entry(uri).or_insert(bytes);
-    }
-    let mut said = Defaults::default();
-    if !note_footers(view, &files, names, &mut said, |_| false).await? {
-        let mut former = in_history(view).await?;
-        former.retain(|uri, _| !files.contains_key(uri));
-        // The table has let go of these, so their owner is free to delete or replace them.
-        let is_gone = |it: &Error| matches!(it, Error::InvalidInput(_) | Error::NotFound(_));
-        note_footers(view, &former, names, &mut said, is_gone).await?;
-    }
-    Ok(said)
-}
-
-/// True once all of `names` are seen to have defaults.
+/// Reads footers until all of `names` are seen to have defaults.
 async fn note_footers(
     view: &TableView,
     files: &Sizes,
     names: &[&String],
     said: &mut Defaults,
     is_harmless: fn(&Error) -> bool,
-) -> Result<bool> {
+) -> Result<()> {
     let files = Vec::from_iter(files.iter().map(|(uri, &bytes)| Found { uri: uri.clone(), bytes }));
     let footers = Vec::from_iter(files.iter().rev().map(|it| it.schema(view.table().lake())));
     let mut footers = stream::iter(footers).buffered(FOOTERS_AT_ONCE);
@@ -91,10 +85,10 @@ async fn note_footers(
             schema => said.note(&*schema?),
         }
         if names.iter().all(|name| said.has_default(name)) {
-            return Ok(true);
+            break;
         }
     }
-    Ok(false)
+    Ok(())
 }
 
 /// The imported files of all the versions that are retained.

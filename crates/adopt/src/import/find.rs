@@ -13,7 +13,6 @@ use ledgerline_data::Source;
 use ledgerline_format::Location;
 
 use super::jobs;
-use super::lag::{self, Listing};
 use super::paths::{self, MARKER_FOLDERS};
 use crate::invalid;
 
@@ -45,7 +44,7 @@ pub struct Folder {
 pub async fn under(lake: &Lake, place: &str, trusts_listing: bool) -> Result<Folder> {
     let place = absolute(place)?;
     refuse_what_listings_omit(&place)?;
-    let mut folder = Folder::listed(lake, &place).await?;
+    let folder = Folder::listed(lake, &place).await?;
     if folder.files.is_empty()
         && let Some(bytes) = length(lake, &place).await?
         // In a bucket, an empty object may stand for a folder.
@@ -53,19 +52,13 @@ pub async fn under(lake: &Lake, place: &str, trusts_listing: bool) -> Result<Fol
     {
         return Folder::around(lake, vec![Found { uri: place, bytes }], trusts_listing).await;
     }
-    let nothing = |hint| Error::NotFound(format!("there is no file to import at {place}{hint}"));
-    if place.contains("://") && !trusts_listing {
-        match lag::test(lake, &folder.uri, folder.source(lake)?).await? {
-            Listing::Current => folder = Folder::listed(lake, &place).await?,
-            Listing::InDoubt(why) if folder.files.is_empty() => {
-                return Err(nothing(format!(" so far, but {why}")));
-            }
-            Listing::InDoubt(why) => return Err(why),
-        }
+    if !trusts_listing {
+        folder.require_whole_listing(lake, "files: import a list of the files, or")?;
     }
     if folder.files.is_empty() {
         let hint = folder.left_out.first().map(|path| format!(", only such as {path}"));
-        return Err(nothing(hint.unwrap_or_default()));
+        let hint = hint.unwrap_or_default();
+        return Err(Error::NotFound(format!("there is no file to import at {place}{hint}")));
     }
     refuse_reserved(&folder.files)?;
     refuse_enclosing_tables(lake, [folder.uri.trim_end_matches('/')].into()).await?;
@@ -112,7 +105,6 @@ impl Folder {
                 folder.consider(path, bytes)?;
             }
         }
-        folder.left_out.retain(|path| !path.contains(lag::MARKER));
         Ok(folder)
     }
 
@@ -129,11 +121,8 @@ impl Folder {
         let of_jobs = files.iter().filter(|it| jobs::job_of(&it.uri).is_some());
         let parents =
             BTreeSet::from_iter(of_jobs.filter_map(|it| Some(it.uri.rsplit_once('/')?.0)));
-        let in_doubt = parents.iter().filter(|it| it.contains("://") && !trusts_listing);
-        for folder in
-            Vec::from_iter(in_doubt.unique_by(|it| it.split(':').next()).map(|it| Self::at(it)))
-        {
-            folder.require_markers_shown(lake).await?;
+        for folder in parents.iter().filter(|_| !trusts_listing).map(|it| Self::at(it)) {
+            folder.require_whole_listing(lake, "Databricks' markers of removed files:")?;
         }
         let looks = Vec::from_iter(parents.into_iter().map(|it| Self::at(it).uris(lake)));
         let others = stream::iter(looks).buffered(LOOKS_AT_ONCE).try_concat().await?;
@@ -142,15 +131,17 @@ impl Folder {
         Ok(folder)
     }
 
-    async fn require_markers_shown(&self, lake: &Lake) -> Result<()> {
-        match lag::test(lake, &self.uri, self.source(lake)?).await {
-            Ok(Listing::InDoubt(_)) | Err(Error::InvalidInput(_)) => Err(invalid(format!(
-                "the listing of {} may lag, and hide Databricks' markers of removed files: once you \
-                 have seen that it shows them all, pass --trust-listing or trust_listing=True",
+    /// No test can show that a listing hides nothing, so only a store's own promise counts.
+    fn require_whole_listing(&self, lake: &Lake, what: &str) -> Result<()> {
+        let is_whole = self.source(lake)?.objects.bucket().lists_at_once();
+        is_whole.then_some(()).ok_or_else(|| {
+            invalid(format!(
+                "{} is not in a folder, Amazon S3, Google Cloud Storage or Azure, so its listing \
+                 may lag and hide {what} once you have seen that it shows them all, pass \
+                 --trust-listing or trust_listing=True",
                 self.uri
-            ))),
-            tested => tested.map(drop),
-        }
+            ))
+        })
     }
 
     /// Those of all that a listing shows under it.

@@ -4,7 +4,6 @@ mod defaults;
 mod find;
 mod inspect;
 mod jobs;
-mod lag;
 mod paths;
 pub mod sources;
 
@@ -29,8 +28,10 @@ const ATTEMPTS: usize = 64;
 pub struct ImportOptions {
     /// Passes over the files that were imported before, instead of refusing them all.
     pub only_new: bool,
-    /// States that the bucket's listing shows every file already, so that its lag is not measured.
+    /// States that the bucket's listing shows every file already. A folder's and a cloud's always do.
     pub trust_listing: bool,
+    /// States that the table's nulls are true ones, in a column for which the files bring a default.
+    pub trust_nulls: bool,
     /// For the table, if it has to be created.
     pub table: TableOptions,
 }
@@ -70,7 +71,7 @@ impl ImportReport {
 /// Adds the Parquet files under a folder or a prefix to a table, in place and as one commit.
 ///
 /// A missing table is created with the columns of all the files. Every file is read through first,
-/// and `progress` hears how many have been, and of how many. A listing that lags is refused.
+/// and `progress` hears how many have been, and of how many. A listing that may lag is refused.
 pub async fn import(
     lake: &Lake,
     name: &str,
@@ -114,7 +115,7 @@ async fn import_found(
     };
     for _ in 0..ATTEMPTS {
         let view = table.view(Target::Latest).await?;
-        match add(&view, &folder, options.only_new, &progress).await {
+        match add(&view, &folder, options, &progress).await {
             // Another import had some of the same files. Looking again finds out which.
             Err(Error::Conflict { reason: Reason::SameKey, .. }) => {}
             result => return result,
@@ -146,7 +147,7 @@ async fn create_from(
 async fn add(
     view: &TableView,
     folder: &Folder,
-    only_new: bool,
+    options: &ImportOptions,
     progress: &(impl Fn(u64, u64) + Sync),
 ) -> Result<ImportReport> {
     let (table, hash) = (view.table(), |found: &Found| found.location().import_hash());
@@ -154,7 +155,7 @@ async fn add(
     let known = view.log_view().imported(&asked).await?;
     let is_known = |found: &&Found| hash(found).is_some_and(|hash| known.contains(hash));
     let (old, new): (Vec<_>, Vec<_>) = folder.files.iter().partition(is_known);
-    if let Some(first) = old.first().filter(|_| !only_new) {
+    if let Some(first) = old.first().filter(|_| !options.only_new) {
         return Err(Error::AlreadyExists(format!(
             "{} of the files were imported before, such as {}: ask for only the new ones",
             old.len(),
@@ -162,7 +163,7 @@ async fn add(
         )));
     }
     let (add, said) = inspect(table.lake(), view.shape(), folder, &new, progress).await?;
-    Box::pin(defaults::check(view, &said, &old)).await?;
+    Box::pin(defaults::check(view, &said, &old, options.trust_nulls)).await?;
     let mut report = ImportReport { version: view.version(), ..ImportReport::of(folder, &add) };
     if !add.is_empty() {
         // As keys, the files' names make two imports of one file conflict, and no others.

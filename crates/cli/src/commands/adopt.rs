@@ -23,6 +23,9 @@ pub struct Adopt {
     /// For a Hive-style folder: state that the bucket's listing shows every file already.
     #[arg(long)]
     trust_listing: bool,
+    /// State that the table's source has moved to this address, and that this is no copy of it.
+    #[arg(long)]
+    moved: bool,
 }
 
 impl Adopt {
@@ -31,6 +34,7 @@ impl Adopt {
         let options = AdoptOptions {
             partition_types: texts.collect(),
             trust_listing: self.trust_listing,
+            moved: self.moved,
             table: TableOptions { key: self.key, ..TableOptions::default() },
         };
         let progress = Progress::new("adopting").callback();

@@ -34,7 +34,8 @@ pub struct Maintain {
     pub once: bool,
     #[command(flatten)]
     listen: Listen,
-    /// What a reader of /metrics must know. Needed to listen anywhere but on loopback.
+    /// What a reader of /metrics must know. Needed to listen anywhere but on loopback. Taken only
+    /// from its variable.
     #[arg(long, env = "LEDGERLINE_MAINTAIN_TOKEN", hide_env_values = true)]
     token: Option<String>,
 }

@@ -167,9 +167,12 @@ pub struct Import {
     /// Import the files that this text file names, one on each line.
     #[arg(long, value_name = "FILE", conflicts_with = "places")]
     files_from: Option<PathBuf>,
-    /// State that the bucket's listing shows every file already, so that its lag is not measured.
+    /// State that the bucket's listing shows every file already. Amazon's, Google's and Azure's always do.
     #[arg(long)]
     trust_listing: bool,
+    /// State that the table's nulls are true ones, in a column for which Spark's files bring a default.
+    #[arg(long)]
+    trust_nulls: bool,
     /// Pass over the files that were imported before.
     #[arg(long)]
     only_new: bool,
@@ -180,9 +183,11 @@ pub struct Import {
 
 impl Import {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self { table: name, places, files_from, trust_listing, only_new, key } = self;
+        let Self { table: name, places, files_from, trust_listing, trust_nulls, only_new, key } =
+            self;
         let table = TableOptions { key, ..Default::default() };
-        let (lake, options) = (context.lake()?, ImportOptions { only_new, trust_listing, table });
+        let (lake, options) =
+            (context.lake()?, ImportOptions { only_new, trust_listing, trust_nulls, table });
         let progress = Progress::new("importing").callback();
         let report = match (files_from, &places[..]) {
             (None, [place]) => {
