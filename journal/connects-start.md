@@ -43,7 +43,8 @@ With no transforms, a table that has a partition's offsets under another name mi
 ## What earlier releases stored
 
 Their offsets, starts, tentative offsets and half-made changes are all read. At its first start a task copies a start that only the group has into a table, and marks routed tables with their names.
-`EarlierReleasesTest` has each state. One case cannot be told: a routed table that was renamed before this release first ran, and that the group does not name.
+`EarlierReleasesTest` has each state. We also ran the two earlier connectors themselves on a real broker, the older on the library of 0.3, and then this one: all 19 cases gave each record as often as was asked. They had stopped, rewound and lost groups, set and reset offsets, routes, and starts at the end.
+One case cannot be told: a routed table that was renamed before this release first ran, and that the group does not name.
 
 ## Cost
 

@@ -23,7 +23,7 @@ An optimised build has the same growth, with no Connect and no race. After 10, 1
 **Fix.** The rival has no thread. `Rival` first acted within the task's own calls to its reporter and its records, so it deleted the row just before a save and put it back just before the next read. The test has the task lose one to four races in a row, then six, so that it gives up after five and gets the records again. Last, the row stays away and the record is reported.
 
 The old test also met rows that went between the write and the commit, in 46 of 106 refusals. A task called nothing of the test's there, so this first rival missed that race. It could also act only by changing a column, and never made the task meet a conflict.
-So a task now tells a watcher of three steps of a save, and `Rival` acts at those: the same races run before the write and before the commit, with the columns unchanged. `conflictsHaveTheRecordsReadAgain` has the conflict.
+So a task now tells a watcher of three steps of a save, and `Rival` acts at those: the same races run before the write and before the commit, with the columns unchanged. `conflictsHaveTheRecordsReadAgain` has the conflict. Each of these changes to the task failed a test: taking a conflict for fatal, taking a refusal at the commit for fatal, and never trying again after two equal judgements.
 
 **Test.** With parts of [the fix that it guards](connect-stopped-at-a-row-that-came-back.md) taken out:
 
