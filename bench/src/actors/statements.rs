@@ -116,19 +116,23 @@ async fn merge(
     let old = view.read(reader, view.plan(keys.filter()).await?);
 
     let (filter, keys) = (keys.filter().clone(), Some(keys));
-    let extent = Extent {
-        filter,
-        only: keys.clone(),
-        inserts: keys,
-        sources: Vec::new(),
-        minds_absence: false,
-    };
+    let extent = Extent { filter, only: keys.clone(), inserts: keys, sources: Vec::new() };
     let edits = edits(old, numbers.clone().collect(), tag);
     let statement = Arc::new(Merge { extent, numbers, tag, by_hash: OnceLock::new() });
     let (operation, named_keys) = (Operation::Merge, Named::Keys(Vec::new()));
     let alone = Some(Alone { statement: Ok(statement), run });
     joined
-        .edit(Editing { operation, claims_keys: true, named_keys, reads: None, alone }, edits)
+        .edit(
+            Editing {
+                operation,
+                claims_keys: true,
+                named_keys,
+                searched: ledgerline::Filter::ALL,
+                reads: None,
+                alone,
+            },
+            edits,
+        )
         .await?;
     transaction.commit().await?.into_values().next().ok_or_else(|| invalid("nothing was saved"))
 }

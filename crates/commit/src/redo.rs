@@ -72,10 +72,16 @@ impl Edit {
         let filter = if reach.filter.nests_too_deep() { Filter::ALL } else { reach.filter.clone() };
         let change = Arc::make_mut(change);
         if reach.only.is_some() {
+            change.searched = Some(Filter::NONE);
             (change.guard, basis.read) = (Some(Guard { keys: filter, minds_new_rows: true }), None);
         } else {
             (change.is_row_by_row, basis.read) = (reach.inserts.is_empty(), Some(filter));
         }
+    }
+
+    /// Has it refused by any change of rows after its basis, so that a pass sees each.
+    pub fn depend_on_all(&mut self) {
+        self.basis.iter_mut().for_each(|basis| basis.read = Some(Filter::ALL));
     }
 
     /// Kills rows of its own files, each given by how many of their rows come before it.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::adoption::Adopted;
+use crate::conflict::ahead::Omitted;
 use crate::layout::{self, Area};
 use crate::note::{Author, Note};
 use crate::{
@@ -273,6 +274,13 @@ pub struct Change {
     /// In a change by key that gives each of its keys a row: the columns whose values all of them keep.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub kept: Option<LeftOut>,
+    /// In a change by key that gave no `since` and does not overrule: what each key was not given, if known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub omitted: Option<Omitted>,
+    /// Covers the rows that its conditions looked for, other than by keys that it claims. If it is
+    /// absent, a delete, an update or a merge may have looked for any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub searched: Option<Filter>,
     /// In a request for a change by key: it depends on the old rows only for their values in these columns.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub copied: Option<LeftOut>,

@@ -1,5 +1,7 @@
 //! Whether a write may follow a commit that it did not see. `spec/conflicts.md` has the table.
 
+pub mod ahead;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -163,6 +165,8 @@ pub(crate) fn footprint(change: &Change) -> Option<Change> {
         imported: None,
         idempotency_key: None,
         guard: None,
+        omitted: None,
+        searched: None,
         spent: Vec::new(),
         ..change.clone()
     };
@@ -198,7 +202,7 @@ fn is_resolve(change: &Change) -> bool {
 }
 
 /// Whether `change` may add or take away a row that meets `filter`.
-pub(crate) fn touches(change: &Change, filter: &Filter) -> bool {
+pub fn touches(change: &Change, filter: &Filter) -> bool {
     let mut rows = rows_touched(change);
     is_restore(change)
         || !change.operation.keeps_rows() && rows.any(|bounds| filter.may_match(bounds))

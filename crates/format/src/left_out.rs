@@ -24,6 +24,14 @@ pub struct LeftOut {
 }
 
 impl LeftOut {
+    /// What both leave out.
+    pub fn intersection(&self, other: &Self) -> Self {
+        let has = |it: &Self, id| id >= it.from || it.fields.contains(&id);
+        let fields =
+            self.fields.union(&other.fields).filter(|id| has(self, **id) && has(other, **id));
+        Self { fields: fields.copied().collect(), from: self.from.max(other.from) }
+    }
+
     /// What either leaves out.
     pub fn union(mut self, other: Self) -> Self {
         self.fields.extend(other.fields);
@@ -86,7 +94,8 @@ impl Change {
         let overrules = self.by_key.is_some() && is_whole && !has_basis;
         let keys = self.keys.clone().filter(|_| self.left_out.is_none());
         let (left_out, guard, copied, lock, is_row_by_row) = Default::default();
-        let rest = Self { premise: None, has_read, ..Self::clone(self) };
+        let omitted = self.omitted.clone().filter(|_| !overrules);
+        let rest = Self { premise: None, has_read, omitted, ..Self::clone(self) };
         Arc::new(Self { left_out, guard, copied, lock, is_row_by_row, overrules, keys, ..rest })
     }
 

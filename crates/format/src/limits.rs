@@ -58,7 +58,8 @@ impl State {
 impl Change {
     /// A committer asks this too, since it does not know who wrote a request.
     pub(crate) fn nests_too_deep(&self) -> bool {
-        let mut filters = self.replaces.iter().chain(self.guard.iter().map(|guard| &guard.keys));
+        let guarded = self.guard.iter().map(|guard| &guard.keys);
+        let mut filters = self.replaces.iter().chain(&self.searched).chain(guarded);
         filters.any(Filter::nests_too_deep)
             || self.definition.as_ref().is_some_and(|definition| definition.nests_too_deep())
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::conflict::{takes_unclaimed, touches};
-use crate::{Change, Commit, Field, Filter, IdSet, KeySet, LiveFile, Operation, RowId, TableId};
+use crate::{Change, Commit, Field, Filter, IdSet, KeySet, LiveFile, Operation, RowId};
 
 /// Why a write that met a conflict was refused, where others are redone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,7 +23,9 @@ pub enum NotRedone {
     Varies,
     #[error("its source, or a list of the rows that it changes, does not fit in memory")]
     TooLarge,
-    #[error("others changed both its source and its table")]
+    #[error(
+        "others changed both its source and its table: read the source with VERSION AS OF, or try again"
+    )]
     SourceChanged,
     #[error("restores, overwrites or changes of columns kept making it start again")]
     Rewritten,
@@ -42,8 +44,6 @@ pub struct Reach<'a> {
     pub only: Option<&'a [u128]>,
     /// The keys that it may insert, likewise.
     pub inserts: &'a [u128],
-    /// The other tables that it has read.
-    pub sources: &'a [TableId],
 }
 
 impl Reach<'_> {
@@ -79,17 +79,10 @@ pub struct Missed {
 impl Missed {
     /// Sums up commits that the statement [minds](Reach::minds), oldest first and with their sets
     /// fetched. Fails with the first that no pass can make up for.
-    pub fn of<'a>(
-        commits: &'a [Commit],
-        reach: Reach<'_>,
-    ) -> Result<Self, (&'a Commit, NotRedone)> {
+    pub fn of<'a>(commits: &'a [Commit], reach: Reach<'_>) -> Result<Self, &'a Commit> {
         let mut missed = Self::default();
         for commit in commits {
-            if commit.tables.iter().any(|table| reach.sources.contains(table)) {
-                // The statement would see half of that transaction.
-                return Err((commit, NotRedone::SourceChanged));
-            }
-            missed.add(commit, reach).ok_or((commit, NotRedone::Rewritten))?;
+            missed.add(commit, reach).ok_or(commit)?;
         }
         Ok(missed)
     }
@@ -205,15 +198,20 @@ impl Effects {
         }
     }
 
-    /// Undoes its work on the keys of a change that [overrules](Change::overrules), and counts those on
-    /// which it had done any. None for any other change.
-    pub fn yield_to(&mut self, change: &Change) -> Option<u64> {
-        let keys = change.by_key.as_ref().filter(|_| change.overrules)?.keys.get()?;
-        Some(keys.as_slice().iter().filter(|key| self.undo_key(**key)).count() as u64)
+    /// The place of the row that it writes for a key, if that stands for all that it does to the key.
+    pub(crate) fn only_row_of(&self, key: u128) -> Option<u64> {
+        let all = (key, 0)..=(key, u64::MAX);
+        let inserts = Vec::from_iter(self.inserts.range(all.clone()).map(|(_, place)| *place));
+        let taken = self.keys.range(all).map(|(_, id)| *id).filter(|id| self.killed.contains(*id));
+        match (&inserts[..], &Vec::from_iter(taken)[..]) {
+            ([place], _) => Some(*place),
+            ([], [id]) => self.successors.get(id).copied(),
+            _ => None,
+        }
     }
 
     /// Undoes all that it did to a key. Says whether that was anything.
-    fn undo_key(&mut self, key: u128) -> bool {
+    pub(crate) fn undo_key(&mut self, key: u128) -> bool {
         let (all, before) = ((key, 0)..=(key, u64::MAX), self.dropped.len());
         let rows = Vec::from_iter(self.keys.extract_if(all.clone(), |_| true));
         let spared = rows.into_iter().filter(|(_, id)| self.undo_row(*id)).count();

@@ -41,6 +41,8 @@ pub struct Editing {
     pub claims_keys: bool,
     /// The keys that it looked for. It conflicts with keyed writes of those too.
     pub named_keys: Named,
+    /// Covers the rows that it looked for, other than by those keys.
+    pub searched: Filter,
     /// It conflicts with any change of the rows that meet this, whatever the isolation.
     pub reads: Option<Filter>,
     /// Present if its transaction does nothing else, and nobody sees what it reads.

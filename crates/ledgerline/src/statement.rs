@@ -13,7 +13,7 @@ use ledgerline_data::{Assignments, Keys};
 use crate::draft::Draft;
 use crate::view::filter_of;
 use crate::{
-    Commit, Edit, Error, Expression, Filter, NotRedone, Predicate, Result, Table, Version,
+    Commit, Edit, Error, Expression, Filter, NotRedone, Predicate, Result, Searched, Table,
 };
 
 /// A statement is run from the start this many times at most.
@@ -47,10 +47,8 @@ pub struct Extent {
     pub only: Option<Arc<Keys>>,
     /// The keys that it may insert.
     pub inserts: Option<Arc<Keys>>,
-    /// The other tables that it has read, and at which versions.
-    pub sources: Vec<(Table, Version)>,
-    /// Whether it may change a row for what those tables lack, as a delete of orphans does.
-    pub minds_absence: bool,
+    /// What it has read of other tables, unless it named their versions.
+    pub sources: Vec<Searched>,
 }
 
 /// Says that a write is all that its transaction does.
@@ -148,8 +146,7 @@ impl Draft {
         let only = predicate.as_ref().filter(|_| !view.definition().key.is_empty());
         let only = only.and_then(|it| it.only_keys(view.shape()));
         let only = only.map(|hashes| Arc::new(Keys::new(hashes, filter.clone())));
-        let extent =
-            Extent { filter, only, inserts: None, sources: Vec::new(), minds_absence: false };
+        let extent = Extent { filter, only, inserts: None, sources: Vec::new() };
         let statement = Arc::new(ByCondition { extent, predicate, assignments });
         let sets_key = statement.assignments.as_ref().is_some_and(Assignments::sets_key);
         let redo = if sets_key { Err(NotRedone::SetsKey) } else { Ok(statement.clone() as _) };

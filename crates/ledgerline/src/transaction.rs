@@ -20,12 +20,14 @@ use self::names::Names;
 pub(crate) use self::reads::RecentTables;
 use self::reads::fit_to_reads;
 use crate::alter::is_out_of_date;
+use crate::draft::counts::{self, RowCount};
 use crate::draft::{self, Draft, SharedCut, Terms, together};
 use crate::stage::Stager;
 use crate::subscribe::Done;
 use crate::{
     Apart, Commit, Edit, Editing, Error, Expression, Isolation, Lake, Note, Offsets, OnConflict,
-    Result, Rows, Scan, Snapshot, Staged, Table, TableId, TableView, Time, Token, Version, invalid,
+    Result, Rows, Scan, Searched, Snapshot, Staged, Table, TableId, TableView, Time, Token,
+    Version, invalid,
 };
 
 /// Empty once the transaction has ended.
@@ -78,6 +80,11 @@ impl Lake {
         Transaction { cut: SharedCut::default(), ..self.transaction(Isolation::default()) }
     }
 
+    /// The same, for one statement that reads these views, which its caller knows to fit each other.
+    pub async fn transaction_of(&self, views: Vec<TableView>) -> Result<Transaction> {
+        self.transaction_of_one_table().reading(views).await
+    }
+
     /// Begins one that may [yield](OnConflict::Yield). A serializable one may not.
     pub fn transaction_with(
         &self,
@@ -89,23 +96,18 @@ impl Lake {
                 "a transaction that yields is not serializable: ask for one or the other",
             ));
         }
-        Ok(Transaction { on_conflict, ..self.transaction(isolation) })
+        let transaction = Transaction { on_conflict, ..self.transaction(isolation) };
+        if on_conflict == OnConflict::Yield {
+            transaction.cut.fit_every_table();
+        }
+        Ok(transaction)
     }
 }
 
 impl Snapshot {
     /// Begins a transaction that reads these tables at these versions.
     pub async fn transaction(&self, isolation: Isolation) -> Result<Transaction> {
-        let begun = self.lake.transaction(isolation);
-        let transaction = Transaction { is_of_snapshot: true, ..begun };
-        let views = self.tables.values();
-        let tables = views.clone().map(|view| transaction.join(view.table()));
-        let tables = tables.collect::<Result<Vec<_>>>()?;
-        let mut held = drafts_of(&tables).await?;
-        let mut drafts = Vec::from_iter(held.iter_mut().map(|draft| &mut **draft));
-        together::start_at(&mut drafts, views.map(|view| view.log_view().clone()).collect());
-        together::unite(&mut drafts);
-        Ok(transaction)
+        self.lake.transaction(isolation).reading(self.tables.values().cloned().collect()).await
     }
 }
 
@@ -119,6 +121,19 @@ async fn drafts_of(tables: &[TransactionTable]) -> Result<Vec<MappedMutexGuard<'
 }
 
 impl Transaction {
+    /// Binds a new one to these views, and their names to their tables.
+    async fn reading(mut self, views: Vec<TableView>) -> Result<Self> {
+        self.is_of_snapshot = true;
+        views.iter().for_each(|view| self.names.fix(view.table().name(), view.table().id));
+        let tables =
+            views.iter().map(|view| self.join(view.table())).collect::<Result<Vec<_>>>()?;
+        let mut held = drafts_of(&tables).await?;
+        let mut drafts = Vec::from_iter(held.iter_mut().map(|draft| &mut **draft));
+        together::start_at(&mut drafts, views.iter().map(|view| view.log_view().clone()).collect());
+        together::unite(&mut drafts);
+        Ok(self)
+    }
+
     /// Its lake.
     pub fn lake(&self) -> &Lake {
         &self.lake
@@ -196,6 +211,11 @@ impl Transaction {
         Ok((views, apart))
     }
 
+    /// The count of a statement that has just ended, and searched these rows of its target.
+    pub fn count_of(&self, searched: Searched) -> RowCount {
+        RowCount::new(&self.cut, searched)
+    }
+
     /// Its writes to these tables, laid over one of the snapshots [around](Apart::around) what it
     /// read. None if a table had other columns then, or is not retained.
     pub async fn views_at(&self, names: &[String], time: Time) -> Result<Option<Vec<TableView>>> {
@@ -240,7 +260,7 @@ impl Transaction {
         Box::pin(fit_to_reads(tables, false)).await?;
         let (cut, mut held) = (self.cut.get(&self.lake).await?, drafts_of(tables).await?);
         let mut drafts = Vec::from_iter(held.iter_mut().map(|draft| &mut **draft));
-        Box::pin(together::read_together(cut, &mut drafts)).await
+        Box::pin(together::read_together(cut, &mut drafts, &[])).await
     }
 
     /// Saves every write or none, and ends the transaction either way.
@@ -296,7 +316,11 @@ impl Transaction {
         }
         let drafts = Vec::from_iter(members.iter().map(|it| &it.draft));
         let repeats = Vec::from_iter(drafts.iter().filter_map(|it| it.as_repeat()));
-        let result = match Box::pin(together::check_one_snapshot(&self.cut, drafts)).await {
+        let checks = async {
+            counts::check(&self.cut, &drafts).await?;
+            together::check_one_snapshot(&self.cut, drafts).await
+        };
+        let result = match Box::pin(checks).await {
             Ok(()) => commit_members(members).await,
             Err(error) => Err(error),
         };
@@ -432,7 +456,9 @@ impl TransactionTable {
     }
 
     async fn write(&self, write: impl Future<Output = Result<()>>) -> Result<()> {
-        self.or_repeat(Box::pin(write).await).await
+        self.or_repeat(Box::pin(write).await).await?;
+        Box::pin(self.cut.note_written(self.table.id)).await;
+        Ok(())
     }
 
     /// Excuses a write that failed, if it repeats a batch that this handle's writer has saved. It
@@ -544,6 +570,7 @@ impl TransactionTable {
     }
 
     async fn member(&self) -> Result<MappedMutexGuard<'_, Member>> {
+        self.cut.note_use();
         MutexGuard::try_map(self.slot.lock().await, Option::as_mut).map_err(|_| ended())
     }
 

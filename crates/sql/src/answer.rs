@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::prelude::DataFrame;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use ledgerline::{Batches, Result};
+use ledgerline::{Batches, Result, RowCount};
 use ledgerline_data::uuids::marked;
 use ledgerline_expr::language::unwound;
 
@@ -26,6 +26,8 @@ pub struct Answer {
     query: Option<Arc<DataFrame>>,
     begun: Begun,
     report: Option<RecordBatch>,
+    /// Present if the report tells a transaction's caller how many rows a change found.
+    count: Option<RowCount>,
     /// Whether its script has saved something, which an error of its query must then say.
     follows_writes: bool,
 }
@@ -47,11 +49,15 @@ impl Answer {
 
     pub(crate) fn nothing() -> Self {
         let (schema, begun) = (Schema::empty().into(), Begun::default());
-        Self { schema, query: None, begun, report: None, follows_writes: false }
+        Self { schema, query: None, begun, report: None, count: None, follows_writes: false }
     }
 
     pub(crate) fn begun(self, begun: Begun) -> Self {
         Self { begun, ..self }
+    }
+
+    pub(crate) fn showing(self, count: Option<RowCount>) -> Self {
+        Self { count, ..self }
     }
 
     pub(crate) fn after_writes(self) -> Self {
@@ -77,6 +83,7 @@ impl Answer {
     /// Its rows.
     pub fn stream(&self) -> Batches {
         let Some(frame) = with_room(|| self.query.as_deref().cloned()) else {
+            self.count.iter().for_each(RowCount::show);
             return stream::iter(self.report.clone().map(Ok)).boxed();
         };
         let start = aside(async move {

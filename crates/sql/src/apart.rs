@@ -18,7 +18,7 @@ use arrow::row::{RowConverter, SortField};
 use datafusion::logical_expr::dml::InsertOp;
 use datafusion::sql::sqlparser::ast::Statement;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline::{Apart, Error, Result, TableView, Transaction, Version};
+use ledgerline::{Apart, Error, Result, Searched, TableView, Transaction, Version};
 use ledgerline_data::Batches;
 
 use crate::engine::Engine;
@@ -30,6 +30,10 @@ use crate::{edits, invalid};
 pub struct Sources {
     /// One for each of [`Wanted::names`].
     pub views: Vec<TableView>,
+    /// What the write searches in each of those.
+    pub searched: Vec<Searched>,
+    /// Whether it reads `information_schema`, whose rows have no version.
+    pub has_information: bool,
     agreed: Option<Agreed>,
 }
 
@@ -41,6 +45,15 @@ struct Agreed {
 }
 
 impl Sources {
+    fn new(wanted: &Wanted, views: Vec<TableView>, agreed: Option<Agreed>) -> Self {
+        Self { views, searched: Vec::new(), has_information: wanted.has_information(), agreed }
+    }
+
+    /// Has its views note what is searched in them.
+    pub fn watched(mut self) -> Self {
+        Self { searched: self.views.iter_mut().map(Searched::watch).collect(), ..self }
+    }
+
     pub async fn of(
         write: &Kind,
         wanted: &Wanted,
@@ -54,7 +67,7 @@ impl Sources {
             _ => true,
         });
         let Some(Apart { conflict, around: [before, after], .. }) = apart else {
-            return Ok(Self { views: read, agreed: None });
+            return Ok(Self::new(wanted, read, None));
         };
         let trial = Trial { write, wanted, within, engine, hasher: RandomState::new() };
         let mut tried = vec![trial.run(&read).await?];
@@ -70,7 +83,7 @@ impl Sources {
                 within.spare_rows_after(&views, &conflict).await?;
             }
             let agreed = Some(Agreed { rows, hasher: trial.hasher, conflict });
-            return Ok(Self { views: if is_earlier { views } else { read }, agreed });
+            return Ok(Self::new(wanted, if is_earlier { views } else { read }, agreed));
         }
         Err(conflict)
     }

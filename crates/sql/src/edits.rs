@@ -20,7 +20,8 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::StreamExt;
 use ledgerline::{
-    Alone, Edit, Editing, Named, NotRedone, Operation, Result, Run, TableView, TransactionTable,
+    Alone, Edit, Editing, Filter, Named, NotRedone, Operation, Result, Run, TableView,
+    TransactionTable,
 };
 use ledgerline_data::ROW_ID_COLUMN;
 
@@ -48,7 +49,6 @@ pub async fn apply(
     let (planned, shape) = (plan(&change, &view, &old, &new, engine).await?, view.shape());
     let (answer, mut plan) = (engine.answer(planned.clone())?, engine.optimize(&planned).await?);
     let (key, join) = (shape.key_names(), KeyJoin::of(&plan, shape));
-    let minds_absence = redo::minds_absence(&plan, change.operation == Operation::Delete)?;
     let inserts =
         change.has(Side::SourceOnly) && (join.is_some() || !has_no_source(&change, engine).await?);
     let named_keys = match !key.is_empty() && change.may_pass_over_a_key(&key) {
@@ -59,8 +59,19 @@ pub async fn apply(
     let inserts_by_key = !key.is_empty() && change.keeps_key(Side::SourceOnly, &key, &new)?;
     let reads = (inserts && !inserts_by_key).then(|| redo::filter_of(&plan, shape));
 
-    let mut redone = if !kept::scans_of(&planned, &change.table).is_empty() {
+    let reads_target = !kept::scans_of(&planned, &change.table).is_empty();
+    let searched = match &named_keys {
+        _ if reads_target => Filter::ALL,
+        Named::Keys(keys) if !keys.is_empty() && redo::only_keys(&plan, shape).is_some() => {
+            Filter::NONE
+        }
+        _ => redo::filter_of(&plan, shape),
+    };
+
+    let mut redone = if reads_target {
         Err(NotRedone::ReadsTarget)
+    } else if sources.has_information {
+        Err(NotRedone::Varies)
     } else if inserts && !(inserts_by_key && join.is_some()) {
         Err(NotRedone::InsertsWithoutKey)
     } else if !change.keeps_key(Side::Both, &key, &new)?
@@ -92,26 +103,17 @@ pub async fn apply(
     let edits = sources.check(rows).map(|batch| layout.split(&batch?));
 
     let rerun = |()| {
-        let others = sources
-            .views
-            .iter()
-            .map(|it| (it.table().clone(), it.version()))
-            .filter(|it| it.0.id() != view.table().id());
-        let extent = redo::extent_of(
-            &plan,
-            shape,
-            source.as_ref(),
-            inserts,
-            others.collect(),
-            minds_absence,
-        );
+        let others = sources.searched.iter().filter(|it| it.table().id() != view.table().id());
+        let extent =
+            redo::extent_of(&plan, shape, source.as_ref(), inserts, others.cloned().collect());
         let (shape, layout, engine) = (shape.clone(), layout.clone(), engine.clone());
         Arc::new(Rerun { plan, source, extent, shape, layout, answer, engine }) as _
     };
     let alone = run.map(|run| Alone { statement: redone.map(rerun), run });
     let sets = |name: &str| change.branches.iter().any(|branch| branch.may_set(name));
     let claims_keys = key.iter().any(|name| change.operation == Operation::Merge || sets(name));
-    let how = Editing { operation: change.operation, claims_keys, named_keys, reads, alone };
+    let how =
+        Editing { operation: change.operation, claims_keys, named_keys, searched, reads, alone };
     table.edit(how, edits.boxed()).await
 }
 

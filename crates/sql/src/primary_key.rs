@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline::{Batches, Edit, Editing, Named, Operation, Result, TransactionTable};
+use ledgerline::{Batches, Edit, Editing, Filter, Named, Operation, Result, TransactionTable};
 use ledgerline_data::{KeyCollector, Shape};
 
 /// A table keeps its key for life, so the last definition seen can tell.
@@ -23,7 +23,14 @@ pub async fn insert(table: &TransactionTable, batches: Batches) -> Result<()> {
         replaced: None,
     });
     let (operation, named_keys) = (Operation::Append, Named::Keys(Vec::new()));
-    let how = Editing { operation, claims_keys: true, named_keys, reads: None, alone: None };
+    let how = Editing {
+        operation,
+        claims_keys: true,
+        named_keys,
+        searched: Filter::NONE,
+        reads: None,
+        alone: None,
+    };
     table.edit(how, edits.boxed()).await.map(drop)
 }
 

@@ -4,14 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use datafusion::common::Column;
-use datafusion::common::tree_node::TreeNode;
-use datafusion::common::tree_node::TreeNodeRecursion::{Jump, Stop};
-use datafusion::logical_expr::{Expr, Join, JoinType, LogicalPlan, Operator};
+use datafusion::logical_expr::LogicalPlan;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use ledgerline::{Edit, Extent, Filter, NotRedone, Result, Statement, Table};
+use ledgerline::{Edit, Extent, Filter, NotRedone, Result, Searched, Statement};
 use ledgerline_data::memory::Allowance;
 use ledgerline_data::{Keys, Shape, key_hashes};
 use ledgerline_expr::language::{may_vary, with_one_nan};
@@ -41,60 +38,14 @@ pub fn filter_of(plan: &LogicalPlan, shape: &Shape) -> Filter {
     Filter::Or(each.collect())
 }
 
-/// Whether an optimized plan goes on with a row of its target that matches no row of a source.
-/// For a delete, it is enough that a source's own rows depend on what their tables lack.
-pub fn minds_absence(plan: &LogicalPlan, is_delete: bool) -> Result<bool> {
-    use JoinType::{Full, Left, LeftAnti, LeftMark, Right, RightAnti, RightMark};
-    let has_target = |plan: &LogicalPlan| !kept::scans_of(plan, TARGET).is_empty();
-    let search = plan.apply(|step| match step {
-        _ if !is_delete && !has_target(step) => Ok(Jump),
-        _ if !has_target(step) && may_lose_rows(step, plan)? => Ok(Stop),
-        LogicalPlan::Join(join) if !only_admits(join, plan)? => {
-            match (join.join_type, has_target(&join.left)) {
-                (Full, _) | (Left | LeftAnti | LeftMark, true) => Ok(Stop),
-                (Right | RightAnti | RightMark, false) => Ok(Stop),
-                _ => step.apply_subqueries(|_| Ok(Stop)),
-            }
+/// The keys that a plan names by constants, if it reads no row of its target that has another.
+pub fn only_keys(plan: &LogicalPlan, shape: &Shape) -> Option<Vec<u128>> {
+    match &kept::scans_of(plan, TARGET)[..] {
+        [scan] if shape.key().next().is_some() => {
+            NamedKeys::new(shape, &scan.filters).only_hashes()
         }
-        _ => step.apply_subqueries(|_| Ok(Stop)),
-    });
-    Ok(search.map_err(failed)? == Stop)
-}
-
-/// Whether a join marks its matches only to let them through a filter, as for `id IN (...) OR other`,
-/// and its subquery can lose no row to a new one.
-fn only_admits(join: &Join, whole: &LogicalPlan) -> datafusion::error::Result<bool> {
-    fn is_used_otherwise(mark: &Column, expr: &Expr, is_filter: bool) -> bool {
-        match expr {
-            Expr::Column(_) if is_filter => false,
-            Expr::BinaryExpr(it) if is_filter && matches!(it.op, Operator::And | Operator::Or) => {
-                is_used_otherwise(mark, &it.left, true) || is_used_otherwise(mark, &it.right, true)
-            }
-            _ => expr.column_refs().contains(mark),
-        }
+        _ => None,
     }
-    let (JoinType::LeftMark, Some(mark)) = (join.join_type, join.schema.columns().pop()) else {
-        return Ok(false);
-    };
-    let uses_otherwise = |step: &LogicalPlan| {
-        let is_filter = matches!(step, LogicalPlan::Filter(_));
-        Ok(step.expressions().iter().any(|it| is_used_otherwise(&mark, it, is_filter)))
-    };
-    Ok(!whole.exists(uses_otherwise)? && !join.right.exists(|it| may_lose_rows(it, whole))?)
-}
-
-/// Whether a new row of a step's input can take away or change a row that the step gave.
-fn may_lose_rows(step: &LogicalPlan, whole: &LogicalPlan) -> datafusion::error::Result<bool> {
-    use JoinType::{Inner, LeftSemi, RightSemi};
-    Ok(match step {
-        LogicalPlan::Aggregate(it) => !it.aggr_expr.is_empty(),
-        LogicalPlan::Join(it) => {
-            !matches!(it.join_type, Inner | LeftSemi | RightSemi) && !only_admits(it, whole)?
-        }
-        LogicalPlan::Sort(it) => it.fetch.is_some(),
-        LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
-        _ => false,
-    })
 }
 
 /// Keeps the other sides of a plan, as far as they fit. Fails if what is left may vary.
@@ -147,25 +98,19 @@ pub fn extent_of(
     shape: &Shape,
     source: Option<&Source>,
     inserts: bool,
-    sources: Vec<(Table, ledgerline::Version)>,
-    minds_absence: bool,
+    sources: Vec<Searched>,
 ) -> Extent {
     let joined = source.filter(|it| it.drops_the_rest).map(|it| it.keys.clone());
     let by_key = joined.as_ref().map_or(Filter::ALL, |keys| keys.filter().clone());
     if inserts {
         // A row that it does not match may still have a key that it would insert.
         let inserts = source.map(|it| it.keys.clone());
-        return Extent { filter: by_key, only: joined, inserts, sources, minds_absence };
+        return Extent { filter: by_key, only: joined, inserts, sources };
     }
     let filter = Filter::And(vec![filter_of(plan, shape), by_key]);
-    let named = || match &kept::scans_of(plan, TARGET)[..] {
-        [scan] if shape.key().next().is_some() => {
-            NamedKeys::new(shape, &scan.filters).only_hashes()
-        }
-        _ => None,
-    };
-    let only = joined.or_else(|| Some(Arc::new(Keys::new(named()?, filter.clone()))));
-    Extent { filter, only, inserts: None, sources, minds_absence }
+    let only =
+        joined.or_else(|| Some(Arc::new(Keys::new(only_keys(plan, shape)?, filter.clone()))));
+    Extent { filter, only, inserts: None, sources }
 }
 
 impl Statement for Rerun {

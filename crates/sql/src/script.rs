@@ -106,6 +106,8 @@ impl Script {
         // A write that has yet to be sent counts too, once another has gone before it.
         Sent::expect_more(writes && self.has_written || self.statements.iter().any(may_write));
         let answer = session.run(next).await.map_err(|error| self.explain(error, session))?;
+        // The statements that follow were written without this count.
+        let answer = if self.is_done() { answer } else { answer.showing(None) };
         self.has_written |= writes && !session.has_begun() && !(is_commit && answer.is_empty());
         Ok(Some(if self.has_written && !session.is_within() {
             answer.after_writes()

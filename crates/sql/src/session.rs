@@ -10,7 +10,7 @@ use datafusion::logical_expr::dml::InsertOp;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use ledgerline::{
-    Batches, Commit, Error, Lake, Reason, Result, Rows, Run, Snapshot, Transaction,
+    Batches, Commit, Error, Lake, Reason, Result, RowCount, Rows, Run, Snapshot, Transaction,
     TransactionTable,
 };
 
@@ -179,8 +179,9 @@ impl Session {
                 dropped => dropped.map(|()| Answer::nothing()),
             },
             (write, Scope::Transaction(transaction)) => {
-                let rows = stage(write, &wanted, terms, transaction, None, &engine).await?;
-                Answer::report([("rows", numbers([rows]))])
+                let (rows, count) =
+                    stage(write, &wanted, terms, transaction, None, &engine).await?;
+                Ok(Answer::report([("rows", numbers([rows]))])?.showing(count))
             }
             (Kind::Insert(insert), Scope::Latest) if insert.how != InsertOp::Overwrite => {
                 insert_alone(insert, &wanted, terms, lake, engine).await
@@ -197,7 +198,7 @@ impl Session {
     }
 }
 
-/// An insert that loses a race is made again. It then finds whether the winner took one of its keys.
+/// An insert that loses a race is made again, from the same sources. It then finds whether the winner took one of its keys.
 async fn insert_alone(
     insert: Insert,
     wanted: &Wanted,
@@ -237,18 +238,19 @@ async fn write_alone(
     run: Option<Run>,
     engine: &Engine,
 ) -> Result<Answer> {
-    let (staged, transaction) = match (wanted.transaction(lake).await, write.target()) {
-        (Ok(within), _) => {
-            (stage(write, wanted, terms, &within, run.clone(), engine).await?, within)
-        }
-        // The source of a repeat may have been dropped since its first run.
-        (Err(error @ Error::NotFound(_)), Some(name)) if terms.token.is_some() => {
-            let within = lake.transaction_of_one_table();
-            Box::pin(terms.target(&within, name).await?.or_repeat(Err(error))).await?;
-            (0, within)
-        }
-        (Err(error), _) => return Err(error),
-    };
+    let (staged, transaction) =
+        match (wanted.transaction(lake, write.target()).await, write.target()) {
+            (Ok(within), _) => {
+                (stage(write, wanted, terms, &within, run.clone(), engine).await?.0, within)
+            }
+            // The source of a repeat may have been dropped since its first run.
+            (Err(error @ Error::NotFound(_)), Some(name)) if terms.token.is_some() => {
+                let within = lake.transaction_of_one_table();
+                Box::pin(terms.target(&within, name).await?.or_repeat(Err(error))).await?;
+                (0, within)
+            }
+            (Err(error), _) => return Err(error),
+        };
     let commits = Vec::from_iter(transaction.commit().await?.into_values());
     let rows = run.map_or(staged, |run| run.rows.load(Ordering::Relaxed));
     let rows = if commits.iter().any(|it| it.replayed) { 0 } else { rows };
@@ -273,11 +275,13 @@ async fn stage(
     within: &Transaction,
     run: Option<Run>,
     engine: &Engine,
-) -> Result<u64> {
+) -> Result<(u64, Option<RowCount>)> {
     let not_ours = || invalid("this transaction is ended by whoever began it, not by SQL");
     let name = write.target().ok_or_else(not_ours)?.clone();
+    let mut counted = None;
     let made = async {
-        let sources = Box::pin(Sources::of(&write, wanted, within, engine)).await?;
+        let sources = Box::pin(Sources::of(&write, wanted, within, engine)).await?.watched();
+        wanted.note_start(&sources.searched);
         wanted
             .load_with(within.lake(), &Scope::Transaction(within.clone()), &sources.views, engine)
             .await?;
@@ -289,18 +293,21 @@ async fn stage(
                     Some(view) => view.clone(),
                     None => table.view_to_change().await?,
                 };
+                let own = sources.searched.iter().find(|it| it.table().id() == view.table().id());
+                counted = own.cloned();
                 edits::apply(*change, view, &sources, &table, run, engine).await
             }
             _ => Err(not_ours()),
         }
     };
-    match made.await {
+    let rows = match made.await {
         // A repeat may fail on what its first run wrote, as an insert does on its own keys.
         Err(error) if terms.token.is_some() => {
             Box::pin(terms.target(within, &name).await?.or_repeat(Err(error))).await.map(|()| 0)
         }
         made => made,
-    }
+    };
+    Ok((rows?, counted.map(|it| within.count_of(it))))
 }
 
 async fn insert(

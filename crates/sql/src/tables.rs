@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::sync::OnceLock;
 
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::resolve::resolve_table_references;
@@ -11,7 +12,8 @@ use datafusion::sql::sqlparser::ast::{
     self, Ident, Query, SelectItem, SetExpr, TableAlias, TableFactor, TableVersion, VisitorMut,
 };
 use ledgerline::{
-    Error, Isolation, Lake, Result, Snapshot, TableView, Target, Transaction, Version,
+    Error, Isolation, Lake, NotRedone, Reason, Result, Searched, Snapshot, TableView, Target,
+    Transaction, Version,
 };
 use ledgerline_expr::walk;
 
@@ -41,6 +43,10 @@ pub struct Wanted {
     information: BTreeSet<Subject>,
     /// The snapshot that `information_schema` tells of, if not of the lake as it is.
     snapshot: Option<Snapshot>,
+    /// The old versions that it has read, by the names that they go by.
+    past: OnceLock<Vec<(String, TableView)>>,
+    /// What a write's first start has searched in each of the `current` tables.
+    first_start: OnceLock<Vec<Searched>>,
 }
 
 impl Wanted {
@@ -109,13 +115,48 @@ impl Wanted {
         Some(&self.current).filter(|names| names.len() > 1)
     }
 
-    /// The transaction for a write that stands alone.
-    pub async fn transaction(&self, lake: &Lake) -> Result<Transaction> {
-        let Some(names) = self.together() else {
+    /// Whether it reads `information_schema`.
+    pub fn has_information(&self) -> bool {
+        !self.information.is_empty()
+    }
+
+    /// Fixes the tables and versions that any later start of a write will read.
+    pub fn note_start(&self, searched: &[Searched]) {
+        self.first_start.get_or_init(|| searched.to_vec());
+    }
+
+    /// The transaction for one start of a write that stands alone.
+    pub async fn transaction(&self, lake: &Lake, target: Option<&String>) -> Result<Transaction> {
+        if let Some(first) = self.first_start.get() {
+            return lake.transaction_of(self.views_again(first, target).await?).await;
+        } else if self.together().is_none() {
             return Ok(lake.transaction_of_one_table());
-        };
-        let names = Vec::from_iter(names.iter().cloned());
-        lake.snapshot(Some(&names), None).await?.transaction(Isolation::default()).await
+        }
+        lake.snapshot(Some(&self.names()), None).await?.transaction(Isolation::default()).await
+    }
+
+    /// The sources of a write's first start, and the latest version of its target if it reads that.
+    /// Fails unless they are one snapshot, in all that it has searched.
+    async fn views_again(
+        &self,
+        first: &[Searched],
+        target: Option<&String>,
+    ) -> Result<Vec<TableView>> {
+        let (own, sources): (Vec<_>, Vec<_>) = first
+            .iter()
+            .cloned()
+            .partition(|it| target.is_some_and(|name| name == it.table().name()));
+        let mut views = Vec::from_iter(sources.iter().map(|it| it.view().clone()));
+        for own in own {
+            let latest = views.push_mut(own.table().view(Target::Latest).await?);
+            let unknown =
+                Error::conflict(own.table().name(), latest.version(), Reason::ReadChanged);
+            let outdated = Searched::first_outdated(&sources).await?;
+            if let Some(conflict) = outdated.or(self.has_information().then_some(unknown)) {
+                return Err(conflict.not_redone(NotRedone::SourceChanged));
+            }
+        }
+        Ok(views)
     }
 
     /// The tables for which it names no version.
@@ -165,21 +206,38 @@ impl Wanted {
             let rows = Information::new(*subject, lake, self.snapshot.as_ref()).await?;
             engine.add(&subject.table_name(), rows)?;
         }
+        if self.past.get().is_none() {
+            let past = self.past_views(lake, scope, views, engine).await?;
+            self.past.get_or_init(|| past);
+        }
+        for (name, view) in self.past.get().into_iter().flatten() {
+            engine.add(name, Provider(view.clone()))?;
+        }
+        Ok(())
+    }
+
+    async fn past_views(
+        &self,
+        lake: &Lake,
+        scope: &Scope,
+        views: &[TableView],
+        engine: &Engine,
+    ) -> Result<Vec<(String, TableView)>> {
+        let mut past = Vec::new();
         for (name, version) in &self.versions {
             let table = match self.among(views, name) {
                 Some(view) => view.table().clone(),
                 None => scope.table(lake, name).await?,
             };
-            let view = table.view(Target::Version(*version)).await?;
-            engine.add(&at_version(name, *version), Provider(view))?;
+            past.push((at_version(name, *version), table.view(Target::Version(*version)).await?));
         }
         for (time, names) in &self.times {
             let (names, as_of) = (Vec::from_iter(names.clone()), engine.time(time.clone()).await?);
             for (name, view) in lake.snapshot(Some(&names), Some(as_of)).await?.tables() {
-                engine.add(&at_time(name, time), Provider(view.clone()))?;
+                past.push((at_time(name, time), view.clone()));
             }
         }
-        Ok(())
+        Ok(past)
     }
 
     /// The one of these views that is of `name`.

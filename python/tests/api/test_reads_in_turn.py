@@ -112,3 +112,92 @@ def test_a_table_that_is_passed_as_a_handle_counts_as_opened(lake):
         for table in reversed(tables):
             table.append(rows(1))
         assert [ids(table.scan()) for table in opened] == [[]] * 12
+
+
+def count(transaction, statement):
+    return transaction.sql(statement).to_arrow()["rows"][0].as_py()
+
+
+COUNTS = {
+    "update": "UPDATE orders SET kg = 0 WHERE id = {}",
+    "delete": "DELETE FROM orders WHERE id = {}",
+    "merge": "MERGE INTO orders USING (SELECT {} AS id) s ON orders.id = s.id "
+    "WHEN MATCHED THEN UPDATE SET kg = 0",
+}
+
+
+@pytest.mark.parametrize("by_sql", [False, True])
+@pytest.mark.parametrize("statement", COUNTS.values(), ids=COUNTS)
+def test_a_delete_by_a_count_spares_later_rows(folder, sell, statement, by_sql):
+    def delete_orphan(id):
+        with lake.transaction() as transaction:
+            assert count(transaction, statement.format(id)) == 0
+            sell(id)
+            if by_sql:
+                transaction.sql(f"DELETE FROM lines WHERE id = {id}")
+            else:
+                transaction.table("lines").delete(f"id = {id}")
+
+    lake = ll.open(folder)
+    with pytest.raises(ll.ConflictError):
+        delete_orphan(1)
+    delete_orphan(2)
+    assert ids(lake.table("lines").scan()) == [1, 2]
+
+
+@pytest.mark.parametrize("way", ["unread", "read last", "script", "opened"])
+def test_updates_of_two_busy_tables_are_saved(folder, sell, way):
+    sell(1)
+    with ll.open(folder).transaction() as transaction:
+        if way == "opened":
+            transaction.table("orders")
+            transaction.table("lines")
+        rest = "; SELECT 1" if way == "script" else ""
+        first = transaction.sql("UPDATE orders SET kg = 0" + rest)
+        if way in ("script", "opened"):
+            first.to_arrow()
+        sell(2)
+        assert count(transaction, "UPDATE lines SET kg = 0") == (1 if way == "opened" else 2)
+        first.to_arrow()
+        sell(3)
+    assert set(transaction.versions) == {"orders", "lines"}
+
+
+@pytest.mark.parametrize("is_opened", [False, True])
+def test_a_count_that_still_holds_leaves_the_next_table_fresh(folder, sell, is_opened):
+    sell(1)
+    with ll.open(folder).transaction() as transaction:
+        if is_opened:
+            transaction.table("lines")
+        assert count(transaction, "UPDATE orders SET kg = 0 WHERE id = 1") == 1
+        sell(2)
+        ll.open(folder).table("lines").upsert(rows(1))
+        assert count(transaction, "UPDATE lines SET kg = 0") == 2
+
+
+def test_counts_of_tables_that_were_not_opened_are_one_snapshot(folder, sell):
+    other = ll.open(folder)
+    other.table("lines").append(rows(1))
+    with pytest.raises(ll.ConflictError), ll.open(folder).transaction() as transaction:
+        assert count(transaction, "UPDATE orders SET kg = 0") == 0
+        other.table("orders").append(rows(1))
+        other.table("lines").delete("id = 1")
+        assert count(transaction, "UPDATE lines SET kg = 0") == 0
+
+
+@EACH_READ
+def test_a_second_table_leaves_room_for_a_third_that_was_opened(folder, read):
+    lake = ll.open(folder)
+    tables = [
+        lake.create_table(name, SCHEMA, key=["id"])
+        for name in ("depots", "lines", "orders", "stock")
+    ]
+    with ll.open(folder).transaction() as transaction:
+        for table in tables[:3]:
+            transaction.table(table.name)
+        read(transaction, "depots")
+        with lake.transaction() as sale:
+            for table in tables[2:]:
+                sale.table(table).append(rows(1))
+        tables[1].append(rows(1))
+        assert read(transaction, "lines") == read(transaction, "orders")

@@ -1,9 +1,9 @@
-"""A statement that others overtake is right at its own version, or refused."""
+"""A statement that others overtake is right on one snapshot, or refused."""
 
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import ledgerline as ll
 import pyarrow as pa
@@ -80,7 +80,7 @@ def test_a_statement_is_redone_after_a_transaction_that_only_read_its_source(
             other.table("s").append({"id": [3]})
 
     overtaken("DELETE FROM a WHERE id IN (SELECT id FROM s)", rival)
-    assert other.table("a").scan().count() == 0
+    assert ids(other.table("a").scan()) == [2 if write == "append" else 1] * source_moves
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])
@@ -185,6 +185,10 @@ def test_an_update_minds_the_keys_of_a_transaction_that_also_overwrites(uri, ove
     assert found == [(1, 1), *[(2, 6), (7, 6)] * (not deletes), (98, 0)]
 
 
+def values(table):
+    return sorted((it["id"], it["v"]) for it in table.scan().to_arrow().to_pylist())
+
+
 @pytest.fixture
 def shop(uri):
     lake = ll.open(uri)
@@ -204,7 +208,7 @@ def shop(uri):
 def test_a_row_that_came_after_its_parent_is_no_orphan(shop, overtaken, statement):
     rival = "INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (5, 0), (8, 0)"
     overtaken(statement, lambda: shop.sql(rival))
-    assert ids(shop.table("lines").scan(where="v = 0")) == [1, 5]
+    assert ids(shop.table("lines").scan(where="v = 0")) == [1, 5, 8]
 
 
 @pytest.fixture
@@ -266,10 +270,9 @@ def test_streams_into_both_tables_do_not_refuse_a_delete_of_matches(
         shop.table("t").upsert({"id": [1], "v": [5]})
 
     overtaken_thrice(rival).sql(statement)
-    assert ids(shop.table("t").scan()) == [9]
+    assert values(shop.table("t")) == [(1, 5), (9, 0)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pass goes by the old source")
 def test_a_row_that_came_after_its_match_had_gone_is_not_deleted(shop, overtaken):
     rival = "DELETE FROM orders; INSERT INTO lines VALUES (1, 5)"
     overtaken("DELETE FROM lines WHERE id IN (SELECT id FROM orders)", lambda: shop.sql(rival))
@@ -277,7 +280,9 @@ def test_a_row_that_came_after_its_match_had_gone_is_not_deleted(shop, overtaken
 
 
 @pytest.mark.parametrize("change", ["compact", "append"])
-def test_a_reader_of_a_later_source_leaves_no_row_that_matches(shop, overtaken, change):
+def test_the_rows_of_a_reader_of_a_later_source_are_caught_only_if_that_is_the_same(
+    shop, overtaken, change
+):
     orders = shop.table("orders")
     orders.append({"id": [2]})
 
@@ -289,7 +294,7 @@ def test_a_reader_of_a_later_source_leaves_no_row_that_matches(shop, overtaken, 
             transaction.sql("INSERT INTO lines SELECT id, 0 FROM orders")
 
     overtaken("DELETE FROM lines WHERE id IN (SELECT id FROM orders)", rival)
-    assert ids(shop.table("lines").scan()) == [9]
+    assert ids(shop.table("lines").scan()) == ([9] if change == "compact" else [1, 2, 3, 9])
 
 
 def test_overwrites_of_another_partition_do_not_refuse_a_delete_in_sql(uri, overtaken_thrice):
@@ -303,16 +308,14 @@ def test_overwrites_of_another_partition_do_not_refuse_a_delete_in_sql(uri, over
     assert ids(table.scan()) == [-1, 20, 99]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its last start is as a transaction")
-def test_writers_of_both_tables_at_every_start_leave_no_row_that_matches(shop, overtaken_thrice):
+def test_it_comes_before_all_of_the_transactions_over_both_tables(shop, overtaken_thrice):
     def rival():
         with shop.transaction() as transaction:
             transaction.table("orders").append({"id": [2]})
-            transaction.table("lines").append({"id": [1], "v": [0]})
+            transaction.table("lines").append({"id": [1], "v": [5]})
 
-    with suppress(ll.ConflictError):
-        overtaken_thrice(rival).sql("DELETE FROM lines WHERE id IN (SELECT id FROM orders)")
-        assert ids(shop.table("lines").scan()) == [9]
+    overtaken_thrice(rival).sql("DELETE FROM lines WHERE id IN (SELECT id FROM orders)")
+    assert values(shop.table("lines")) == [(1, 5)] * 3 + [(9, 0)]
 
 
 @pytest.mark.parametrize(
@@ -349,11 +352,15 @@ def test_a_source_that_ranks_its_rows_spares_a_row_whose_match_was_displaced(
     "match",
     ["id IN (SELECT id FROM orders)", "EXISTS (SELECT 1 FROM orders o WHERE o.id = lines.id)"],
 )
-def test_a_match_beside_another_condition_is_not_refused(shop, overtaken_thrice, match):
+@pytest.mark.parametrize("source", ["", "VERSION AS OF 1"])
+def test_an_update_of_its_row_refuses_it_unless_its_source_has_a_version(
+    shop, overtaken_thrice, match, source
+):
     rival = "INSERT INTO orders VALUES (7); UPDATE lines SET v = v + 1 WHERE id = 1"
     slow = overtaken_thrice(lambda: shop.sql(rival))
-    slow.sql(f"DELETE FROM lines WHERE {match} OR v < 0")
-    assert ids(shop.table("lines").scan()) == [9]
+    with nullcontext() if source else pytest.raises(ll.ConflictError, match="VERSION AS OF"):
+        slow.sql(f"DELETE FROM lines WHERE {match.replace('orders', f'orders {source}')} OR v < 0")
+    assert ids(shop.table("lines").scan()) == ([9] if source else [1, 9])
 
 
 @pytest.mark.parametrize(
@@ -383,7 +390,7 @@ def test_a_sync_goes_by_its_source_as_it_was_though_that_is_emptied(shop, overta
         "WHEN NOT MATCHED BY SOURCE THEN DELETE",
         rival,
     )
-    assert shop.table("t").scan().to_arrow().to_pylist() == [{"id": 1, "v": 10}]
+    assert shop.table("t").scan().to_arrow().to_pylist() == [{"id": 1, "v": 9}]
 
 
 @pytest.mark.parametrize(
@@ -410,23 +417,6 @@ def test_nor_does_it_on_another_table_that_has_taken_its_tables_name(shop, overt
     assert [ids(shop.table(name).scan()) for name in ("old", "lines")] == [[1, 5], [7]]
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "UPDATE lines SET v = 7 WHERE id IN (SELECT id FROM orders) OR mark < 0",
-        "DELETE FROM lines WHERE id IN "
-        "(SELECT id FROM orders WHERE id IN (SELECT id FROM orders) OR id < 0)",
-    ],
-)
-def test_nor_is_a_match_beside_a_column_named_mark_or_within_a_source(
-    shop, overtaken_thrice, statement
-):
-    shop.sql("ALTER TABLE lines ADD COLUMN mark INT")
-    rival = "INSERT INTO orders VALUES (7); UPDATE lines SET v = v + 1 WHERE id = 1"
-    overtaken_thrice(lambda: shop.sql(rival)).sql(statement)
-    assert ids(shop.table("lines").scan(where="v <> 7")) == [9]
-
-
 def test_a_match_under_an_or_spares_a_new_parents_row_if_its_source_finds_orphans(shop, overtaken):
     orphans = "SELECT value FROM range(30) WHERE value NOT IN (SELECT id FROM orders)"
     rival = "INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (5, 0)"
@@ -437,17 +427,19 @@ def test_a_match_under_an_or_spares_a_new_parents_row_if_its_source_finds_orphan
 @pytest.mark.parametrize(
     "change",
     [
-        "MERGE INTO orders USING (SELECT 5 AS id) n ON orders.id = n.id "
+        "MERGE INTO orders USING (SELECT 1 AS id) n ON orders.id = n.id "
         "WHEN NOT MATCHED THEN INSERT *",
+        "INSERT INTO orders VALUES (500)",
         "UPDATE orders SET id = 1 WHERE id = 77",
         "DELETE FROM orders WHERE id = 77",
         "ALTER TABLE orders ADD COLUMN z INT",
         "ALTER TABLE orders SET TBLPROPERTIES ('my.note' = 'b')",
     ],
 )
-def test_a_source_that_has_lost_nothing_is_no_reason_to_leave_an_orphan(shop, overtaken, change):
+def test_a_source_whose_rows_are_the_same_is_no_reason_to_leave_an_orphan(shop, overtaken, change):
     rival = f"{change}; INSERT INTO lines VALUES (8, 0); UPDATE lines SET v = 1 WHERE id = 9"
-    overtaken("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)", lambda: shop.sql(rival))
+    purge = "DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders WHERE id < 100)"
+    overtaken(purge, lambda: shop.sql(rival))
     assert ids(shop.table("lines").scan()) == [1]
 
 
@@ -464,12 +456,11 @@ def test_no_change_of_its_table_starts_it_again_on_an_emptied_source(shop, overt
     assert ids(shop.table("lines").scan()) == [1, 9]
 
 
-def test_an_update_of_matches_catches_the_rows_of_every_rival(shop, overtaken_thrice):
-    rival = "INSERT INTO orders VALUES (7); INSERT INTO lines VALUES (1, 0)"
+def test_an_update_of_matches_leaves_the_rows_that_came_after_its_source(shop, overtaken_thrice):
+    rival = "INSERT INTO orders VALUES (7); INSERT INTO lines VALUES (1, 5)"
     slow = overtaken_thrice(lambda: shop.sql(rival))
-    done = slow.sql("UPDATE lines SET v = v + 1 WHERE id IN (SELECT min(id) FROM orders)")
-    version = done.to_arrow()["version"][0].as_py()
-    assert shop.table("lines").scan(where="id = 1 AND v <> 1", version=version).count() == 0
+    slow.sql("UPDATE lines SET v = v + 1 WHERE id IN (SELECT min(id) FROM orders)")
+    assert values(shop.table("lines")) == [(1, 1), *[(1, 5)] * 3, (9, 0)]
 
 
 def test_an_orphan_that_changes_at_every_start_refuses_its_delete(shop, overtaken_thrice):
@@ -478,3 +469,143 @@ def test_an_orphan_that_changes_at_every_start_refuses_its_delete(shop, overtake
     with pytest.raises(ll.ConflictError, match="both its source and its table"):
         slow.sql("DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)")
     assert ids(shop.table("lines").scan()) == [1, 9]
+
+
+PURGE = "DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders{})"
+NEW_COLUMN = "ALTER TABLE lines ADD COLUMN z INT"
+
+
+def test_a_source_that_is_emptied_as_it_starts_again_is_not_read_anew(shop, uri, proxy):
+    # Once it has been refused, the source is emptied before every third request in turn.
+    for request in range(1, 40, 3):
+        seen, turn = [], threading.Lock()
+
+        def overtake(method, path, forward, request=request, seen=seen, turn=turn):
+            with turn:
+                if seen or (method == "PUT" and "/log/" in path):
+                    if not seen:
+                        shop.sql(f"ALTER TABLE lines ADD COLUMN z{request} INT")
+                    if len(seen) == request:
+                        shop.sql("DELETE FROM orders")
+                    seen.append(path)
+            return forward()
+
+        options = {"storage_options": proxy(overtake), "hedge": False, "via": "direct"}
+        with ll.open(uri, **options) as slow, suppress(ll.ConflictError):
+            slow.sql(PURGE.format(""))
+        assert 1 in ids(shop.table("lines").scan())
+        if len(seen) <= request:
+            break
+        shop.sql("INSERT INTO orders VALUES (1)")
+
+
+def test_a_new_start_keeps_a_source_at_a_past_version(shop, overtaken):
+    rival = f"DROP TABLE orders; CREATE TABLE orders AS SELECT 7 AS id; {NEW_COLUMN}"
+    overtaken(PURGE.format(" VERSION AS OF 1"), lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan()) == [1]
+
+
+def test_a_new_start_keeps_its_table(shop, overtaken):
+    rival = f"{NEW_COLUMN}; ALTER TABLE lines RENAME TO old; CREATE TABLE lines AS SELECT 9 AS id"
+    overtaken("DELETE FROM lines WHERE id = 9", lambda: shop.sql(rival))
+    assert [ids(shop.table(name).scan()) for name in ("old", "lines")] == [[1], [9]]
+
+
+def test_one_that_cannot_be_redone_does_not_start_again_on_an_emptied_source(shop, overtaken):
+    purge = PURGE.format("") + " AND v <= (SELECT max(v) FROM lines)"
+    with pytest.raises(ll.ConflictError, match="both its source and its table"):
+        overtaken(purge, lambda: shop.sql(f"DELETE FROM orders; {NEW_COLUMN}"))
+    assert ids(shop.table("lines").scan()) == [1, 9]
+
+
+def test_a_source_whose_name_has_passed_to_another_table_has_changed(shop, overtaken):
+    rival = """ALTER TABLE orders RENAME TO old; CREATE TABLE orders AS SELECT 5 AS id;
+        INSERT INTO lines VALUES (5, 0)"""
+    overtaken(PURGE.format(""), lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan()) == [1, 5]
+
+
+def test_an_insert_that_is_made_again_keeps_its_source(shop, overtaken):
+    shop.sql("CREATE TABLE t (id INT PRIMARY KEY)")
+
+    def rival():
+        shop.sql("DELETE FROM orders")
+        shop.table("t").delete(keys={"id": [1]})
+
+    overtaken("INSERT INTO t SELECT id FROM orders", rival)
+    assert ids(shop.table("t").scan()) == [1]
+
+
+def test_a_serializable_table_lets_no_statement_come_first(shop, overtaken):
+    shop.table("lines").configure(isolation="serializable")
+    rival = "INSERT INTO orders VALUES (5); INSERT INTO lines VALUES (5, 0)"
+    with pytest.raises(ll.ConflictError, match="VERSION AS OF"):
+        overtaken(PURGE.format(""), lambda: shop.sql(rival))
+    assert ids(shop.table("lines").scan()) == [1, 5, 9]
+
+
+def put(*rows, **options):
+    return lambda table: table.upsert(list(rows), **options)
+
+
+def applied(*rows):
+    return lambda table: table.apply([{"gone": False} | it for it in rows], deleted="gone")
+
+
+# The merge makes row 1 {v: 1, w: 0, p: {x: 1, y: 0}}, and inserts row 2 as the same.
+PARTIAL = {
+    "another column": ([put({"id": 1, "w": 7})], {"w": 7}),
+    "its column, as it was": ([put({"id": 1, "v": 0})], {"v": 0}),
+    "a null": ([put({"id": 1, "v": None})], {"v": None}),
+    "a column with no values": (
+        [put({"id": 1, "v": 5, "w": 5, "p": None})],
+        {"v": 5, "w": 5, "p": None},
+    ),
+    "two kinds": ([put({"id": 9, "v": 7}, {"id": 1, "w": 7})], {"w": 7}),
+    "two in turn": ([put({"id": 1, "w": 7}), put({"id": 1, "e": 7})], {"w": 7, "e": 7}),
+    "two in one": ([applied({"id": 1, "w": 7}, {"id": 1, "e": 7})], {"w": 7, "e": 7}),
+    "a field": ([put({"id": 1, "p": {"y": 7}})], {"p": {"x": 1, "y": 7}}),
+    "a field after a null": (
+        [put({"id": 1, "p": None}), put({"id": 1, "p": {"y": 7}})],
+        {"p": {"x": None, "y": 7}},
+    ),
+    "nulls for the rest": (
+        [put({"id": 1, "w": 7}, missing="null")],
+        {"v": None, "w": 7, "p": None},
+    ),
+    "beside a delete": ([applied({"id": 9, "gone": True}, {"id": 1, "w": 7})], {"w": 7}),
+    "with since": ([put({"id": 1, "w": 7}, since=1)], None),
+    "after an append": (
+        [lambda it: it.append(it.get({"id": [1]}).to_arrow()), put({"id": 1, "w": 7})],
+        None,
+    ),
+}
+
+
+@pytest.mark.parametrize("case", PARTIAL)
+def test_a_partial_upsert_is_laid_over_a_merge_that_comes_first(uri, overtaken, case):
+    (writes, given), lake, number = PARTIAL[case], ll.open(uri), pa.int64()
+    columns = dict.fromkeys(("id", "v", "w", "e"), number) | {
+        "p": pa.struct({"x": number, "y": number})
+    }
+    table = lake.create_table("t", pa.schema(columns), key=["id"])
+    table.append([{"id": id, "v": 0, "w": 0, "p": {"x": 0, "y": 0}} for id in (1, 9)])
+    lake.sql("CREATE TABLE s AS SELECT value AS id, 1 AS v, {x: 1, y: 0} AS p FROM range(1, 3)")
+    merge = """MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET v = s.v, p = s.p
+        WHEN NOT MATCHED THEN INSERT (id, v, w, p) VALUES (s.id, s.v, 0, s.p)"""
+
+    def rival():
+        lake.sql("DELETE FROM s")
+        for write in writes:
+            write(table)
+        table.upsert([{"id": 2, "w": 8}])
+
+    if given is None:
+        with pytest.raises(ll.ConflictError, match="VERSION AS OF"):
+            overtaken(merge, rival)
+        return
+    overtaken(merge, rival)
+    merged = {"v": 1, "w": 0, "e": None, "p": {"x": 1, "y": 0}}
+    found = table.scan(where="id < 9").to_arrow().sort_by("id").to_pylist()
+    assert found == [{"id": 1} | merged | given, {"id": 2} | merged | {"w": 8}]
+    lake.verify()

@@ -209,8 +209,8 @@ def test_a_yield_comes_before_what_followed_the_transaction_that_it_yields_to(la
     assert depots(lake.table("b")) == depots(lake.table("c")) == [(1, "bc")]
 
 
-@pytest.mark.parametrize("later, kept", [([1, 2], "later"), ([2], "job"), ([2, 9], "job")])
-def test_it_yields_all_of_a_later_write_of_a_key_that_it_has_yielded(lake, tables, later, kept):
+@pytest.mark.parametrize("later", [[1, 2], [2], [2, 9]])
+def test_once_it_yields_it_comes_before_every_later_write(lake, tables, later):
     read, unread = tables
     with lake.transaction(on_conflict="yield") as job:
         job.table(read).update({"kg": 7})
@@ -220,7 +220,7 @@ def test_it_yields_all_of_a_later_write_of_a_key_that_it_has_yielded(lake, table
                 rival.table(table).upsert(rows(1, depot="rome"))
         unread.upsert({"id": [1], "kg": [4]})
         unread.upsert(rows(*later, depot="later"))
-    assert depots(unread)[1:3] == [(2, kept), (3, "job")]
+    assert depots(unread)[1:3] == [(2, "later"), (3, "job")]
 
 
 CLAIMED = {
@@ -270,14 +270,6 @@ CHAINS = {
 }
 
 
-UNFOLLOWED = pytest.mark.xfail(
-    strict=True,
-    raises=(AssertionError, pytest.fail.Exception),
-    reason="it follows only the keys that it has yielded",
-)
-
-
-@UNFOLLOWED
 @pytest.mark.parametrize("chain", CHAINS)
 def test_a_yield_takes_no_half_of_a_write_that_follows_its_rival(lake, tables, chain):
     read, unread = tables
@@ -292,7 +284,7 @@ def test_a_yield_takes_no_half_of_a_write_that_follows_its_rival(lake, tables, c
     assert {(3, "later"), (4, "job")} <= set(depots(unread))
 
 
-@pytest.mark.parametrize("has_its_key", [False, pytest.param(True, marks=UNFOLLOWED)])
+@pytest.mark.parametrize("has_its_key", [False, True])
 def test_an_update_that_follows_its_rival_refuses_it_only_by_a_key(lake, tables, has_its_key):
     read, unread = tables
     job = lake.transaction(on_conflict="yield")
@@ -310,7 +302,6 @@ def test_an_update_that_follows_its_rival_refuses_it_only_by_a_key(lake, tables,
     assert depots(unread) == [(1, "later" if has_its_key else "job"), (7, "later")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads only its own tables' logs")
 def test_a_yield_comes_before_what_follows_its_rival_in_a_third_table(lake, tables):
     read, unread = tables
     third = lake.create_table("third", SCHEMA, key=["id"])
@@ -324,10 +315,9 @@ def test_a_yield_comes_before_what_follows_its_rival_in_a_third_table(lake, tabl
     assert depots(unread) == [(1, "later")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an overwrite lists no keys")
 def test_a_yield_takes_no_half_of_an_overwrite_that_follows_its_rival(lake, tables):
     read, unread = tables
-    with lake.transaction(on_conflict="yield") as job:
+    with pytest.raises(ll.ConflictError), lake.transaction(on_conflict="yield") as job:
         job.table(read).update({"kg": 9})
         job.table(unread).upsert(rows(1, depot="job"))
         with lake.transaction() as rival:
@@ -335,3 +325,53 @@ def test_a_yield_takes_no_half_of_an_overwrite_that_follows_its_rival(lake, tabl
             rival.table(unread).upsert(rows(7))
         unread.overwrite(rows(1, 7, depot="later"))
     assert depots(unread) == [(1, "later"), (7, "later")]
+
+
+def test_one_that_never_has_to_yield_comes_last_where_it_has_not_read(lake, tables):
+    read, unread = tables
+    with lake.transaction(on_conflict="yield") as job:
+        job.table(read).update({"kg": 9})
+        job.table(unread).upsert(rows(1, depot="job"))
+        unread.upsert(rows(1, depot="rome"))
+    assert depots(unread) == [(1, "job")]
+
+
+@pytest.mark.parametrize("when", ["before its read", "before its write", "after its write"])
+@pytest.mark.parametrize("is_opened", [False, True])
+def test_it_gives_up_a_key_only_to_a_write_that_surely_came_later(folder, tables, is_opened, when):
+    read, unread = tables
+
+    def stream(now):
+        for table in tables * (now == when):
+            table.upsert(rows(1, depot="rome"))
+
+    job = ll.open(folder).transaction(on_conflict="yield")
+    stream("before its read")
+    if is_opened:
+        job.table(unread.name)
+    job.table(read.name).update({"kg": 9})
+    stream("before its write")
+    job.table(unread.name).upsert(rows(1, 2, depot="job"))
+    stream("after its write")
+    read.upsert(rows(1))
+    if when == "before its write" and not is_opened:
+        with pytest.raises(ll.ConflictError):
+            job.commit()
+    else:
+        job.commit()
+        assert depots(unread) == [(1, "job" if when == "before its read" else "rome"), (2, "job")]
+
+
+@pytest.mark.parametrize(("where", "is_saved"), [("kg > 50", False), ("kg > 500", True)])
+def test_its_own_new_rows_do_not_escape_a_later_condition(lake, table, where, is_saved):
+    table.append(rows(1, 2))
+    job = lake.transaction(on_conflict="yield")
+    job.table(table).update({"kg": 99})
+    table.upsert(rows(1))
+    table.delete(where)
+    if is_saved:
+        job.commit()
+    else:
+        with pytest.raises(ll.ConflictError):
+            job.commit()
+    assert table.scan(where="kg = 99").count() == is_saved

@@ -163,14 +163,12 @@ def test_it_never_sees_half_of_a_transaction_over_its_source_and_its_table(
 
     update = "UPDATE t SET v = t.v + 1 FROM s WHERE t.id + s.id * 0 < 20 AND s.id = 1"
     with streams(tmp_path, write_both):
-        if is_real:
-            with pytest.raises(ll.ConflictError, match="changed both its source and its table"):
-                for _ in range(50):
-                    lake.sql(update)
-            return
-        for _ in range(3):
-            lake.sql(update)
-    assert table.scan(where="v = 3").count() == table.scan(where="v > 0").count() == 20
+        versions = [lake.sql(update).to_arrow()["version"][0].as_py() for _ in range(3)]
+    for version in versions:
+        old, new = (dict(pairs(table.scan(version=it).to_arrow())) for it in (version - 1, version))
+        assert all(new[id] - old[id] == (id < 20) for id in range(is_real, 100))
+        assert new[0] - old[0] in (0, 1)
+    assert table.scan(where="id > 0 AND v = 3").count() == 19
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,8 @@ MERGE = """MERGE INTO {name} t USING (VALUES {values}) s(id, tag, n, lane) ON t.
     WHEN MATCHED AND t.lane = 0 THEN DELETE
     WHEN MATCHED AND t.lane = 1 THEN UPDATE SET n = t.n + s.n
     WHEN NOT MATCHED THEN INSERT *"""
+# It does what "count" does, by a source that keeps getting more rows of the same lane.
+SOURCED = "UPDATE {name} SET n = n + 1 WHERE lane IN (SELECT lane FROM {source})"
 
 
 def random_row(key):
@@ -66,24 +68,53 @@ def effect_of(table, step, later):
             return {it["id"]: values and it | {values[0]: eval(values[1], {}, it)} for it in rows}
 
 
+def effects_ahead(past, floor):
+    """What SOURCED may do. It ran on one version from `floor` on, and the later steps follow it.
+
+    `past` has each version's step, its effect and its table."""
+    for read in (it for it in past if it >= floor):
+        effect = effect_of(past[read][2], ["count"], {})
+        for step, theirs, _ in (it for version, it in past.items() if version > read):
+            shared = effect.keys() & theirs.keys()
+            if step[0] == "retag" and shared:
+                effect[step[1]] |= {"tag": step[2]}
+            elif step[0] in ("put", "remove"):
+                effect = {key: it for key, it in effect.items() if key not in shared}
+            elif shared:
+                break
+        else:
+            yield effect
+
+
+def _applied(table, effect):
+    return {key: it for key, it in (table | effect).items() if it}
+
+
 def _bag(rows):
     return Counter(tuple(it[column] for column in COLUMNS) for it in rows)
 
 
 def differences(steps, changes, scans):
     """Runs the steps in the order of their versions. `changes` and `scans` go by version too."""
-    table, shown, later = {}, Counter(), defaultdict(list)
+    table, shown, later, past = {}, Counter(), defaultdict(list), {}
     for version in sorted({*steps, *changes, *scans}):
-        try:
-            effect = effect_of(table, steps[version], later) if version in steps else {}
-        except ValueError as error:
-            return [f"{version}: {steps[version]}: {error}"]
-        for key in effect:
-            later[key].append((version, steps[version][0]))
-        table = {key: it for key, it in (table | effect).items() if it}
         for it in changes.get(version, []):
             came = it["_change_type"] in ("insert", "update_postimage")
             (shown.update if came else shown.subtract)(_bag([it]))
+        if step := steps.get(version):
+            try:
+                if step[0] == "sourced":
+                    effects = list(effects_ahead(past, max(it for it in past if it <= step[1])))
+                else:
+                    effects = [effect_of(table, step, later)]
+            except ValueError as error:
+                return [f"{version}: {step}: {error}"]
+            fitting = (it for it in effects if _bag(_applied(table, it).values()) == shown)
+            effect = next(fitting, effects[-1])
+            for key in effect:
+                later[key].append((version, step[0]))
+            table = _applied(table, effect)
+            past[version] = step, effect, table
         due = _bag(table.values())
         for how, found in ("changes", shown), ("scan", _bag(scans.get(version, table.values()))):
             if found != due:
@@ -93,7 +124,7 @@ def differences(steps, changes, scans):
 
 
 class Redoer(Director):
-    """None may be refused. One maker is held up, at times for longer than its lock lasts."""
+    """Only one with a source may be refused. One maker is held up, at times past its lock."""
 
     scene = "redone statements"
     merge = MERGE
@@ -101,9 +132,12 @@ class Redoer(Director):
 
     def play(self):
         self._name, table = self.create(key=["id"])
+        self._source, source = self.create()
+        source.append([random_row(0) | {"lane": 1}])
         first = ["put", [random_row(key) for key in range(KEYS)]]
         self._saved, self._end = [(table.upsert(first[1]).version, first)], monotonic() + SECONDS
         roles = [self._stream] * 3 + [self._statement] * 2 + [self._yield, self._compact]
+        roles.append(self._sourced)
         with ExitStack() as stack, ThreadPoolExecutor(len(roles) + 1) as pool:
             ways = random.choices(["auto", "auto", "inbox", "direct"], k=len(roles))
             lakes = [Client(self.place, self.recorder, via).lake for via in ways]
@@ -159,6 +193,21 @@ class Redoer(Director):
             text = f"DELETE FROM {self._name} WHERE {where}"
             ways = [sql(text), lambda: table.delete(where).version]
         return self._send([verb], random.choice(ways))
+
+    def _sourced(self, lake, table):
+        def run():
+            text = SOURCED.format(name=self._name, source=self._source)
+            return lake.sql(text).to_arrow()["version"][0].as_py()
+
+        def feed():
+            sleep(random.random() / 20)
+            with suppress(ll.UnavailableError, ll.CommitUnknownError):
+                lake.table(self._source).append([random_row(0) | {"lane": 1}])
+
+        with ThreadPoolExecutor(1) as pool, suppress(ll.ConflictError):
+            feeding = pool.submit(feed)
+            self._send(["sourced", table.version()], run)
+            feeding.result()
 
     def _yield(self, lake, table):
         tx, rows = lake.transaction(on_conflict="yield"), some_rows()

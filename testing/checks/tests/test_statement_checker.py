@@ -47,3 +47,19 @@ def test_a_transaction_yields_only_to_streams(key, last, is_right):
     steps = STEPS | {4: ["yield", [row(key, 7, 0)], 1]}
     tables = STEPS[1][1], after(10, 20, 30), after(10, 21, 31), after(*last)
     assert (not judged(steps, *tables)) == is_right
+
+
+@pytest.mark.parametrize(
+    ("floor", "values", "is_right"),
+    [
+        (1, (10, 21, 31), True),
+        (1, (10, 20, 31), True),
+        (2, (10, 20, 31), False),
+        (1, (11, 20, 31), False),
+        (1, (10, 21, 30), False),
+    ],
+    ids=["redone", "ahead", "ahead of an earlier write", "overruled a stream", "of no version"],
+)
+def test_a_statement_with_a_source_is_held_to_one_version(floor, values, is_right):
+    steps = STEPS | {3: ["sourced", floor]}
+    assert (not judged(steps, STEPS[1][1], after(10, 20, 30), after(*values))) == is_right

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use ledgerline_format::Version;
+
 use crate::dice::Dice;
 use crate::rows::Row;
 
@@ -16,12 +18,14 @@ pub struct Statement {
     deletes: bool,
     /// Whether it gives a row to each of its keys that has none.
     pub inserts: bool,
+    /// Once its source has changed: the last version that it ran on. It stays ahead of the later ones.
+    pub snapshot: Option<Version>,
 }
 
 impl Statement {
     pub fn draw(dice: &Dice, keys: Range<i64>) -> Self {
         let [names_keys, deletes, inserts] = [0.5, 0.25, 0.4].map(|odds| dice.chance(odds));
-        Self { keys, names_keys, every: dice.one_of([1, 2, 2]), deletes, inserts }
+        Self { keys, names_keys, every: dice.one_of([1, 2, 2]), deletes, inserts, snapshot: None }
     }
 
     pub fn takes(&self, row: &Row) -> bool {

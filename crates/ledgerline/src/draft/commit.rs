@@ -98,7 +98,7 @@ pub(super) fn commit_as_they_are(
                 }
                 Way::InDoubt => {
                     let edits = drafts.iter().map(Draft::edit).try_collect()?;
-                    Box::pin(commit_in_doubt(&writer, &drafts, edits)).await
+                    Box::pin(commit_in_doubt(&writer, &drafts, edits, &[])).await
                 }
                 Way::Locked => {
                     Box::pin(writer.commit_locked(&mut Refilling(&writer, &mut drafts))).await
@@ -231,11 +231,8 @@ impl Draft {
         let read =
             Some(self.reads.lock().clone()).filter(|reads| !reads.is_empty()).map(Filter::Or);
         let seen = self.base.iter().map(|base| base.mark.version).chain(self.since);
-        let change = self.change()?.map(|it| {
-            let condition =
-                self.condition().filter(|_| self.yielded.is_empty() || it.by_key.is_some());
-            condition.into_iter().fold(it, Change::leaving_out)
-        });
+        let change =
+            self.change()?.map(|it| self.condition().into_iter().fold(it, Change::leaving_out));
         Ok(Edit {
             table: self.table.id,
             name: self.table.name().to_owned(),
@@ -275,6 +272,8 @@ impl Draft {
             retire: packed(&self.removed_dead),
             keys: (!keys.is_empty()).then_some(Attached::Inline(keys)),
             claims_taken,
+            omitted: by_key.as_ref().and_then(|_| self.omitted()),
+            searched: self.searched(),
             by_key,
             inserts: guard.clone().filter(|_| operation == Operation::Append).map(|it| it.keys),
             guard,
@@ -296,11 +295,9 @@ impl Draft {
 
     /// The keys whose old rows it has not looked for, and their bounds.
     fn by_key(&self) -> Option<(ByKey, Vec<Bounds>)> {
-        let is_kept = |key: &u128| !self.yielded.contains(key);
-        let writes = self.unread.iter().filter(|(keys, _)| keys.hashes().iter().any(is_kept));
+        let writes = self.unread.iter().filter(|(keys, _)| !keys.hashes().is_empty());
         let revision = writes.clone().map(|(_, revision)| *revision).min()?;
-        let hashes =
-            writes.clone().flat_map(|(keys, _)| keys.hashes()).copied().filter(is_kept).collect();
+        let hashes = writes.clone().flat_map(|(keys, _)| keys.hashes()).copied().collect();
         let bounds = Vec::from_iter(writes.map(|(keys, _)| keys.bounds().clone()));
         Some((ByKey::new(hashes, revision), Bounds::at_most(MOST_BOUNDS, &bounds)))
     }

@@ -202,7 +202,7 @@ pub fn holds_any(field: &Field, ids: &BTreeSet<ColumnId>) -> bool {
 }
 
 /// One field of some rows: its old value in those that keep it, and otherwise what was given.
-fn combine(
+pub fn combine(
     field: &Field,
     given: &ArrayRef,
     old: &ArrayRef,

@@ -4,9 +4,11 @@
 //! with the earlier writes laid over it, and changes the draft only once nothing more can fail.
 
 mod commit;
+pub mod counts;
 mod cut;
 mod fill;
 mod grow;
+mod hints;
 mod keyed;
 mod offsets;
 pub mod omissions;
@@ -113,6 +115,8 @@ pub struct Draft {
     staged: BTreeSet<FileName>,
     taken: Vec<Bounds>,
     replaces: Vec<Filter>,
+    /// Cover the rows that its conditions have looked for, other than by keys that it claims.
+    searched: Vec<Filter>,
     /// What its upserts keep, once they have copied that.
     keeping: Option<Keeping>,
     /// Present if its one write may be redone.
@@ -120,8 +124,6 @@ pub struct Draft {
     on_conflict: OnConflict,
     /// Present if it may have to take some of its writes back.
     trail: Option<Trail>,
-    /// The keys that it leaves alone after all, though it has not read its table.
-    yielded: BTreeSet<u128>,
     /// Cover the keys to which its one statement gives a first row.
     inserted: Vec<Arc<Keys>>,
 }
@@ -163,11 +165,11 @@ impl Draft {
             staged: BTreeSet::new(),
             taken: Vec::new(),
             replaces: Vec::new(),
+            searched: Vec::new(),
             keeping: None,
             alone: None,
             on_conflict: OnConflict::Refuse,
             trail: None,
-            yielded: BTreeSet::new(),
             inserted: Vec::new(),
         }
     }

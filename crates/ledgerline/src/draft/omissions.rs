@@ -106,6 +106,11 @@ impl Omissions {
         self.kind_of.get(&key).copied().unwrap_or_default()
     }
 
+    /// The newest definition that any row went by.
+    pub fn newest_definition(&self) -> Option<&Arc<Definition>> {
+        self.kinds.iter().map(|(definition, _)| definition).max_by_key(|it| it.revision)
+    }
+
     /// What any row leaves out. None if there is no row.
     pub fn left_out(&self) -> Option<LeftOut> {
         self.kinds.iter().map(|(_, left_out)| left_out.clone()).reduce(LeftOut::union)

@@ -44,10 +44,12 @@ pub(super) struct Keeping {
     pub any: LeftOut,
     /// Those that every row keeps whole. None if some key is deleted, or a row appended.
     pub all: Option<LeftOut>,
+    /// The definition by whose names they were chosen.
+    pub definition: Arc<Definition>,
 }
 
 impl Keeping {
-    fn of(writes: &[Given], definition: &Definition) -> Self {
+    fn of(writes: &[Given], definition: &Arc<Definition>) -> Self {
         let (mut kinds, mut are_all_rows) = (Vec::new(), true);
         for write in writes {
             let Given::ByKey(write) = write else {
@@ -66,7 +68,7 @@ impl Keeping {
         };
         let any = columns(&|column| kinds.iter().any(|kept| holds_any(column, kept)));
         let all = columns(&|column| kinds.iter().all(|kept| kept.contains(&column.id)));
-        Self { any, all: are_all_rows.then_some(all) }
+        Self { any, all: are_all_rows.then_some(all), definition: definition.clone() }
     }
 }
 

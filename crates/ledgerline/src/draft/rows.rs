@@ -140,6 +140,12 @@ fn named_keys(view: &TableView, predicate: Option<&Predicate>) -> Named {
     predicate.map_or(Named::Keys(Vec::new()), |it| it.named_keys(view.shape()))
 }
 
+/// Covers the rows that it looks for, unless only those keys can meet its condition.
+fn unclaimed(view: &TableView, predicate: Option<&Predicate>) -> Option<Filter> {
+    let keyed = predicate.filter(|_| !view.definition().key.is_empty());
+    keyed.and_then(|it| it.only_keys(view.shape())).is_none().then(|| filter_of(predicate))
+}
+
 impl Draft {
     pub async fn delete(&mut self, filter: Expression) -> Result<()> {
         let predicate = self.view().await?.predicate(Some(filter))?;
@@ -158,6 +164,7 @@ impl Draft {
         removals.ids |= view.row_ids(&whole).await? - &*dead;
         self.kill(removals);
         self.claim(named_keys(&view, predicate));
+        self.searched.extend(unclaimed(&view, predicate));
         self.record(Operation::Delete, Vec::new());
         Ok(())
     }
@@ -189,6 +196,7 @@ impl Draft {
         }
         self.take_in(editor.finish().await?, Operation::Update, named_keys(&view, predicate))
             .await?;
+        self.searched.extend(unclaimed(&view, predicate));
         Ok(())
     }
 
@@ -267,6 +275,7 @@ impl Draft {
             written.into_iter().for_each(|keys| self.guard_written(keys, view.version()));
         }
         self.reads.lock().extend(how.reads);
+        self.searched.push(how.searched);
         self.alone.iter().for_each(|alone| alone.run.rows.store(affected, Relaxed));
         Ok(affected)
     }

@@ -8,28 +8,34 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use ledgerline_commit::{Edit, Saved, Writer};
 use ledgerline_data::{ROW_ID_COLUMN, Reader, key_hashes, row_ids};
 use ledgerline_format::{Bounds, Filter, Guard, KeySet, RowId};
 
 use super::Draft;
+use super::redo::yielding::Fixed;
 use super::rows::MOST_BOUNDS;
 use crate::{Error, Plan, Reason, Result, TableView, Target, Version};
 
 /// Commits drafts whose keys a committer could not tell from those of some new rows. `edits` begins with theirs.
+///
+/// It also looks whether those that are to stay ahead of other commits can.
 pub async fn commit_in_doubt(
     writer: &Writer,
     drafts: &[Draft],
     mut edits: Vec<Edit>,
+    ahead: &[Fixed],
 ) -> Result<Saved> {
     let versions = edits.iter().map(|edit| edit.basis.as_ref().map_or(0, |basis| basis.version));
     let looked = Vec::from_iter(versions.map(AtomicU64::new));
     edits.iter_mut().for_each(pass_over_new_rows);
     let look = || {
         let looks = drafts.iter().zip(&looked).map(|(draft, from)| draft.look_at_new_rows(from));
-        try_join_all(looks).map_ok(drop).boxed()
+        try_join(try_join_all(looks), try_join_all(ahead.iter().map(Fixed::look)))
+            .map_ok(drop)
+            .boxed()
     };
     // The first look may be long, so it is made while the commit holds nobody up.
     match look().await {

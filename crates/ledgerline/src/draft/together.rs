@@ -107,15 +107,21 @@ pub fn unite(drafts: &mut [&mut Draft]) {
 }
 
 /// Fixes the versions of those that have read nothing, so that all are one snapshot. If the others
-/// were read apart and are none, it says so.
-pub async fn read_together(cut: &Cut, drafts: &mut [&mut Draft]) -> Result<Option<Apart>> {
+/// were read apart and are none, it says so. It leaves room for the tables that may be read `next`.
+pub async fn read_together(
+    cut: &Cut,
+    drafts: &mut [&mut Draft],
+    next: &[TableId],
+) -> Result<Option<Apart>> {
     if drafts.iter().tuple_combinations().all(|(a, b)| a.together.contains(&b.table.id)) {
         return Ok(None);
     }
     let read = drafts.iter().filter_map(|draft| Some((draft.table.id, draft.fixed()?.mark)));
     let wanted = drafts.iter().filter(|draft| draft.fixed().is_none()).map(|draft| draft.table.id);
     let (read, wanted) = (Vec::from_iter(read), Vec::from_iter(wanted));
-    let found = cut.views_together(&read, &wanted).await?;
+    let mut found = cut.views_together(&read, &[&wanted, next].concat()).await?;
+    found.views.truncate(wanted.len());
+    found.missed.truncate(read.len() + wanted.len());
 
     let all = read.into_iter().chain(found.views.iter().map(|view| (view.table, view.mark)));
     let all = Vec::from_iter(all);

@@ -55,6 +55,11 @@ impl Names {
         Ok((catalog.table_at(name, time)?, false))
     }
 
+    /// Has a name stand for the table that a snapshot found by it.
+    pub fn fix(&self, name: &str, table: TableId) {
+        self.0.lock().used.insert(name.to_owned(), table);
+    }
+
     /// Fails if tables were renamed between its lookups, so that no instant had all those names.
     pub async fn check(&self, lake: &Lake, cut: &SharedCut) -> Result<()> {
         if self.0.lock().used.len() < 2 {

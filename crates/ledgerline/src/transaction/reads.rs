@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 use parking_lot::Mutex;
 
 use super::TransactionTable;
-use crate::draft::together;
+use crate::draft::{counts, together};
 use crate::{Result, TableId};
 
 /// Each costs a transaction that reads one look at a head.
@@ -35,27 +35,36 @@ impl RecentTables {
 
 /// Chooses versions for those of these tables that have none, to fit what has been read.
 ///
-/// It matters only once rows have been shown, or if some of these `will_be_shown`.
+/// It matters only once rows have been shown, or a count that no longer holds, or if some of these
+/// `will_be_shown`, or if the transaction may yield.
 pub(super) async fn fit_to_reads(wanted: &[TransactionTable], will_be_shown: bool) -> Result<()> {
     let mut unread = BTreeSet::new();
     for table in wanted {
         unread.extend((!table.draft().await?.is_fixed()).then_some(table.table.id));
     }
-    let Some(first) =
-        wanted.first().filter(|it| !unread.is_empty() && it.cut.must_fit(will_be_shown))
-    else {
-        return Ok(());
+    let Some(first) = wanted.first().filter(|_| !unread.is_empty()) else { return Ok(()) };
+    let may_be_fresh = match wanted {
+        _ if first.cut.must_fit(will_be_shown) => false,
+        _ if first.cut.counts().is_empty() => true,
+        [only] => Box::pin(only.draft().await?.start_if_counts_hold(&only.cut)).await?,
+        _ => Box::pin(counts::all_hold(&first.cut)).await?,
     };
+    if may_be_fresh {
+        return Ok(());
+    }
     let (slots, mut members) = (first.slots.lock().clone().unwrap_or_default(), Vec::new());
     for slot in slots.values() {
         members.push(slot.lock().await);
     }
     let drafts = members.iter_mut().flat_map(|it| it.as_mut()).map(|it| &mut it.draft);
-    let drafts = drafts.filter(|it| it.has_read() || unread.contains(&it.table_id()));
-    let mut drafts = Vec::from_iter(drafts);
+    let (mut drafts, others): (Vec<_>, Vec<_>) =
+        drafts.partition(|it| it.has_read() || unread.contains(&it.table_id()));
     if !drafts.iter().any(|it| it.has_read()) {
         return Ok(());
     }
     let cut = first.cut.get(&first.table.lake).await?;
-    Box::pin(together::read_together(cut, &mut drafts)).await.map(drop)
+    // No table can be read past a later transaction, so these must stop before any of the others' too.
+    let next = others.iter().filter(|it| !it.is_fixed()).map(|it| it.table_id());
+    let next = Vec::from_iter(next.filter(|table| cut.covers(*table)));
+    Box::pin(together::read_together(cut, &mut drafts, &next)).await.map(drop)
 }

@@ -30,8 +30,7 @@ async fn a_rename_refuses_a_serializable_read() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
-async fn a_table_that_becomes_serializable_refuses_an_unchecked_read() {
+async fn a_table_that_becomes_serializable_during_a_commit_does_so_after_it() {
     let world = World::new(2);
     let (a, b) = (world.table("a", &[&[(1, 1)]]).await, world.table("b", &[]).await);
     let slow = read_a_and_write_b(&paused_at(&world, &b), Isolation::WriteSerializable).await;
@@ -40,7 +39,8 @@ async fn a_table_that_becomes_serializable_refuses_an_unchecked_read() {
         a.configure(None, None, isolation, [].into()).await.unwrap();
         a.append(rows(&[(2, 2)])).await.unwrap();
     };
-    during(slow.commit(), raise).await.expect_err("a known issue");
+    during(slow.commit(), raise).await.unwrap();
+    assert_eq!(latest(&b).await, [(1, 1)]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -71,6 +71,34 @@ async fn a_yield_takes_no_half_of_a_write_that_comes_after_its_last_pass() {
         };
         tokio::join!(Box::pin(job.commit()), Box::pin(later)).0.unwrap();
         assert_eq!(latest(c).await, [(1, 9)], "{yielded} at step {step}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_yield_comes_first_in_a_table_that_it_has_not_read() {
+    let world = World::new(1);
+    let read = world.table("t", &[&[(1, 10)]]).await;
+    world.table("other", &[]).await;
+    let unread = read.lake().table("other").await.unwrap();
+    let job = read.lake().transaction_with(Isolation::default(), OnConflict::Yield).unwrap();
+    job.join(&read).unwrap().update(set("kg", "kg + 1"), None).await.unwrap();
+    job.join(&unread).unwrap().upsert(rows(&[(1, 11), (2, 22)])).await.unwrap();
+    for table in [&read, &unread] {
+        table.upsert(rows(&[(1, 0)])).await.unwrap();
+    }
+    assert_eq!(job.commit().await.unwrap()["other"].keys_dropped, 1);
+    assert_eq!(latest(&unread).await, [(1, 0), (2, 22)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_yield_is_refused_by_a_condition_that_its_new_rows_meet() {
+    for (condition, is_saved) in [("kg = 21", false), ("kg > 50", true)] {
+        let table = World::new(1).table("t", &[&[(1, 10), (2, 20)]]).await;
+        let job = table.lake().transaction_with(Isolation::default(), OnConflict::Yield).unwrap();
+        job.join(&table).unwrap().update(set("kg", "kg + 1"), None).await.unwrap();
+        table.upsert(rows(&[(1, 0)])).await.unwrap();
+        table.delete(sql(condition)).await.unwrap();
+        assert_eq!(job.commit().await.is_ok(), is_saved, "{condition}");
     }
 }
 

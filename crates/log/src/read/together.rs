@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
-use ledgerline_format::{Commit, Mark, Position, Result, TableId, Time, Version};
+use ledgerline_format::{Commit, Error, Mark, Position, Result, TableId, Time, Version};
 use tokio::time::timeout;
 
 use crate::{Cut, Logs, Target, View};
@@ -50,6 +50,55 @@ impl Cut {
     /// Whether [`Self::views_together`] gave a view of this table that does not fit the others.
     pub fn is_unfitted(&self, table: TableId) -> bool {
         self.unfitted.lock().contains(&table)
+    }
+
+    /// Whether it knows which commits of this table were saved before it began.
+    pub fn covers(&self, table: TableId) -> bool {
+        self.covered.contains(&table)
+    }
+
+    /// Some tables as they were when the last of some others was `read`, or else as this cut began.
+    ///
+    /// For one that it does not [cover](Self::covers) only dates can say. That is taken at the time of the
+    /// first commit that any table is sure to lack, and no later than the version given with it.
+    pub async fn views_beside(
+        &self,
+        read: &[(TableId, Mark)],
+        wanted: &[(TableId, Option<Version>)],
+    ) -> Result<Vec<View>> {
+        let last_read = read.iter().map(|(_, mark)| mark.time).max().unwrap_or_default();
+        let known = last_read.max(self.known);
+        let at = async |table: TableId, time: Time| match self.views_at(&[table], time).await {
+            Err(Error::NotFound(_)) => self.view(table, Target::Version(0)).await,
+            views => Ok(views?.remove(0)),
+        };
+        let first_missed = async |marks: &[(TableId, Mark)]| {
+            let missed = self.views_together(marks, &[]).await?.missed.into_iter().flatten();
+            Result::<_>::Ok(missed.map(|mark| mark.time).min().unwrap_or(Time::MAX))
+        };
+        let latest = async |(table, version): (TableId, Option<Version>)| {
+            let uncut = at(table, last_read).await?;
+            let target = match version {
+                _ if self.covers(table) => Target::AsOf(known),
+                version => version.map_or(Target::Latest, Target::Version),
+            };
+            let view = self.view(table, target).await?;
+            // A transaction from after the cut belongs in it if it came before all that those lack.
+            let is_later = uncut.mark.version > view.mark.version;
+            let fits = is_later && uncut.mark.time < first_missed(read).await?;
+            Result::<_>::Ok(if fits { uncut } else { view })
+        };
+        let mut views = try_join_all(wanted.iter().map(|it| latest(*it))).await?;
+        if wanted.iter().any(|(table, _)| !self.covers(*table)) {
+            let marks =
+                views.iter().map(|view| (view.table, view.mark)).chain(read.iter().copied());
+            let missed = first_missed(&Vec::from_iter(marks)).await?;
+            let time = known.max(missed);
+            for view in views.iter_mut().filter(|view| view.mark.time > time) {
+                *view = at(view.table, time).await?;
+            }
+        }
+        Ok(views)
     }
 
     /// Views that hold no commit without those that came before it, in each other or in the tables
@@ -99,7 +148,7 @@ impl Cut {
             for view in earlier.iter_mut().filter(|view| view.mark.time > time) {
                 let (table, latest) = (view.table, view.mark.version);
                 let fitted = view_at(table, time).await?;
-                if self.covered.contains(&table) {
+                if self.covers(table) {
                     *view = fitted;
                 } else if next_after(table, fitted.mark)
                     .await?

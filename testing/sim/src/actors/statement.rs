@@ -1,15 +1,17 @@
 //! Statements that stand alone, which are redone on what the other writers change meanwhile.
 //!
-//! The passes, the lock and what is undone are the shipped code's. The rows are stand-ins.
+//! The passes, the lock and what is undone are the shipped code's. The rows are stand-ins, and so
+//! is the source of some statements, which changes at a version that is a multiple of three.
 
 use std::collections::BTreeMap;
 
 use futures::future::BoxFuture;
 use ledgerline_commit::{Edit, Redo, Saved};
 use ledgerline_format::conflict::Reason;
+use ledgerline_format::conflict::ahead::{Ahead, NewRows, Outline};
 use ledgerline_format::{
-    Attached, Cause, DataFile, Effects, Error, Filter, IdSet, KeySet, Missed, Operation, Reach,
-    Result, RowId, TableId, Version,
+    Attached, Cause, Change, DataFile, Effects, Error, Filter, IdSet, KeySet, Missed, NotRedone,
+    Operation, Reach, Result, RowId, TableId, Version,
 };
 use ledgerline_log::{Target, View};
 use tokio::time::sleep;
@@ -41,6 +43,7 @@ impl Client {
             seen: (base.mark.version, None),
             base,
             effects: Effects::default(),
+            ahead: None,
             known: BTreeMap::new(),
             written: Vec::new(),
             files: Vec::new(),
@@ -63,6 +66,8 @@ struct Run<'a> {
     /// The version that it has made up for, and that version's next row.
     seen: (Version, Option<RowId>),
     effects: Effects,
+    /// Present once its source has changed.
+    ahead: Option<Ahead>,
     /// Every row that it has been run on.
     known: BTreeMap<RowId, Row>,
     /// Every row of its files.
@@ -77,7 +82,6 @@ impl Run<'_> {
             filter: &self.filter,
             only: self.statement.names_keys.then_some(&self.hashes),
             inserts: if self.statement.inserts { &self.hashes } else { &[] },
-            sources: &[],
         }
     }
 
@@ -105,13 +109,41 @@ impl Run<'_> {
         Ok(())
     }
 
+    async fn stay_ahead(&mut self) -> Result<u64> {
+        let (client, table, effects) = (self.client, self.base.table, &mut self.effects);
+        self.statement.snapshot.get_or_insert(self.seen.0);
+        let ahead = self
+            .ahead
+            .get_or_insert_with(|| Ahead::unseen(effects, effects.inserted().collect(), false));
+        let changes_rows = |it: &Change| !it.operation.keeps_rows();
+        let backlog = client.writer.backlog(table, self.seen.0, &changes_rows).await?;
+        let mut new = NewRows::default();
+        let appended = backlog.commits.iter().flat_map(|it| it.added_if(|file| !file.amends));
+        for live in Vec::from_iter(appended.filter(|_| ahead.minds_appends())) {
+            let found = rows::of_file(&client.world, table, &live).await?;
+            new.appended.extend(found.into_iter().map(|(id, row)| (id, rows::hash(row.key))));
+        }
+        let mut taking = Planned::after(&self.base, Operation::Merge, None);
+        taking.take_rows(effects.killed.iter().map(|id| self.known[&id]).collect());
+        let own = Outline { added: &self.files, taken: &taking.change.taken };
+        ahead.pass(effects, own, &backlog.commits, &new).map_err(|(commit, reason)| {
+            Error::conflict(table.to_string(), commit.mark.version, reason)
+                .not_redone(NotRedone::SourceChanged)
+        })?;
+        self.seen = (backlog.version, backlog.next_row.or(self.seen.1));
+        Ok(backlog.weight)
+    }
+
     async fn redo(&mut self) -> Result<u64> {
+        if self.ahead.is_some() || self.seen.0.is_multiple_of(3) {
+            return self.stay_ahead().await;
+        }
         let (client, table, reach) = (self.client, self.base.table, self.reach());
         let backlog = client.writer.backlog(table, self.seen.0, &|it| reach.minds(it)).await?;
-        let missed = Missed::of(&backlog.commits, reach).map_err(|(commit, why)| {
+        let missed = Missed::of(&backlog.commits, reach).map_err(|commit| {
             client.world.add("redo: must start again", 1);
             Error::conflict(table.to_string(), commit.mark.version, Reason::ReadChanged)
-                .not_redone(why)
+                .not_redone(NotRedone::Rewritten)
         })?;
         let mut new = Vec::new();
         for live in &missed.files {
@@ -158,6 +190,9 @@ impl Run<'_> {
         (draft.change.claims_taken, draft.change.lock) = (true, lock);
         let finish = |edit: &mut Edit| {
             edit.depend_on(self.reach());
+            if self.ahead.is_some() {
+                edit.depend_on_all();
+            }
             if let Some(next_row) = self.seen.1.filter(|_| !dropped.is_empty()) {
                 edit.kill_own_rows(dropped.iter(), next_row);
             }
@@ -165,6 +200,8 @@ impl Run<'_> {
         let saved = client.commit_finished(&[draft], finish).await?;
         client.world.add("redo: saved under a lock", lock.is_some().into());
         client.world.add("redo: saved with rows undone", (!dropped.is_empty()).into());
+        let has_yielded = self.ahead.as_ref().is_some_and(|it| it.dropped > 0);
+        client.world.add("redo: saved ahead of an upsert", has_yielded.into());
         Ok(saved)
     }
 }

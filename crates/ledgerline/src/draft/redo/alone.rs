@@ -1,4 +1,7 @@
-//! The commit of a statement that stands alone, whose result must be that of running it at its own version.
+//! The commit of a statement that stands alone, whose result must be that of running it on one snapshot.
+//!
+//! While its sources stay as it read them, each pass moves that snapshot up to the table's latest
+//! version. Once one has changed, the statement keeps its last snapshot and stays ahead of the rest.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,17 +13,17 @@ use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use ledgerline_commit::{Backlog, Edit, Redo, Saved};
 use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
-use ledgerline_format::{Attached, Bounds, Cause, Filter, KeySet, Missed, Reach, feature};
+use ledgerline_format::conflict::ahead::Ahead;
+use ledgerline_format::{Attached, Bounds, Cause, Filter, KeySet, Missed, Reach};
 
-use super::sources::can_start_again;
 use super::{Revised, Trail};
 use crate::alter::is_out_of_date;
 use crate::draft::commit::{commit_as_they_are, results};
 use crate::draft::rows::{Editor, duplicate_key};
 use crate::draft::{CHUNK_BYTES, Draft};
 use crate::{
-    Alone, Commit, Error, Extent, NotRedone, Operation, Reason, Result, Statement, Table, TableId,
-    TableView, Target, Version, invalid,
+    Alone, Commit, Error, Extent, Isolation, NotRedone, Operation, Reason, Result, Searched,
+    Statement, Table, TableId, TableView, Target, Version, invalid,
 };
 
 /// The claims of so many rows are too long for a segment.
@@ -29,23 +32,6 @@ const NEWEST_KEYS: usize = 64 << 10;
 
 /// Commits a statement's draft, and those of the tables that it has only read.
 pub async fn commit(
-    draft: Draft,
-    alone: Alone,
-    sources: Vec<Draft>,
-) -> Result<Vec<(Table, Commit)>> {
-    let (table, statement) = (draft.table.clone(), alone.statement.clone().ok());
-    let result = Box::pin(commit_this_run(draft, alone, sources)).await;
-    let extent = statement.as_ref().map(|it| it.extent());
-    if let Err(Error::Conflict { not_redone: Some(NotRedone::Rewritten), .. }) = &result
-        && let Some(extent) = extent.filter(|it| it.minds_absence && !it.sources.is_empty())
-        && !can_start_again(&table, extent).await?
-    {
-        return result.map_err(|error| error.not_redone(NotRedone::SourceChanged));
-    }
-    result
-}
-
-async fn commit_this_run(
     mut draft: Draft,
     Alone { statement, run }: Alone,
     sources: Vec<Draft>,
@@ -79,10 +65,8 @@ async fn commit_this_run(
     draft.inserted = Vec::from_iter(inserts);
     draft.take_up_offsets().await?;
     let (table, writer) = (draft.table.clone(), draft.table.lake.writer().clone());
-    // Writers of 0.1.0 do not wait for a lock, and may write to a table that lacks this feature.
-    let is_shared = !draft.base.iter().all(|it| it.definition.has_feature(feature::OWN_KILLS));
-    let mut work =
-        Redoing { statement, table, sources, first: Some((draft, trail)), revised: None };
+    let first = Some((draft, trail));
+    let mut work = Redoing { statement, table, sources, first, revised: None, ahead: None };
     work.claim_its_keys();
     let result = match work.sure_refusal().await {
         Some(refusal) => writer.redo_after(&mut work, refusal).await,
@@ -91,24 +75,15 @@ async fn commit_this_run(
     if let Some(Revised { effects, .. }) = &work.revised {
         run.rows.store(effects.killed.len() + effects.inserted().len() as u64, Relaxed);
     }
-    let why = match result {
-        Ok(saved) => return Ok(work.results(saved).await),
-        Err(Error::Conflict { not_redone: Some(why), .. })
-            if why != NotRedone::Rewritten && (why != NotRedone::Overtaken || is_shared) =>
-        {
-            why
+    match result {
+        Ok(saved) => Ok(work.results(saved).await),
+        Err(Error::Conflict { not_redone: Some(why @ NotRedone::SetsKey), .. }) => {
+            let draft = work.revised.ok_or_else(never_begun)?.into_draft().await?;
+            as_it_is(draft, work.sources, why).await
         }
-        Err(error) if is_out_of_date(&error) => return Err(error.not_redone(NotRedone::Rewritten)),
-        Err(error) => return Err(error),
-    };
-    let revised = work.revised.ok_or_else(never_begun)?;
-    if why == NotRedone::SourceChanged
-        && !run.is_last
-        && can_start_again(&work.table, work.statement.extent()).await?
-    {
-        return Err(revised.stop(revised.seen + 1, NotRedone::Rewritten));
+        Err(error) if is_out_of_date(&error) => Err(error.not_redone(NotRedone::Rewritten)),
+        Err(error) => Err(error),
     }
-    as_it_is(revised.into_draft().await?, work.sources, why).await
 }
 
 fn never_begun() -> Error {
@@ -122,6 +97,8 @@ struct Redoing {
     /// The draft as it was made, until the first pass. Most statements never need one.
     first: Option<(Draft, Trail)>,
     revised: Option<Revised>,
+    /// Present once a source has changed.
+    ahead: Option<Ahead>,
 }
 
 impl Redo for Redoing {
@@ -139,7 +116,19 @@ impl Redo for Redoing {
             if let Some((draft, trail)) = self.first.take() {
                 self.revised = Some(Revised::begin(draft, trail).await?);
             }
-            self.revised.as_mut().ok_or_else(never_begun)?.redo(statement).await
+            let revised = self.revised.as_mut().ok_or_else(never_begun)?;
+            let ahead = match &mut self.ahead {
+                Some(ahead) => ahead,
+                None => match revised.redo(statement).await? {
+                    Some(weight) => return Ok(weight),
+                    None => self.ahead.insert(revised.ahead_of_the_rest()?),
+                },
+            };
+            let passed = async {
+                let backlog = revised.all_missed().await?;
+                revised.stay_ahead(ahead, &backlog).await.map(|()| backlog.weight)
+            };
+            passed.await.map_err(|error| error.not_redone(NotRedone::SourceChanged))
         })
     }
 
@@ -148,9 +137,13 @@ impl Redo for Redoing {
             let extent = self.statement.extent();
             let own = match (&self.first, &self.revised) {
                 (_, Some(revised)) => {
-                    revised
-                        .edit(lock, |edit| edit.depend_on(reach_of(extent, &revised.base)))
-                        .await?
+                    let depend = |edit: &mut Edit| {
+                        edit.depend_on(reach_of(extent, &revised.base));
+                        if self.ahead.is_some() {
+                            edit.depend_on_all();
+                        }
+                    };
+                    revised.edit(lock, depend).await?
                 }
                 (first, None) => {
                     let (draft, _) = first.as_ref().ok_or_else(never_begun)?;
@@ -200,6 +193,9 @@ impl Redoing {
         let draft = draft.or_else(|| Some(self.revised.as_ref()?.draft.clone()));
         let mut commits = results(Vec::from_iter(draft), saved).await;
         self.revised.iter().zip(&mut commits).for_each(|(it, (_, commit))| it.count(commit));
+        for (ahead, (_, commit)) in self.ahead.iter().zip(&mut commits) {
+            commit.keys_dropped = if commit.replayed { 0 } else { ahead.dropped };
+        }
         commits
     }
 }
@@ -210,7 +206,6 @@ fn reach_of<'a>(extent: &'a Extent, base: &'a TableView) -> Reach<'a> {
         filter: &extent.filter,
         only: extent.only.as_deref().map(Keys::hashes),
         inserts: extent.inserts.as_deref().map_or(&[], Keys::hashes),
-        sources: &[],
     }
 }
 
@@ -254,19 +249,35 @@ impl Sought {
     }
 }
 
-fn rows_where(batch: &RecordBatch, wanted: impl Iterator<Item = bool>) -> Result<RecordBatch> {
+pub(super) fn rows_where(
+    batch: &RecordBatch,
+    wanted: impl Iterator<Item = bool>,
+) -> Result<RecordBatch> {
     filter_record_batch(batch, &BooleanArray::from_iter(wanted)).map_err(invalid)
 }
 
 impl Revised {
-    pub(super) fn stop(&self, version: Version, why: NotRedone) -> Error {
-        Error::conflict(self.draft.table.name(), version, Reason::ReadChanged).not_redone(why)
+    /// What a statement needs to stay ahead. A serializable table lets none, since another write may
+    /// have read it in between.
+    fn ahead_of_the_rest(&self) -> Result<Ahead> {
+        let definition = self.base.definition();
+        if definition.isolation == Isolation::Serializable {
+            return Err(self.stop(self.seen + 1, NotRedone::SourceChanged));
+        }
+        let amends = !definition.key.is_empty() && !self.draft.overlay.added.is_empty();
+        Ok(Ahead::unseen(&self.effects, self.effects.inserted().collect(), amends))
     }
 
-    /// One pass. After an error the draft is as it was.
-    async fn redo(&mut self, statement: &dyn Statement) -> Result<u64> {
+    /// One pass, and its weight. None if a source has changed. After that or an error the draft is as it was.
+    async fn redo(&mut self, statement: &dyn Statement) -> Result<Option<u64>> {
         let reach = reach_of(statement.extent(), &self.base);
         let mut backlog = self.backlog(&|change| reach.minds(change)).await?;
+        // Only a look that follows the table's shows that its new rows went with these sources.
+        if !backlog.commits.is_empty()
+            && Searched::first_outdated(&statement.extent().sources).await?.is_some()
+        {
+            return Ok(None);
+        }
         let removed =
             if reach.inserts.is_empty() { keep_removed_files(&mut backlog) } else { Vec::new() };
         if may_share_rows(&removed, &self.draft.taken) {
@@ -277,7 +288,7 @@ impl Revised {
             Err(Error::InvalidInput(_)) if !removed.is_empty() => {
                 Err(self.stop(backlog.version, NotRedone::Rewritten))
             }
-            result => result,
+            result => result.map(Some),
         }
     }
 
@@ -289,9 +300,8 @@ impl Revised {
     ) -> Result<u64> {
         let (base, extent) = (self.base.clone(), statement.extent());
         let (shape, reach) = (base.shape(), reach_of(extent, &base));
-        let sources = self.sources_ahead(backlog, extent).await?;
-        let missed = Missed::of(&backlog.commits, Reach { sources: &sources, ..reach });
-        let missed = missed.map_err(|(commit, why)| self.stop(commit.mark.version, why))?;
+        let missed = Missed::of(&backlog.commits, reach);
+        let missed = missed.map_err(|it| self.stop(it.mark.version, NotRedone::Rewritten))?;
         let operation = self.draft.operation.ok_or_else(never_begun)?;
         let mut editor =
             Editor::new(&self.draft, &base, operation, extent.inserts.is_some()).await?;
@@ -336,10 +346,6 @@ impl Revised {
         let mut edited = editor.finish().await?;
         if may_share_rows(removed, &edited.taken()) {
             return Err(self.stop(backlog.version, NotRedone::Rewritten));
-        }
-        let needs_sources = extent.minds_absence && edited.changes_rows();
-        if needs_sources && self.has_stale_source(backlog, extent).await? {
-            return Err(self.stop(backlog.version, NotRedone::SourceChanged));
         }
         for key in edited.gained_keys()? {
             if let Some((batch, row)) = sought.keys.get(&key) {

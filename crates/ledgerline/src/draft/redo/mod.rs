@@ -1,11 +1,11 @@
 //! Drafts that are brought up to date, where others are refused (R18).
 //!
 //! A [statement](alone) that stands alone is redone on the rows that have changed, as are slow [upserts].
-//! A transaction that [yields](yielding) drops its changes to them. All take back parts of a draft, which this does.
+//! One whose sources have changed too stays [ahead] of the commits that it missed, as does a
+//! transaction that [yields](yielding). All take back parts of a draft, which this does.
 
+mod ahead;
 pub mod alone;
-mod others;
-mod sources;
 pub mod upserts;
 pub mod yielding;
 
@@ -15,12 +15,12 @@ use futures::TryStreamExt;
 use ledgerline_commit::{Backlog, Edit};
 use ledgerline_data::memory::Allowance;
 use ledgerline_data::{ROW_ID_COLUMN, Reader, key_hashes, row_ids};
-use ledgerline_format::{Attached, Cause, Change, Effects, Filter, IdSet, KeySet, RowId, feature};
+use ledgerline_format::{Attached, Cause, Change, Effects, Filter, IdSet, KeySet, RowId};
 use ledgerline_manifest::{attach_file, attach_more, detach_large_sets};
 
 use super::Draft;
 use crate::view::Overlay;
-use crate::{Commit, Plan, Result, TableView, Target, Version, invalid};
+use crate::{Commit, Error, NotRedone, Plan, Reason, Result, TableView, Target, Version, invalid};
 
 /// More claims than this are uploaded once, ahead of the passes, and not with each try at a commit.
 const MANY_CLAIMS: usize = 256 << 10;
@@ -101,6 +101,10 @@ impl Revised {
         }
     }
 
+    fn stop(&self, version: Version, why: NotRedone) -> Error {
+        Error::conflict(self.draft.table.name(), version, Reason::ReadChanged).not_redone(why)
+    }
+
     fn has_made_up_for(&mut self, backlog: &Backlog) {
         (self.seen, self.next_row) = (backlog.version, backlog.next_row.or(self.next_row));
     }
@@ -151,8 +155,7 @@ impl Revised {
         let mut draft = self.as_it_stands();
         let mut own = draft.overlay.killed.clone();
         own.remove_range(..Overlay::FIRST_ID);
-        let may_kill = !own.is_empty() && self.base.definition().has_feature(feature::OWN_KILLS);
-        let next_row = self.next_row.filter(|_| may_kill);
+        let next_row = self.next_row.filter(|_| !own.is_empty());
         match next_row {
             Some(_) => Arc::make_mut(&mut draft.overlay).killed -= &own,
             None => draft.drop_own_dead_rows().await?,

@@ -17,7 +17,7 @@ use crate::draft::Draft;
 use crate::draft::commit::results;
 use crate::draft::rows::MOST_BOUNDS;
 use crate::view::{Overlay, Reads};
-use crate::{Commit, Error, Reason, Result, Table, TableId, TableView, Target};
+use crate::{Commit, Error, NotRedone, Reason, Result, Table, TableId, TableView, Target};
 
 /// Whether [`commit`] can take these drafts.
 pub fn can_commit(drafts: &[Draft]) -> bool {
@@ -52,7 +52,7 @@ struct Upsert {
 
 fn reach_of<'a>(keys: &'a Keys, base: &'a TableView) -> Reach<'a> {
     let (fields, filter, hashes) = (&base.definition().fields, keys.filter(), keys.hashes());
-    Reach { fields, filter, only: Some(hashes), inserts: hashes, sources: &[] }
+    Reach { fields, filter, only: Some(hashes), inserts: hashes }
 }
 
 impl Draft {
@@ -78,7 +78,8 @@ impl Upsert {
         let (shape, reach) = (base.shape(), reach_of(&keys, &base));
         let backlog = self.revised.backlog(&|change| reach.minds(change)).await?;
         let missed = Missed::of(&backlog.commits, reach);
-        let missed = missed.map_err(|(commit, why)| self.revised.stop(commit.mark.version, why))?;
+        let missed =
+            missed.map_err(|it| self.revised.stop(it.mark.version, NotRedone::Rewritten))?;
         let reader = Reader::new(shape, &shape.key_names(), None)?.with_keys(keys.clone());
         let mut new = base.read_small_first(reader, missed.files.clone(), Arc::default());
         let mut added = Vec::new();

@@ -1,22 +1,27 @@
 //! The commit of a transaction that drops its changes to the keys of blind changes that it missed.
+//!
+//! Once it yields, it has one place in the order: it stays ahead of every commit since its first
+//! read, in every table that it writes.
 
+use std::collections::BTreeSet;
 use std::slice::from_mut;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use futures::future::{BoxFuture, try_join_all};
-use itertools::{Itertools, izip};
+use itertools::Itertools;
 use ledgerline_commit::{Edit, Redo, Saved};
-use ledgerline_format::{Basis, Cause, Change, Filter, IdSet, KeySet, RequestId, conflict};
+use ledgerline_format::conflict::ahead::{Ahead, Outline};
+use ledgerline_format::{Cause, Change, DataFile, Filter, IdSet, KeySet};
+use ledgerline_log::View;
 
-use super::others::{Followed, Rival, Rivals, come_before, may_have_condition};
 use super::{Revised, Trail};
-use crate::alter::is_out_of_date;
-use crate::draft::Draft;
 use crate::draft::commit::{name_rows_exactly, results};
 use crate::draft::offsets::upgrade_again;
 use crate::draft::since::commit_in_doubt;
-use crate::view::Overlay;
+use crate::draft::{Draft, together};
+use crate::view::{Overlay, Reads};
 use crate::{Commit, Error, Reason, Result, Table, TableId, Version, invalid};
 
 /// What a transaction does if it has missed a change to a key that it changes too.
@@ -51,9 +56,13 @@ impl Draft {
         Self { trail, on_conflict, ..self }
     }
 
-    /// An overwrite, a `since` and a serializable read each ask to be refused.
     fn may_yield(&self) -> bool {
-        let is_keyed = self.base.as_ref().is_some_and(|base| !base.definition.key.is_empty());
+        self.base.as_ref().is_some_and(|base| self.may_yield_from(base))
+    }
+
+    /// An overwrite, a `since` and a serializable read each ask to be refused.
+    fn may_yield_from(&self, place: &View) -> bool {
+        let is_keyed = !place.definition.key.is_empty();
         let minds_more =
             self.since.is_some() || !self.replaces.is_empty() || !self.reads.lock().is_empty();
         self.on_conflict == OnConflict::Yield && self.operation.is_some() && is_keyed && !minds_more
@@ -107,141 +116,177 @@ pub fn may_answer(drafts: &[Draft], error: &Error) -> bool {
 
 /// Commits drafts that are ready, and that have been refused once.
 pub async fn commit(drafts: Vec<Draft>, refusal: Error) -> Result<Vec<(Table, Commit)>> {
-    let (yielding, others): (Vec<_>, Vec<_>) = drafts.into_iter().partition(Draft::may_yield);
-    let begin = async |draft: Draft| {
-        let revised = draft.revised().await?;
-        let mut whole = revised.as_it_stands();
-        whole.keys.extend(revised.stored_claims());
-        Result::<_>::Ok(Giving {
-            first: whole.edit()?.change,
-            revised,
-            dropped: 0,
-            rivals: Rivals::new(),
-            conditional: Vec::new(),
-        })
-    };
-    let tables = try_join_all(Vec::from_iter(yielding.into_iter().map(begin))).await?;
-    let writer = tables.first().ok_or(refusal.clone())?.revised.draft.table.lake.writer().clone();
-    let followed = others.iter().map(|_| Followed::default()).collect();
-    let mut work = Yielding { tables, others, followed, sent: Vec::new(), dropped: Vec::new() };
+    let writer = drafts.first().ok_or(refusal.clone())?.table.lake.writer().clone();
+    let (places, mut work) = (places_of(&drafts).await?, Yielding::default());
+    let mut giving = Vec::new();
+    for (draft, place) in drafts.into_iter().zip(places) {
+        match place {
+            Some(place) if draft.may_yield_from(&place) => giving.push(Giving::begin(draft, place)),
+            place => {
+                work.fixed.extend(place.and_then(|place| Fixed::of(&draft, &place)));
+                work.others.push(draft);
+            }
+        }
+    }
+    work.tables = try_join_all(giving).await?;
     let saved = writer.redo_after(&mut work, refusal).await?;
-    let others = work.sent.iter().zip(work.dropped).filter(|(draft, _)| draft.has_written());
-    let dropped =
-        Vec::from_iter(work.tables.iter().map(|it| it.dropped).chain(others.map(|it| it.1)));
-    let drafts = work.tables.iter().map(|it| it.revised.draft.clone()).chain(work.sent);
+    let drafts = work.tables.iter().map(|it| it.revised.draft.clone()).chain(work.others);
     let mut commits = results(drafts.collect(), saved).await;
     for (table, (_, commit)) in work.tables.iter().zip(&mut commits) {
         table.revised.count(commit);
-    }
-    for (dropped, (_, commit)) in dropped.into_iter().zip(&mut commits) {
-        commit.keys_dropped = if commit.replayed { 0 } else { dropped };
+        commit.keys_dropped = if commit.replayed { 0 } else { table.ahead.dropped };
     }
     Ok(commits)
 }
 
-/// One table of the transaction.
+/// For each draft that has a write, the version that its table had at the transaction's first read.
+/// Fails if the versions that it has read are not one snapshot.
+async fn places_of(drafts: &[Draft]) -> Result<Vec<Option<View>>> {
+    let base_of = |draft: &Draft| draft.base.clone().filter(|_| draft.has_written());
+    let Some(shared) = drafts.iter().find_map(|it| it.cut.as_ref()) else {
+        return Ok(drafts.iter().map(base_of).collect());
+    };
+    drafts.iter().for_each(|it| shared.note_shown(it.table.id));
+    together::check_one_snapshot(shared, drafts.iter().collect()).await?;
+    if drafts.iter().all(|it| it.has_read() || !it.has_written()) {
+        return Ok(drafts.iter().map(base_of).collect());
+    }
+    let cut = shared.get(&drafts[0].table.lake).await?;
+    let read = Vec::from_iter(drafts.iter().flat_map(|it| &it.base).map(|it| (it.table, it.mark)));
+    let blind = drafts.iter().filter(|it| it.has_written() && !it.has_read());
+    let blind = Vec::from_iter(blind.map(|it| (it.table.id, shared.first_written(it.table.id))));
+    let found = cut.views_beside(&read, &blind).await?;
+    let beside = |draft: &Draft| found.iter().find(|view| view.table == draft.table.id).cloned();
+    let place = |draft| beside(draft).or_else(|| base_of(draft));
+    Ok(drafts.iter().map(place).collect())
+}
+
+/// A table in which the transaction can give up keys.
 struct Giving {
     revised: Revised,
-    /// Its change as it was made, by which it conflicts with what it does not yield to.
-    first: Option<Arc<Change>>,
-    dropped: u64,
-    /// The transactions that it has yielded to here.
-    rivals: Rivals,
-    /// Those that it missed whose conditions its new rows may meet, so that it cannot come before them.
-    conditional: Vec<RequestId>,
+    ahead: Ahead,
+    /// Whether the transaction had not read it.
+    was_blind: bool,
+    /// Only their dates say that the commits up to this version followed the transaction's first read.
+    /// Giving up a key to one that did not would lose a write.
+    doubtful: Version,
 }
 
 impl Giving {
+    async fn begin(draft: Draft, place: View) -> Result<Self> {
+        if draft.has_read() {
+            let revised = draft.revised().await?;
+            let mut whole = revised.as_it_stands();
+            whole.keys.extend(revised.stored_claims());
+            let made = whole.edit()?.change.map(Arc::unwrap_or_clone).unwrap_or_default();
+            return Ok(Self { revised, ahead: Ahead::seen(made), was_blind: false, doubtful: 0 });
+        }
+        let (id, cut) = (draft.table.id, draft.cut.clone().unwrap_or_default());
+        let doubtful = match cut.fixed().is_some_and(|it| it.covers(id)) {
+            true => 0,
+            false => cut.first_written(id).unwrap_or(Version::MAX),
+        };
+        let keys = BTreeSet::from_iter(draft.by_key.iter().flat_map(|it| it.hashes()).copied());
+        let amends = draft.overlay.added.iter().all(|live| live.file.amends);
+        let (start, filled_at, filled_by, keeping) = (Some(place), None, None, None);
+        let mut draft = Draft { start, filled_at, filled_by, keeping, ..draft };
+        Box::pin(draft.view()).await?;
+        draft.reads = Reads::default();
+        draft.drop_own_dead_rows().await?;
+        draft.claim_appended().await?;
+        let revised = draft.revised().await?;
+        let ahead = Ahead::unseen(&revised.effects, keys, amends);
+        Ok(Self { revised, ahead, was_blind: true, doubtful })
+    }
+
     async fn pass(&mut self) -> Result<u64> {
-        let backlog = self.revised.backlog(&|change| !change.operation.keeps_rows()).await?;
-        for commit in &backlog.commits {
-            let check = conflict::check(self.first.as_deref(), None, &commit.change);
-            let (reason, table) =
-                (check.unwrap_or(Some(Reason::SameKey)), self.revised.draft.table.name());
-            if let Some(dropped) = self.revised.effects.yield_to(&commit.change) {
-                self.dropped += dropped;
-                if reason.is_some() && commit.tables.len() > 1 {
-                    let rival = Rival { table: table.to_owned(), commit: commit.clone() };
-                    self.rivals.insert(commit.request, rival);
-                }
-            } else if let Some(reason) = reason {
-                return Err(Error::conflict(table, commit.mark.version, reason));
-            } else if may_have_condition(&commit.change) {
-                self.conditional.push(commit.request);
+        let backlog = self.revised.all_missed().await?;
+        for commit in backlog.commits.iter().take_while(|it| it.mark.version <= self.doubtful) {
+            let keys = commit.change.by_key.as_ref().and_then(|it| it.keys.get());
+            if keys.is_some_and(|keys| keys.as_slice().iter().any(|key| self.ahead.minds(*key))) {
+                let table = self.revised.draft.table.name();
+                return Err(Error::conflict(table, commit.mark.version, Reason::SameKey));
             }
         }
-        self.revised.has_made_up_for(&backlog);
-        Ok(backlog.weight)
+        self.revised.stay_ahead(&mut self.ahead, &backlog).await.map(|()| backlog.weight)
     }
 
-    /// Fails if its new rows may escape a rival's condition. One that was found in another table may
-    /// have come after the last pass here.
-    async fn check_conditions(&self, rivals: &Rivals) -> Result<()> {
-        let table = self.revised.draft.table.id;
-        let mut elsewhere = rivals.iter().filter(|(id, _)| !self.rivals.contains_key(id));
-        if self.first.as_ref().is_none_or(|it| it.add.is_empty())
-            || !elsewhere.any(|(_, it)| it.commit.tables.contains(&table))
-        {
-            return Ok(());
+    async fn edit(&self, lock: Option<u64>) -> Result<Edit> {
+        let mut edit = self.revised.edit(lock, Edit::depend_on_all).await?;
+        if let Some(change) = &mut edit.change {
+            Arc::make_mut(change).was_by_key =
+                self.was_blind && !self.revised.draft.by_key.is_empty();
         }
-        let later = self.revised.backlog(&may_have_condition).await?.commits;
-        let mut all = self.conditional.iter().chain(later.iter().map(|it| &it.request));
-        all.find_map(|id| rivals.get(id)).map_or(Ok(()), |rival| Err(rival.conflict()))
+        Ok(edit)
     }
 }
 
-/// Has an edit refused by any change of rows after a version. A pass has to see each, in case it follows
-/// a key that was yielded, and also changed one that was not.
-fn watch(edit: &mut Edit, version: Version) {
-    let basis = edit.basis.get_or_insert(Basis { version, read: None, seen: None });
-    (basis.version, basis.read) = (basis.version.min(version), Some(Filter::ALL));
+/// The new rows of a table in which the transaction can give up nothing. Committers check the rest.
+pub struct Fixed {
+    table: Table,
+    added: Vec<DataFile>,
+    /// Whether it claims the keys of none of them, as an overwrite does.
+    claims_none: bool,
+    /// No commit up to this version has looked for them.
+    seen: AtomicU64,
 }
 
+impl Fixed {
+    fn of(draft: &Draft, place: &View) -> Option<Self> {
+        let added = Vec::from_iter(draft.overlay.added.iter().map(|live| live.file.clone()));
+        let (table, seen) = (draft.table.clone(), place.mark.version.into());
+        (!added.is_empty()).then_some(Self {
+            table,
+            added,
+            claims_none: !draft.replaces.is_empty(),
+            seen,
+        })
+    }
+
+    /// Fails if a commit so far might have deleted or updated one of those rows, had it followed them.
+    pub async fn look(&self) -> Result<()> {
+        let (writer, own) = (self.table.lake.writer(), Outline { added: &self.added, taken: &[] });
+        let unclaimed = || self.added.iter().filter(|file| self.claims_none || !file.amends);
+        let is_rival = |it: &Change| {
+            !it.operation.keeps_rows()
+                && (own.escapes(it) || unclaimed().any(|file| it.may_claim_row_of(file)))
+        };
+        loop {
+            let backlog = writer.backlog(self.table.id, self.seen.load(SeqCst), &is_rival).await?;
+            if let Some(rival) = backlog.commits.first() {
+                return Err(Error::conflict(
+                    self.table.name(),
+                    rival.mark.version,
+                    Reason::ReadChanged,
+                ));
+            }
+            self.seen.store(backlog.version, SeqCst);
+            if backlog.is_whole {
+                return Ok(());
+            }
+        }
+    }
+}
+
+#[derive(Default)]
 struct Yielding {
     tables: Vec<Giving>,
     others: Vec<Draft>,
-    /// One for each of the others.
-    followed: Vec<Followed>,
-    /// The others as they were last sent, and how many keys each had dropped.
-    sent: Vec<Draft>,
-    dropped: Vec<u64>,
+    /// For those of the others that add rows.
+    fixed: Vec<Fixed>,
 }
 
 impl Yielding {
-    /// The drafts that a pass brings up to date.
-    fn passing(&self) -> impl Iterator<Item = &Draft> {
-        let others = self.others.iter().filter(|it| it.may_fill_again() || !it.yielded.is_empty());
-        self.tables.iter().map(|it| &it.revised.draft).chain(others)
-    }
-
-    async fn send(&mut self, lock: Option<u64>, is_in_doubt: bool) -> Result<Saved> {
-        let writes_several = self.tables.len() > 1 || self.others.iter().any(Draft::has_written);
-        let own = Vec::from_iter(self.tables.iter().map(|it| {
-            it.revised.edit(lock, move |edit| {
-                if writes_several && it.dropped > 0 {
-                    watch(edit, it.revised.seen);
-                }
-            })
-        }));
-        let others = Vec::from_iter(self.others.iter().map(Draft::less_yielded));
-        let (own, others) = futures::try_join!(try_join_all(own), try_join_all(others))?;
-        (self.sent, self.dropped) = others.into_iter().unzip();
-        let mut edits: Vec<_> = self.sent.iter().map(Draft::edit).try_collect()?;
-        for change in edits.iter_mut().filter_map(|edit| edit.change.as_mut()) {
-            Arc::make_mut(change).lock = lock;
-        }
-        for (edit, draft, followed) in izip!(&mut edits, &self.others, &self.followed) {
-            if !draft.yielded.is_empty() {
-                watch(edit, followed.searched);
-            }
-        }
+    async fn send(&self, lock: Option<u64>, is_in_doubt: bool) -> Result<Saved> {
+        let own = try_join_all(Vec::from_iter(self.tables.iter().map(|it| it.edit(lock)))).await?;
+        let mut edits: Vec<_> = self.others.iter().map(Draft::edit).try_collect()?;
         edits.extend(own);
         let writer = self.tables[0].revised.draft.table.lake.writer();
-        let mut saved = match is_in_doubt {
-            true => Box::pin(commit_in_doubt(writer, &self.sent, edits)).await?,
+        let mut saved = match is_in_doubt || !self.fixed.is_empty() {
+            true => Box::pin(commit_in_doubt(writer, &self.others, edits, &self.fixed)).await?,
             false => writer.commit(edits).await?,
         };
-        saved.marks.rotate_left(self.sent.len());
+        saved.marks.rotate_left(self.others.len());
         Ok(saved)
     }
 
@@ -252,10 +297,7 @@ impl Yielding {
                 return Ok(true);
             }
         }
-        let must_fill = |it: &&mut Draft| {
-            it.has_unmet_condition(error) || is_out_of_date(error) && it.has_stale_values(error)
-        };
-        if let Some(draft) = self.others.iter_mut().find(must_fill) {
+        if let Some(draft) = self.others.iter_mut().find(|it| it.has_unmet_condition(error)) {
             return draft.fill_from_latest().await.map(|()| true);
         }
         Ok(upgrade_again(&mut self.others, error).await?
@@ -265,24 +307,17 @@ impl Yielding {
 
 impl Redo for Yielding {
     fn tables(&self) -> Vec<TableId> {
-        self.passing().map(|it| it.table.id).sorted().collect()
+        self.tables.iter().map(|it| it.revised.draft.table.id).sorted().collect()
     }
 
     fn can_answer(&self, table: &str, reason: Reason) -> bool {
-        reason.is_over_rows() && self.passing().any(|it| it.table.name() == table)
+        reason.is_over_rows() && self.tables.iter().any(|it| it.revised.draft.table.name() == table)
     }
 
     fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
         Box::pin(async move {
-            let weights =
-                try_join_all(Vec::from_iter(self.tables.iter_mut().map(Giving::pass))).await?;
-            let rivals = self.tables.iter().flat_map(|it| it.rivals.clone()).collect();
-            let rivals = come_before(&mut self.others, &mut self.followed, rivals).await?;
-            try_join_all(Vec::from_iter(self.tables.iter().map(|it| it.check_conditions(&rivals))))
-                .await?;
-            let stale = self.others.iter_mut().filter(|it| it.may_fill_again());
-            try_join_all(Vec::from_iter(stale.map(Draft::fill_from_latest))).await?;
-            Ok(weights.into_iter().sum())
+            let passes = Vec::from_iter(self.tables.iter_mut().map(Giving::pass));
+            Ok(try_join_all(passes).await?.into_iter().sum())
         })
     }
 

@@ -457,6 +457,7 @@ impl Draft {
         tally.written.iter().for_each(|keys| self.keys.extend(keys.claims().as_slice()));
         self.keys.extend(&tally.sought);
         self.keys.sort();
+        self.searched.push(read.clone());
         if tally.has_unlisted {
             self.replaces.push(read);
         }

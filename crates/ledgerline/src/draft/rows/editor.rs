@@ -143,11 +143,6 @@ impl Edited {
         self.removals.bounds.values().cloned().collect()
     }
 
-    /// Whether it takes away or writes any row.
-    pub fn changes_rows(&self) -> bool {
-        !self.removals.ids.is_empty() || !self.files.is_empty()
-    }
-
     /// The keys that get a row and lose none, ascending. Fails if any would get two.
     pub fn gained_keys(&mut self) -> Result<Vec<u128>> {
         let shape = self.removals.view.shape();
