@@ -146,6 +146,8 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [rechecks-and-gaps.md](rechecks-and-gaps.md): noticing a lost segment, and closing the gap.
 - [places.md](places.md): one home for a subscriber's place.
 - [premises.md](premises.md): premises: writes by a definition that is out of date.
+- [one-snapshot.md](one-snapshot.md): a statement reads its sources once, and stays ahead of later writes if they change.
+- [one-place.md](one-place.md): a transaction that yields or goes by a count has one place in the order.
 - [reads-in-turn.md](reads-in-turn.md): a transaction that reads tables in turn.
 - [relay-rights.md](relay-rights.md): rights to single tables through a relay.
 - [connects-consumer-group.md](connects-consumer-group.md): what Connect keeps in its consumer group, and what in its tables.

@@ -12,6 +12,4 @@
 
 **Test.** `test_a_row_that_came_after_its_parent_is_no_orphan`, and those after it.
 
-**Cost.** If both tables are busy, a statement with `NOT IN`, `NOT EXISTS`, a subquery's value or `NOT MATCHED BY SOURCE` can run three times, and then conflicts with any racing change of its rows.
-
-**Open.** A statement that goes only by matches still judges new rows by its old source. So does an update or a merge whose source itself tests for absence, or whose subquery the planner makes an inner join. One that is saved as a transaction can leave a row that has just come to match. Each has a test that is expected to fail. A full fix must run a pass with the newer source.
+**Ended** by [one snapshot at a time](../one-snapshot.md), which replaced that fix.

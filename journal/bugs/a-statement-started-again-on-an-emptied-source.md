@@ -10,8 +10,6 @@
 
 An independent test of this fix, run by a model, found that an overwrite of the target or a new column in it still started it again, as in earlier releases. That is now refused too. It also found that a change of no row, a merge that only inserts or a new property counted as a reload of the source, which they no longer do. For a while no update counted, and a third test then emptied the target by marking every row of its source inactive.
 
-**Open.** A source that is emptied within about one request after that check is still read anew, and so is one whose rows are all made to stop matching by upserts or appends. The result is that of running the statement later. A statement that cannot be redone starts again without the check. The name of a source at a past version is not checked, nor that of the target if there is no other source.
+**Ended** by [reading sources once](../one-snapshot.md), which replaced that fix.
 
 **Test.** `test_a_sync_goes_by_its_source_as_it_was_though_that_is_emptied`, and the tests of `test_starting_again.py` that reload or empty `orders`.
-
-**Cost.** Beside a stream that both writes and deletes in its source, such a statement gets one start and not three.

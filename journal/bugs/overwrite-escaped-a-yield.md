@@ -12,4 +12,4 @@
 
 **Cost.** The log has no conditions, so any delete or update by a condition in that table refuses the job. A change by key refuses it only if their bounds meet.
 
-**Left.** [A later write of a rival's key](yield-overwrote-a-rivals-follower.md) can still be half overwritten.
+**Left.** [A later write of a rival's key](yield-overwrote-a-rivals-follower.md) could still be half overwritten.

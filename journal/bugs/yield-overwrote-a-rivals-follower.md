@@ -10,6 +10,6 @@
 
 Treating the whole table as read was rejected, since unrelated writes would refuse the job.
 
-**Open.** A full fix would follow every table's log. Yielding is documented as not serializable, and a transaction that does not yield is safe.
+**Fix.** [A transaction that yields has one place in the order](../one-place.md#yielding), and the checks now expect that.
 
-**Test.** `test_a_yield_takes_no_half_of_a_write_that_follows_its_rival` is expected to fail, as are the three after it, or cases of them.
+**Test.** `test_a_yield_takes_no_half_of_a_write_that_follows_its_rival`, and the three after it.
