@@ -26,6 +26,19 @@ The log's `kept` could not serve. It has only the columns that all rows kept, an
 
 A commit that lacks either hint only causes a refusal. So does a row that the statement deletes and a partial upsert then gives: the true order would leave nulls in a row that the stream believes whole.
 
+## What lands
+
+A table of 100,000 rows lay in a folder, and its source had nine in ten of those keys. A stream into each upserted 20 random keys, and then rested for 20 ms. Each job had six tries, and the cells count those that landed.
+
+| Streams | Merge, before | After | Purge by `NOT IN`, before | After | Sync, before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| Whole rows | 6 | 6 | 2 | 6 | 0 | 6 |
+| One column, of the source's keys | 6 | 6 | 6 | 6 | 0 | 6 |
+| One column, of any key | 6 | 6 | 5 | 4 | 0 | 0 |
+
+Before is `e26faa0a`. A second run of it gave the same for whole rows, and 4 for the purge in the last line. Those merges landed by going by an old source. In the last line the streams give columns to rows that the job deletes, which refuses it.
+**The two builds were not optimised alike, and the machine's load was over 100 on 32 cores,** so their times cannot be compared. The new one took up to seven times as long, and so met more upserts.
+
 ## Wrong guesses
 
 - An `INSERT` that lost a race was also made again from newer sources, and so could insert nothing from an emptied one. It now keeps them too.

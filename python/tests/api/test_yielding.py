@@ -375,3 +375,15 @@ def test_its_own_new_rows_do_not_escape_a_later_condition(lake, table, where, is
         with pytest.raises(ll.ConflictError):
             job.commit()
     assert table.scan(where="kg = 99").count() == is_saved
+
+
+@pytest.mark.parametrize(("yields", "kg"), [(False, 50), (True, 10)])
+def test_a_whole_row_overrules_its_partial_upsert_only_if_it_yields(lake, tables, yields, kg):
+    read, unread = tables
+    with lake.transaction(on_conflict="yield") as job:
+        job.table(read).update({"kg": "kg + 1"})
+        job.table(unread).upsert({"id": [1], "kg": [50]})
+        if yields:
+            read.upsert(rows(1))
+        unread.upsert(rows(1, depot="late"))
+    assert unread.scan().to_arrow().to_pylist() == [{"id": 1, "depot": "late", "kg": kg}]
