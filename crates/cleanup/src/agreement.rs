@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{
     Error, LogId, Record, RequestId, Result, Ruling, State, TableId, Verdict, layout,
 };
@@ -33,7 +34,15 @@ pub fn check_has_verdicts(lake: &State, table: &State) -> Result<()> {
     if has_all { Ok(()) } else { Err(cut_short(LogId::Lake, lake)) }
 }
 
-/// Fails if a table lacks its part of a transaction, or the lake log lacks a table.
+/// Fails while a repair has begun and not ended, though every log may look sound.
+pub async fn check_repaired(objects: &Objects) -> Result<()> {
+    match objects.get(layout::REPAIR, Some(0..1), Hedging::Normal).await? {
+        Some(_) => Err(Error::corrupt(layout::REPAIR, "a repair has not ended: run it again")),
+        None => Ok(()),
+    }
+}
+
+/// Fails if a table lacks its part of a transaction, or the lake log lacks a table, or a repair has not ended.
 pub async fn verify_agreement(logs: &Logs) -> Result<()> {
     for (table, request) in last_transactions(logs).await? {
         match logs.log(table).refresh().await {
@@ -53,7 +62,7 @@ pub async fn verify_agreement(logs: &Logs) -> Result<()> {
             verify_stray(logs, table).await?;
         }
     }
-    Ok(())
+    check_repaired(logs.objects()).await
 }
 
 /// A table stays in the lake log from its creation until its own log is gone.

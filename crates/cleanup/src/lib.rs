@@ -61,6 +61,7 @@ pub mod steps {
     pub use crate::end::{check_end, last_listed};
     pub use crate::expired::queued;
     pub use crate::listing::{Folders, Listing};
+    pub use crate::orphans::voided;
     pub use crate::pins::{is_in_log, pin_one};
     pub use crate::sweep::KEYS_PER_DELETE;
     pub use crate::table::fence_by;

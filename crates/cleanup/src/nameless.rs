@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledgerline_format::{Action, Fence, LogId, Pin, Result, State};
 use ledgerline_log::Head;
 
-use crate::agreement::check_has_verdicts;
+use crate::agreement::{check_has_verdicts, check_repaired};
 use crate::end::check_end_of_lake;
 use crate::lake::RETENTION;
 use crate::sweep::Sweep;
@@ -27,6 +27,8 @@ impl Sweep<'_> {
         }
         check_end_of_lake(self.logs).await?;
         check_has_verdicts(&lake.refresh().await?.state, &head.state)?;
+        // Last, since a repair that has mended the lake log may have yet to name them.
+        check_repaired(self.objects).await?;
         // Their maker may only be paused. Behind this fence it is refused.
         let fence = Action::Fence(Fence { stamp, ..Fence::default() });
         Sweep::begin(self.writer, LogId::Lake, self.options).await?.record(fence).await?;

@@ -1,13 +1,15 @@
 //! Data files that no commit added. Only a listing can find them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::pin::pin;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{DataFile, FileName, Result, Time};
+use ledgerline_format::{DataFile, FileName, LogId, Result, Time};
 
 use crate::expired::{Oldest, batches, queued};
 use crate::listing::Listing;
@@ -35,6 +37,16 @@ impl Sweep<'_> {
         let listing = Listing::stamped(log, Area::Data, state.swept.orphans..round.fence.stamp);
         self.delete_listed(Kind::Orphan, listing, is_orphan).await?;
         Ok(round.fence.stamp.min(self.now() - USUAL_LAG))
+    }
+
+    /// Notes the fence outside the log, before any upload is deleted. If the log loses that fence, a
+    /// repair must raise it again.
+    pub async fn note_voided(&self) -> Result<()> {
+        let (log, fence) = (self.log.id(), self.log.refresh().await?.state.fence.stamp);
+        let key = format!("{}/{}{}", layout::home(log), layout::VOIDED, fence.0);
+        self.objects.put(&key, Bytes::new(), Hedging::Normal).await?;
+        let earlier = voided(self.objects, log).await?.into_iter().filter(|(it, _)| *it < fence);
+        self.objects.delete(&Vec::from_iter(earlier.map(|(_, key)| key))).await
     }
 
     /// Lists every data file that is older than the retained checkpoint's fence, and the permits.
@@ -100,6 +112,12 @@ impl Sweep<'_> {
         }
         Ok(Unused { before: root.state.fence.stamp, referenced: hashes })
     }
+}
+
+/// The fences behind which cleaners have deleted uploads, each with the key that notes it.
+pub async fn voided(objects: &Objects, log: LogId) -> Result<BTreeMap<Time, String>> {
+    let keys = Listing::all(log, layout::VOIDED).keys(objects).await?.into_iter();
+    Ok(keys.filter_map(|key| Some((Time(key.rsplit('/').next()?.parse().ok()?), key))).collect())
 }
 
 /// Tells garbage by its key alone, at the price of having read every key that is not.

@@ -132,6 +132,9 @@ impl<'a> Sweep<'a> {
         if self.options.dry_run {
             self.counted.extend(keys.iter().map(|key| hash(key)));
         } else {
+            if matches!(kind, Kind::Orphan) && !keys.is_empty() {
+                Box::pin(self.note_voided()).await?;
+            }
             let deletes = keys.chunks(KEYS_PER_DELETE).map(|keys| self.objects.delete_slowly(keys));
             stream::iter(Vec::from_iter(deletes)).buffered(DELETES).try_collect::<()>().await?;
         }

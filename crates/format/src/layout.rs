@@ -20,6 +20,12 @@ pub const ROSTER_COPIES: u64 = 8;
 /// make cleanup late.
 pub const STARTS: &str = "lake/probes/starts";
 
+/// The plan of a repair that has yet to end.
+pub const REPAIR: &str = "lake/repair";
+
+/// The folder of the empty objects that are named for the fence behind which uploads were last deleted.
+pub const VOIDED: &str = "voided/";
+
 /// The folders of uniquely named files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Area {

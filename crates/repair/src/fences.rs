@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use ledgerline_bucket::Hedging::Normal;
-use ledgerline_cleanup::steps::fence_by;
+use ledgerline_cleanup::steps::{fence_by, voided};
 use ledgerline_format::{
-    Action, Checkpoint, ClientId, Fence, LogId, Record, RequestId, Result, State, codec, layout,
+    Action, Checkpoint, ClientId, Fence, LogId, Record, RequestId, Result, State, Time, codec,
+    layout,
 };
 use ledgerline_log::{Head, Log};
 
@@ -44,7 +45,10 @@ impl Repair {
             let Some(definition) = &head.state.table.definition else { continue };
             objects.prepare_to_write().await?;
             let lead = objects.look_for_leap(false).await?;
-            let fence = fence_by(definition, objects.now_to_expire_by());
+            let mut fence = fence_by(definition, objects.now_to_expire_by());
+            // The lost segments may have shortened the grace.
+            let voided = voided(objects, table.into()).await?;
+            fence.stamp = voided.into_keys().fold(fence.stamp, Time::max);
             let (id, action) = (table.into(), Action::Fence(fence));
             if lead.is_zero() {
                 self.writer.record(id, action).await?.map_err(|_| another_writer())?;

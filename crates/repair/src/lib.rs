@@ -5,6 +5,7 @@
 //! It deletes no segment and no data file.
 //!
 //! A repair is first rehearsed in memory, so one that cannot leave the lake whole changes nothing.
+//! What the rehearsal found is stored as a [`Plan`] before anything else is written.
 
 #![warn(clippy::disallowed_methods)]
 
@@ -22,6 +23,7 @@ mod namings;
 mod parts;
 mod pins;
 mod places;
+mod plan;
 mod rehearsal;
 mod rounds;
 mod verdicts;
@@ -43,6 +45,7 @@ use serde::Serialize;
 pub use self::dropped::CheckFileOf;
 use self::dropped::{dropped_owner, failing_to_verify, tells_of_undrop};
 use self::gaps::find_gap;
+use self::plan::Plan;
 use self::rehearsal::Rehearsal;
 
 const TABLES_AT_ONCE: usize = 16;
@@ -135,10 +138,15 @@ async fn mend(
     let real = writer.objects();
     real.require_lake().await?;
     Sent::begin_steps();
-    let Repair { torn, gap, report, damaged, .. } =
-        rehearse(writer, accept_dates, give_up, damaged).await?;
+    let earlier = Plan::read(real, listed_tables(real)).await?;
+    let (is_begun, mut earlier) = (earlier.is_some(), earlier.unwrap_or_default());
+    earlier.accepts_dates |= accept_dates;
+    let Repair { torn, gap, report, damaged, shortened, mut plan, .. } =
+        rehearse(writer, &earlier, give_up, damaged).await?;
     match (gap, damaged.values().next()) {
-        _ if torn.is_empty() && report.repaired.is_empty() => return Ok(Ended::Done(report)),
+        _ if torn.is_empty() && report.repaired.is_empty() && !is_begun => {
+            return Ok(Ended::Done(report));
+        }
         _ if torn.is_empty() => {}
         (Some(key), _) => {
             return Err(Error::corrupt(&key, format!("it is lost: {}", torn.join("; "))));
@@ -151,10 +159,23 @@ async fn mend(
         }
     }
 
-    let mut repair = Repair { damaged, ..Repair::new(writer, real.clone(), give_up) };
-    let outcome = Box::pin(repair.run(accept_dates)).await;
+    plan.shortened = shortened;
+    plan.steps.extend(report.repaired.into_iter().filter(|it| !earlier.steps.contains(it)));
+    plan.store(real).await?;
+
+    let mut repair = Repair { damaged, ..Repair::new(writer, real.clone(), &earlier, give_up) };
+    let mut outcome = Box::pin(repair.run()).await;
     repair.writer.close().await;
-    let (mut report, is_done) = (repair.report, outcome.is_ok() && repair.torn.is_empty());
+    let mut report = repair.report;
+    if outcome.is_ok() && repair.torn.is_empty() {
+        outcome = Plan::delete(real).await;
+    }
+    let is_done = outcome.is_ok() && repair.torn.is_empty();
+    if is_done && is_begun {
+        earlier.steps.retain(|it| !report.repaired.contains(it));
+        earlier.steps.push("an earlier repair had stopped, and is now finished".to_owned());
+        report.repaired.splice(..0, earlier.steps);
+    }
     report.unrepaired.extend(repair.torn);
     outcome.or_else(|error| report.stop_at(error))?;
     Ok(if is_done { Ended::Done(report) } else { Ended::Short(report) })
@@ -163,7 +184,7 @@ async fn mend(
 /// Runs a repair in memory, and begins again if a cleaner overtakes it or a dropped table stops it.
 async fn rehearse(
     writer: &Writer,
-    accept_dates: bool,
+    earlier: &Plan,
     give_up: &[String],
     mut damaged: BTreeMap<TableId, Damage>,
 ) -> Result<Repair> {
@@ -172,9 +193,10 @@ async fn rehearse(
     while overtaken < REHEARSALS {
         let bucket = Arc::new(Rehearsal::of(real.clone()));
         let objects = Objects::new(bucket, real.env().clone(), real.policy());
-        let mut rehearsal = Repair { is_rehearsal: true, ..Repair::new(writer, objects, give_up) };
+        let mut rehearsal =
+            Repair { is_rehearsal: true, ..Repair::new(writer, objects, earlier, give_up) };
         rehearsal.damaged.clone_from(&damaged);
-        let outcome = Box::pin(rehearsal.run(accept_dates)).await;
+        let outcome = Box::pin(rehearsal.run()).await;
         rehearsal.writer.close().await;
         match outcome {
             Err(Error::Expired(_)) => overtaken += 1,
@@ -184,7 +206,8 @@ async fn rehearse(
                     return Err(Error::Corrupt { key, problem });
                 };
                 // One bad read is enough to offer a table, but not to shut it.
-                if give_up.contains(&table.to_string())
+                let id = table.to_string();
+                if (give_up.contains(&id) || earlier.given_up.contains_key(&id))
                     && let Some(pause) = pauses.entry(table).or_insert(PAUSES.iter()).next()
                 {
                     tokio::time::sleep(*pause).await;
@@ -219,11 +242,13 @@ struct Repair {
     damaged: BTreeMap<TableId, Damage>,
     report: Repaired,
     give_up: Vec<String>,
+    /// That of an earlier run which has not ended, and all that the user gives up in this one.
+    plan: Plan,
     /// What cannot be made whole, and has not been given up.
     torn: Vec<String>,
     /// The key of a lost segment that had others after it.
     gap: Option<String>,
-    /// The logs that this run has had go on without some segments.
+    /// The logs that this repair has had go on without some segments.
     shortened: BTreeSet<LogId>,
     /// The tables whose versions it has numbered anew, each with the error that refuses this.
     renumbered: BTreeMap<TableId, Error>,
@@ -231,11 +256,11 @@ struct Repair {
 }
 
 impl Repair {
-    fn new(writer: &Writer, objects: Objects, give_up: &[String]) -> Self {
+    fn new(writer: &Writer, objects: Objects, earlier: &Plan, give_up: &[String]) -> Self {
         // This process, or a relay, may remember the segments that are gone.
         let logs = Logs::new(objects, Shape::USUAL);
         let writer = Writer::new(logs.clone(), Arc::new(Local), writer.options().clone());
-        let (heads, stopped, report, torn, gap, shortened, renumbered) = Default::default();
+        let (heads, stopped, report, torn, gap, renumbered) = Default::default();
         Self {
             logs,
             writer,
@@ -246,17 +271,15 @@ impl Repair {
             give_up: give_up.to_vec(),
             torn,
             gap,
-            shortened,
+            plan: earlier.clone(),
+            shortened: earlier.shortened.clone(),
             renumbered,
             is_rehearsal: false,
         }
     }
 
-    async fn run(&mut self, accept_dates: bool) -> Result<()> {
-        let (mut listed, mut folders) = (BTreeSet::new(), Folders::default());
-        while let Some(tables) = folders.next(self.logs.objects()).await? {
-            listed.extend(tables);
-        }
+    async fn run(&mut self) -> Result<()> {
+        let listed = listed_tables(self.logs.objects()).await?;
         // A stopped copy may have lost the bookmark which says so.
         self.open_rounds(&listed).await?;
         self.open_tables(listed).await?;
@@ -292,7 +315,7 @@ impl Repair {
         self.check_pins().await?;
         self.give_up_nameless_pins().await?;
         self.check_places().await?;
-        if accept_dates { self.accept_dates().await } else { Ok(()) }
+        if self.plan.accepts_dates { self.accept_dates().await } else { Ok(()) }
     }
 
     async fn open_tables(&mut self, mut tables: BTreeSet<TableId>) -> Result<()> {
@@ -407,8 +430,10 @@ impl Repair {
 
     /// Whether the user has named this loss. If not, the repair is refused.
     fn gives_up(&mut self, id: &str, what: &str) -> bool {
-        let is_named = self.give_up.iter().any(|it| it == id);
+        let is_named = self.give_up.iter().any(|it| it == id)
+            || self.plan.given_up.get(id).is_some_and(|it| it.contains(what));
         if is_named {
+            self.plan.given_up.entry(id.to_owned()).or_default().insert(what.to_owned());
             self.did(format!("{id} is given up: {what}"));
         } else {
             self.torn.push(format!(
@@ -431,6 +456,14 @@ impl Repair {
         }
         self.report.unrepaired.push(what);
     }
+}
+
+async fn listed_tables(objects: &Objects) -> Result<BTreeSet<TableId>> {
+    let (mut listed, mut folders) = (BTreeSet::new(), Folders::default());
+    while let Some(tables) = folders.next(objects).await? {
+        listed.extend(tables);
+    }
+    Ok(listed)
 }
 
 fn another_writer() -> Error {

@@ -36,8 +36,11 @@ impl Repair {
                 if catalog.name_of(table).is_some() {
                     return Err(Error::Corrupt { key, problem });
                 }
-                if let Ok(head) = head {
-                    self.give_up_subscribers(table, &head.state.table).await?;
+                match head {
+                    Ok(head) => self.give_up_subscribers(table, &head.state.table).await?,
+                    Err(Error::Corrupt { .. }) => self.give_up_unread_subscribers(table).await?,
+                    Err(Error::NotFound(_)) => {}
+                    Err(error) => return Err(error),
                 }
                 self.give_up_dropped(table, catalog, &format!("lacks a sound {key}")).await?;
                 continue;

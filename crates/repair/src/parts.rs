@@ -11,7 +11,7 @@ use ledgerline_cleanup::steps::saved_transactions;
 use ledgerline_commit::Edit;
 use ledgerline_format::{
     Action, Basis, Change, Commit, Entry, Error, FileName, Filter, Record, Refusal, RequestId,
-    Result, State, TableId, TxnId, Version,
+    Result, State, TableId, TxnId, Version, layout,
 };
 use ledgerline_log::Head;
 
@@ -67,7 +67,9 @@ impl Repair {
         for (verdict, tables) in verdicts {
             let txn = verdict.txn;
             let has_trimmed = |table: &TableId| {
-                surveys.get(table).is_some_and(|it| it.start.has_heard_of(txn.request))
+                // A log that cannot be read may well have it.
+                self.damaged.contains_key(table)
+                    || surveys.get(table).is_some_and(|it| it.start.has_heard_of(txn.request))
             };
             let witness = tables.iter().copied().find(has_trimmed);
             saved.extend(witness.map(|witness| Witnessed { txn, tables, witness, version: None }));
@@ -120,7 +122,24 @@ impl Repair {
                 }
             }
         }
+        let untold = self.heads.keys().filter(|table| told.iter().all(|(it, _)| it != *table));
+        let shortened =
+            Vec::from_iter(untold.filter(|it| self.shortened.contains(&(**it).into())).copied());
+        self.give_up_unread_parts(&shortened);
         Ok(())
+    }
+
+    /// Once the lake log is trimmed, only a damaged log could show what these tables have lost of its transactions.
+    fn give_up_unread_parts(&mut self, shortened: &[TableId]) {
+        let Some(&damaged) = self.damaged.keys().next() else { return };
+        for &table in shortened {
+            let what = format!(
+                "{} has lost segments, which may have held its part of a transaction with a \
+                 damaged table such as {damaged}: after the repair, make any such write again",
+                self.label(table)
+            );
+            self.gives_up(&format!("{}@parts", layout::home(table.into())), &what);
+        }
     }
 
     async fn give_up_part(&mut self, table: TableId, id: RequestId, what: &str) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ledgerline_cleanup::steps::PAUSES;
 use ledgerline_cleanup::steps::{is_in_log, pin_one};
 use ledgerline_cleanup::{pins, unpin, view_of_pin};
 use ledgerline_format::{Action, Error, LogId, NamedPin, Pin, Result};
@@ -65,9 +66,7 @@ impl Repair {
 
     /// Only the lake log has a pin's name, and cleanup releases a pin that has none.
     pub(super) async fn give_up_nameless_pins(&mut self) -> Result<()> {
-        if !self.shortened.contains(&LogId::Lake) {
-            return Ok(());
-        }
+        let is_lost = self.shortened.contains(&LogId::Lake);
         let lake = self.logs.lake().refresh().await?;
         let (catalog, is_backup) = (&lake.state.catalog, self.logs.objects().is_backup());
         let mut nameless = BTreeMap::<_, (NamedPin, Vec<_>)>::new();
@@ -94,6 +93,17 @@ impl Repair {
         let mut records = Vec::new();
         for (named, held) in nameless.into_values() {
             let (id, held) = (id_of(named.id), held.join(" and "));
+            // A log can lose its end with no trace, and then only the user knows what became of it.
+            if !is_lost && !self.give_up.contains(&id) {
+                if !is_backup && self.stays_nameless(&named).await? {
+                    self.report.unrepaired.push(format!(
+                        "a pin of {held} has no name, so a vacuum will release it. Its maker has \
+                         died, or the lake's log has lost the name. To keep it, run `ledgerline \
+                         repair --give-up {id}`"
+                    ));
+                }
+                continue;
+            }
             let lost = format!("a pin of {held} has lost its name");
             // A record would end a backup, whose copier may yet bring the name.
             if is_backup {
@@ -110,6 +120,25 @@ impl Repair {
             self.append(LogId::Lake, &lake, records).await?;
         }
         Ok(())
+    }
+
+    /// Whether a pin is still in force and has no name, once a maker that runs has had time to give it one.
+    async fn stays_nameless(&self, pin: &NamedPin) -> Result<bool> {
+        let Some((table, _)) = pin.tables.values().next() else { return Ok(false) };
+        if pin.expires <= self.logs.objects().now_to_expire_by() {
+            return Ok(false);
+        }
+        for pause in PAUSES {
+            tokio::time::sleep(pause).await;
+            let lake = self.logs.lake().refresh().await?;
+            let head = self.logs.log(*table).refresh().await?;
+            if lake.state.catalog.pins.values().any(|named| named.id == pin.id)
+                || !head.state.table.pins.contains_key(&pin.id)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
 

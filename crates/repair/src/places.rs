@@ -210,7 +210,7 @@ impl Repair {
             };
             let loser =
                 record.output.filter(|_| place.standing() == Standing::Lost).unwrap_or(table);
-            self.strand(loser, &subscriber_id(record), format!(
+            self.strand(loser, &subscriber_id(record.id), format!(
                 "the subscriber {name:?} {why}: unsubscribe it, and say where it is to begin again"
             ));
         }
@@ -219,6 +219,6 @@ impl Repair {
 }
 
 /// What a user names a subscriber by.
-pub fn subscriber_id(record: &Subscriber) -> String {
-    format!("subscriber-{:016x}", record.id)
+pub fn subscriber_id(id: u64) -> String {
+    format!("subscriber-{id:016x}")
 }

@@ -11,9 +11,11 @@ from storage.test_damaged_after_a_drop import (
     make,
     offered,
     spoil_first,
+    spoil_last,
     stored,
     succeeds,
 )
+from storage.test_damaged_tables import lose_log, spoil_log
 
 
 @pytest.fixture
@@ -124,3 +126,57 @@ def test_a_place_that_it_held_outlives_it(folder, home):
     with ll.open(folder) as lake:
         lake.table("other").append(rows(3))
         assert ids(lake.table("other").subscribe(name="mirror").poll(30)) == [3]
+
+
+@pytest.mark.parametrize("has_verdict", [True, False])
+def test_giving_up_a_damaged_log_asks_for_a_part_that_another_table_has_lost(
+    folder, home, has_verdict
+):
+    [other] = set(folder.glob("tables/*")) - {home}
+    before = set(other.glob("log/*/*"))
+    with ll.open(folder) as lake:
+        # A lone write stands in for a part whose verdict the lake's log has trimmed.
+        with lake.transaction() as transaction:
+            for name in ["t", "other"] if has_verdict else ["other"]:
+                transaction.table(name).append(rows(2))
+        lake.drop_table("t")
+    for segment in set(other.glob("log/*/*")) - before:
+        segment.unlink()
+    spoil_first(home)
+    table = f"--give-up={home.name}"
+    [part] = offered(folder, table)
+    succeeds(folder, "repair", table, part)
+    succeeds(folder, "verify")
+    assert ids(ll.open(folder).table("other").scan()) == [1]
+
+
+@pytest.mark.parametrize(
+    ("known_by", "damage"),
+    [
+        ("segment", spoil_first),
+        ("checkpoint", spoil_last),
+        ("output", spoil_log),
+        ("output", lose_log),
+    ],
+)
+def test_giving_up_a_damaged_log_asks_for_its_subscribers(folder, home, known_by, damage):
+    with ll.open(folder) as lake:
+        table = lake.table("t")
+        table.subscribe(after=0, name="gone").poll(60).done()
+        table.unsubscribe("gone")
+        batch = table.subscribe(after=0, name="mirror").poll(60)
+        if known_by == "output":
+            with lake.transaction() as transaction:
+                transaction.table("other").append(rows(2))
+                batch.done(transaction)
+        else:
+            batch.done()
+        for id in range(70 if known_by == "checkpoint" else 1):
+            table.append(rows(id))
+        lake.drop_table("t")
+    damage(home)
+    table = f"--give-up={home.name}"
+    [subscriber] = offered(folder, table)
+    assert "mirror" in str(run(folder, "repair", table))
+    succeeds(folder, "repair", table, subscriber)
+    succeeds(folder, "verify")

@@ -5,7 +5,6 @@ import shutil
 import ledgerline as ll
 import pytest
 from conftest import SCHEMA, ids, rows, wait_until
-from known_issues import known
 
 from storage.test_damaged_after_a_drop import make, spoil_first, succeeds
 from storage.test_repair import SOUND, give_up, lose_since, repair, repaired, segments
@@ -63,8 +62,7 @@ def test_a_kept_pin_gives_no_table_a_name_that_it_took_later(folder, drops):
         lake.snapshot(pin=lake.pins()[0].name).table("t")
 
 
-@known("the first repair has deleted all that told of the loss")
-def test_a_repair_that_was_killed_and_run_again_still_names_a_pin(folder):
+def test_a_pin_is_named_though_nothing_else_tells_of_the_loss(folder):
     with ll.open(folder) as lake:
         lake.create_table("t", SCHEMA).append(rows(1))
     before = set(segments(folder / "lake"))
@@ -73,7 +71,11 @@ def test_a_repair_that_was_killed_and_run_again_still_names_a_pin(folder):
     lose_since(folder / "lake", before)
     for file in folder / "lake/end", *folder.glob("lake/ends/*/*"):
         file.unlink()
-    assert ll.open(folder).repair().unrepaired or ll.open(folder).pins()
+    refusal, report = give_up(folder)
+    assert "has no name" in refusal and not report.unrepaired
+    [pin] = ll.open(folder).pins()
+    assert ids(ll.open(folder).snapshot(pin=pin.name).table("t").scan()) == [1]
+    assert repair(folder) == SOUND
 
 
 def test_a_lake_goes_on_without_a_purged_tables_folder(folder, tmp_path):

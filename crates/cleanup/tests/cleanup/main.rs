@@ -12,6 +12,7 @@ mod losses;
 mod open_parts;
 mod pins;
 mod repair;
+mod repair_plans;
 mod stale;
 mod undrop;
 mod vacuum;
