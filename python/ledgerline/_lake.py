@@ -338,6 +338,7 @@ class Lake:
         requests_per_second: int | None = None,
         bytes_per_second: int | None = None,
         leave_outside: bool = False,
+        moved: bool = False,
     ) -> BackupReport:
         """Makes a consistent copy of the lake as it runs, or brings an earlier one up to date.
 
@@ -348,6 +349,9 @@ class Lake:
 
         Imported and adopted files lie outside the lake, and are not copied. A lake that needs any
         is refused, unless `leave_outside` says to go without them.
+
+        A backup refuses a lake at any other address than its last, unless `moved` says that the
+        lake has moved here and is no longer used there.
         """
         given, *rest = self._options
         options = given if storage_options is None else _as_text(storage_options)
@@ -357,7 +361,7 @@ class Lake:
         parent = self._handle if is_alike and storage_options is None else None
         place = _native.Lake(parent, address, False, options, *rest)
         rates = requests_per_second, bytes_per_second
-        report = json.loads(self._handle.backup(place, *rates, leave_outside))
+        report = json.loads(self._handle.backup(place, *rates, leave_outside, moved))
         return BackupReport(**report | {"time": _convert.time(report["time"])})
 
     def repair(

@@ -292,12 +292,14 @@ impl Lake {
         requests_per_second: Option<u64>,
         bytes_per_second: Option<u64>,
         leave_outside: bool,
+        moved: bool,
     ) -> PyResult<String> {
         let usual = BackupOptions::default();
         let options = BackupOptions {
             requests_per_second: requests_per_second.unwrap_or(usual.requests_per_second),
             bytes_per_second: bytes_per_second.unwrap_or(usual.bytes_per_second),
             leave_outside,
+            moved,
         };
         let (lake, place) = (self.lake.get()?, place.lake.get()?);
         let progress = Progress::new("backing up").callback();

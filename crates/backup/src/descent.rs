@@ -1,56 +1,37 @@
 //! Whether a lake is the one that a backup was made from.
 
-use ledgerline_bucket::Objects;
-use ledgerline_format::backup::{Origin, Phase, Round, round_key};
-use ledgerline_format::{Error, Result};
+use ledgerline_format::backup::{Phase, Round};
+use ledgerline_format::{Error, Result, Site};
 
 use super::transfer::Transfer;
 
-/// How a lake stands to a backup that it may add to.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Descent {
-    /// What the next round records.
-    pub origin: Origin,
-    /// Whether a log may go on from a floor. If not, each must show by its segments that it goes on
-    /// from the backup's.
-    pub may_skip: bool,
+/// The sites whose history the original has: its own, and while it is a backup, those of its sources.
+pub async fn sources(transfer: &Transfer) -> Result<Vec<Site>> {
+    let last = transfer.source.objects().last_round().await?;
+    let live = last.filter(|(_, round)| round.phase != Phase::Ended);
+    let mut sources = live.map_or_else(Vec::new, |(_, round)| round.sources.clone());
+    sources.retain(|it| !it.is_same(&transfer.site));
+    sources.insert(0, transfer.site.clone());
+    Ok(sources)
 }
 
-impl Descent {
-    /// Fails if the backup, whose last round this is, belongs to another lake.
-    pub async fn of(transfer: &Transfer, last: Option<&Round>) -> Result<Self> {
-        let (source, copy) = (transfer.source.objects(), transfer.copy.objects());
-        let (own, ended) = identify(source, transfer.address).await?;
-        let Some(known) = last.and_then(|it| it.origin) else {
-            // An earlier release did not say whether it copied a clone or that clone's original.
-            let may_skip = match ended.filter(|_| last.is_some()) {
-                Some(ended) => source.round_date(ended).await? <= copy.round_date(0).await?,
-                None => true,
-            };
-            return Ok(Self { origin: own, may_skip });
-        };
-        if own.lake != known.lake && own.place != known.place {
-            return Err(another_lake());
-        }
-        let origin = Origin { place: known.place, ..own };
-        Ok(Self { origin, may_skip: own.address == known.address })
+/// Fails unless a lake with these `sources` may add to the backup whose last round this is.
+pub fn check_may_follow(transfer: &Transfer, sources: &[Site], last: &Round) -> Result<()> {
+    let Some(known) = last.sources.first() else {
+        let why = "the backup there was made by an earlier release, or of a lake that was not yet \
+                   upgraded, and takes no more rounds. It can still be read, or made a lake of its \
+                   own by `ledgerline upgrade --take-over`. Back this lake up to a new place";
+        return Err(Error::AlreadyExists(why.to_owned()));
+    };
+    let is_known = |site: &Site| last.sources.iter().any(|it| it.is_same(site));
+    if transfer.options.moved || sources.iter().any(is_known) {
+        return Ok(());
     }
-}
-
-/// A lake's identity, and the round that ended it if it once was a backup.
-async fn identify(source: &Objects, address: u64) -> Result<(Origin, Option<u64>)> {
-    let Some((number, last)) = source.last_round().await? else {
-        return Ok((Origin { lake: 0, place: 0, address }, None));
-    };
-    let place = match source.read_named::<Round>(&round_key(0)).await {
-        // The round that ended a backup tells its place from all others too.
-        Err(Error::Corrupt { .. }) if last.phase == Phase::Ended => last.id,
-        first => first?.id,
-    };
-    Ok(match last.phase {
-        Phase::Ended => (Origin { lake: last.id, place, address }, Some(number)),
-        _ => (Origin { lake: last.origin.map_or(0, |it| it.lake), place, address }, None),
-    })
+    Err(Error::AlreadyExists(format!(
+        "the backup there is of another lake, at {}: back this one up to a new place. If that lake \
+         has moved here, and is no longer used there, pass --moved or moved=True once",
+        known.told_from(&transfer.site)
+    )))
 }
 
 pub fn another_lake() -> Error {

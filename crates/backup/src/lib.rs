@@ -1,6 +1,6 @@
 //! A consistent copy of a running lake. `spec/backup.md` has the rules, and why they hold.
 //!
-//! The copier only reads the original. It copies files to their own keys, where nothing refers to them
+//! The copier writes nothing to the original but the empty records that close a time. It copies files to their own keys, where nothing refers to them
 //! yet, and *stages* segments elsewhere. One put then saves the *round*, for all logs at once.
 
 #![warn(clippy::disallowed_methods)]
@@ -26,7 +26,6 @@ use ledgerline_format::{Error, LogId, Result, Time, layout};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::mend::Reads;
 use self::round::Copier;
 use self::transfer::Transfer;
 
@@ -34,6 +33,9 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(250);
 /// A follower rests for at least this long, and in a lake of many tables for so long for each.
 const REST: Duration = Duration::from_secs(2);
 const REST_A_TABLE: Duration = Duration::from_millis(5);
+/// A follower closes a time in the original this often, and in a lake of many tables less often.
+const CLOSE_EVERY: Duration = Duration::from_mins(1);
+const CLOSE_A_TABLE: Duration = Duration::from_secs(5);
 const AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// A follower checks the backup after a minute, and then rests from that so many times as long as it took.
 const CHECK_AFTER: Duration = Duration::from_mins(1);
@@ -49,11 +51,18 @@ pub struct BackupOptions {
     pub bytes_per_second: u64,
     /// Whether to go without imported and adopted files. If not, a lake that needs any is refused.
     pub leave_outside: bool,
+    /// States that the lake has moved here. If not, a backup that was made from elsewhere is refused.
+    pub moved: bool,
 }
 
 impl Default for BackupOptions {
     fn default() -> Self {
-        Self { requests_per_second: 2000, bytes_per_second: 100_000_000, leave_outside: false }
+        Self {
+            requests_per_second: 2000,
+            bytes_per_second: 100_000_000,
+            leave_outside: false,
+            moved: false,
+        }
     }
 }
 
@@ -64,7 +73,7 @@ pub struct BackupReport {
     pub time: Time,
     /// The tables that it has.
     pub tables: u64,
-    /// The objects that were copied.
+    /// The objects that were copied, apart from segments that only close a time.
     pub objects: u64,
     /// Their length.
     pub bytes: u64,
@@ -114,18 +123,18 @@ impl Backup {
     ) -> BoxFuture<'a, Result<BackupReport>> {
         Box::pin(async move {
             self.transfer.take_counts();
-            let report = self.round(progress).await?;
-            watch(&self.transfer, progress, self.transfer.mend(Reads::Sample))
-                .await?
-                .map_or(Ok(()), Err)?;
+            let report = self.round(progress, true).await?;
+            watch(&self.transfer, progress, self.transfer.mend()).await?.map_or(Ok(()), Err)?;
             Ok(self.with_counts(report))
         })
     }
 
     /// Saves a round, and mends the backup only if damage stands in the way.
+    /// If it `closes` its time in the original, the backup can be read at that time.
     fn round<'a>(
         &'a mut self,
         progress: &'a (dyn Fn(u64, u64) + Sync),
+        closes: bool,
     ) -> BoxFuture<'a, Result<BackupReport>> {
         let transfer = self.transfer.clone();
         let began = (self.original.logs().objects().now_or_earlier(), Instant::now());
@@ -135,7 +144,8 @@ impl Backup {
             loop {
                 let mut copier =
                     self.copier.take().unwrap_or_else(|| Copier::new(transfer.clone()));
-                let report = watch(&transfer, progress, copier.catch_up(began).boxed()).await;
+                let round = copier.add_round(began, closes.then_some(&self.original));
+                let report = watch(&transfer, progress, round.boxed()).await;
                 self.copier = report.is_ok().then_some(copier);
                 // The error does not say which of the two buckets is damaged.
                 let Err(Error::Corrupt { key, .. }) = &report else { return report };
@@ -143,7 +153,7 @@ impl Backup {
                 if !transfer.has_saved_a_round() || !mended.insert(log) {
                     return report;
                 }
-                let mend = transfer.mend_log(log, Reads::Sample, 1);
+                let mend = transfer.mend_log(log, 1);
                 watch(&transfer, progress, mend).await?.map_or(Ok(()), Err)?;
             }
         })
@@ -176,12 +186,18 @@ impl Backup {
         progress: &(dyn Fn(u64, u64) + Sync),
         mut saved: impl FnMut(&BackupReport) -> Result<(), E>,
     ) -> E {
+        let mut close_at = Instant::now();
         loop {
             let began = Instant::now();
+            let closes = began >= close_at;
             self.transfer.take_counts();
-            let rest = match self.round(progress).await.map(|it| self.with_counts(it)) {
+            let rest = match self.round(progress, closes).await.map(|it| self.with_counts(it)) {
                 Ok(report) => match saved(&report) {
                     Ok(()) => {
+                        if closes {
+                            close_at = began
+                                + CLOSE_EVERY.max(CLOSE_A_TABLE.mul_f64(report.tables as f64));
+                        }
                         REST.max(REST_A_TABLE.mul_f64(report.tables as f64).min(began.elapsed()))
                     }
                     Err(error) => return error,
@@ -205,7 +221,7 @@ async fn keep_mending(transfer: &Transfer) -> Error {
             continue;
         }
         let began = Instant::now();
-        match transfer.mend(Reads::Sample).await {
+        match transfer.mend().await {
             Ok(None) => sleep((began.elapsed() * RESTS_A_CHECK).min(LONGEST_UNCHECKED)).await,
             Err(error @ Error::Unavailable(_)) => {
                 tracing::warn!(%error, "the check of the backup is held up");

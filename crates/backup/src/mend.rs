@@ -31,29 +31,22 @@ const SECONDS_OF_BYTES: u64 = 10;
 /// However many logs share those segments, each gets so many.
 const FEWEST_SEGMENTS: u64 = 128;
 
-/// How much of a backup a check reads.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Reads {
-    All,
-    /// All of a small log. Of a large one, a stretch of its history and a random sample of its files.
-    /// It sees that the other files of its latest version and its pins are there, at their length.
-    Sample,
-}
-
 impl Transfer {
     /// Verifies the backup, and copies again whatever is lost or damaged there and sound in the
     /// original. Gives the first damage that is left.
-    pub fn mend(&self, reads: Reads) -> BoxFuture<'_, Result<Option<Error>>> {
+    ///
+    /// It reads all of a small log. Of a large one it reads a stretch of history and a random sample of
+    /// files, and sees that the other files of its latest version and its pins are there, at their length.
+    pub fn mend(&self) -> BoxFuture<'_, Result<Option<Error>>> {
         Box::pin(async move {
-            if let damage @ Some(_) = self.mend_log(LogId::Lake, reads, 1).await? {
+            if let damage @ Some(_) = self.mend_log(LogId::Lake, 1).await? {
                 return Ok(damage);
             }
             let lake = self.copy.logs().lake().refresh().await?;
-            Box::pin(self.mend_purged(&lake, reads)).await?;
+            Box::pin(self.mend_purged(&lake)).await?;
             let tables = Vec::from_iter(tables(&lake.state.catalog).map(LogId::from));
-            let mends = Vec::from_iter(
-                tables.iter().map(|it| self.mend_log(*it, reads, tables.len() as u64)),
-            );
+            let mends =
+                Vec::from_iter(tables.iter().map(|it| self.mend_log(*it, tables.len() as u64)));
             let left: Vec<_> =
                 stream::iter(mends).buffer_unordered(LOGS_AT_ONCE).try_collect().await?;
             Ok(left.into_iter().flatten().next())
@@ -61,11 +54,11 @@ impl Transfer {
     }
 
     /// Gives a purged table back the floor that says so, if the lake log still has a transaction of it.
-    async fn mend_purged(&self, lake: &Head, reads: Reads) -> Result<()> {
+    async fn mend_purged(&self, lake: &Head) -> Result<()> {
         let segments =
             lake.state.position.saturating_sub(lake.floors.last.map_or(0, Floor::position));
         let most = self.options.requests_per_second.saturating_mul(SECONDS_OF_SEGMENTS);
-        if reads == Reads::Sample && segments > most.max(FEWEST_SEGMENTS) {
+        if segments > most.max(FEWEST_SEGMENTS) {
             return Ok(());
         }
         drop(self.pace.turn(segments, 0).await);
@@ -97,16 +90,8 @@ impl Transfer {
     }
 
     /// Like [`Self::mend`], for one of so many `logs`, which share the sample.
-    pub fn mend_log(
-        &self,
-        log: LogId,
-        reads: Reads,
-        logs: u64,
-    ) -> BoxFuture<'_, Result<Option<Error>>> {
-        let share = |rate: u64, seconds| match reads {
-            Reads::All => u64::MAX,
-            Reads::Sample => rate.saturating_mul(seconds) / logs,
-        };
+    pub fn mend_log(&self, log: LogId, logs: u64) -> BoxFuture<'_, Result<Option<Error>>> {
+        let share = |rate: u64, seconds| rate.saturating_mul(seconds) / logs;
         let segments =
             share(self.options.requests_per_second, SECONDS_OF_SEGMENTS).max(FEWEST_SEGMENTS);
         let bytes = share(self.options.bytes_per_second, SECONDS_OF_BYTES);

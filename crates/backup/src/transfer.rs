@@ -1,15 +1,11 @@
 //! Copying objects from a lake to its backup, at a pace.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use ledgerline_bucket::{Hedging, Objects, Pace, Policy};
 use ledgerline_commit::Writer;
-use ledgerline_format::backup::hash_address;
-use ledgerline_format::{DataFile, Error, Result, TableId};
+use ledgerline_format::{DataFile, Error, Result, Site, TableId};
 use ledgerline_log::Logs;
 use ledgerline_manifest::Shape;
 use ledgerline_relay::{Router, Via};
@@ -28,10 +24,9 @@ pub struct Transfer {
     /// It commits nothing: cleanup's steps only want a writer to delete with.
     pub copy: Writer,
     pub pace: Pace,
-    /// The hash of the original's address.
-    pub address: u64,
+    /// Where the original lies.
+    pub site: Site,
     pub options: BackupOptions,
-    trusts_copies: AtomicBool,
     counts: Mutex<Counts>,
 }
 
@@ -67,9 +62,8 @@ impl Transfer {
             source: Logs::new(apart(from), Shape::USUAL),
             copy: Writer::new(Logs::new(to, Shape::USUAL), router, Default::default()),
             pace: Pace::new(options.requests_per_second as f64, options.bytes_per_second as f64),
-            address: hash_address(address),
+            site: Site { address: address.to_owned(), endpoints: from.bucket().destination() },
             options,
-            trusts_copies: AtomicBool::new(false),
             counts: Mutex::default(),
         }
     }
@@ -138,26 +132,16 @@ impl Transfer {
         self.copy.objects().known_round().is_some_and(|(number, _)| number > 0)
     }
 
-    /// Says whether all that lies in the backup was checked when it was copied.
-    pub fn trust_copies(&self, trusts: bool) {
-        self.trusts_copies.store(trusts, Relaxed);
-    }
-
-    async fn has(&self, key: &str, contents: &Contents) -> Result<bool> {
-        let (copy, _turn) = (self.copy.objects(), self.pace.turn(1, 0).await);
-        if self.trusts_copies.load(Relaxed) {
-            return Ok(copy.get(key, Some(0..1), Hedging::Idle).await?.is_some());
-        }
-        let Some(found) = copy.get(key, None, Hedging::Idle).await? else { return Ok(false) };
-        self.pace.charge(found.bytes.len());
-        Ok(contents.check(copy, key, &found.bytes).await.is_ok())
+    async fn has(&self, key: &str) -> Result<bool> {
+        let _turn = self.pace.turn(1, 0).await;
+        Ok(self.copy.objects().get(key, Some(0..1), Hedging::Idle).await?.is_some())
     }
 
     /// Copies those that the backup lacks.
     pub async fn ensure(&self, wanted: Vec<Wanted>) -> Result<()> {
         let wanted = Vec::from_iter(wanted.into_iter().unique_by(|(key, _)| key.clone()));
         let ensure = async |(key, contents): Wanted| {
-            if !self.has(&key, &contents).await? {
+            if !self.has(&key).await? {
                 self.copy_object(&key, &contents).await?;
             }
             self.note_done(1);

@@ -170,6 +170,9 @@ pub struct Plan {
     pub holds: bool,
     /// Whether to write it even if no request gets a record.
     pub even_if_empty: bool,
+    /// Whether the log was copied from another lake, which may have decided its waiting proposals
+    /// either way. The first segment that this machine adds then aborts them.
+    pub is_copy: bool,
     /// What it says to other writers.
     pub notice: Notice,
 }
@@ -374,6 +377,9 @@ impl Machine {
             next.push(Record::Note(verdict.clone()));
         }
         let notes = next.segment.records.len();
+        if plan.is_copy && self.won.is_none() {
+            next.push_verdicts(Catalog::abort_waiting);
+        }
         next.push_verdicts(Catalog::in_turn);
         let admitted = self.admit_into(&mut next, &plan.requests);
         // This also searches for transactions that wait in a cycle, which is worth doing only once.

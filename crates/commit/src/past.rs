@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Objects;
-use ledgerline_format::backup::{Phase, Round};
+use ledgerline_format::backup::Round;
 use ledgerline_format::{Action, Error, LogId, Result, TableId, Time};
 use ledgerline_log::{Target, View};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -29,8 +29,6 @@ const PRESENT: Duration = Duration::from_secs(60);
 const IN_STEP: Duration = Duration::from_millis(500);
 /// The writers of a busy log close a time within this long, unasked.
 const BUSY: Duration = Duration::from_secs(1);
-/// A store rounds its dates down by up to this much.
-const DATES_WITHIN: Duration = Duration::from_secs(1);
 /// Each read after the third needs a change of names to have landed meanwhile.
 const MOST_READS: usize = 7;
 /// A relay closes only so many logs a second, for all its readers.
@@ -114,11 +112,9 @@ impl Writer {
                 continue;
             }
             if Box::pin(self.is_at_backup()).await? {
-                // Only a round that was known before the read is sure to be in it.
-                if Box::pin(self.round_covers(round, time)).await? {
+                if Box::pin(self.is_covered_for_good(round, time)).await? {
                     return found;
                 }
-                Box::pin(self.require_copied(time)).await?;
                 continue;
             }
             if !Box::pin(self.close_all(open, time)).await? {
@@ -144,24 +140,26 @@ impl Writer {
         self.objects().is_still_backup().await
     }
 
-    /// Whether a backup has its logs up to a time, as of one of its rounds.
-    async fn round_covers(&self, round: Option<(u64, Arc<Round>)>, time: Time) -> Result<bool> {
-        let Some((number, round)) = round else { return Ok(false) };
-        Ok(match round.time {
-            _ if round.phase != Phase::Saved => false,
-            Some(copied) => copied >= time,
-            None => self.objects().round_date(number).await? + DATES_WITHIN >= time,
-        })
-    }
-
-    /// Fails if this is still a backup, and its next round may add commits from before that time.
-    async fn require_copied(&self, time: Time) -> Result<()> {
+    /// For a read of a backup, as of the round `read`, that has found a time open. A later round may
+    /// bring a commit from before that time, unless none can follow. False if it is worth another read.
+    async fn is_covered_for_good(
+        &self,
+        read: Option<(u64, Arc<Round>)>,
+        time: Time,
+    ) -> Result<bool> {
         let last = self.objects().last_round().await?;
-        if !self.objects().is_backup() || self.round_covers(last, time).await? {
-            return Ok(());
+        // Only a round that was known before the read is sure to be in it.
+        let Some((number, round)) =
+            read.filter(|(it, _)| last.is_some_and(|(last, _)| last == *it))
+        else {
+            return Ok(false);
+        };
+        if round.sources.is_empty() && self.objects().round_time(number, &round).await? >= time {
+            return Ok(true);
         }
         let why = "this is a backup, and it was copied only up to an earlier time: run `backup` \
-                   again, or read an earlier time, a version number or the latest version";
+                   again, with the right to write to the lake or beside a relay. Or read an earlier \
+                   time, a version number or the latest version";
         Err(Error::Unavailable(why.to_owned()))
     }
 
@@ -174,8 +172,8 @@ impl Writer {
             && timeout(BUSY, close_each(logs, ask)).await == Ok(Ok(true))
     }
 
-    /// False if the time has yet to come.
-    async fn close_all(&self, logs: BTreeSet<LogId>, time: Time) -> Result<bool> {
+    /// Closes these logs up to a time, or has a relay do so. False if that time has yet to come.
+    pub async fn close_all(&self, logs: BTreeSet<LogId>, time: Time) -> Result<bool> {
         // A record would end it. Only its original can close its times.
         if Box::pin(self.is_at_backup()).await? {
             return Ok(true);

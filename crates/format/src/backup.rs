@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bookmark, Floor, Hint, LogId, Position, TableId, Time, codec, layout};
+use crate::{Bookmark, Floor, Hint, LogId, Position, Site, TableId, Time, codec, layout};
 
 /// The folder of the objects that wait for their round, with a trailing slash.
 pub const STAGED: &str = "backup/staged/";
@@ -35,12 +35,10 @@ pub struct Round {
     pub witnesses: Vec<TableId>,
     /// The logs that it moves on, in order. It is rewritten with none once they are all done.
     pub steps: Vec<Step>,
-    /// The lake that it was copied from. Earlier releases did not say.
+    /// The site that it was copied from, and if that is a backup, the sources of that one's round.
+    /// A round with none is an earlier release's, and no other follows it.
     #[serde(default)]
-    pub origin: Option<Origin>,
-    /// Whether all that the backup holds was found sound, when it was copied or since.
-    #[serde(default)]
-    pub checked: bool,
+    pub sources: Vec<Site>,
     /// The backup has every commit that was saved before this time. Earlier releases did not say.
     #[serde(default)]
     pub time: Option<Time>,
@@ -57,8 +55,8 @@ pub struct Round {
 impl Round {
     /// One that says nothing but its phase.
     pub fn new(id: u64, phase: Phase) -> Self {
-        let (witnesses, steps, origin, time, stopped, imports) = Default::default();
-        Self { id, phase, witnesses, steps, origin, checked: false, time, stopped, imports }
+        let (witnesses, steps, sources, time, stopped, imports) = Default::default();
+        Self { id, phase, witnesses, steps, sources, time, stopped, imports }
     }
 
     /// The time at which the backup's copy of a log stops, if it goes no further.
@@ -66,23 +64,6 @@ impl Round {
         let stopped = self.stopped.iter().find(|(table, _)| log == (*table).into());
         stopped.map(|(_, time)| *time)
     }
-}
-
-/// What tells a lake from its clones, which have the same tables.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin {
-    /// Whose history the backup has: the id of the round that made that a lake of its own, or 0 for a
-    /// lake that never was a backup.
-    pub lake: u64,
-    /// Where the backup was first copied from: the id of round 0 there, or 0 if it has no rounds.
-    pub place: u64,
-    /// The [hash](hash_address) of the address that this round was copied from.
-    pub address: u64,
-}
-
-/// What a round remembers a lake's address by.
-pub fn hash_address(address: &str) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(address.as_bytes())
 }
 
 /// Whether an object is a row of frames that all match their checksums. A frame does not say how long

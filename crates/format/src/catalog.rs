@@ -327,6 +327,13 @@ impl Catalog {
         Some(self.consider(self.first_ready()?, position, now))
     }
 
+    /// An abort of any proposal that waits.
+    pub fn abort_waiting(&self, position: Position, _: Time) -> Option<Record> {
+        let Proposal { subject, tables, .. } = self.waiting.values().next()?;
+        let verdict = Verdict { txn: subject.txn, position, ruling: Ruling::Abort };
+        Some(Record::Verdict(verdict, tables.clone()))
+    }
+
     fn objection(&self, naming: &Naming) -> Option<Refusal> {
         match (&naming.from, &naming.to) {
             (Some(from), _) if self.names.get(from) != Some(&naming.table) => {

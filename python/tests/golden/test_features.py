@@ -42,10 +42,9 @@ def test_subscribers_go_on_from_their_places(opened, uri):
     assert ids(lake.table("output").scan()) == [1, 2, 3, 4]
 
 
-def test_the_backup_can_be_continued(opened):
-    lake = opened(URI)
-    lake.table("source").append(rows(4))
-    lake.undrop_table("dropped").append(rows(2))
-    lake.backup(BACKUP, leave_outside=True)
-    assert transcript(opened(BACKUP)) == transcript(lake)
+def test_the_backup_takes_no_more_rounds(opened):
+    lake, before = opened(URI), transcript(opened(BACKUP))
+    with pytest.raises(ll.AlreadyExistsError, match="takes no more rounds"):
+        lake.backup(BACKUP, leave_outside=True)
+    assert transcript(opened(BACKUP)) == before
     opened(BACKUP).verify()

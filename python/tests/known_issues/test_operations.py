@@ -10,20 +10,6 @@ from storage.test_subscribers_after_losses import begin, copy_one, segments
 from known_issues import known, run
 
 
-@known("a backup numbers its floors anew", FileNotFoundError)
-def test_a_lost_floor_can_be_put_back_from_a_backup(folder, tmp_path):
-    with ll.open(folder) as lake:
-        table = lake.create_table("t", SCHEMA, retention=0)
-        for id in range(3):
-            table.append(rows(id))
-            table.vacuum()
-        lake.backup(tmp_path / "backup")
-    floor = max(folder.glob("tables/*/floor/*"))
-    floor.unlink()
-    shutil.copy(tmp_path / "backup" / floor.relative_to(folder), floor)
-    assert run(folder, "verify").returncode == 0
-
-
 @pytest.mark.xfail(reason="only the damaged segment had it", raises=ll.ExpiredError, strict=True)
 def test_a_place_outlasts_an_output_that_is_dropped_as_damaged(folder):
     lake, _, output = begin(folder)

@@ -1,6 +1,7 @@
 """A backup destroys nothing, succeeds only if it is whole, and is not ended by its readers."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 import time
@@ -9,7 +10,8 @@ from datetime import UTC, datetime
 import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
-from conftest import SCHEMA, command, ids, rows, wait_until
+from conftest import SCHEMA, command, ids, rows, run_json, wait_until
+from gateway import gateway
 
 
 @pytest.fixture
@@ -56,8 +58,46 @@ def test_so_is_another_tool_s_copy_that_cannot_show_its_descent(lake, table, fol
     ll.open(folder).backup(vault)
     rewrite(clone).vacuum()
     with pytest.raises(ll.InvalidInputError, match="does not go on"):
-        ll.open(clone).backup(vault)
+        ll.open(clone).backup(vault, moved=True)
     assert held(vault) == [1, 2]
+
+
+@pytest.mark.parametrize("is_vacuumed", [True, False])
+def test_a_copy_that_has_it_all_is_refused_until_it_is_said_to_have_moved(
+    lake, table, folder, vault, is_vacuumed
+):
+    table.append(rows(1))
+    lake.backup(vault)
+    lake.close()
+    clone = shutil.copytree(folder, vault.with_name("clone"))
+    other = rewrite(clone)
+    if is_vacuumed:
+        other.vacuum()
+    with pytest.raises(ll.AlreadyExistsError, match=f"{folder}.*--moved"):
+        ll.open(clone).backup(vault)
+    assert held(vault) == [1]
+    run_json("--lake", clone, "backup", vault, "--moved")
+    (link := vault.with_name("link")).symlink_to(clone)
+    ll.open(link).backup(vault)
+    assert held(vault) == [99]
+    with pytest.raises(ll.AlreadyExistsError, match=f"{clone}.*--moved"):
+        ll.open(folder).backup(vault)
+
+
+def test_the_same_address_at_another_endpoint_is_another_lake(uri, vault):
+    first, *others = os.environ["AWS_ENDPOINT_URL"].split(",")
+
+    def back_up(endpoint, **options):
+        with ll.open(uri, storage_options={"endpoint": endpoint}) as lake:
+            lake.backup(vault, storage_options={}, **options)
+
+    ll.open(uri).create_table("shipments", SCHEMA)
+    back_up(first)
+    back_up(",".join([*others, first]))
+    with gateway(first, lambda _, __, forward: forward()) as elsewhere:
+        with pytest.raises(ll.AlreadyExistsError, match="another endpoint"):
+            back_up(elsewhere)
+        back_up(elsewhere, moved=True)
 
 
 @pytest.mark.parametrize("is_taken_over", [True, False])
@@ -331,19 +371,6 @@ def test_no_read_ends_a_backup(lake, vault, served):
     with ll.open(vault) as copy, pytest.raises(ll.UnavailableError, match="copied only up to"):
         copy.snapshot(as_of=then)
     assert lake.backup(vault).tables == 1
-
-
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="a backup numbers its floors anew")
-def test_a_lost_floor_can_be_put_back(lake, folder, vault):
-    table = lake.create_table("t", SCHEMA, retention=0)
-    for n in range(3):
-        table.append(rows(n))
-        table.vacuum()
-    lake.backup(vault)
-    lake.close()
-    (floor := max(folder.glob("tables/*/floor/*"))).unlink()
-    shutil.copy(vault / floor.relative_to(folder), floor)
-    ll.open(folder).verify()
 
 
 def test_a_backup_of_a_backup_goes_on_from_the_original_with_a_stopped_copy(

@@ -116,6 +116,15 @@ def test_a_fast_clock_ends_nothing_in_a_lake_that_has_no_note_of_its_machine(
     assert ids(lake.table("t").scan(version=2)) == [2]
 
 
+def test_a_backup_doubts_the_clock_that_its_original_does(folder, tmp_path, run_ahead):
+    with ll.open(folder) as lake:
+        lake.create_table("t", SCHEMA).append(rows(1))
+        lake.snapshot().pin("audit", ttl=5 * MINUTE)
+    run_ahead(30 * DAY, folder, "backup", str(backup := tmp_path / "backup"))
+    run_ahead(30 * DAY, backup, "vacuum", is_refused=True)
+    assert [it.name for it in ll.open(backup).pins()] == ["audit"]
+
+
 def restart(folder):
     """Makes the lake's note of its machine one from an earlier start."""
     note = folder / "lake/probes/starts"

@@ -2,11 +2,11 @@
 
 use ledgerline_format::backup::Round;
 use ledgerline_format::feature::ADOPTED_FILES;
-use ledgerline_format::{Action, Checkpoint, Error, LogId, Result, TableId};
+use ledgerline_format::{Action, Checkpoint, LogId, Result, TableId};
 use ledgerline_log::Log;
 
-use super::{LogCopy, is_overtaken, overtaken};
-use crate::outside::{imports, needs_outside};
+use super::{LogCopy, is_overtaken};
+use crate::outside::imports;
 
 /// The same checkpoint, if it tells of an import.
 pub async fn if_it_imports(log: &Log, at: Option<Checkpoint>) -> Result<Option<Checkpoint>> {
@@ -57,29 +57,8 @@ impl LogCopy {
     }
 
     /// Learns of the imports that the backup had after this round, and that a restore has undone.
-    pub async fn recall_imports(&mut self, last: &Round) -> Result<()> {
-        let (LogId::Table(table), false) = (self.id, self.has_imports) else { return Ok(()) };
-        // Without a rewrite since the oldest version, the latest has every file that any has.
-        let may_hide =
-            self.saved.1.is_some() && self.state().table.last_rewrite > self.state().fence.oldest;
-        self.has_imports = match &last.imports {
-            Some(tables) => tables.contains(&table),
-            None if !may_hide => false,
-            None => match self.search_for_imports(table).await {
-                // The check after the round tells of damage that both logs have.
-                Err(Error::NotFound(_) | Error::Corrupt { .. }) => false,
-                Err(Error::Expired(_)) => return Err(overtaken(self.id)),
-                needs => needs?,
-            },
-        };
-        Ok(())
-    }
-
-    /// If the backup's log is damaged, it goes by the original's, from which the round will mend it.
-    async fn search_for_imports(&self, table: TableId) -> Result<bool> {
-        match needs_outside(self.transfer.copy.logs(), table).await {
-            Err(Error::Corrupt { .. }) => needs_outside(&self.transfer.source, table).await,
-            needs => needs,
-        }
+    pub fn recall_imports(&mut self, last: &Round) {
+        let LogId::Table(table) = self.id else { return };
+        self.has_imports |= last.imports.as_ref().is_some_and(|it| it.contains(&table));
     }
 }

@@ -24,7 +24,6 @@ use tokio::time::Instant;
 use self::imports::if_it_imports;
 use self::referred::snapshots;
 use super::cut::Cut;
-use super::descent::Descent;
 use super::outside::imports;
 use super::transfer::{Transfer, all, each};
 
@@ -43,9 +42,6 @@ struct Progress {
     /// The files of the versions up to this one are copied, unless they had expired.
     files: Option<Version>,
     cleaning: Cleaning,
-    /// Whether all of it was checked, and for imports too. An earlier release's note is not gone by.
-    #[serde(default, rename = "checked_whole")]
-    checked: bool,
     /// Whether any of its commits or checkpoints has a file from outside the lake.
     #[serde(default)]
     has_imports: bool,
@@ -114,14 +110,13 @@ impl LogCopy {
         };
         let (state, newest) = (head.state.clone(), head.state.checkpoints.newest());
         let files = Some(state.table.mark.version.max(state.fence.oldest));
-        let mut staged = Progress { state, files, checked: true, ..Progress::default() };
+        let mut staged = Progress { state, files, ..Progress::default() };
         let mut imports_at = if_it_imports(&log, newest).await?;
         let mut has_imports = imports_at.is_some()
             || head.tail.commits().iter().any(|commit| imports(&commit.change));
         if resumes
             && let Some(noted) =
                 objects.read_advice::<Progress>(&progress_key(id), Hedging::Idle).await?
-            && noted.checked
             && noted.state.position > end
         {
             imports_at = if_it_imports(&log, noted.state.checkpoints.newest()).await?;
@@ -188,7 +183,7 @@ impl LogCopy {
     }
 
     /// Stages all that the log has now. It begins again from wherever cleanup overtakes it.
-    pub fn catch_up(&mut self, descent: Descent) -> BoxFuture<'_, Result<()>> {
+    pub fn catch_up(&mut self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             if self.is_gone() {
                 return Ok(());
@@ -197,7 +192,7 @@ impl LogCopy {
             for _ in 0..MOST_TRIES {
                 let head = match self.head().await {
                     Ok(head) => head,
-                    Err(Error::NotFound(_)) => return self.note_gone(descent).await,
+                    Err(Error::NotFound(_)) => return self.note_gone().await,
                     Err(error) => return Err(error),
                 };
                 let State { fence, swept, table, .. } = &head.state;
@@ -208,7 +203,7 @@ impl LogCopy {
                     table.pins.clone(),
                     table.released.len(),
                 );
-                match self.reach(&head, descent).await {
+                match self.reach(&head).await {
                     // If cleanup has done nothing since the last try, the original is damaged.
                     Err(error) if is_overtaken(&error) && failed.as_ref() != Some(&cleaned) => {
                         failed = Some(cleaned);
@@ -220,14 +215,14 @@ impl LogCopy {
         })
     }
 
-    async fn reach(&mut self, head: &Head, descent: Descent) -> Result<()> {
+    async fn reach(&mut self, head: &Head) -> Result<()> {
         let (log, fence) = (self.source(), head.state.fence);
         if let Some(floor) = head.floors.checkpoint() {
             // The floors are read after the segments, and so may follow from a later fence.
             if floor.number > fence.checkpoint {
                 return Err(ledgerline_log::trimmed());
             } else if floor.position > self.state().position {
-                self.check_may_skip(descent, head).await?;
+                self.check_may_skip(head).await?;
                 let state = self.copy_checkpoint(floor).await?;
                 self.copy_samples(floor, head.floors.count).await?;
                 let (floor, cleaning) = (Some(Floor::At(floor)), Cleaning::All);
@@ -357,10 +352,13 @@ impl LogCopy {
         let (transfer, id) = (self.transfer.clone(), self.id);
         let put = async |(segment, bytes): (Segment, Bytes)| {
             let _turn = transfer.pace.turn(1, 0).await;
-            transfer
-                .store(&staged_key(id, segment.position), bytes)
-                .await
-                .map(|()| transfer.note_done(1))
+            let key = staged_key(id, segment.position);
+            match only_closes(&segment) {
+                true => transfer.copy.objects().put(&key, bytes, Hedging::Idle).await?,
+                false => transfer.store(&key, bytes).await?,
+            }
+            transfer.note_done(1);
+            Ok(())
         };
         let puts = each(Vec::from_iter(segments.into_iter().map(put)));
         let roots = async {
@@ -374,6 +372,16 @@ impl LogCopy {
         self.staged = Progress { has_imports: self.has_imports, ..next };
         Ok(())
     }
+}
+
+/// Whether a segment does no more than close a time, as a round has one do in each quiet log.
+fn only_closes(segment: &Segment) -> bool {
+    segment.records.iter().all(|record| {
+        matches!(
+            record,
+            Record::Note(_) | Record::Accepted { action: Action::Nothing, part: None, .. }
+        )
+    })
 }
 
 /// What the original's cleaner did or was about to do, if it wrote this record on top of `state`.

@@ -10,7 +10,6 @@ use ledgerline_log::Head;
 
 use super::samples::Evidence;
 use super::{LogCopy, REQUESTS_TO_OPEN};
-use crate::descent::Descent;
 use crate::invalid;
 
 /// About what it takes to find that a log has not moved.
@@ -54,17 +53,15 @@ impl LogCopy {
     pub(super) fn diverged(&self) -> Error {
         invalid(format!(
             "{} does not go on from the backup's copy of it: the backup has been written to or is \
-             another lake's, or this lake was rolled back, repaired or moved, or an earlier release has \
-             cleaned it up past the backup. Back it up to a new place",
+             another lake's, or this lake was rolled back or repaired. Back it up to a new place",
             layout::home(self.id)
         ))
     }
 
     /// Fails unless the backup's log may give way to a later head, though no segments link the two.
-    pub(super) async fn check_may_skip(&self, descent: Descent, later: &Head) -> Result<()> {
+    pub(super) async fn check_may_skip(&self, later: &Head) -> Result<()> {
         let may_skip = self.saved() == 0
-            || descent.may_skip
-                && self.state().may_lead_to(&later.state)
+            || self.state().may_lead_to(&later.state)
                 && match self.evidence(later.floors.count).await? {
                     Evidence::For => true,
                     Evidence::Against => false,
@@ -76,11 +73,8 @@ impl LogCopy {
         if may_skip { Ok(()) } else { Err(self.diverged()) }
     }
 
-    pub(super) async fn note_gone(&mut self, descent: Descent) -> Result<()> {
+    pub(super) async fn note_gone(&mut self) -> Result<()> {
         let was_stopped = self.transfer.copy.objects().stopped_at(self.id).is_some();
-        if self.saved() > 0 && !descent.may_skip && !was_stopped {
-            return Err(self.diverged());
-        }
         let is_damaged = was_shut_damaged(self.transfer.source.objects(), self.id).await?;
         if self.saved() > 0 && (is_damaged || was_stopped) {
             // The backup has the only sound copy. That stays until the lake log forgets the table.

@@ -12,9 +12,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use ledgerline_bucket::{Claim, Hedging, Objects};
 use ledgerline_cleanup::{clean_backup, verify_agreement};
+use ledgerline_commit::Writer;
 use ledgerline_format::backup::{Cleaning, Flagged, Phase, Round, Step, round_key};
 use ledgerline_format::{
-    Bookmark, Catalog, Error, LogId, Position, Result, State, TableId, Time, codec, layout,
+    Bookmark, Catalog, Error, LogId, Position, Result, Site, State, TableId, Time, codec, layout,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -22,9 +23,8 @@ use tokio::time::{Instant, sleep_until};
 use self::times::{Began, Coverage};
 use super::BackupReport;
 use super::cut::Cut;
-use super::descent::{Descent, another_lake};
+use super::descent::{another_lake, check_may_follow, sources};
 use super::log::{LogCopy, UNFIT, is_overtaken, overtaken};
-use super::mend::Reads;
 use super::outside::names_of;
 use super::transfer::{Transfer, all, each};
 use crate::invalid;
@@ -55,55 +55,39 @@ pub struct Copier {
     listed: Option<Instant>,
     /// The tables besides those of `logs` that the original had purged before the cut.
     strays: BTreeSet<TableId>,
-    descent: Descent,
-    /// What is damaged in the backup, and could not be copied again.
-    damage: Option<Error>,
+    /// What the next round records of where it comes from.
+    sources: Vec<Site>,
 }
 
 impl Copier {
     pub fn new(transfer: Arc<Transfer>) -> Self {
-        let (logs, strays, descent) = Default::default();
-        Self { transfer, base: None, logs, listed: None, strays, descent, damage: None }
+        let (logs, strays, sources) = Default::default();
+        Self { transfer, base: None, logs, listed: None, strays, sources }
     }
 
     fn copy(&self) -> &Objects {
         self.transfer.copy.objects()
     }
 
-    /// Ends once the backup is sound, and has all that was saved before the run `began`.
-    pub async fn catch_up(&mut self, began: Began) -> Result<BackupReport> {
-        let report = self.add_round(began).await?;
-        if self.damage.is_none() {
-            return Ok(report);
-        }
-        // The damage may have been to versions that this round has expired.
-        self.base = None;
-        let report = self.add_round(began).await?;
-        self.damage.take().map_or(Ok(report), Err)
-    }
-
-    /// Goes on from a round that this copier did not save.
-    async fn take_up(&mut self, number: u64, last: &Round) -> Result<()> {
-        self.check_same_lake(last).await?;
-        self.damage = match last.checked {
-            true => None,
-            false => self.transfer.mend(Reads::All).await?,
-        };
-        self.finish(number, last).await?;
-        self.logs.clear();
-        Ok(())
-    }
-
-    /// Saves a round, unless rivals save two.
-    async fn add_round(&mut self, began: Began) -> Result<BackupReport> {
+    /// Saves a round with all that was saved before the run `began`, unless rivals save two. Given a
+    /// writer of the original, it first closes that time there.
+    pub async fn add_round(
+        &mut self,
+        began: Began,
+        closer: Option<&Writer>,
+    ) -> Result<BackupReport> {
         let mut first = None;
         loop {
             let (number, last) = self.last_round().await?;
-            self.descent = Descent::of(&self.transfer, Some(&last)).await?;
-            self.transfer.trust_copies(last.checked);
-            let coverage = self.coverage(number, &last, began).await?;
             if self.base != Some(number) {
-                self.take_up(number, &last).await?;
+                self.check_same_lake(&last).await?;
+            }
+            self.sources = sources(&self.transfer).await?;
+            check_may_follow(&self.transfer, &self.sources, &last)?;
+            let coverage = self.coverage(&last, began).await?;
+            if self.base != Some(number) {
+                self.finish(number, &last).await?;
+                self.logs.clear();
             }
             // The later of those two rounds began after the earlier was saved.
             if number >= *first.get_or_insert(number) + 2 {
@@ -113,7 +97,8 @@ impl Copier {
                 self.check_inside(&lake.state.catalog, &last).boxed().await?;
                 return Ok(self.report(&lake.state.catalog, coverage.next.min(coverage.last)));
             }
-            let saved = match self.stage(&last).boxed().await {
+            let saved = match self.stage(&last, closer.map(|it| (it, coverage.next))).boxed().await
+            {
                 Ok(cut) => {
                     self.save(number, &last, &cut, coverage).await.map(|it| it.map(|it| (it, cut)))
                 }
@@ -183,8 +168,8 @@ impl Copier {
                 Ok(()) => holds_lake = true,
                 Err(Error::NoLake(_)) => {
                     let lake = self.transfer.source.lake().refresh().await?;
-                    let origin = Some(Descent::of(&self.transfer, None).await?.origin);
-                    let begun = Round { origin, ..self.round(Phase::Begun, &lake.state.catalog) };
+                    let sources = sources(&self.transfer).await?;
+                    let begun = Round { sources, ..self.round(Phase::Begun, &lake.state.catalog) };
                     copy.create(&round_key(0), codec::encode(&begun)).await?;
                 }
                 Err(error) => return Err(error),
@@ -194,8 +179,8 @@ impl Copier {
 
     fn round(&self, phase: Phase, catalog: &Catalog) -> Round {
         let witnesses = tables(catalog).take(WITNESSES).collect();
-        let (origin, checked) = (Some(self.descent.origin), self.damage.is_none());
-        Round { witnesses, origin, checked, ..Round::new(self.copy().env().random(), phase) }
+        let sources = self.sources.clone();
+        Round { witnesses, sources, ..Round::new(self.copy().env().random(), phase) }
     }
 
     /// A lake keeps a trace of every table that it has had.
@@ -222,15 +207,23 @@ impl Copier {
     }
 
     /// Stages a cut that may be saved as the round after `last`.
-    async fn stage(&mut self, last: &Round) -> Result<Cut> {
-        let cut = self.stage_cut().await?;
+    async fn stage(&mut self, last: &Round, closing: Option<(&Writer, Time)>) -> Result<Cut> {
+        let mut cut = self.stage_cut().await?;
         self.check_agreement(&cut)?;
         // Only a listing shows the tables of a lake log that was lost before the backup had it.
-        if self.logs[&LogId::Lake].saved() == 0 || !last.checked {
+        if self.logs[&LogId::Lake].saved() == 0 {
             verify_agreement(&self.transfer.source).await?;
         }
         self.check_inside(&cut.lake.catalog, last).await?;
-        if Descent::of(&self.transfer, Some(last)).await? != self.descent {
+        // Only now, so that no record takes the place of a segment that the original has lost.
+        if let Some((original, time)) = closing
+            && self.close(original, &cut, time).boxed().await
+        {
+            cut = self.stage_cut().boxed().await?;
+            self.check_agreement(&cut)?;
+            self.check_inside(&cut.lake.catalog, last).boxed().await?;
+        }
+        if sources(&self.transfer).await? != self.sources {
             let why = "the lake was a backup, and was taken over while it was copied: try again";
             return Err(Error::Unavailable(why.to_owned()));
         }
@@ -251,7 +244,7 @@ impl Copier {
         let mut awaited = BTreeSet::new();
         for attempt in 0..MOST_CUTS {
             let logs = self.logs.values_mut().filter(|log| behind.contains(&log.id));
-            each(Vec::from_iter(logs.map(|log| log.catch_up(self.descent)))).await?;
+            each(Vec::from_iter(logs.map(|log| log.catch_up()))).await?;
             let (mut cut, mentioned) = self.cut().await?;
             let known = tables(&cut.lake.catalog).map(LogId::from).chain(mentioned.keys().copied());
             self.open(known.collect(), false).await?;
@@ -330,7 +323,7 @@ impl Copier {
     /// Stages the lake log to its head. Gives that as a cut, with the tables that it has told of.
     async fn cut(&mut self) -> Result<(Cut, Mentioned)> {
         let log = self.logs.get_mut(&LogId::Lake).ok_or_else(|| overtaken(LogId::Lake))?;
-        log.catch_up(self.descent).await?;
+        log.catch_up().await?;
         let mentioned =
             log.told.mentioned.iter().map(|(table, at)| ((*table).into(), *at)).collect();
         let lake = log.state().clone();
@@ -373,7 +366,7 @@ impl Copier {
         let imports = Some(self.logs.values().filter_map(LogCopy::with_hidden_imports).collect());
         let round =
             Round { steps, stopped, time, imports, ..self.round(Phase::Saved, &cut.lake.catalog) };
-        let is_same = round.steps.is_empty() && round.origin == last.origin;
+        let is_same = round.steps.is_empty() && round.sources == last.sources;
         if is_same && is_recent && self.base == Some(number) {
             return Ok((self.last_round().await?.0 == number).then_some((number, round)));
         }
@@ -382,7 +375,7 @@ impl Copier {
         Ok(matches!(claim, Claim::Won).then_some((number + 1, round)))
     }
 
-    /// Release 0.1.0 writes to a backup without ending it.
+    /// A writer does not end a backup that has lost the bookmarks which tell of it.
     async fn check_unwritten(&self, log: &LogCopy) -> Result<()> {
         let (next, _turn) =
             (layout::segment(log.id, log.saved() + 1), self.transfer.pace.turn(1, 0).await);
@@ -407,11 +400,8 @@ impl Copier {
         each(Vec::from_iter(places)).await?;
         let clean = async |step: &Step| {
             drop(transfer.pace.turn(REQUESTS_TO_CLEAN, 0).await);
-            match clean_backup(&transfer.copy, number, step.log, step.cleaning).await {
-                // Only a later round can get past that damage, and the run fails unless one does.
-                Err(Error::Corrupt { .. }) if self.damage.is_some() => {}
-                report => transfer.note_deleted(report?.bytes),
-            }
+            let report = clean_backup(&transfer.copy, number, step.log, step.cleaning).await?;
+            transfer.note_deleted(report.bytes);
             Ok(())
         };
         let due = round.steps.iter().filter(|step| step.cleaning > Cleaning::Nothing);

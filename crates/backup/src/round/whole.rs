@@ -36,7 +36,7 @@ impl Copier {
 
     /// Fails if the backup would lack rows that lie outside the lake, unless it was told to leave them.
     pub(super) async fn check_inside(&mut self, catalog: &Catalog, last: &Round) -> Result<()> {
-        each(Vec::from_iter(self.logs.values_mut().map(|log| log.recall_imports(last)))).await?;
+        self.logs.values_mut().for_each(|log| log.recall_imports(last));
         each(Vec::from_iter(self.logs.values_mut().map(LogCopy::note_pinned_imports))).await?;
         let mut lacking = Vec::new();
         for table in

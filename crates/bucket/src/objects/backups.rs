@@ -15,6 +15,7 @@ use ledgerline_format::{Error, Floor, Hint, LogId, Position, Result, Time, codec
 use parking_lot::Mutex;
 
 use super::{Hedging, Objects};
+use crate::clock::ROUNDING;
 use crate::{Object, Pace};
 
 /// Staged segments are deleted only once all in their batch are in place.
@@ -102,11 +103,14 @@ impl Objects {
         Ok(known.clone())
     }
 
-    /// The store's date on a round.
-    pub async fn round_date(&self, number: u64) -> Result<Time> {
+    /// The time before which a round has every commit. The first releases left that to the store's date.
+    pub async fn round_time(&self, number: u64, round: &Round) -> Result<Time> {
+        if round.time.is_some() || round.phase != Phase::Saved {
+            return Ok(round.time.unwrap_or_default());
+        }
         let key = round_key(number);
         let found = self.fetch(&key, Some(0..1), Hedging::Normal).await?;
-        Ok(found.ok_or_else(|| Error::missing(&key))?.modified)
+        Ok(found.ok_or_else(|| Error::missing(&key))?.modified + ROUNDING)
     }
 
     /// The last round that this handle has seen. Makes no request.

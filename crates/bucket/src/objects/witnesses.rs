@@ -95,15 +95,21 @@ impl Objects {
 
     /// How far a folder's clock has leapt since it was last trusted. Zero for a bucket.
     pub async fn look_for_leap(&self, may_write: bool) -> Result<Duration> {
-        self.update_starts(may_write, false).await
+        self.update_starts(may_write, Some(Duration::ZERO)).await
     }
 
     /// Takes the user's word that this machine's clock is right now.
     pub async fn trust_clock(&self) -> Result<()> {
-        self.update_starts(true, true).await.map(drop)
+        self.update_starts(true, None).await.map(drop)
     }
 
-    async fn update_starts(&self, may_write: bool, is_trusted: bool) -> Result<Duration> {
+    /// Has a folder doubt its clock by at least this much, on the word of another lake's witnesses.
+    pub async fn doubt_clock(&self, lead: Duration) -> Result<()> {
+        if lead > ERROR { self.update_starts(true, Some(lead)).await.map(drop) } else { Ok(()) }
+    }
+
+    /// `doubt` is the least that is in doubt. None trusts the clock.
+    async fn update_starts(&self, may_write: bool, doubt: Option<Duration>) -> Result<Duration> {
         if self.bucket.uptime().is_none() {
             return Ok(Duration::ZERO);
         }
@@ -118,7 +124,9 @@ impl Objects {
         let Some(up) = self.bucket.uptime() else { return Ok(Duration::ZERO) };
         let (wall, at) = (self.env.now(), Instant::now());
         let old = noted.or(written.map(|it| Starts::unwitnessed(&up, wall, it)));
-        let new = Starts::after(old.filter(|_| !is_trusted && !up.is_clock_trusted), &up, wall);
+        let doubt = doubt.filter(|_| !up.is_clock_trusted);
+        let mut new = Starts::after(doubt.and(old), &up, wall);
+        new.lead = doubt.filter(|it| *it > new.lead + ERROR).unwrap_or(new.lead);
         // With no leap so far, this still keeps one that comes during a vacuum from counting.
         let unleapt = if new.lead.is_zero() { wall + ERROR } else { wall - new.lead };
         self.witnesses.lock().unleapt = Some((unleapt, at));

@@ -28,6 +28,9 @@ pub struct Backup {
     /// Go without the imported and adopted files, which lie outside the lake.
     #[arg(long)]
     leave_outside: bool,
+    /// The lake has moved here since its last backup, and is no longer used where it was.
+    #[arg(long)]
+    moved: bool,
     /// A storage option of the backup's bucket. Given any, it takes none of the lake's.
     #[arg(long, value_name = "KEY=VALUE")]
     to_storage_option: Vec<String>,
@@ -35,8 +38,8 @@ pub struct Backup {
 
 impl Backup {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self { requests_per_second, bytes_per_second, leave_outside, .. } = self;
-        let options = BackupOptions { requests_per_second, bytes_per_second, leave_outside };
+        let Self { requests_per_second, bytes_per_second, leave_outside, moved, .. } = self;
+        let options = BackupOptions { requests_per_second, bytes_per_second, leave_outside, moved };
         let place = context.elsewhere(&self.uri, &self.to_storage_option)?;
         let mut backup = context.lake()?.backup_to(&place, options)?;
         let progress = progress(context.json);

@@ -243,6 +243,7 @@ impl Committer {
             run: self.receipts.run_after(tip),
             holds: self.tactics.wants_to_hold(&tip.state),
             even_if_empty: !notice.cursors.is_empty() || self.tactics.must_write(&self.machine),
+            is_copy: objects.known_round().is_some(),
             notice,
         }));
         if !self.machine.is_moving() {

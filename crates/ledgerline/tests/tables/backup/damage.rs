@@ -1,11 +1,10 @@
-//! Lakes that lose or damage an object, and backups into which an earlier release copied the damage.
+//! Lakes that lose or damage an object, and backups that do.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ledgerline::Via;
-use ledgerline_format::backup::{Round, round_key};
-use ledgerline_format::{Definition, codec};
+use ledgerline_format::Definition;
 
 use super::*;
 
@@ -112,34 +111,6 @@ fn whatever_the_lake_has_lost_or_damaged_a_backup_that_succeeds_is_whole() {
             assert!(refused.contains(kind), "{kind} was not tried on seed {seed}: {refused:?}");
         }
     }
-}
-
-#[test]
-fn what_an_earlier_release_copied_damaged_is_copied_again() {
-    on_seeds(async |first| {
-        write_each_kind(&create(&open(&first.home), "t", DAY, true).await).await;
-        first.back_up().await.unwrap();
-        let round: Round =
-            codec::decode(&content(&first.away.memory, &round_key(1)).await).unwrap();
-        let unchecked = Round { witnesses: round.witnesses, ..Round::new(round.id, round.phase) };
-        first.away.memory.put(&round_key(1), codec::encode(&unchecked)).await.unwrap();
-        let mut damaged = victims(&first.away).await;
-        damaged.retain(|key| ["data", "packs", "sets"].contains(&kind_of(key).as_str()));
-        let sound = clone_of(&first.home, 9).await;
-        for key in &damaged {
-            damage(&first.home.memory, key).await;
-            damage(&first.away.memory, key).await;
-        }
-        assert!(matches!(first.back_up().await, Err(Error::Corrupt { .. })));
-        for key in &damaged {
-            first.home.memory.put(key, content(&sound.memory, key).await).await.unwrap();
-        }
-        first.back_up().await.unwrap();
-        assert_same(&first, &first.home, "all").await;
-        let second = Sites { home: first.away, away: World::new(Profile::S3, 11) };
-        second.back_up().await.unwrap();
-        assert_same(&second, &first.home, "a backup of that").await;
-    });
 }
 
 #[test]

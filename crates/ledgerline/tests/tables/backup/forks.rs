@@ -237,16 +237,3 @@ fn a_stopped_copy_outlasts_the_backup_that_it_came_through() {
         }))
     });
 }
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
-async fn a_fork_is_refused_though_an_earlier_release_purged_the_table_in_which_it_differs() {
-    let sites = Sites::new(Profile::S3, 0);
-    create(&open(&sites.home), "t", SECOND, true).await.lake().close().await;
-    let fork = fork(&sites).await;
-    pauses::purge(&open(&fork), "t").await;
-    let mut samples = keys(&fork.memory, "tables/").await;
-    samples.retain(|key| key.ends_with("samples-gone"));
-    fork.memory.delete(&samples).await.unwrap();
-    back_up(&fork, &sites.away).await.expect_err("a known issue");
-}

@@ -6,6 +6,7 @@ mod forks;
 mod kills;
 mod losses;
 mod pauses;
+mod settled;
 mod stopped;
 
 use std::time::Duration;
@@ -98,11 +99,10 @@ fn a_later_backup_copies_only_what_is_new_and_an_open_handle_sees_it() {
         sleep(60 * SECOND).await;
         sites.home.take_counts();
         assert!((2..8).contains(&sites.back_up().await.unwrap().objects));
+        // It writes one record to each of the two logs, with the probes and receipts of any writer.
         let counts = sites.home.take_counts();
-        assert!(
-            counts.gets < 150 && counts.puts + counts.creates + counts.lists == 0,
-            "{counts:?}"
-        );
+        assert!(counts.gets < 150 && counts.puts + counts.creates <= 10, "{counts:?}");
+        assert_eq!(counts.lists, 0);
         assert_eq!(latest(&copy).await.len(), 101);
         assert_eq!(keys(&sites.away.memory, "backup/staged/").await, [""; 0]);
     });

@@ -51,7 +51,7 @@ async fn pause_after(seed: u64, span: Duration) -> bool {
 #[test]
 fn a_copier_that_wakes_destroys_nothing() {
     let span = |seed| Duration::from_millis(40 * seed);
-    let runs = on_each_seed(0..160, |seed| simulate(Box::pin(pause_after(seed, span(seed)))));
+    let runs = on_each_seed(0..240, |seed| simulate(Box::pin(pause_after(seed, span(seed)))));
     let over = runs.iter().filter(|(_, was_over)| *was_over).count();
     assert!((1..120).contains(&over), "the pauses do not span a round: {over} came after it");
 }

@@ -64,20 +64,24 @@ async fn versions_at(world: &World, time: Time) -> Result<Vec<u64>> {
 }
 
 #[test]
-fn one_that_an_earlier_release_made_has_the_times_before_its_round() {
+fn one_that_an_earlier_release_made_has_the_times_before_its_round_and_takes_no_other() {
     on_seeds(async |sites| {
         let (copied, memory) = (begin(&sites).await, &sites.away.memory);
+        sleep(60 * SECOND).await;
+        let quiet = sites.home.env().now();
+        sleep(60 * SECOND).await;
         let round: Round = codec::decode(&content(memory, &round_key(1)).await).unwrap();
-        let undated = Round { witnesses: round.witnesses, ..Round::new(round.id, round.phase) };
         // Such a round bears the date at which its steps were done.
-        let missed = add_to_both(&sites.home, 2).await;
+        let undated = Round { witnesses: round.witnesses, ..Round::new(round.id, round.phase) };
         memory.put(&round_key(1), codec::encode(&undated)).await.unwrap();
-        drop_damaged(&sites.home).await;
-        for _ in 0..2 {
-            sites.back_up().await.unwrap();
-            assert_eq!(versions_at(&sites.away, copied).await.unwrap(), [1, 1]);
-            assert!(matches!(versions_at(&sites.away, missed).await, Err(Error::Unavailable(_))));
+        sleep(60 * SECOND).await;
+        let missed = add_to_both(&sites.home, 2).await;
+        let error = sites.back_up().await.unwrap_err();
+        assert!(error.to_string().contains("takes no more rounds"), "{error}");
+        for time in [copied, quiet] {
+            assert_eq!(versions_at(&sites.away, time).await.unwrap(), [1, 1]);
         }
+        assert!(matches!(versions_at(&sites.away, missed).await, Err(Error::Unavailable(_))));
     });
 }
 
