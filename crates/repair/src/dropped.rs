@@ -12,8 +12,8 @@ use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_cleanup::steps::{Listing, check_readable, confirmed, segment_at, shut_dropped};
 use ledgerline_format::place::{PlaceKey, Reached};
 use ledgerline_format::{
-    Action, Catalog, DataFile, Error, Operation, Record, Result, Ruling, Segment, Table, TableId,
-    Verdict, layout,
+    Action, Catalog, DataFile, Error, LogId, Operation, Record, Result, Ruling, Segment, Table,
+    TableId, Verdict, layout,
 };
 use ledgerline_log::{Log, Logs};
 use ledgerline_manifest::Shape;
@@ -26,11 +26,11 @@ const SEGMENTS_AT_ONCE: usize = 16;
 /// Looks at one data file of a table, which this crate cannot read.
 pub type CheckFileOf<'a> = dyn Fn(TableId, DataFile) -> BoxFuture<'a, Result<()>> + Sync + 'a;
 
-/// The dropped table that an object belongs to. None also if the lake log is too damaged to tell.
-pub async fn dropped_owner(objects: &Objects, key: &str) -> Result<Option<TableId>> {
+/// The table that a damaged object belongs to, unless `drop_table` can be rid of that.
+pub async fn undroppable_owner(objects: &Objects, key: &str) -> Result<Option<TableId>> {
     let Some(table) = layout::table_of(key) else { return Ok(None) };
     let lake = match Logs::new(objects.clone(), Shape::USUAL).lake().refresh().await {
-        Err(Error::Corrupt { .. }) => return Ok(None),
+        Err(Error::Corrupt { .. }) => return Ok(Some(table)),
         lake => lake?,
     };
     let catalog = &lake.state.catalog;
@@ -203,8 +203,11 @@ impl Repair {
     ) -> Result<()> {
         let last = catalog.dropped_tables().find(|(id, _)| *id == table);
         let label = last.map_or(table.to_string(), |(_, name)| format!("{name:?}"));
-        let what =
+        let mut what =
             format!("the dropped table {label} {problem}, and cannot be undropped or followed");
+        if self.shortened.contains(&LogId::Lake) {
+            what += ", even if the lake's log has lost its undrop";
+        }
         // A rehearsal goes on, to name the pins and subscribers that would be lost with it.
         if self.gives_up(&table.to_string(), &what) || self.is_rehearsal {
             Box::pin(shut_dropped(&self.writer, table, catalog.named_at(table))).await?;

@@ -43,7 +43,7 @@ use ledgerline_manifest::Shape;
 use serde::Serialize;
 
 pub use self::dropped::CheckFileOf;
-use self::dropped::{dropped_owner, failing_to_verify, tells_of_undrop};
+use self::dropped::{failing_to_verify, undroppable_owner};
 use self::gaps::find_gap;
 use self::plan::Plan;
 use self::rehearsal::Rehearsal;
@@ -201,7 +201,10 @@ async fn rehearse(
         match outcome {
             Err(Error::Expired(_)) => overtaken += 1,
             Err(Error::Corrupt { key, problem }) => {
-                let table = dropped_owner(real, &key).await?;
+                let table = match earlier.shortened.contains(&LogId::Lake) {
+                    true => layout::table_of(&key),
+                    false => undroppable_owner(real, &key).await?,
+                };
                 let Some(table) = table.filter(|it| !damaged.contains_key(it)) else {
                     return Err(Error::Corrupt { key, problem });
                 };
@@ -211,9 +214,6 @@ async fn rehearse(
                     && let Some(pause) = pauses.entry(table).or_insert(PAUSES.iter()).next()
                 {
                     tokio::time::sleep(*pause).await;
-                } else if tells_of_undrop(real, table).await? {
-                    let why = "its table is live, by an undrop that the lake's log has lost";
-                    return Err(Error::corrupt(&key, format!("{problem}: put it back, as {why}")));
                 } else {
                     damaged.insert(table, Damage { key, problem });
                 }
@@ -238,7 +238,7 @@ struct Repair {
     heads: BTreeMap<TableId, Arc<Head>>,
     /// Of a backup's stopped copies. What they have was saved, but what they lack is no loss.
     stopped: BTreeMap<TableId, Arc<Head>>,
-    /// The dropped tables that are not read, and can only be given up.
+    /// The tables that are not read, and can only be given up. Each is dropped, or the lake log is refused.
     damaged: BTreeMap<TableId, Damage>,
     report: Repaired,
     give_up: Vec<String>,
@@ -304,6 +304,7 @@ impl Repair {
         self.copy_notes(true).await?;
         self.lengthen_lake().await?;
         self.restore_names().await?;
+        self.give_up_unread_verdicts().await?;
         Box::pin(self.redo_namings()).await?;
         self.complete_transactions().await?;
         // While a transaction is in only some of its tables, `verify` must go on failing.

@@ -11,6 +11,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::Head;
 
+use super::dropped::tells_of_undrop;
 use super::{Damage, Repair, each};
 
 impl Repair {
@@ -26,15 +27,23 @@ impl Repair {
             }
         }
         let tables = Vec::from_iter(catalog.names.values().chain(catalog.dropped.keys()).copied());
+        // Nothing else tells of a table whose creation the lake log has lost.
+        if let Some((_, damage)) = self.damaged.iter().find(|(it, _)| !tables.contains(it)) {
+            return Err(Error::corrupt(&damage.key, &damage.problem));
+        }
         let read = async |table: TableId| Ok((table, logs.settled(&logs.log(table)).await));
         let heads = each(tables.into_iter().map(read)).await?;
         // A name that changed while the tables were read is not judged.
         let later = &logs.lake().refresh().await?.state.catalog;
         for (table, head) in heads {
             if let Some(Damage { key, problem }) = self.damaged.get(&table).cloned() {
+                let name = catalog.name_of(table);
                 // It may have been undropped since its damage was found.
-                if catalog.name_of(table).is_some() {
+                if name.is_some() && !self.shortened.contains(&LogId::Lake) {
                     return Err(Error::Corrupt { key, problem });
+                } else if name.is_none() && tells_of_undrop(logs.objects(), table).await? {
+                    let why = "its table is live, by an undrop that the lake's log has lost";
+                    return Err(Error::corrupt(&key, format!("{problem}: put it back, as {why}")));
                 }
                 match head {
                     Ok(head) => self.give_up_subscribers(table, &head.state.table).await?,
@@ -42,7 +51,11 @@ impl Repair {
                     Err(Error::NotFound(_)) => {}
                     Err(error) => return Err(error),
                 }
-                self.give_up_dropped(table, catalog, &format!("lacks a sound {key}")).await?;
+                let problem = format!("lacks a sound {key}");
+                match name {
+                    Some(name) => self.drop_unreadable(table, name, &problem).await?,
+                    None => self.give_up_dropped(table, catalog, &problem).await?,
+                }
                 continue;
             }
             match (head, catalog.name_of(table)) {
@@ -54,7 +67,9 @@ impl Repair {
                     let lost = Vec::from_iter(lost.into_iter().map(|(_, verdict)| verdict));
                     self.catch_up(table, head, lost, &lake).await?;
                 }
-                (Ok(_), Some(name)) => self.drop_unmade(table, name).await?,
+                (Ok(_), Some(name)) => {
+                    self.drop_unreadable(table, name, "has lost its whole log").await?
+                }
                 (Err(Error::NotFound(_)), Some(name)) => {
                     self.writer.free_name(table, name).await?;
                     self.did(format!("table {name:?} is dropped again"));
@@ -67,9 +82,11 @@ impl Repair {
         Ok(())
     }
 
-    async fn drop_unmade(&mut self, table: TableId, name: &str) -> Result<()> {
-        let what = format!("table {name:?} has lost its whole log, and can only be dropped");
-        if self.gives_up(&table.to_string(), &what) {
+    async fn drop_unreadable(&mut self, table: TableId, name: &str, problem: &str) -> Result<()> {
+        let what = format!("table {name:?} {problem}, and can only be dropped");
+        // Later steps would stop at a damaged log, so a rehearsal goes on without it.
+        let goes_on = self.is_rehearsal && self.damaged.contains_key(&table);
+        if self.gives_up(&table.to_string(), &what) || goes_on {
             // Nobody can unpin while the lake log is refused, so the pin is given up by its id.
             let ends_pin = self.shortened.contains(&LogId::Lake)
                 && pin_holding(&self.logs, table).await?.is_some();

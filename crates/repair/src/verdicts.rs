@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_cleanup::last_transactions;
 use ledgerline_format::{
     Checkpoint, Commit, Entry, LogId, Record, Request, Result, Ruling, State, TableId, TxnId,
-    Verdict, Version,
+    Verdict, Version, layout,
 };
 use ledgerline_log::Head;
 
@@ -46,6 +46,30 @@ impl Repair {
             {
                 let label = self.label(table);
                 self.did(format!("{count} transactions on {label} have no verdict left, and are in none of their tables"));
+            }
+        }
+        Ok(())
+    }
+
+    /// A verdict that the lake log has lost may be noted only in a log that cannot be read.
+    pub(super) async fn give_up_unread_verdicts(&mut self) -> Result<()> {
+        if self.damaged.is_empty() || !self.shortened.contains(&LogId::Lake) {
+            return Ok(());
+        }
+        for table in Vec::from_iter(self.heads.keys().copied()) {
+            let head = self.logs.settled(&self.logs.log(table)).await?;
+            let parts = self.heads[&table].state.queue.iter().filter(|it| it.undecided().is_some());
+            let shared = parts.filter(|entry| {
+                let mut tables = entry.part.iter().flat_map(|part| part.tables.iter());
+                tables.any(|it| self.damaged.contains_key(it))
+                    && !head.tail.commits().iter().any(|it| it.request == entry.id)
+            });
+            if let count @ 1.. = shared.count() {
+                let what = format!(
+                    "{count} transactions of {} and a damaged table are lost, if they were saved",
+                    self.label(table)
+                );
+                self.gives_up(&format!("{}@verdicts", layout::home(table.into())), &what);
             }
         }
         Ok(())

@@ -9,7 +9,7 @@ from dataclasses import replace
 import ledgerline as ll
 import pytest
 from conftest import SCHEMA, UPLOADING, ids, rows
-from known_issues import known, run
+from known_issues import run
 
 from storage.test_damaged_tables import lose_log, spoil_log
 
@@ -171,7 +171,6 @@ def test_one_that_lacks_a_sound_data_file_can_be_given_up(folder, home, tmp_path
     succeeds(folder, "backup", tmp_path / "backup")
 
 
-@known("only the lake log can show that the table is dropped")
 def test_it_can_be_given_up_if_the_lake_log_has_lost_segments_too(folder, home):
     with ll.open(folder) as lake:
         lake.drop_table("t")

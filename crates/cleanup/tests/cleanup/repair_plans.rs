@@ -95,5 +95,5 @@ fn it_keeps_the_pin_and_fences_the_upload() {
         let mut requests = (share..).step_by(SHARES as usize);
         requests.find(|request| !simulate(Box::pin(kill_at(*request)))).unwrap()
     });
-    assert!(ends.iter().all(|(_, end)| *end > 16));
+    assert!(ends.iter().all(|(_, end)| *end > SHARES));
 }
