@@ -86,6 +86,20 @@ public final class Fixtures {
     }
   }
 
+  /** Copies what a release's connector stored to a folder, and gives the place of its lake. */
+  public static Path golden(String name, Path to) throws IOException {
+    Path from =
+        Path.of(System.getProperty("ledgerline.repository"), "tests/golden/connectors", name);
+    try (Stream<Path> all = Files.walk(from)) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        Path copy = to.resolve(from.relativize(file));
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy);
+      }
+    }
+    return to.resolve("lake");
+  }
+
   /** Freezes or wakes a process that a test has started. */
   public static void signal(String signal, Process process) throws Exception {
     assertThat(
