@@ -33,8 +33,9 @@ A load that opens a table costs four more gets and two puts for its session's no
 
 ## What is left
 
-- Without `session=USER`, one query of Trino's can draw the refusal that was meant for another, which is then torn. With it, a table that an earlier statement of a `START TRANSACTION` loaded is not counted.
-- Loads that only look like Spark's two rounds are held back too. A query that loads its table once, or a frame that was made earlier, then misses a transaction of the last 30 seconds. A write to that table is refused.
-- Reports are sent in the background. If one is lost, the catalog does not know that a frame has kept a list.
+The catalog [no longer guesses](catalog-guesses-nothing.md#queries) at Spark's two rounds, or at Trino's unnamed queries. Two things are left, as the protocol names no query.
 
-`test_iceberg_sessions.py` has a test that is expected to fail for each of the first two.
+- A table that an earlier statement of Trino's `START TRANSACTION` loaded is not counted.
+- Reports are sent in the background. If one is lost, the catalog does not know that a frame has kept a list, or that an insert had read its table. Nor does a report say which thread scanned.
+
+`test_iceberg_sessions.py` has a test that names the wrong answer for each.

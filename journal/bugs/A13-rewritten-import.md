@@ -1,7 +1,7 @@
 # An imported file that was rewritten at the same length changed the past
 
 **Cannot be fixed here.** Only for an engine, if the file is rewritten after its load.
-`test_an_engine_does_not_read_an_imported_file_that_was_rewritten_since_its_load` is expected to fail.
+`test_an_engine_reads_an_imported_file_that_was_rewritten_since_its_load` names the wrong rows.
 
 **Showed.** An export ran again over its own files. Old versions then gave the new rows, and `verify` passed.
 

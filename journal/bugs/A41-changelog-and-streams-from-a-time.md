@@ -1,7 +1,7 @@
 # Spark's changelog repeated an earlier delete, and a stream from a time gave earlier appends
 
 **Cannot be fixed here.** Only for a stream with Spark's `async-micro-batch-planning-enabled`, whose time was still to come when it began. If that time falls among appends that share a snapshot, it also gives the earlier of them.
-`test_a_stream_that_plans_ahead_starts_at_a_time_that_was_to_come` is expected to fail.
+`test_sparks_asynchronous_planner_gives_appends_from_before_its_start` names the wrong rows.
 
 **Showed.** After `id = 0` and then `id = 1` were deleted from a file of two rows, the changelog of the second delete had both. A stream from the second of three appends gave all three.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Where the catalog can tell a query's loads, it holds the later ones back. Otherwise it makes the earlier table unreadable to that session, or refuses the load (`crates/iceberg/src/whole`).
 
-**Test.** `test_a_query_sees_all_of_a_transaction_or_none`, with Spark and with Trino, puts a transaction before each request in turn. `test_threads_that_share_a_session_see_no_half_of_a_transaction` and `test_a_query_with_no_name_is_refused_half_a_transaction` cover the refusals.
+**Test.** `test_a_query_sees_all_of_a_transaction_or_none`, with Spark and with Trino, puts a transaction before each request in turn. `test_threads_that_share_a_session_see_no_half_of_a_transaction` and `test_a_query_with_no_name_is_refused` cover the refusals.
 
 **Cost.** [The design](../whole-transactions-for-engines.md) has the figures, and what is left.

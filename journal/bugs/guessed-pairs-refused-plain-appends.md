@@ -8,6 +8,4 @@
 
 **Tried.** Pairs counted only if the first column did not tell the rows apart. Three runs of 15 were still refused, and two upserts by a pair of later columns doubled a row again. That is worse, so it was undone.
 
-**Open.** Appends whose rows are unique by chance look just like upserts. `ledgerline.blind-appends` tells the catalog which they are.
-
-**Test.** A case of `test_racing_appends_may_share_values_that_are_no_key` is expected to fail.
+**Ended** by [a rule that guesses no key](../catalog-guesses-nothing.md): racing appends are refused or saved by `ledgerline.blind-appends`, and no longer by chance.

@@ -1,7 +1,7 @@
 # PyIceberg's deletes take or leave the wrong rows beside a null
 
-**Cannot be fixed here.** PyIceberg 0.12's own scans still give such rows, as the catalog never sees their filters. `test_a_scan_by_pyiceberg_gives_no_null_that_its_filter_leaves_out` is expected to fail.
-An overwrite that gives no filter, and writes again every key that it took, sends what an upsert does. It loses no row, but can leave one that it should have taken (`test_an_overwrite_that_keeps_every_key_leaves_no_row_that_it_should_take`, expected to fail). To refuse it would refuse every upsert into a table with a null.
+**Cannot be fixed here.** PyIceberg 0.12's own scans still give such rows, as the catalog never sees their filters. `test_pyicebergs_scan_gives_a_null_that_its_filter_leaves_out` shows it in PyIceberg's own catalog too.
+An overwrite that gives no filter, and writes again every key that it took, sends what an upsert does. It loses no row, but can leave one that it should have taken (`test_pyicebergs_overwrite_leaves_a_row_that_it_should_take`). To refuse it would refuse every upsert into a table with a null.
 
 **Showed.** `a = 1 OR (a IS NULL AND b = 1)` also deleted a row with a null `a` and another `b`. `a = 1 OR b = 1` left a row with that `a` and a null `b`. PyIceberg's scans by the same filters were right.
 On a column of 32 bits, `a < 2**40` gave the nulls in a scan, and a delete emptied the table. And a scan by `a NOT IN (1, 2)` gives the nulls, though a delete rightly keeps them.

@@ -8,6 +8,6 @@
 
 **Fix.** A handle's token says whether it was held back, and a write of rows through such a handle is refused. The statement can be run again.
 
-**Test.** `test_no_write_is_saved_from_a_table_that_was_held_back`.
+**Test.** `test_statements_that_scan_nothing_hold_no_table_back`. Spark's tables are [no longer held back](../catalog-guesses-nothing.md#queries).
 
 **Cost.** Harmless writes are refused too: a plain insert through such a handle, and a write of Trino's whose target was held back to fit its source.

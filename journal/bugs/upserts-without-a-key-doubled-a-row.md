@@ -12,4 +12,4 @@
 
 **Cost.** Two true appends that begin with the same new values now conflict. In debug builds on a busy machine, over three alternate runs, an append by PyIceberg went from 0.19-0.25 s to 0.31-0.42 s. Sixteen threads took 17-19 s for 64 appends, against 10-12 s, and a native append beside them took 0.43-0.52 s at the median, against 0.15-0.16 s. Its worst was 3.8 s until a server let only two commits to a table hold a place at once, and is now 1.5 s. `ledgerline.blind-appends` spares a table all of this.
 
-**Left.** [Upserts by a later column](upserts-by-a-later-column-doubled-a-row.md) have a rule of their own, which misses some.
+**Since then** the catalog [compares no rows](../catalog-guesses-nothing.md).

@@ -36,6 +36,16 @@ const SETTINGS: [(&str, &str); 7] = [
     ("partitioning", PARTITIONS),
     ("primary-key", KEY),
 ];
+const RETENTION: &str = "how long versions are kept is the table's option `retention`, as in \
+                         ALTER TABLE t SET (retention = '400 days') in Ledgerline's SQL";
+/// How the names of other formats' settings begin, which promise what nothing here would do.
+const FOREIGN: [(&str, &str); 5] = [
+    ("history.expire.", RETENTION),
+    ("delta.logRetentionDuration", RETENTION),
+    ("delta.deletedFileRetentionDuration", RETENTION),
+    ("delta.appendOnly", "no table refuses deletes and updates"),
+    ("encryption.key-id", "files are encrypted only by the bucket"),
+];
 /// What people add to a setting's name, as in `retention_days`.
 const ENDINGS: [&str; 8] = ["days", "hours", "minutes", "seconds", "ms", "period", "time", "level"];
 
@@ -45,8 +55,15 @@ pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()>
         |names: &str| names.split(',').all(|it| column(&next.fields, it.trim()).is_ok());
     for (name, value) in next.properties.iter().filter(|(name, it)| before.get(*name) != Some(it)) {
         check_property_name(name)?;
+        if let Some(advice) = foreign_advice(name) {
+            return refuse(name, advice);
+        }
         let wanted = match name.as_str() {
-            "auto-compact" | "carry-files" | "key-index" | "open-parts"
+            "auto-compact"
+            | "carry-files"
+            | "key-index"
+            | "open-parts"
+            | "ledgerline.blind-appends"
                 if value.to_lowercase().parse::<bool>().is_err() =>
             {
                 "true or false"
@@ -66,6 +83,17 @@ pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()>
         return Err(invalid(format!("`{name}` must be {wanted}, and not {value:?}")));
     }
     Ok(())
+}
+
+/// Whether a property is another format's setting, which has no effect here.
+pub fn is_foreign_setting(name: &str) -> bool {
+    foreign_advice(name).is_some()
+}
+
+fn foreign_advice(name: &str) -> Option<&'static str> {
+    let begins =
+        |start: &str| name.get(..start.len()).is_some_and(|it| it.eq_ignore_ascii_case(start));
+    FOREIGN.iter().find(|(start, _)| begins(start)).map(|(_, advice)| *advice)
 }
 
 /// Refuses a setting's name, and a name that is close to a setting's or to a known property's.

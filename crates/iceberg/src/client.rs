@@ -29,6 +29,7 @@ pub enum Library {
     Java,
     PyIceberg,
     DuckDb,
+    ClickHouse,
     Other,
 }
 
@@ -37,6 +38,8 @@ impl Library {
         let says = |name, start| text(headers, name).is_some_and(|it| it.starts_with(start));
         if says("user-agent", "duckdb/") {
             Self::DuckDb
+        } else if says("user-agent", "ClickHouse/") {
+            Self::ClickHouse
         } else if says("user-agent", "PyIceberg/") {
             Self::PyIceberg
         } else if says("x-client-version", "Apache Iceberg") {
@@ -45,6 +48,11 @@ impl Library {
             Self::Other
         }
     }
+}
+
+/// As in `duckdb/v1.5.5(linux_amd64)`.
+pub fn is_duckdb_1(headers: &HeaderMap) -> bool {
+    text(headers, "user-agent").is_some_and(|it| it.starts_with("duckdb/v1."))
 }
 
 /// A client whose [loads](crate::loads) are noted.

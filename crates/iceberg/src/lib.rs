@@ -3,6 +3,7 @@
 //! ```text
 //! routes ─ mirror/   a version of a table as Iceberg's metadata, cached in the bucket
 //!        ├ whole/    a query's tables with all of a transaction or none
+//!        ├ duckdb/   the same for DuckDB, which picks its version by the clock
 //!        └ write/    an engine's commit as one of ours
 //! ```
 //!
@@ -13,6 +14,7 @@
 
 mod access;
 mod client;
+mod duckdb;
 mod edits;
 mod failure;
 mod loads;

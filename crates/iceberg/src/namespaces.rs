@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline::Error;
+use ledgerline::{Error, TableId};
 use ledgerline_format::{Action, Catalog as Names, LogId, NamespaceEdit, Refusal};
 
 use crate::Catalog;
 use crate::failure::{Failure, Result, invalid, unsupported};
+use crate::mirror::metadata::any_location;
 use crate::names::{self, DEFAULT, NOW, Namespace, When};
 use crate::properties::Properties;
 
@@ -32,6 +33,10 @@ impl Listing {
         let children =
             self.leaves().filter_map(|levels| Some(levels.get(..=parent.len())?.to_vec()));
         children.filter(|child| child[..parent.len()] == *parent).collect()
+    }
+
+    pub fn name_of(&self, table: TableId) -> Option<&str> {
+        self.names.names.iter().find(|(_, id)| **id == table).map(|(name, _)| name.as_str())
     }
 
     /// Fails if there is no such namespace.
@@ -98,6 +103,7 @@ impl Catalog {
     }
 
     pub async fn create_namespace(&self, namespace: &Namespace, with: &Properties) -> Result<()> {
+        self.check_location(with)?;
         let create = |listing: &Listing| match listing.properties(namespace) {
             Ok(_) => Err(Failure::NamespaceExists(namespace.name())),
             Err(_) => Ok(Some(with.clone())),
@@ -131,6 +137,7 @@ impl Catalog {
         if let Some(key) = unset.iter().find(|key| set.contains_key(*key)) {
             return Err(Failure::SetAndRemoved(key.clone()));
         }
+        self.check_location(set)?;
         let revise = |listing: &Listing| {
             let mut properties = listing.properties(namespace)?;
             properties.retain(|key, _| !unset.contains(key));
@@ -138,6 +145,14 @@ impl Catalog {
             Ok(Some(properties))
         };
         self.edit_namespace(namespace, revise).await
+    }
+
+    /// Tables would not go there.
+    fn check_location(&self, properties: &Properties) -> Result<()> {
+        match properties.get("location").is_some_and(|at| *at != any_location(&self.lake)) {
+            true => Err(unsupported("the catalog decides where a namespace's tables lie")),
+            false => Ok(()),
+        }
     }
 
     /// Asks `edit` again whenever another edit comes first. Gives the properties before its own.

@@ -14,7 +14,10 @@ const SORT_ORDER: &str = "iceberg.sort-order";
 
 /// How engines should sort the files that they write. Native writers pay it no heed.
 #[derive(Debug, Default, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub struct SortOrder {
+    /// What the request that brings it calls it.
+    pub order_id: Option<i64>,
     pub fields: Vec<SortField>,
 }
 
@@ -48,7 +51,7 @@ impl SortOrder {
         let fields: Option<Vec<SortField>> =
             stored.and_then(|json| serde_json::from_str(json).ok());
         let is_there = |by: &SortField| definition.fields.iter().any(|f| f.id == by.source_id);
-        Self { fields: fields.into_iter().flatten().take_while(is_there).collect() }
+        Self { order_id: None, fields: fields.into_iter().flatten().take_while(is_there).collect() }
     }
 
     /// No file is shown as sorted, so one id does for every order that a table has had.

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use ledgerline::{Definition, Isolation, Settings};
+use ledgerline_data::is_foreign_setting;
+use serde_json::Value;
 
 use crate::failure::{Result, unsupported};
 use crate::notes;
@@ -14,9 +16,21 @@ pub type Properties = BTreeMap<String, String>;
 pub const PARTITION_BY: &str = "ledgerline.partition-by";
 /// Between the partitions in [`PARTITION_BY`]. A comma would split `bucket(8, id)`.
 pub const PARTITION_SEPARATOR: &str = "; ";
+/// A table with no key sets this to `true` if no engine upserts into it.
+pub const BLIND_APPENDS: &str = "ledgerline.blind-appends";
 pub const DATA_PATH: &str = "write.data.path";
 pub const METADATA_PATH: &str = "write.metadata.path";
+pub const INCREMENTAL_COMMITS: &str = "ledgerline.incremental-commits";
+pub const FORMAT_VERSION: &str = "format-version";
 const NAME_MAPPING: &str = "schema.name-mapping.default";
+
+/// Other ways to say where an engine's files go, which the catalog decides.
+const PLACEMENTS: [&str; 4] = [
+    "write.folder-storage.path",
+    "write.location-provider.impl",
+    "write.object-storage.path",
+    "write.py-location-provider.impl",
+];
 
 /// No engine may set these to anything else.
 const FIXED: [(&str, &str); 7] = [
@@ -53,7 +67,8 @@ pub fn shown(definition: &Definition, folder: &str) -> Properties {
         .chain(ISOLATIONS.map(|key| (key, isolation)))
         .chain((!partitions.is_empty()).then_some((PARTITION_BY, partitions.as_str())));
     let mut all = definition.properties.clone();
-    all.retain(|key, _| !key.starts_with(notes::PREFIX));
+    // An earlier release stored some that have no effect, and to show one would promise it.
+    all.retain(|key, _| !key.starts_with(notes::PREFIX) && !is_foreign_setting(key));
     all.extend(ours.map(|(key, value)| (key.to_owned(), value.to_owned())));
     if !definition.key.is_empty() {
         all.entry(RETRY_FOR.0.to_owned()).or_insert_with(|| RETRY_FOR.1.to_owned());
@@ -78,13 +93,29 @@ pub fn is_derived(key: &str) -> bool {
     [PARTITION_BY, DATA_PATH, METADATA_PATH, NAME_MAPPING].contains(&key)
         || key.starts_with(notes::PREFIX)
         || ISOLATIONS.contains(&key)
+        || PLACEMENTS.contains(&key)
         || FIXED.iter().any(|(fixed, _)| *fixed == key)
 }
 
-/// Refuses to set a derived property to anything but what is `shown`.
-pub fn check(wanted: &Properties, shown: &Properties) -> Result<()> {
+/// Refuses a property that would be stored and do nothing, and a derived one unless it is as `shown`.
+pub fn check(wanted: &Properties, shown: &Properties, has_a_schema: bool) -> Result<()> {
+    if wanted.get(FORMAT_VERSION).is_some_and(|version| version != "2") {
+        return Err(unsupported("the format version is always 2"));
+    }
+    let is_unknown = |key: &&String| {
+        key.starts_with("ledgerline.")
+            && ![PARTITION_BY, BLIND_APPENDS, INCREMENTAL_COMMITS].contains(&key.as_str())
+    };
+    if let Some(key) = wanted.keys().find(is_unknown) {
+        return Err(unsupported(format!(
+            "the property {key} would have no effect: a table takes only {BLIND_APPENDS} and \
+             {INCREMENTAL_COMMITS} of Ledgerline's"
+        )));
+    }
     // Engines revise the name mapping along with a schema, and so does the next load.
-    // And a client that echoes what it loaded gives the folder of that load.
+    let mapping = |of: &Properties| serde_json::from_str::<Value>(of.get(NAME_MAPPING)?).ok();
+    let keeps_the_mapping = has_a_schema || mapping(wanted) == mapping(shown);
+    // A client that echoes what it loaded gives the folder of that load.
     let table = |folder: &str| folder.rsplit_once("/v").map(|(table, _)| table.to_owned());
     let is_echo = |key: &str, value: &str| {
         [DATA_PATH, METADATA_PATH].contains(&key)
@@ -92,8 +123,10 @@ pub fn check(wanted: &Properties, shown: &Properties) -> Result<()> {
             // PyIceberg is shown these for any table.
             || RETRY_ISOLATIONS.contains(&key) && value == "serializable" && wanted.contains_key(DATA_PATH)
     };
-    let mut wanted =
-        wanted.iter().filter(|(key, value)| *key != NAME_MAPPING && !is_echo(key, value));
+    let mut wanted = wanted.iter().filter(|(key, value)| match key.as_str() {
+        NAME_MAPPING => !keeps_the_mapping,
+        key => !is_echo(key, value),
+    });
     // Iceberg reads the fixed ones in any case, and Trino sends the format in capitals.
     let is_shown = |key: &str, value: &String| {
         shown.get(key) == Some(value)

@@ -19,7 +19,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::access::Tokens;
-use crate::client::{Client, Library};
+use crate::client::{Client, Library, is_duckdb_1};
+use crate::duckdb::misses;
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::loads::Occasion;
 use crate::mirror::metadata::any_location;
@@ -51,6 +52,8 @@ const ENDPOINTS: [&str; 14] = [
 ];
 
 const REPORT_ENDPOINT: &str = "POST /v1/{prefix}/namespaces/{namespace}/tables/{table}/metrics";
+pub const NAMESPACE_ROUTE: &str = "/v1/namespaces/{namespace}";
+pub const TABLE_ROUTE: &str = "/v1/namespaces/{namespace}/tables/{table}";
 const REPORT_ROUTE: &str = "/v1/namespaces/{namespace}/tables/{table}/metrics";
 const TOKEN_ROUTE: &str = "/v1/oauth/tokens";
 const USERS_TOKEN: &str = "subject_token_type=urn%3Aietf%3Aparams%3Aoauth%3Atoken-type%3Ajwt";
@@ -63,6 +66,7 @@ type Body<T> = Result<Json<T>, JsonRejection>;
 type Timings = Family<[(&'static str, String); 3], Histogram, fn() -> Histogram>;
 
 pub fn router(catalog: Catalog, tokens: Tokens) -> Router {
+    let catalog = Arc::new(catalog);
     let timings =
         Timings::new_with_constructor(|| Histogram::new(exponential_buckets(0.004, 2.0, 14)));
     let mut registry = Registry::with_prefix("ledgerline_iceberg");
@@ -72,20 +76,21 @@ pub fn router(catalog: Catalog, tokens: Tokens) -> Router {
     let routes = Router::new()
         .route("/v1/config", get(config))
         .route("/v1/namespaces", get(list_namespaces).post(create_namespace))
-        .route("/v1/namespaces/{namespace}", namespace)
+        .route(NAMESPACE_ROUTE, namespace)
         .route("/v1/namespaces/{namespace}/properties", post(set_namespace))
         .route("/v1/namespaces/{namespace}/tables", get(list_tables).post(create_table))
-        .route("/v1/namespaces/{namespace}/tables/{table}", table)
+        .route(TABLE_ROUTE, table)
         .route(REPORT_ROUTE, post(report))
         .route("/v1/tables/rename", post(rename_table))
         .route("/v1/transactions/commit", post(commit_tables))
         .route(TOKEN_ROUTE, post(name_query))
+        .route_layer(middleware::from_fn_with_state(catalog.clone(), misses::guard))
         .fallback(async || unsupported("this catalog has no such endpoint"))
         .layer(middleware::from_fn_with_state((tokens, timings), admit))
         .layer(DefaultBodyLimit::max(LONGEST_BODY_BYTES))
         .route("/metrics", ledgerline_serve::metrics(registry))
         .route("/health", get(health))
-        .with_state(Arc::new(catalog));
+        .with_state(catalog);
     let split_path = async |mut request: Request| {
         Client::split_path(&mut request);
         request
@@ -296,6 +301,13 @@ async fn create_table(
     listing.properties(&namespace)?;
     if library == Library::DuckDb {
         listing.check_namespace_for_duckdb(&namespace)?;
+    }
+    // It sends the tables of a transaction one by one if it has staged any.
+    if request.stage_create && is_duckdb_1(&headers) {
+        return Err(unsupported(
+            "DuckDB would save this transaction table by table, and so perhaps in part: attach \
+             the lake with STAGE_CREATE_TABLES false",
+        ));
     }
     let answer = catalog.create(&name, request, library).await;
     let mut answer = answer.map_err(|failure| failure.about(&name))?;

@@ -24,6 +24,12 @@ pub struct Session {
     pub openings: VecDeque<Opening>,
     /// The number of the last opening.
     count: u64,
+    /// The count when DuckDB was last told that a table does not exist.
+    #[serde(default)]
+    pub missed_after: Option<u64>,
+    /// The count when it last wrote, or was refused for [a miss](crate::duckdb::misses).
+    #[serde(default)]
+    pub moved_on_after: u64,
     edits: u64,
 }
 
@@ -41,8 +47,6 @@ pub struct Opening {
     pub day: u64,
     /// False once a report shows that its query has opened all its tables.
     pub is_pending: bool,
-    /// Whether it may be the first of the two loads that Spark makes for a query.
-    pub may_be_first: bool,
     pub is_revoked: bool,
     /// The session's count when a scan of that version was last reported.
     pub scanned_after: Option<u64>,
@@ -67,7 +71,6 @@ impl Opening {
             asked,
             day: layout::cache_day(asked),
             is_pending: true,
-            may_be_first: true,
             is_revoked: false,
             scanned_after: None,
         }
@@ -88,6 +91,8 @@ pub enum Event {
     Revoked(u64),
     /// The load that was to open a handle has failed, and its query with it.
     Refused(u64),
+    Missed,
+    MovedOn,
 }
 
 /// What a server has of a session.
@@ -122,25 +127,15 @@ impl Session {
                         && handle.is_none_or(|id| id == it.handle)
                 };
                 for it in self.openings.iter_mut().filter(is_meant) {
-                    (it.is_pending, it.may_be_first) = (false, false);
+                    it.is_pending = false;
                     it.scanned_after = it.scanned_after.max(is_scan.then_some(self.count));
                 }
             }
-            Event::Refused(handle) => {
-                self.openings.retain(|it| it.handle != handle);
-                self.openings.iter_mut().for_each(|it| it.may_be_first = false);
-            }
+            Event::Refused(handle) => self.openings.retain(|it| it.handle != handle),
+            Event::Missed => self.missed_after = Some(self.count),
+            Event::MovedOn => self.moved_on_after = self.count,
             Event::Revoked(handle) => {
-                let Some(revoked) = self.of_handle(handle).copied() else { return };
-                let is_its_first = |it: &Opening| {
-                    it.table == revoked.table && it.number < revoked.number && it.may_be_first
-                };
-                // To lose its second load ends a query, and the next one starts afresh.
-                let has_ended = self.openings.iter().any(is_its_first);
-                for it in &mut self.openings {
-                    it.is_revoked |= it.handle == handle;
-                    it.may_be_first &= !has_ended;
-                }
+                self.openings.iter_mut().for_each(|it| it.is_revoked |= it.handle == handle);
             }
         }
     }

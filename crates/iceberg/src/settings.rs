@@ -8,8 +8,8 @@
 use axum::http::{HeaderMap, header};
 use ledgerline_serve::bearer;
 
-use crate::client::{Library, text};
-use crate::failure::{Failure, Result, invalid};
+use crate::client::{Client, Library, text};
+use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::properties::Properties;
 
 /// A client repeats its setting `cache-enabled` in this. Nothing else that it sends tells.
@@ -24,8 +24,8 @@ catalog's name in place of lake:
   spark.sql.catalog.lake.cache-enabled=false
   spark.sql.catalog.lake.header.x-ledgerline-cache-enabled=false
 TOKEN is the catalog's, or any word if it has none. Other Java clients take the same three, without \
-the prefix. Trino takes iceberg.rest-catalog.security=OAUTH2 and \
-iceberg.rest-catalog.oauth2.token=TOKEN.
+the prefix. Trino takes iceberg.rest-catalog.security=OAUTH2, \
+iceberg.rest-catalog.oauth2.token=TOKEN and iceberg.rest-catalog.session=USER.
 Do not give them to Kafka Connect's Iceberg sink: it cannot commit here, and its consumer group \
 would move past records that are not saved";
 
@@ -61,11 +61,26 @@ pub fn check_connecting(headers: &HeaderMap) -> Result<Properties> {
     }
 }
 
-/// Only by its token can a Java client's [handles](crate::client::Handle) be told apart.
-pub fn check_writing(headers: &HeaderMap) -> Result<()> {
-    match Library::of(headers) == Library::Java && bearer(headers).is_none() {
-        true => Err(refusal()),
+/// Refuses a table's latest version to a client that could not be [kept](crate::whole) from half a
+/// transaction.
+pub fn check_opening(client: Client) -> Result<()> {
+    match client.is_trino && client.query.is_none() {
+        true => Err(invalid(
+            "Trino needs iceberg.rest-catalog.session=USER, beside \
+             iceberg.rest-catalog.security=OAUTH2 and iceberg.rest-catalog.oauth2.token=TOKEN. \
+             Without it a query could see a transaction in one table and not in another",
+        )),
         false => Ok(()),
+    }
+}
+
+/// Only by its token can a Java client's [handles](crate::client::Handle) be told apart.
+/// ClickHouse may only read: a session of chDB drops every table of its catalogs as it closes.
+pub fn check_writing(headers: &HeaderMap) -> Result<()> {
+    match Library::of(headers) {
+        Library::Java if bearer(headers).is_none() => Err(refusal()),
+        Library::ClickHouse => Err(unsupported("ClickHouse may only read a lake")),
+        _ => Ok(()),
     }
 }
 

@@ -22,6 +22,7 @@ from pyiceberg.catalog.rest import RestCatalog
 TOKEN, READ_TOKEN = "this-token-may-write", "this-token-may-read"
 ROOT = Path(__file__).parents[3]
 JVM = Path(__file__).with_name("jvm")
+IS_DUCKDB_1 = duckdb.__version__.startswith("1.")
 
 
 class Catalog:

@@ -192,7 +192,10 @@ def test_a_write_needs_nothing_of_the_cache(folder, lake):
 
 def test_a_misdated_upload_has_its_grace_though_its_load_is_long_past(shared_cluster, folder):
     with Catalog(str(folder)) as catalog:
-        native = catalog.lake.create_table("t", SCHEMA, grace=300, retention=0.001)
+        blind = {"ledgerline.blind-appends": "true"}
+        native = catalog.lake.create_table(
+            "t", SCHEMA, grace=300, retention=0.001, properties=blind
+        )
         hour_ago = time.time() - 3600
 
         def write(transaction):

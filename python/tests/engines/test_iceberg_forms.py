@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, ids, rows
 
-from engines import TOKEN, Catalog, by_id
+from engines import IS_DUCKDB_1, TOKEN, Catalog, by_id
 from engines.test_spark import start_spark
 
 OLD, NEW, NEVER = datetime(2020, 1, 1), datetime(2027, 1, 1), datetime(9999, 12, 31)
@@ -303,7 +303,9 @@ def test_duckdb_creates_no_table_in_a_namespace_of_another_case(local):
     assert local.lake.tables() == ["S.a", "s.b"]
 
 
-@pytest.mark.xfail(strict=True, raises=duckdb.CatalogException, reason="it keeps the first it met")
+@pytest.mark.xfail(
+    IS_DUCKDB_1, strict=True, raises=duckdb.CatalogException, reason="it keeps the first it met"
+)
 def test_duckdb_reads_two_namespaces_whose_names_differ_in_case(local):
     for id, name in enumerate(["S.a", "s.b"]):
         local.lake.create_table(name, SCHEMA).append(rows(id))

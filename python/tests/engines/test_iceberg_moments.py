@@ -15,7 +15,7 @@ from conftest import SCHEMA, ids, rows
 from gateway import gateway
 from storage.test_clocks import run_ahead  # noqa: F401
 
-from engines import TOKEN, Catalog, EngineError
+from engines import IS_DUCKDB_1, TOKEN, Catalog, EngineError
 from engines.test_spark import start_spark
 
 AHEAD = {"async-micro-batch-planning-enabled": True, "streaming-max-files-per-micro-batch": 1000}
@@ -31,6 +31,10 @@ def found(db, name):
     return [
         id for (id,) in db.execute(f"SELECT id FROM lake.default.{name} ORDER BY id").fetchall()
     ]
+
+
+def milliseconds(time):
+    return (time - datetime.fromtimestamp(0, UTC)) // timedelta(milliseconds=1)
 
 
 def begin(db):
@@ -131,12 +135,12 @@ def test_spark_writes_to_a_table_that_is_dated_ahead(
         assert ids(table.scan()) == [0, 2]
 
 
-def dated_early(catalog, milliseconds):
+def dated_early(catalog, lead):
     """A gateway to the catalog, through which DuckDB's clock seems so far ahead."""
 
     def shift(method, path, forward):
         status, headers, body = forward()
-        earlier = lambda it: b'-ms":%d' % (int(it[1]) - milliseconds)  # noqa: E731
+        earlier = lambda it: b'-ms":%d' % (int(it[1]) - lead)  # noqa: E731
         return status, headers, re.sub(rb'-ms":(\d{13})\b', earlier, body)
 
     return gateway(catalog.url, shift)
@@ -171,14 +175,7 @@ def test_a_new_duckdb_whose_clock_is_behind_sees_every_transaction(catalog, lag)
         assert found(catalog.duckdb(), "a") == [0, 1]
 
 
-@pytest.mark.parametrize(
-    ("lag", "idle"),
-    [
-        (600_000, 0),
-        (5000, 6),
-        pytest.param(3000, 4, marks=pytest.mark.xfail(reason="it may have begun that long ago")),
-    ],
-)
+@pytest.mark.parametrize(("lag", "idle"), [(600_000, 0), (5000, 6)])
 def test_a_duckdb_whose_clock_is_behind_does_not_miss_a_later_one(catalog, lag, idle):
     for name in "ab":
         catalog.lake.create_table(name, SCHEMA).append(rows(0))
@@ -190,6 +187,32 @@ def test_a_duckdb_whose_clock_is_behind_does_not_miss_a_later_one(catalog, lag, 
         try:
             assert found(db, "a") == [0, 1]
         except duckdb.Error as error:
+            assert "clock-is-behind" in str(error)
+
+
+def test_a_duckdb_whose_clock_is_a_little_behind_misses_a_transaction_whole(catalog):
+    """The wrong answer. It picks a version by its own clock, and may have begun that long ago."""
+    for name in "ab":
+        catalog.lake.create_table(name, SCHEMA).append(rows(0))
+    began = []
+
+    def move_before_the_transaction(method, path, forward):
+        status, headers, body = forward()
+        lag = began[0] - saved + 1 if began else 0
+        later = lambda it: b'-ms":%d' % (int(it[1]) + lag)  # noqa: E731
+        return status, headers, re.sub(rb'-ms":(\d{13})\b', later, body)
+
+    with gateway(catalog.url, move_before_the_transaction) as catalog.url:
+        db = catalog.duckdb()
+        time.sleep(0.002)
+        both(catalog.lake, 1)
+        saved = milliseconds(catalog.lake.table("a").history()[0].timestamp)
+        begin(db)
+        began.append(db.execute("SELECT epoch_ms(now())").fetchall()[0][0])
+        try:
+            assert found(db, "a") == found(db, "b") == [0]
+        except duckdb.Error as error:
+            # The machine was so slow that the lag came to more than 4 s.
             assert "clock-is-behind" in str(error)
 
 
@@ -219,9 +242,9 @@ def test_a_duckdb_query_of_many_tables_is_not_taken_for_a_slow_clock(catalog):
     assert db.execute(query).fetchall() == [(0,)]
 
 
-@pytest.mark.xfail(reason="a slow clock sends the same", raises=duckdb.IOException, strict=True)
 @pytest.mark.parametrize("other", "ab")
-def test_a_long_duckdb_transaction_is_not_refused_beside_another_cursor(catalog, other):
+def test_a_long_duckdb_transaction_is_refused_beside_another_cursor(catalog, other):
+    """A false error: a slow clock sends the same."""
     for name in "ab":
         catalog.lake.create_table(name, SCHEMA).append(rows(0))
     db = catalog.duckdb()
@@ -230,9 +253,11 @@ def test_a_long_duckdb_transaction_is_not_refused_beside_another_cursor(catalog,
     both(catalog.lake, 1)
     time.sleep(5)
     assert found(db.cursor(), other) == [0, 1]
-    assert found(db, "b") == [0]
+    with pytest.raises(duckdb.IOException, match="clock-is-behind"):
+        found(db, "b")
 
 
+@pytest.mark.skipif(not IS_DUCKDB_1, reason="2.0 itself refuses to send a transaction in parts")
 def test_duckdb_is_told_not_to_stage_a_table_before_anything_is_saved(catalog):
     table, db = catalog.lake.create_table("a", SCHEMA), catalog.duckdb(TOKEN)
     for columns in "(id long)", "AS SELECT 1 AS id":
@@ -320,10 +345,10 @@ def check_appends_that_share_a_snapshot(spark, catalog, folder):
 
 
 @pytest.mark.timeout(600)
-@pytest.mark.xfail(reason="it passes the guard at which it should start", raises=AssertionError)
-def test_a_stream_that_plans_ahead_starts_at_a_time_that_was_to_come(
+def test_sparks_asynchronous_planner_gives_appends_from_before_its_start(
     catalog, tmp_path, monkeypatch
 ):
+    """The wrong answer: the rows 0 and 1. It passes the guard at which it should start."""
     monkeypatch.setenv("MASTER", "local[1]")
     table = catalog.lake.create_table("t", SCHEMA)
 
@@ -334,11 +359,7 @@ def test_a_stream_that_plans_ahead_starts_at_a_time_that_was_to_come(
 
     with start_spark(catalog, tmp_path) as spark:
         follow(2**62)
-        with contextlib.suppress(EngineError):
-            read = follow(list(append_too_many(table))[2])
-            if missed := set(range(2, 260)) - set(read):
-                pytest.fail(f"it missed {missed}")
-            assert read == list(range(2, 260))
+        assert follow(list(append_too_many(table))[2]) == list(range(260))
 
 
 @pytest.mark.timeout(600)

@@ -19,6 +19,8 @@ from pyiceberg.types import LongType, NestedField
 from engines import READ_TOKEN, TOKEN, Catalog
 from engines.test_iceberg_write import prepare, send
 
+NO_UPSERTS = {"ledgerline.blind-appends": "true"}
+
 
 def moved(read, write):
     """As Spark writes: its files rest on the load `read`, and its snapshot on a later one."""
@@ -208,7 +210,7 @@ def test_a_tables_token_may_do_only_what_its_clients_may(catalog):
 
 @pytest.mark.parametrize("key", [[], ["id"]])
 def test_overwrites_that_matched_nothing_conflict_only_within_a_range(catalog, key):
-    native = catalog.lake.create_table("t", SCHEMA, key=key)
+    native = catalog.lake.create_table("t", SCHEMA, key=key, properties=NO_UPSERTS)
     native.append(rows(1))
     first, same, other, of_the_key, appender = (catalog.load("t") for _ in range(5))
     first.overwrite(rows(7, depot="bern"), "depot = 'bern'")
@@ -292,18 +294,20 @@ def test_of_upserts_through_two_catalogs_at_one_moment_one_is_saved(catalog):
     assert (statuses, ids(native.scan())) == ([204, *[409] * 5], [1, 7])
 
 
-def test_racing_appends_without_a_key_pass_if_they_can_be_no_upserts_of_one_row(catalog):
+def test_racing_appends_without_a_key_pass_beside_blind_writes_or_by_a_property(catalog):
     native = catalog.lake.create_table("t", SCHEMA)
-    native.append(rows(1))
-    old_id, told_apart, beside_native, same = (catalog.load("t") for _ in range(4))
-    catalog.load("t").append(rows(1, 2, depot="bern"))
-    old_id.append(rows(1, depot="riga"))
-    told_apart.append(pa.concat_tables([rows(2, depot="riga"), rows(2, depot="rome")]))
+    native.append(rows(1, 2))
+    beside_blind, beside_an_engine = catalog.load("t"), catalog.load("t")
     native.append(rows(3))
-    beside_native.append(rows(3))
+    native.commit([native.stage(rows(4))])
+    native.delete("id = 1")
+    native.compact(effort="full")
+    beside_blind.append(rows(3))
+    with pytest.raises(CommitFailedException, match=r"ledgerline\.blind-appends"):
+        beside_an_engine.append(rows(5))
     native.configure(properties={"ledgerline.blind-appends": "true"})
-    same.append(rows(2, depot="bern"))
-    assert ids(native.scan()) == [1, 1, 1, 2, 2, 2, 2, 3, 3]
+    beside_an_engine.append(rows(5))
+    assert ids(native.scan()) == [2, 3, 3, 4, 5]
 
 
 @pytest.mark.parametrize("isolation", [None, "serializable"])
@@ -362,40 +366,23 @@ def race(catalog, old, first, second, by=None):
         ("1aa 2ab 8a- 9a-", "3ac", "4bc", "z"),
         ("1aa 1ab 3ba 8a- 9a-", "4bb", "6bb", "yz"),
         ("1aa 2ab 3ba", "4bb 5ca", "6bb 7bc", "yz"),
-        pytest.param(
-            "", "1aa", "2ba", "z", marks=pytest.mark.xfail(reason="appends do so too", strict=True)
-        ),
+        ("", "1aa", "2ba", "z"),
+        ("1aa 2aa", "3bb", "4cb", "z"),
     ],
 )
-def test_upserts_conflict_by_the_columns_that_tell_rows_apart(catalog, old, first, second, by):
+def test_upserts_conflict_whatever_columns_they_go_by(catalog, old, first, second, by):
     assert race(catalog, old, first, second, by) == 409
 
 
-@pytest.mark.parametrize(
-    ("old", "first", "second"),
-    [
-        ("1aa 2ab", "3bc", "4bd"),
-        ("1aa", "2bb 3bc", "4bd"),
-        ("1aa", "2bb", "3bc 4bd"),
-        ("1aa 2aa", "3bb", "4bb"),
-        ("1aa 2bb", "3cc", "4dd"),
-        ("1aa 2bb", "3cc", "4aa"),
-        ("", "1aa", "2aa"),
-        ("1aa 2bb", "3c-", "4d-"),
-        ("1a- 2b-", "3cc", "4dc"),
-        ("1a- 2b-", "3cc", "4dc 5e-"),
-        ("1aa 2b-", "3cc", "4dc 5e- 6f-"),
-        ("1aa 2bb", "3cc, 4dc", "5ec"),
-        pytest.param(
-            "1aa 2ab",
-            "3ac",
-            "4bc",
-            marks=pytest.mark.xfail(reason="upserts do so too", strict=True),
-        ),
-    ],
-)
-def test_racing_appends_may_share_values_that_are_no_key(catalog, old, first, second):
-    assert race(catalog, old, first, second) == 204
+def test_upserts_by_three_later_columns_conflict(catalog):
+    by = ["day", "depot", "lane"]
+    catalog.lake.sql("CREATE TABLE t (entry BIGINT, day BIGINT, depot BIGINT, lane BIGINT)")
+    catalog.lake.sql("INSERT INTO t SELECT value, value & 1, value & 2, value & 4 FROM range(7)")
+    first, second = catalog.load("t"), catalog.load("t")
+    first.upsert(pa.table({"entry": [8], "day": [1], "depot": [2], "lane": [4]}), by)
+    with pytest.raises(CommitFailedException):
+        second.upsert(pa.table({"entry": [9], "day": [1], "depot": [2], "lane": [4]}), by)
+    assert catalog.lake.table("t").scan().count() == 8
 
 
 def test_two_upserts_by_a_later_column_conflict_though_the_table_has_no_key(catalog):
@@ -408,7 +395,7 @@ def test_two_upserts_by_a_later_column_conflict_though_the_table_has_no_key(cata
 
 @pytest.mark.parametrize("key", [[], ["id"]])
 def test_overwrites_of_a_new_table_conflict_only_within_a_range(catalog, key):
-    native = catalog.lake.create_table("t", SCHEMA, key=key)
+    native = catalog.lake.create_table("t", SCHEMA, key=key, properties=NO_UPSERTS)
     first, same, other, appender = (catalog.load("t") for _ in range(4))
     first.overwrite(rows(7, depot="bern"), "depot = 'bern'")
     with pytest.raises((CommitFailedException, ValidationException)):
@@ -432,7 +419,7 @@ def test_overwrites_of_a_new_table_conflict_though_it_allows_no_retry(catalog, l
 
 @pytest.mark.parametrize("key", [[], ["id"]])
 def test_appends_to_a_new_table_at_one_moment_all_pass(catalog, key):
-    native = catalog.lake.create_table("t", SCHEMA, key=key)
+    native = catalog.lake.create_table("t", SCHEMA, key=key, properties=NO_UPSERTS)
     engines = [catalog.load("t") for _ in range(8)]
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda id: engines[id].append(rows(id)), range(8)))

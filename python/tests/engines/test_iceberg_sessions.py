@@ -10,7 +10,7 @@ from engines.whole import Pair
 SPARK, TRINO = 17, 25
 
 
-def connect(catalog, java):
+def connect(catalog, java, is_named=False):
     """Gives a function that opens a table, and gives its version or None if it is refused."""
     headers = {"Authorization": f"Bearer {TOKEN}", "x-client-version": "Apache Iceberg 1.12.0"}
     headers["User-Agent"] = f"Apache-HttpClient/5.6 (Java/{java})"
@@ -18,12 +18,16 @@ def connect(catalog, java):
         headers["x-ledgerline-cache-enabled"] = "false"
     given = requests.get(f"{catalog.url}/v1/config", headers=headers).json()["overrides"]
     headers |= {key[7:]: value for key, value in given.items() if key.startswith("header.")}
+    if is_named:
+        form = {"subject_token_type": "urn:ietf:params:oauth:token-type:jwt"}
+        named = requests.post(f"{catalog.url}/v1/oauth/tokens", form, headers=headers)
+        headers["Authorization"] = f"Bearer {named.json()['access_token']}"
 
-    def load(name, scans=False):
+    def load(name, scans=False, refusal="might see a transaction"):
         url = f"{catalog.url}/v1/namespaces/default/tables/{name}"
         reply = requests.get(f"{url}?snapshots=all", headers=headers)
         if not reply.ok:
-            assert "might see a transaction" in reply.text
+            assert refusal in reply.text
             return None
         if scans:
             handle = headers | {"Authorization": f"Bearer {reply.json()['config']['token']}"}
@@ -33,19 +37,15 @@ def connect(catalog, java):
     return load
 
 
-def test_a_query_that_follows_a_refused_one_is_whole_on_any_server(catalog):
+def test_a_query_that_follows_a_refused_one_is_shown_the_latest_on_any_server(catalog):
     pair, load = Pair(catalog.lake), connect(catalog, SPARK)
     a, b = pair.names
     assert (load(a, scans=True), load(a)) == (1, 1)
     pair.add()
+    catalog.restart()
     assert load(b) is None
-    versions = []
-    for name in a, b, a, b:
-        pair.add()
-        versions.append(load(name))
-        if len(versions) == 3:
-            catalog.restart()
-    assert versions == [3, 4, 5, 5]
+    catalog.restart()
+    assert [load(name) for name in (a, b, a, b)] == [2] * 4
 
 
 def test_the_notes_of_earlier_days_are_deleted(shared_cluster, folder):
@@ -59,38 +59,46 @@ def test_the_notes_of_earlier_days_are_deleted(shared_cluster, folder):
         catalog.lake.verify()
 
 
-@pytest.mark.xfail(reason="an opening refuses only one load", strict=True)
-def test_an_unnamed_query_of_trinos_is_not_torn_beside_another(catalog):
+def test_trino_is_refused_the_latest_version_unless_it_names_its_queries(catalog):
     pair, load = Pair(catalog.lake), connect(catalog, TRINO)
+    for name in pair.names[0], "missing":
+        assert load(name, refusal="session=USER") is None
+    assert load(f"{pair.names[0]}@v1") == 1
+
+
+def test_nothing_ties_the_statements_of_trinos_transaction_together(catalog):
+    """The wrong answer: each statement has its own name, and keeps the tables of earlier ones."""
+    pair, (first, second) = Pair(catalog.lake), (connect(catalog, TRINO, True) for _ in range(2))
     a, b = pair.names
-    first = load(a)
+    assert first(a) == 1
     pair.add()
-    load(b, scans=True)
-    assert load(b) in (first, None)
+    assert (first(b), second(b)) == (1, 2)
 
 
-@pytest.mark.xfail(reason="a reused frame of both tables sends the same", strict=True)
-def test_a_table_that_spark_scans_and_then_describes_is_in_nobodys_way(catalog):
+def test_a_table_that_spark_scans_and_then_describes_refuses_one_load(catalog):
+    """A false error: a reused frame of both tables sends the same."""
     pair, load = Pair(catalog.lake), connect(catalog, SPARK)
     a, b = pair.names
     load(a, scans=True)
     load(a)
     pair.add()
+    assert [load(b), load(b)] == [None, 2]
+
+
+@pytest.mark.parametrize("others", [[False], [True, False, True]], ids=["lost", "another_thread"])
+def test_nothing_tells_that_sparks_reused_frame_has_kept_a_list(catalog, others):
+    """The wrong answer: a frame that kept the list of `a` at version 1 is shown `b` at version 2.
+
+    In one case its report of a scan was lost. In the other, a report does not say which thread
+    scanned. Iceberg's protocol names no query.
+    """
+    pair, load = Pair(catalog.lake), connect(catalog, SPARK)
+    a, b = pair.names
+    assert {load(a, scans=scans) for scans in others} == {1}
+    pair.add()
     assert load(b) == 2
 
 
-@pytest.mark.xfail(reason="a report does not say which thread scanned", strict=True)
-def test_a_reused_frame_is_not_torn_beside_a_thread_that_scans_its_table(catalog):
-    pair, load = Pair(catalog.lake), connect(catalog, SPARK)
-    a, b = pair.names
-    load(a, scans=True)
-    first = load(a)
-    load(a, scans=True)
-    pair.add()
-    assert load(b) in (first, None)
-
-
-@pytest.mark.xfail(reason="one query sends the same", strict=True)
 def test_four_statements_of_sparks_that_scan_nothing_are_not_taken_for_one_query(catalog):
     pair, load = Pair(catalog.lake), connect(catalog, SPARK)
     a, b = pair.names

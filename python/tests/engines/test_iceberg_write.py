@@ -6,7 +6,7 @@ import ledgerline as ll
 import pyarrow as pa
 import pytest
 import requests
-from conftest import SCHEMA, ids, rows
+from conftest import SCHEMA, ids, rows, wait_until
 from pyiceberg.exceptions import (
     BadRequestError,
     NamespaceAlreadyExistsError,
@@ -211,11 +211,25 @@ def test_a_swap_of_names_is_not_called_a_race(catalog):
     assert native.version() == 0
 
 
-def test_appends_are_never_refused(catalog):
-    native = catalog.lake.create_table("t", SCHEMA)
+@pytest.mark.parametrize(
+    "how", [{"key": ["id"]}, {"properties": {"ledgerline.blind-appends": "true"}}]
+)
+def test_appends_are_never_refused(catalog, how):
+    native = catalog.lake.create_table("t", SCHEMA, **how)
     changes = [prepare(catalog, "t", lambda t, n=n: t.append(rows(-n))) for n in range(1, 6)]
     with racing(lambda n: native.append(rows(n))) as done:
         assert [send(catalog, change) for change in changes] == [204] * 5
+    assert ids(native.scan()) == [-5, -4, -3, -2, -1, *done]
+
+
+def test_no_native_append_refuses_an_engines_in_a_table_without_a_key(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    with racing(lambda n: native.append(rows(n))) as done:
+        for n in range(1, 6):
+            change = prepare(catalog, "t", lambda t, n=n: t.append(rows(-n)))
+            before = len(done)
+            wait_until(lambda before=before: len(done) > before)
+            assert send(catalog, change) == 204
     assert ids(native.scan()) == [-5, -4, -3, -2, -1, *done]
 
 

@@ -1,10 +1,9 @@
 """PyIceberg mistakes nulls in its filters and in lists of structs. It is right, or refused."""
 
-import contextlib
-
 import pyarrow as pa
 import pytest
 from conftest import ids
+from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import BadRequestError, RESTError
 
 from engines import by_id
@@ -85,19 +84,32 @@ def test_writes_that_give_their_filter_pass_beside_a_null(catalog):
     assert ids(table.scan()) == [3]
 
 
-@pytest.mark.xfail(reason="PyIceberg does so in any table, its own too", strict=True)
-@pytest.mark.parametrize("where", ["v not in (1, 2)", f"v < {2**40}"])
-def test_a_scan_by_pyiceberg_gives_no_null_that_its_filter_leaves_out(catalog, where):
-    table = filled(catalog, NUMBERS)
-    assert ids(catalog.load("t").scan(row_filter=where)) == ids(table.scan(where=where))
+@pytest.fixture(params=["sqlite", "ledgerline"])
+def anywhere(request, tmp_path):
+    """A table with a null, in PyIceberg's own catalog and in a lake."""
+    if request.param == "ledgerline":
+        catalog = request.getfixturevalue("catalog")
+        filled(catalog, NUMBERS, key=["id"])
+        return catalog.load("t")
+    own = SqlCatalog("own", uri=f"sqlite:///{tmp_path}/own.db", warehouse=tmp_path.as_uri())
+    own.create_namespace("default")
+    table = own.create_table("default.t", NUMBERS.schema)
+    table.append(NUMBERS)
+    return table
 
 
-@pytest.mark.xfail(reason="an upsert sends the same", raises=AssertionError, strict=True)
-def test_an_overwrite_that_keeps_every_key_leaves_no_row_that_it_should_take(catalog):
-    table = filled(catalog, NUMBERS, key=["id"])
-    with contextlib.suppress(BadRequestError):
-        catalog.load("t").overwrite(NUMBERS.slice(0, 1).cast(table.schema), "v = 1 or id = 2")
-        assert ids(table.scan()) == [1, 3]
+@pytest.mark.parametrize(
+    ("where", "wrong"), [("v not in (1, 2)", [2, 3]), (f"v < {2**40}", [1, 2, 3])]
+)
+def test_pyicebergs_scan_gives_a_null_that_its_filter_leaves_out(anywhere, where, wrong):
+    """The row 2 has the null. No filter of a scan reaches a catalog."""
+    assert ids(anywhere.scan(row_filter=where)) == wrong
+
+
+def test_pyicebergs_overwrite_leaves_a_row_that_it_should_take(anywhere):
+    """The row 2 should go. It keeps every key that it takes, so it looks like an upsert."""
+    anywhere.overwrite(NUMBERS.slice(0, 1).cast(anywhere.schema().as_arrow()), "v = 1 or id = 2")
+    assert ids(anywhere.scan()) == [1, 2, 3]
 
 
 def test_an_upsert_by_key_needs_no_filter_beside_a_null(catalog):

@@ -26,9 +26,9 @@ def spark(catalog, meddler, tmp_path, monkeypatch):
 
 def test_a_query_sees_all_of_a_transaction_or_none(spark, catalog, meddler):
     lake = catalog.lake
-    whole.check_each_moment(spark, lake, meddler)
+    whole.check_each_moment(spark, lake, meddler, may_refuse=True)
     whole.check_queries_in_turn(spark, lake)
-    whole.check_beside_a_stream(spark, lake)
+    whole.check_beside_a_stream(spark, lake, may_refuse=True)
 
     orphans = lake.create_table("orphans", SCHEMA)
     for statement in [
@@ -69,8 +69,7 @@ def test_a_query_sees_all_of_a_transaction_or_none(spark, catalog, meddler):
     assert whole.counts(spark, pair.names[1:]) == [2]
 
 
-def test_no_write_is_saved_from_a_table_that_was_held_back(spark, catalog):
-    """Two statements that scan nothing look like the two rounds of one query's loads."""
+def test_statements_that_scan_nothing_hold_no_table_back(spark, catalog):
     merge = """MERGE INTO {} t USING (SELECT 1L id, 'bern' depot, 1D kg) s ON t.id = s.id
                WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"""
     for filled in 0, 1:
@@ -87,12 +86,7 @@ def test_no_write_is_saved_from_a_table_that_was_held_back(spark, catalog):
                 spark.sql(f"SELECT * FROM {name} LIMIT 0")
             while pair.count < 2:
                 pair.add()
-            try:
-                spark.sql(statement.format(b))
-            except EngineError as error:
-                assert "nothing was saved. Run it again" in str(error)
-                assert ids(pair.tables[1].scan()) == [0, 1]
-                spark.sql(statement.format(b))
+            spark.sql(statement.format(b))
             assert ids(pair.tables[1].scan()) == expected, (statement, filled)
 
 

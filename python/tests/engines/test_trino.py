@@ -38,12 +38,7 @@ def values(scan):
     return [list(row.values()) for row in by_id(scan.to_arrow())]
 
 
-@pytest.fixture(params=[NAMED_QUERIES, ONE_TOKEN], ids=["named", "unnamed"])
-def identity(request):
-    return request.param
-
-
-def test_trino(catalog, tmp_path, identity):
+def test_trino(catalog, tmp_path):
     table = catalog.lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
     table.append(rows(*range(10)))
     table.upsert(rows(3, 20))
@@ -51,7 +46,7 @@ def test_trino(catalog, tmp_path, identity):
     table.append(rows(30, 31, depot="bern"))
     table.delete("id in (5, 20, 30)")
     table.rename_column("kg", "weight")
-    with start_trino(catalog, tmp_path, identity) as trino:
+    with start_trino(catalog, tmp_path) as trino:
         assert trino.sql("SELECT * FROM t ORDER BY id") == values(table.scan())
         assert trino.sql("SELECT id FROM t WHERE weight > 85 ORDER BY id") == [[9], [31]]
         assert trino.sql('SELECT * FROM "default@v1".t ORDER BY id') == values(
@@ -84,10 +79,19 @@ def test_a_query_sees_all_of_a_transaction_or_none(catalog, tmp_path):
         whole.check_beside_a_stream(trino, catalog.lake)
 
 
-def test_a_query_with_no_name_is_refused_half_a_transaction(catalog, tmp_path):
-    with whole.meddled(catalog) as meddler, start_trino(catalog, tmp_path, ONE_TOKEN) as trino:
-        whole.check_each_moment(trino, catalog.lake, meddler, may_refuse=True)
-        whole.check_queries_in_turn(trino, catalog.lake)
+def test_a_query_with_no_name_is_refused(catalog, tmp_path):
+    table = catalog.lake.create_table("t", SCHEMA)
+    table.append(rows(1))
+    with start_trino(catalog, tmp_path, ONE_TOKEN) as trino:
+        for statement in (
+            "SELECT * FROM t",
+            "INSERT INTO t (id) VALUES (2)",
+            "CREATE TABLE u (a int)",
+        ):
+            with pytest.raises(EngineError, match="session=USER"):
+                trino.sql(statement)
+        assert trino.sql('SELECT id FROM "default@v1".t') == [[1]]
+    assert (catalog.lake.tables(), table.version()) == (["t"], 1)
 
 
 def test_trino_creates_tables(catalog, tmp_path):
@@ -114,7 +118,7 @@ def test_trino_creates_tables(catalog, tmp_path):
         assert "failed" not in lake.tables()
 
 
-def test_an_insert_of_a_key_that_it_found_free_does_not_double_it(catalog, tmp_path, identity):
+def test_an_insert_of_a_key_that_it_found_free_does_not_double_it(catalog, tmp_path):
     """An upsert of the key comes before the insert's first request, then its second, and so on."""
     requests, turn = [], 0
 
@@ -127,7 +131,7 @@ def test_an_insert_of_a_key_that_it_found_free_does_not_double_it(catalog, tmp_p
 
     with (
         gateway(catalog.url, meddle) as catalog.url,
-        start_trino(catalog, tmp_path, identity) as trino,
+        start_trino(catalog, tmp_path) as trino,
     ):
         for turn in range(1, 5):
             table = catalog.lake.create_table(f"t{turn}", SCHEMA, key=["id"])
@@ -139,7 +143,7 @@ def test_an_insert_of_a_key_that_it_found_free_does_not_double_it(catalog, tmp_p
             assert ids(table.scan()) == [1, 3], requests
 
 
-def test_an_insert_beside_a_change_of_columns_puts_no_value_in_another(catalog, tmp_path, identity):
+def test_an_insert_beside_a_change_of_columns_puts_no_value_in_another(catalog, tmp_path):
     """The change comes before the insert's second request, and then before its third."""
     requests, turn = [], 0
 
@@ -153,7 +157,7 @@ def test_an_insert_beside_a_change_of_columns_puts_no_value_in_another(catalog, 
 
     with (
         gateway(catalog.url, meddle) as catalog.url,
-        start_trino(catalog, tmp_path, identity) as trino,
+        start_trino(catalog, tmp_path) as trino,
     ):
         for turn, expected in (2, []), (3, [{"b": 2, "c": None}]):
             schema = pa.schema({"a": pa.int64(), "b": pa.int64()})

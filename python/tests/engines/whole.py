@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import re
+from datetime import UTC, datetime
 
 from conftest import SCHEMA, rows, wait_until
 from gateway import gateway
@@ -30,13 +31,13 @@ class Pair:
         self.count += 1
 
 
-def query(names):
-    each = [f"(SELECT count(kg + 1) FROM lake.default.{name}) AS {name}" for name in names]
+def query(names, namespace="default"):
+    each = [f"(SELECT count(kg + 1) FROM lake.{namespace}.{name}) AS {name}" for name in names]
     return f"SELECT {', '.join(each)}"
 
 
-def counts(engine, names):
-    [row] = engine.sql(query(names))
+def counts(engine, names, namespace="default"):
+    [row] = engine.sql(query(names, namespace))
     return list(row.values()) if isinstance(row, dict) else row
 
 
@@ -97,11 +98,17 @@ def check_queries_in_turn(engine, lake):
             assert counts(engine, [name]) >= [acknowledged]
 
 
-def check_beside_a_stream(engine, lake):
-    """Spark may be refused if one table is as its last query found it, and the other is not."""
+def check_beside_a_stream(engine, lake, may_refuse=False):
     pair = Pair(lake)
     with racing(pair.add):
         for _ in range(5):
             wait_until(lambda before=pair.count: pair.count > before + 1)
-            acknowledged, (a, b) = pair.count, counts(engine, pair.names)
+            try:
+                acknowledged, (a, b) = pair.count, counts(engine, pair.names)
+                assert a == b >= acknowledged
+            except EngineError as error:
+                assert may_refuse and re.search(REFUSAL, str(error))
+        if may_refuse:
+            acknowledged, now = pair.count, f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
+            a, b = counts(engine, pair.names, f"`default@{now}`")
             assert a == b >= acknowledged

@@ -9,9 +9,9 @@ use ledgerline_data::evolve;
 use ledgerline_format::{IdSet, Mark};
 
 use super::history::{Operation, Span};
+use crate::properties::INCREMENTAL_COMMITS;
 
-/// The table property that says how many commits a load reads at most, to find their appends.
-const MOST_COMMITS: &str = "ledgerline.incremental-commits";
+/// How many commits a load reads at most, to find their appends, unless the table sets another limit.
 const USUAL_MOST_COMMITS: u64 = 10_000;
 
 /// Whether a history that is made anew would go back to the table's creation, with no raised limit.
@@ -20,7 +20,7 @@ pub fn is_young(view: &TableView) -> bool {
 }
 
 fn most_commits(view: &TableView) -> u64 {
-    let set = view.definition().properties.get(MOST_COMMITS);
+    let set = view.definition().properties.get(INCREMENTAL_COMMITS);
     set.and_then(|it| it.parse().ok()).unwrap_or(USUAL_MOST_COMMITS)
 }
 

@@ -1,8 +1,5 @@
 //! Iceberg's table metadata, and where a table's things lie. No I/O.
 
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
-
 use ledgerline::{Definition, Lake, TableId, Time, Version};
 use ledgerline_format::layout;
 use serde_json::{Value, json};
@@ -15,17 +12,13 @@ use crate::schema::Schema;
 /// A list that does not exist. It is not in the bucket, since Spark leaves the name out of a 404.
 const UNKNOWN_APPENDS: &str = "/these-appends-are-unknown-so-start-from-a-later-snapshot";
 const LOST_PLACE: &str = "/this-place-is-forgotten-so-start-a-new-stream";
-const CLOCK_AHEAD: &str =
-    "/duckdb-s-clock-is-ahead-of-the-lake-s-so-set-it-or-name-a-version-after-an-at-sign";
-const CLOCK_BEHIND: &str = "/duckdb-s-clock-is-behind-or-it-began-long-ago-so-set-it-begin-again-or-put-the-time-in-the-name";
 pub const NULL_LISTS: &str = "/this-table-now-has-null-lists-that-pyiceberg-would-read-as-empty";
-const SIGNPOST: i64 = i64::MAX;
+pub const SIGNPOST: i64 = i64::MAX;
 /// The id of a twin of version 0.
 const FIRST_TWIN: u64 = SIGNPOST.cast_unsigned() - 1;
-/// Between the ids of versions and those of twins, and no other snapshot's.
-const LATE_SIGNPOST: u64 = (1 << 62) - 1;
-const EARLY_SIGNPOST: u64 = LATE_SIGNPOST - 1;
-const YEAR_9999_MS: i64 = 253_370_764_800_000;
+/// Engines are shown one partition spec, which has no fields.
+pub const SPEC_ID: i64 = 0;
+pub const LAST_PARTITION_ID: i64 = 999;
 const UUID_PREFIX: &str = "4c44474c-0000-8000-8000-";
 
 /// Its low 48 bits end the UUID, and the rest follow `LDGL` at its start.
@@ -51,106 +44,13 @@ pub fn any_location(lake: &Lake) -> String {
     format!("{}chosen-by-the-catalog", lake.uri())
 }
 
-/// A version that DuckDB is to read if its transaction began at this time, or before a later twin's.
-pub struct Twin {
-    pub version: Version,
-    pub since: Time,
-    pub list_key: String,
+pub fn id_of_twin(version: Version) -> SnapshotId {
+    FIRST_TWIN - version
 }
 
 /// The version that a snapshot shows. The ids of twins count down from the signpost's.
 pub fn version_shown(snapshot: Version) -> Version {
     FIRST_TWIN.checked_sub(snapshot).map_or(snapshot, |version| version.min(snapshot))
-}
-
-/// Logs [twins](super::twins), given newest first, before the current snapshot.
-///
-/// A twin's own time is in the far future, which makes DuckDB refuse it to a query that names a
-/// time. Other engines would not, and must not see it.
-///
-/// For any time after `closed`, it logs a snapshot that cannot be read.
-pub fn backdate(
-    metadata: &mut Value,
-    lake: &Lake,
-    twins: &[Twin],
-    closed: Option<Time>,
-) -> Option<()> {
-    let late = json!({
-        "snapshot-id": LATE_SIGNPOST,
-        "sequence-number": 0,
-        "timestamp-ms": 0,
-        "schema-id": metadata["current-schema-id"],
-        "manifest-list": CLOCK_AHEAD,
-        "summary": {"operation": "append"},
-    });
-    if metadata["snapshot-log"].is_null() {
-        // Version 0 has no snapshot. Its twin stands for all earlier times.
-        let (mut twin, list) = (late.clone(), format!("{}{}", lake.uri(), twins.first()?.list_key));
-        (twin["snapshot-id"], twin["manifest-list"]) = (FIRST_TWIN.into(), list.into());
-        metadata["snapshots"] = json!([twin]);
-        metadata["snapshot-log"] = json!([{"snapshot-id": FIRST_TWIN, "timestamp-ms": 0}]);
-    } else {
-        add_twins(metadata, lake, twins)?;
-    }
-    let from = closed?.0 / 1000 + 1;
-    let log = metadata["snapshot-log"].as_array_mut()?;
-    log.retain(|entry| entry["timestamp-ms"].as_i64() < Some(from));
-    log.push(json!({"snapshot-id": LATE_SIGNPOST, "timestamp-ms": from}));
-    metadata["snapshots"].as_array_mut()?.insert(0, late);
-    Some(())
-}
-
-fn add_twins(metadata: &mut Value, lake: &Lake, twins: &[Twin]) -> Option<()> {
-    let current = metadata["snapshots"].as_array()?.last()?.clone();
-    let mut until = metadata["snapshot-log"].as_array()?.last()?["timestamp-ms"].as_i64()?;
-    for Twin { version, since, list_key } in twins {
-        let (id, since) = (FIRST_TWIN - version, (since.0 / 1000).max(1));
-        // Of two in one millisecond, only the newer is ever meant.
-        if since >= until {
-            continue;
-        }
-        until = since;
-        let mut twin = current.clone();
-        (twin["snapshot-id"], twin["timestamp-ms"]) = (id.into(), YEAR_9999_MS.into());
-        twin["manifest-list"] = format!("{}{list_key}", lake.uri()).into();
-        twin["summary"] = json!({"operation": "append"});
-        let entry = json!({"snapshot-id": id, "timestamp-ms": since});
-        metadata["snapshot-log"].as_array_mut()?.insert(1, entry);
-        metadata["snapshots"].as_array_mut()?.insert(1, twin);
-    }
-    Some(())
-}
-
-/// Before the time of the newest twin, logs a snapshot that cannot be read for all but these moments.
-pub fn withhold_old_twins(
-    metadata: &mut Value,
-    twins: &[Twin],
-    moments: &[RangeInclusive<Time>],
-) -> Option<()> {
-    let [newest, _, ..] = twins else { return None };
-    let moments =
-        Vec::from_iter(moments.iter().map(|it| it.start().0 / 1000..it.end().0 / 1000 + 1));
-    let log = metadata["snapshot-log"].as_array_mut()?;
-    let entry = |it: &Value| it["timestamp-ms"].as_i64().zip(it["snapshot-id"].as_u64());
-    let old = Vec::from_iter(log.iter().filter_map(entry));
-    let ends = moments.iter().flat_map(|it| [it.start, it.end]);
-    let until = newest.since.0 / 1000;
-    let times = BTreeSet::from_iter(old.iter().map(|it| it.0).chain(ends.filter(|it| *it < until)));
-    log.clear();
-    for time in times {
-        let (_, id) = *old.iter().rfind(|it| it.0 <= time)?;
-        let stays = id == SIGNPOST.cast_unsigned()
-            || time >= until
-            || moments.iter().any(|it| it.contains(&time));
-        log.push(
-            json!({"snapshot-id": if stays { id } else { EARLY_SIGNPOST }, "timestamp-ms": time}),
-        );
-    }
-    let snapshots = metadata["snapshots"].as_array_mut()?;
-    let mut early = snapshots.first()?.clone();
-    (early["snapshot-id"], early["manifest-list"]) = (EARLY_SIGNPOST.into(), CLOCK_BEHIND.into());
-    snapshots.insert(0, early);
-    Some(())
 }
 
 /// Makes some snapshots unreadable, by the name of a list that says why.
@@ -195,7 +95,7 @@ impl Metadata<'_> {
     /// What an engine finds for any time before the current snapshot's. It cannot be read, and its
     /// name says what to do. The history has gaps, so an answer from it could be the wrong version,
     /// and DuckDB takes no answer to mean no rows.
-    fn signpost(&self) -> Value {
+    pub fn signpost(&self) -> Value {
         let folder = layout::cache(self.table, self.day);
         json!({
             "snapshot-id": SIGNPOST,
@@ -248,9 +148,9 @@ impl Metadata<'_> {
             "last-column-id": self.definition.next_column - 1,
             "schemas": schemas,
             "current-schema-id": self.definition.revision,
-            "partition-specs": [{"spec-id": 0, "fields": []}],
-            "default-spec-id": 0,
-            "last-partition-id": 999,
+            "partition-specs": [{"spec-id": SPEC_ID, "fields": []}],
+            "default-spec-id": SPEC_ID,
+            "last-partition-id": LAST_PARTITION_ID,
             "sort-orders": orders,
             "default-sort-order-id": order.id(),
             "properties": self.properties(),

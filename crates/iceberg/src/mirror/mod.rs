@@ -126,16 +126,43 @@ impl Served {
 
     /// Java keeps the metadata that it has if a load names the same file, and would miss new places.
     async fn copy_of_metadata(&self, effect: u64) -> Result<String> {
-        let (objects, original) =
-            (self.view.table().lake().logs().objects(), &self.mirror.metadata_key);
-        let stem = original.trim_end_matches("metadata.json");
+        let stem = self.mirror.metadata_key.trim_end_matches("metadata.json");
         let key = format!("{stem}{effect:016x}.metadata.json");
-        if objects.get(&key, Some(0..1), Hedging::Normal).await?.is_none()
-            && let Some(found) = objects.get(original, None, Hedging::Normal).await?
+        self.copy_metadata_to(&key).await.map(|()| key)
+    }
+
+    /// ClickHouse reads the metadata from its file, and only finds one within the table's location.
+    pub async fn move_into_its_location(&self, response: &mut Value) -> Result<()> {
+        let name = self.mirror.metadata_key.rsplit('/').next().unwrap_or_default();
+        let home = layout::home(self.view.table().id().into());
+        let key = format!("{home}/{}metadata/{name}", layout::FOREIGN);
+        self.copy_metadata_to(&key).await?;
+        response["metadata-location"] = format!("{}{key}", self.mirror.lake_uri).into();
+        Ok(())
+    }
+
+    async fn copy_metadata_to(&self, key: &str) -> Result<()> {
+        let objects = self.view.table().lake().logs().objects();
+        if objects.get(key, Some(0..1), Hedging::Normal).await?.is_none()
+            && let Some(found) =
+                objects.get(&self.mirror.metadata_key, None, Hedging::Normal).await?
         {
-            objects.put(&key, found.bytes, Hedging::Normal).await?;
+            objects.put(key, found.bytes, Hedging::Normal).await?;
         }
-        Ok(key)
+        Ok(())
+    }
+
+    /// Puts other metadata in the cache, and gives its URI.
+    pub async fn store(&self, metadata: &Value) -> Result<String> {
+        let (table, objects) = (self.view.table(), self.view.table().lake().logs().objects());
+        let (folder, unique) = (layout::cache(table.id(), self.mirror.day), objects.env().random());
+        let key = format!("{folder}{unique:016x}.metadata.json");
+        objects.put(&key, metadata.to_string().into(), Hedging::Normal).await?;
+        Ok(format!("{}{key}", self.mirror.lake_uri))
+    }
+
+    pub fn metadata(&self) -> Metadata<'_> {
+        metadata_of(&self.view, self.mirror.day)
     }
 
     /// The answer to any other request.
@@ -144,7 +171,7 @@ impl Served {
     }
 
     fn render(&self, library: Library, places: &Places) -> Value {
-        let Mirror { lake_uri, metadata_key, schemas, history, day, bait, .. } = &*self.mirror;
+        let Mirror { lake_uri, metadata_key, schemas, history, bait, .. } = &*self.mirror;
         let (mut history, lost) = match library {
             Library::Java => places.show(&self.view, history),
             Library::PyIceberg => (history::without_narrow(history), Vec::new()),
@@ -154,7 +181,7 @@ impl Served {
         if let Some(((_, list_key), current)) = bait.zip(history.last_mut()) {
             current.list_key = Some(list_key.clone());
         }
-        let mut metadata = metadata_of(&self.view, *day);
+        let mut metadata = self.metadata();
         if library == Library::Java {
             let now = metadata.lake.logs().objects().now_or_later();
             metadata.time = metadata.time.min(now + MOST_LOGGED_AHEAD);

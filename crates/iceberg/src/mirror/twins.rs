@@ -1,6 +1,6 @@
-//! What DuckDB is shown of the hour before a version.
+//! What DuckDB is shown of the last hour.
 //!
-//! DuckDB reads the snapshot that the log gives for the moment when its transaction began, and does
+//! DuckDB reads the snapshot that a log gives for the moment when its transaction began, and does
 //! not say when that was. So *twins* of snapshots are logged for earlier times. A twin may be newer
 //! than its time, but never by a transaction of several tables. That has one time in all its tables,
 //! so DuckDB sees all of it or none. For a time with no twin it finds the signpost, and fails.
@@ -23,12 +23,11 @@ use ledgerline::{Error, TableId, TableView, Target, Time, Version};
 use ledgerline_format::{Action, Commit, Mark};
 
 use super::build::{self, Lineage};
-use super::metadata::Twin;
 use super::{Mirrors, Served};
 use crate::failure::{Failure, Result};
 use crate::session::Session;
 
-const LONGEST_TRANSACTION: Duration = Duration::from_hours(1);
+pub const LONGEST_TRANSACTION: Duration = Duration::from_hours(1);
 /// A load looks no further back than this for transactions.
 const MOST_COMMITS: u64 = 10_000;
 /// The version before a transaction gets a twin if it is among this many, or is this recent.
@@ -41,6 +40,25 @@ const SKEW: Duration = Duration::from_secs(4);
 const LEAD_ALLOWED: Duration = Duration::from_millis(100);
 /// Loads of different tables that are this close may be one query's.
 const LONGEST_LOAD: Duration = Duration::from_secs(2);
+
+/// A version that DuckDB is to read if its transaction began at this time, or before a later twin's.
+#[derive(PartialEq)]
+pub struct Twin {
+    pub version: Version,
+    pub since: Time,
+    pub list_key: String,
+}
+
+pub struct Twins {
+    /// Newest first.
+    pub all: Vec<Twin>,
+    /// Those for which any but the first may be shown.
+    pub moments: Vec<RangeInclusive<Time>>,
+    /// None is shown for a later time.
+    pub closed: Option<Time>,
+    /// Whether the table may have had a transaction of several tables since DuckDB connected.
+    pub may_have_new_transactions: bool,
+}
 
 /// A table's latest transactions of several tables, as far as this server has looked.
 #[derive(Clone, Debug, Default)]
@@ -85,28 +103,34 @@ pub async fn without_queue(view: TableView) -> Result<TableView> {
 
 impl Served {
     /// The one twin of a version that was asked for by name, and so is right for any time.
-    pub fn only_twin(&self) -> Twin {
-        let since = self.view.timestamp() - LONGEST_TRANSACTION;
+    pub fn only_twin(&self) -> Twins {
+        Twins {
+            all: vec![self.twin(self.view.timestamp() - LONGEST_TRANSACTION)],
+            moments: Vec::new(),
+            closed: None,
+            may_have_new_transactions: false,
+        }
+    }
+
+    fn twin(&self, since: Time) -> Twin {
         Twin { version: self.version(), since, list_key: self.mirror.list_key.clone() }
     }
 }
 
 impl Mirrors {
-    /// The twins of the latest version, newest first, for a request that came at `asked`.
-    /// It also gives the moments for which any but the first may be shown.
+    /// The twins of the latest version. `load` runs from its request to the time that it has closed.
     pub async fn twins(
         &self,
         served: &Served,
-        asked: Time,
+        load: RangeInclusive<Time>,
         connected: Time,
         earlier: &Session,
-    ) -> Result<(Vec<Twin>, Vec<RangeInclusive<Time>>)> {
-        let (view, day) = (&served.view, served.mirror.day);
+    ) -> Result<Twins> {
+        let ((asked, closed), view, day) = (load.into_inner(), &served.view, served.mirror.day);
         let known = self.transactions.lock().get(&view.table().id()).cloned();
         let mut known = known.unwrap_or_default().through(view).await?;
         known.lists.retain(|_, (made, _)| *made == day);
-        let mut twins = vec![served.only_twin()];
-        let earliest = twins[0].since.max(known.since);
+        let earliest = (asked - LONGEST_TRANSACTION).max(known.since).min(view.timestamp());
 
         let marks = known.marks.iter().rev().filter(|mark| mark.version <= view.version());
         let marks =
@@ -126,7 +150,7 @@ impl Mirrors {
         });
         let mut lists = try_join_all(Vec::from_iter(lists)).await?.into_iter();
 
-        twins[0].since = marks.first().map_or(earliest, |mark| mark.time);
+        let mut twins = vec![served.twin(marks.first().map_or(earliest, |mark| mark.time))];
         for (count, mark) in marks.iter().enumerate() {
             let Some(list_key) = lists.next().flatten() else { break };
             known.lists.insert(mark.version, (day, list_key.clone()));
@@ -148,8 +172,10 @@ impl Mirrors {
         let moments =
             loads.map(|(began, load)| began.max(connected - LEAD_ALLOWED)..=load + LEAD_ALLOWED);
         let moments = moments.collect();
+        let last = known.marks.last().map_or(known.since, |mark| mark.time);
         self.transactions.lock().put(view.table().id(), known);
-        Ok((twins, moments))
+        let may_have_new_transactions = last > connected;
+        Ok(Twins { all: twins, moments, closed: Some(closed), may_have_new_transactions })
     }
 
     /// The time of a table's last transaction with each other table, if that is among its recent ones.

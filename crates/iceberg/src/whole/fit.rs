@@ -1,28 +1,23 @@
 //! Showing a table as it was before the transactions that its query's other tables lack.
 
 use std::pin::pin;
-use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use itertools::Itertools;
 use ledgerline::{Error, Table, TableId, TableView, Target, Time, Version};
 
 use crate::Catalog;
 use crate::client::Client;
 use crate::failure::{Failure, Result, invalid};
 use crate::mirror::{Served, twins};
-use crate::session::{Opening, Session};
-
-/// Spark's two loads of a table are taken for one query's only if they are this close.
-const LONGEST_ANALYSIS: Duration = Duration::from_secs(30);
+use crate::session::Opening;
 
 impl Catalog {
     /// For a query that has a name.
     pub async fn fit_to_query(&self, query: u64, latest: Served) -> Result<Served> {
         let mut fellows = Vec::from(self.session(query).await?.openings);
         fellows.retain(|it| it.table != latest.view().table().id());
-        self.fit(&latest, &fellows, &fellows).await?.ok_or_else(|| {
+        self.fit(&latest, &fellows).await?.ok_or_else(|| {
             invalid(format!(
                 "this query might see a transaction in {:?} and not in another table. Run it again, \
                  or put a time or a pin after an @ in the namespace",
@@ -31,27 +26,9 @@ impl Catalog {
         })
     }
 
-    /// Spark opens a query's tables as it analyses it, and all of them again before it reads. The
-    /// second load of a table need only be as new as the first.
-    pub async fn fit_to_round(&self, client: u64, latest: Served, asked: Time) -> Result<Served> {
-        let (table, session) = (latest.view().table().id(), self.session(client).await?);
-        let Some((first, fellows)) = second_round(&session, table, asked) else {
-            return Ok(latest);
-        };
-        let others = session.openings.iter().rev().filter(|it| it.table != table);
-        let others = Vec::from_iter(others.unique_by(|it| it.table).copied());
-        let fitted = self.fit(&latest, &fellows, &others).await?;
-        Ok(fitted.filter(|served| served.version() >= first).unwrap_or(latest))
-    }
-
     /// The newest version with no transaction that a fellow lacks. None if that would lack one which
-    /// one of `others` has.
-    async fn fit(
-        &self,
-        latest: &Served,
-        fellows: &[Opening],
-        others: &[Opening],
-    ) -> Result<Option<Served>> {
+    /// a fellow has.
+    async fn fit(&self, latest: &Served, fellows: &[Opening]) -> Result<Option<Served>> {
         let table = latest.view().table();
         let fit = async {
             let missed = fellows.iter().map(|fellow| self.first_missed(*fellow, table.id()));
@@ -63,7 +40,7 @@ impl Catalog {
             if before.table().id() != table.id() {
                 return Ok(None);
             }
-            for other in others {
+            for other in fellows {
                 let left_out = first_shared(latest.view(), before.version(), other.table).await?;
                 if left_out.is_some_and(|time| time <= other.time) {
                     return Ok(None);
@@ -94,8 +71,8 @@ impl Catalog {
     }
 }
 
-/// Refuses a write through a handle that was held back. Spark loads a write's target only once, so
-/// that version may lack what was saved before the statement began.
+/// Refuses a write through a handle that was held back, as that version may lack what was saved
+/// before the statement began.
 pub fn check_not_held_back(table: &Table, client: Option<Client>) -> Result<()> {
     match client.and_then(|client| client.handle).is_some_and(|handle| handle.is_held_back) {
         false => Ok(()),
@@ -104,19 +81,6 @@ pub fn check_not_held_back(table: &Table, client: Option<Client>) -> Result<()> 
             table.name()
         ))),
     }
-}
-
-/// If a load may be its table's second: the version of the first, and the other tables' second loads.
-fn second_round(session: &Session, table: TableId, asked: Time) -> Option<(Version, Vec<Opening>)> {
-    let may_be_first = |it: &Opening| it.may_be_first && it.asked > asked - LONGEST_ANALYSIS;
-    let first =
-        session.openings.iter().rfind(|it| it.table == table).filter(|it| may_be_first(it))?;
-    let is_second = |later: &&Opening| {
-        let earlier =
-            session.openings.iter().rfind(|it| it.table == later.table && it.number < later.number);
-        later.number > first.number && earlier.is_some_and(may_be_first)
-    };
-    Some((first.version, session.openings.iter().filter(is_second).copied().collect()))
 }
 
 /// The time of the first transaction with another table that a view has after a version.

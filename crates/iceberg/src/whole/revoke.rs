@@ -4,8 +4,8 @@
 //! tables are open. To revoke the version, the catalog puts there a list that cannot be read. A
 //! query that has ended, or that opens the table again, never notices.
 //!
-//! That would not stop a handle which has read the list before, and it would stop Trino's inserts.
-//! For those the later load is refused, if the earlier has had no scan reported.
+//! That would not stop a handle which has read the list before. For that the later load is refused,
+//! if the earlier has had no scan reported.
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ use crate::session::{Event, Opening, Session};
 
 const REVOKED: &str = "/this-query-might-see-a-transaction-in-one-table-and-not-in-another-so-run-it-\
                        again-or-put-a-time-or-a-pin-after-an-at-sign-in-the-namespace";
-/// Trino gives up on a query that it has been planning for this long.
+/// An opening that has had no scan for this long refuses no load.
 const LONGEST_PLANNING: Duration = Duration::from_mins(10);
 /// A load waits until an opening is this old, in case another query is about to scan it.
 const USUAL_PLANNING: Duration = Duration::from_secs(2);
@@ -89,7 +89,7 @@ impl Catalog {
                 let is_last =
                     session.openings.iter().rfind(|last| last.table == it.table) == Some(it);
                 let is_young = it.asked > objects.now() - USUAL_PLANNING;
-                it.is_pending && (is_last && is_young || cannot_revoke(client, it))
+                it.is_pending && (is_last && is_young || cannot_revoke(it))
             };
             if !stale(&session).iter().any(is_awaited) {
                 break;
@@ -98,16 +98,14 @@ impl Catalog {
             session = self.session(client.id).await?;
         }
         let stale = stale(&session);
-        if !client.is_trino {
-            let keys = Vec::from_iter(stale.iter().map(|it| list_key(client, it)).unique());
-            let list = unreadable_list(REVOKED);
-            try_join_all(Vec::from_iter(
-                keys.iter().map(|key| objects.put(key, list.clone().into(), Hedging::Normal)),
-            ))
-            .await?;
-        }
+        let keys = Vec::from_iter(stale.iter().map(|it| list_key(client, it)).unique());
+        let list = unreadable_list(REVOKED);
+        try_join_all(Vec::from_iter(
+            keys.iter().map(|key| objects.put(key, list.clone().into(), Hedging::Normal)),
+        ))
+        .await?;
         let is_torn = stale.iter().any(|it| {
-            it.is_pending && cannot_revoke(client, it) && it.asked > own.asked - LONGEST_PLANNING
+            it.is_pending && cannot_revoke(it) && it.asked > own.asked - LONGEST_PLANNING
         });
         // A refused query is taken to be the one that had them, or it could never be run again.
         let events = stale.iter().map(|it| Event::Revoked(it.handle));
@@ -116,8 +114,8 @@ impl Catalog {
         match is_torn {
             false => Ok(()),
             true => Err(invalid(format!(
-                "this query might see a transaction in {:?} and not in another table. Run it again. \
-                 Trino is spared this by iceberg.rest-catalog.session=USER",
+                "this query might see a transaction in {:?} and not in another table. Run it again, \
+                 or put a time or a pin after an @ in the namespace",
                 view.table().name()
             ))),
         }
@@ -125,8 +123,8 @@ impl Catalog {
 }
 
 /// If a table is as it was, Spark goes on with the handle that a frame had, and so with its list.
-fn cannot_revoke(client: Client, opening: &Opening) -> bool {
-    client.is_trino || opening.scanned_after.is_some()
+fn cannot_revoke(opening: &Opening) -> bool {
+    opening.scanned_after.is_some()
 }
 
 fn list_key(client: Client, Opening { table, version, time, day, .. }: &Opening) -> String {

@@ -12,7 +12,7 @@ use super::protocol::{PartitionField, Spec};
 use super::wish::Wish;
 use crate::failure::{Result, unsupported};
 use crate::notes::{SortOrder, keep_comments};
-use crate::properties::{self, PARTITION_BY, PARTITION_SEPARATOR, Properties};
+use crate::properties::{self, FORMAT_VERSION, PARTITION_BY, PARTITION_SEPARATOR, Properties};
 use crate::schema::{Column, Kind, Schema};
 
 /// A new table's definition. Its field ids are our own, and the engine adopts them.
@@ -23,9 +23,7 @@ pub fn create(
     given: &Properties,
 ) -> Result<Definition> {
     let mut properties = given.clone();
-    if properties.remove("format-version").is_some_and(|version| version != "2") {
-        return Err(unsupported("the format version is always 2"));
-    }
+    properties.remove(FORMAT_VERSION);
     let named = given.get(PARTITION_BY).into_iter().flat_map(|by| by.split(PARTITION_SEPARATOR));
     let specified = spec.iter().flat_map(|spec| &spec.fields).map(|by| partition(schema, by));
     let partition_by = named.map(|by| Ok(by.to_owned())).chain(specified).collect::<Result<_>>()?;
@@ -55,9 +53,10 @@ fn partition(schema: &Schema, field: &PartitionField) -> Result<String> {
 
 /// The next revision, if the wish changes the schema, the order or the properties.
 pub fn revise(now: &Definition, wish: &Wish, shown: &Properties) -> Result<Option<Definition>> {
-    properties::check(&wish.set, shown)?;
+    properties::check(&wish.set, shown, wish.schema.is_some())?;
     let mut next = Definition { revision: now.revision + 1, ..now.clone() };
-    let stored = wish.set.iter().filter(|(key, _)| !properties::is_derived(key));
+    let stored =
+        wish.set.iter().filter(|(key, _)| !properties::is_derived(key) && *key != FORMAT_VERSION);
     next.properties.extend(stored.map(|(key, value)| (key.clone(), value.clone())));
     next.properties.retain(|key, _| !wish.unset.contains(key));
     if let Some(wanted) = &wish.schema {

@@ -7,12 +7,12 @@ mod files;
 mod insert;
 mod intent;
 mod keyless;
-mod likely_keys;
 mod nulls;
 mod plan;
 pub mod protocol;
 mod range;
 mod repeat;
+mod required;
 mod rewrite;
 mod save;
 mod seen;
@@ -33,10 +33,11 @@ use self::adopt::{Adopted, Upload};
 use self::files::Folder;
 use self::insert::Insert;
 use self::intent::{Intent, MERGE_INSERTS};
-use self::keyless::{Doubt, Evidence};
+use self::keyless::Doubt;
 use self::nulls::Deletion;
 use self::protocol::{CommitTable, CreateTable, Requirement};
 use self::repeat::Identity;
+use self::required::Required;
 use self::seen::Seen;
 use self::summary::REPLACES;
 use self::wish::Wish;
@@ -61,29 +62,58 @@ struct Prepared {
     uploads: Vec<Upload>,
     insert: Option<Insert>,
     doubt: Option<Doubt>,
+    required: Option<Required>,
 }
 
 impl Prepared {
     fn new(table: &Table, change: Change, basis: Option<Basis>, uploads: Vec<Upload>) -> Self {
-        let (name, change) = (table.name().to_owned(), Some(Arc::new(change)));
+        let mut prepared = Self { uploads, ..Self::unchanged(table, basis) };
+        prepared.edit.change = Some(Arc::new(change));
+        prepared
+    }
+
+    fn unchanged(table: &Table, basis: Option<Basis>) -> Self {
         Self {
-            edit: Edit { table: table.id(), name, change, basis },
-            uploads,
+            edit: Edit { table: table.id(), name: table.name().to_owned(), change: None, basis },
+            uploads: Vec::new(),
             insert: None,
             doubt: None,
+            required: None,
         }
+    }
+
+    fn needs_a_look(&self) -> bool {
+        self.doubt.is_some() || self.required.is_some()
+    }
+
+    /// Checks what the log cannot. It counts only if it is made once the commit has its place.
+    async fn look(&self) -> ledgerline::Result<()> {
+        OptionFuture::from(self.required.as_ref().map(Required::look)).await.transpose()?;
+        OptionFuture::from(self.doubt.as_ref().map(Doubt::look)).await.transpose().map(drop)
+    }
+
+    /// What the engine is told, if a look has failed.
+    fn refusal(&self) -> Option<Failure> {
+        let unmet = self.required.as_ref().and_then(Required::refusal);
+        unmet.or_else(|| self.doubt.as_ref()?.refusal())
     }
 
     /// It depends on `basis` only if it has keys, or may have read rows.
     async fn append(
-        table: &Table,
+        now: &TableView,
         change: Change,
         basis: Basis,
-        insert: Option<Insert>,
+        (insert, doubt): (Option<Insert>, Option<Doubt>),
         uploads: Vec<Upload>,
     ) -> Result<Self> {
+        let table = now.table();
         let Some(insert) = insert else {
-            return Ok(Self::new(table, change, basis.read.is_some().then_some(basis), uploads));
+            let basis = match basis.read {
+                Some(_) => Some(basis),
+                // With a basis, the log marks it as a rival of other engines' new rows.
+                None => doubt.is_some().then(|| Basis { version: now.version(), ..basis }),
+            };
+            return Ok(Self { doubt, ..Self::new(table, change, basis, uploads) });
         };
         let change = insert.claim(change).await?;
         let insert = basis.read.is_none().then_some(insert);
@@ -123,13 +153,6 @@ impl Catalog {
         if request.location.is_some_and(|at| !at.starts_with(&metadata::any_location(&self.lake))) {
             return Err(unsupported("the catalog decides a table's location"));
         }
-        // DuckDB sends the tables of a transaction one by one if it has staged any.
-        if request.stage_create && library == Library::DuckDb {
-            return Err(unsupported(
-                "DuckDB would save this transaction table by table, and so perhaps in part: attach \
-                 the lake with STAGE_CREATE_TABLES false",
-            ));
-        }
         let (lake, objects) = (&self.lake, self.lake.logs().objects());
         let (spec, order) = (request.partition_spec.as_ref(), request.write_order.as_ref());
         let definition = define::create(&request.schema, spec, order, &request.properties)?;
@@ -143,7 +166,7 @@ impl Catalog {
         let time = objects.now();
         let day = layout::cache_day(time);
         let metadata = Metadata { lake, table, definition: &definition, version: 0, time, day };
-        properties::check(&request.properties, &metadata.properties())?;
+        properties::check(&request.properties, &metadata.properties(), true)?;
         if request.stage_create {
             return Ok(json!({"metadata": metadata.render(&[Schema::of(&definition)?], &[])}));
         }
@@ -161,6 +184,7 @@ impl Catalog {
         let identity = Identity::of(&self.lake, &request);
         let commit = async {
             if request.requirements.iter().any(|r| matches!(r, Requirement::AssertCreate)) {
+                required::check_of_no_table(&request.requirements)?;
                 return self.finish_creating(name, Wish::new(request.updates)?, sender.0).await;
             }
             let table = self.lake.table(name).await?;
@@ -196,7 +220,7 @@ impl Catalog {
         let (lake, time) = (&self.lake, self.lake.logs().objects().now());
         let day = layout::cache_day(time);
         let metadata = Metadata { lake, table: id, definition: &definition, version: 0, time, day };
-        properties::check(&wish.set, &metadata.properties())?;
+        properties::check(&wish.set, &metadata.properties(), true)?;
         let folder = Folder { lake, table: id };
         let shape = Shape::new(Arc::new(definition.clone()));
         let uploads = folder.uploads(&shape, &folder.edit(&wish.snapshots).await?).await?;
@@ -213,7 +237,7 @@ impl Catalog {
         }
     }
 
-    /// None if the request changes nothing.
+    /// None if the request neither changes nor requires anything.
     async fn edit(
         &self,
         table: &Table,
@@ -222,7 +246,7 @@ impl Catalog {
     ) -> Result<Option<Prepared>> {
         let (mut wish, now) = (Wish::new(request.updates)?, table.view(Target::Latest).await?);
         let earlier = wish.earlier_revision(&request.requirements)?;
-        wish::check(&request.requirements, table.id(), now.definition())?;
+        let required = Required::check(request.requirements, &wish, &now)?;
         if let Some(revision) = earlier {
             wish.schema = Some(self.mirrors.latest(&now).await?.schema(revision)?);
         }
@@ -230,10 +254,23 @@ impl Catalog {
         let day = layout::cache_day(self.lake.logs().objects().now());
         let shown = metadata_of(&now, day).properties();
         let definition = define::revise(now.definition(), &wish, &shown)?.map(Arc::new);
-        if wish.snapshots.is_empty() {
-            return Ok(alter(table, definition));
-        }
-        self.change_rows(&now, &wish, definition, sender).await
+        let prepared = match wish.snapshots.is_empty() {
+            true => alter(table, definition),
+            false => self.change_rows(&now, &wish, definition, sender).await?,
+        };
+        Ok(match prepared {
+            // The log judges a change against every later definition.
+            Some(prepared) if !required.fixes_the_version() => Some(prepared),
+            Some(prepared) => Some(Prepared { required: Some(required), ..prepared }),
+            None if required.is_empty() => None,
+            None => {
+                let basis = Basis { version: now.version(), read: None, seen: None };
+                Some(Prepared {
+                    required: Some(required),
+                    ..Prepared::unchanged(table, Some(basis))
+                })
+            }
+        })
     }
 
     /// An append depends on nothing but its keys. Anything else depends on what its engine saw.
@@ -267,11 +304,9 @@ impl Catalog {
         let insert = Insert::of(now, &change, claims.clone());
         // Its query may have found by either version that its keys were free.
         let version = planned.map_or(seen.basis, |planned| planned.min(seen.basis));
-        let evidence = match Doubt::arises_in(now) && change.token.is_none() {
-            true => self.evidence(wish, &intent, &uploads, client).await?,
-            false => None,
-        };
-        let doubt = evidence.map(|evidence| Doubt::of(now, version, evidence));
+        let is_in_doubt = Doubt::arises_in(now, &change)
+            && self.may_upsert(wish, &intent, &uploads, client).await?;
+        let doubt = is_in_doubt.then(|| Doubt::of(now, version));
         let change = match intent {
             Intent::Append => {
                 // With no snapshot there was no bait, so this may be an overwrite. Its retry tells.
@@ -279,9 +314,8 @@ impl Catalog {
                     library == Library::PyIceberg && wish.parent(folder.table)? == 0;
                 let basis =
                     Basis { version, read: may_overwrite.then_some(Filter::ALL), seen: None };
-                return Prepared::append(now.table(), change, basis, insert, uploads)
-                    .await
-                    .map(|append| Some(Prepared { doubt, ..append }));
+                let append = Prepared::append(now, change, basis, (insert, doubt), uploads);
+                return append.await.map(Some);
             }
             Intent::Edit if edit.matched_nothing() && uploads.is_empty() => {
                 return Ok(alter(now.table(), change.definition));
@@ -309,29 +343,28 @@ impl Catalog {
         Ok(Some(Prepared { doubt, ..Prepared::new(now.table(), change, Some(basis), uploads) }))
     }
 
-    /// None if the write inserts no row for want of having found it.
-    async fn evidence(
+    /// Whether the write may insert a row for want of having found it.
+    async fn may_upsert(
         &self,
         wish: &Wish,
         intent: &Intent,
         uploads: &[Upload],
         client: Option<Client>,
-    ) -> Result<Option<Evidence>> {
+    ) -> Result<bool> {
         if wish.summaries(MERGE_INSERTS).any(|rows| rows != "0") {
-            return Ok(Some(Evidence::Scanned));
+            return Ok(true);
         }
-        let new =
-            Vec::from_iter(uploads.iter().filter(|it| it.is_appended).map(|it| it.file.clone()));
-        if new.is_empty() {
-            return Ok(None);
+        if !uploads.iter().any(|it| it.is_appended) {
+            return Ok(false);
         }
-        if let Some(Client { id, query, reports: true, handle: Some(handle), .. }) = client
-            && matches!(intent, Intent::Append)
-            && self.session(query.unwrap_or(id)).await?.may_have_scanned(handle.id)
-        {
-            return Ok(Some(Evidence::Scanned));
+        // Only Iceberg's Java library reports its scans.
+        match (client, intent) {
+            (
+                Some(Client { id, query, reports: true, handle: Some(handle), .. }),
+                Intent::Append,
+            ) => Ok(self.session(query.unwrap_or(id)).await?.may_have_scanned(handle.id)),
+            _ => Ok(true),
         }
-        Ok(Some(Evidence::Rows(new)))
     }
 
     /// An append of `copies`, with all by which the log will know a repeat.
@@ -346,14 +379,15 @@ impl Catalog {
     }
 
     async fn finish(&self, mut prepared: Vec<Prepared>) -> Result<()> {
+        if prepared.iter().all(|it| it.edit.change.is_none()) {
+            return Ok(());
+        }
         let mut rebases = 0..MOST_REBASES;
         loop {
-            let doubts = Vec::from_iter(prepared.iter().filter_map(|it| it.doubt.as_ref()));
-            let edits = prepared.iter().map(|it| it.edit.clone()).collect();
-            let failure = match self.save(edits, &doubts).await {
+            let failure = match self.save(&prepared).await {
                 Ok(()) => break,
                 Err(failure) if failure.is_refusal() => {
-                    doubts.iter().find_map(|doubt| doubt.refusal()).unwrap_or(failure)
+                    prepared.iter().find_map(Prepared::refusal).unwrap_or(failure)
                 }
                 Err(failure) => failure,
             };

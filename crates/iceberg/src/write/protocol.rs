@@ -1,6 +1,6 @@
 //! The bodies of the requests that write.
 
-use ledgerline::{Lake, Version};
+use ledgerline::Lake;
 use ledgerline_format::layout::Load;
 use ledgerline_format::{ColumnId, FileName, Time};
 use serde::Deserialize;
@@ -10,6 +10,9 @@ use crate::names::{Namespace, SEPARATOR, TableName};
 use crate::notes::SortOrder;
 use crate::properties::Properties;
 use crate::schema::Schema;
+
+/// The only branch.
+pub const MAIN: &str = "main";
 
 #[derive(Debug, Deserialize)]
 pub struct Identifier {
@@ -82,7 +85,7 @@ pub enum Requirement {
     AssertRefSnapshotId {
         #[serde(rename = "ref")]
         branch: String,
-        snapshot_id: Option<Version>,
+        snapshot_id: Option<i64>,
     },
     AssertCurrentSchemaId {
         current_schema_id: u32,
@@ -93,9 +96,12 @@ pub enum Requirement {
     AssertDefaultSortOrderId {
         default_sort_order_id: u32,
     },
-    // What these two are about never changes.
-    AssertLastAssignedPartitionId,
-    AssertDefaultSpecId,
+    AssertLastAssignedPartitionId {
+        last_assigned_partition_id: i64,
+    },
+    AssertDefaultSpecId {
+        default_spec_id: i64,
+    },
 }
 
 #[derive(Debug, Deserialize)]
@@ -119,7 +125,9 @@ pub enum Update {
     AddSpec {
         spec: Spec,
     },
-    SetDefaultSpec,
+    SetDefaultSpec {
+        spec_id: i64,
+    },
     AddSortOrder {
         sort_order: SortOrder,
     },

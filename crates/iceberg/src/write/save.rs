@@ -9,7 +9,7 @@ use ledgerline_commit::{Edit, Saved};
 use ledgerline_format::{Attached, Basis, Change, Filter, KeySet, RowId};
 use tokio::sync::Semaphore;
 
-use super::keyless::Doubt;
+use super::Prepared;
 use crate::Catalog;
 use crate::failure::{Failure, Result, invalid};
 
@@ -19,11 +19,12 @@ const INSPECTIONS_AT_ONCE: usize = 2;
 impl Catalog {
     /// A batch that was saved, and then undone by a restore, is saved again. The log would not take
     /// it from the same writer, so it goes by a name that also says which restore it follows.
-    pub(super) async fn save(&self, mut edits: Vec<Edit>, doubts: &[&Doubt]) -> Result<()> {
+    pub(super) async fn save(&self, prepared: &[Prepared]) -> Result<()> {
+        let mut edits = Vec::from_iter(prepared.iter().map(|it| it.edit.clone()));
         let first_attempt = edits.clone();
         let mut is_undone = false;
         while !edits.is_empty() {
-            let saved = match self.commit(edits.clone(), doubts).await {
+            let saved = match self.commit(edits.clone(), prepared).await {
                 // That writer has passed this batch for good, so every repeat comes this way too.
                 Err(Error::Conflict { reason: Reason::Sequence, .. }) if is_undone => {
                     edits[0].change = edits[0].change.as_deref().map(|it| again(it, "+"));
@@ -53,11 +54,11 @@ impl Catalog {
         Ok(())
     }
 
-    async fn commit(&self, edits: Vec<Edit>, doubts: &[&Doubt]) -> ledgerline::Result<Saved> {
-        if doubts.is_empty() {
+    async fn commit(&self, edits: Vec<Edit>, prepared: &[Prepared]) -> ledgerline::Result<Saved> {
+        if !prepared.iter().any(Prepared::needs_a_look) {
             return self.lake.writer().commit(edits).await;
         }
-        let look = || try_join_all(doubts.iter().map(|doubt| doubt.look())).map_ok(drop).boxed();
+        let look = || try_join_all(prepared.iter().map(Prepared::look)).map_ok(drop).boxed();
         // The first look may be long, so it is made while the commit holds nobody up. If it finds a
         // rival, that may be a copy of this commit, which only the log can tell.
         match look().await {

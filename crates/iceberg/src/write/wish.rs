@@ -7,15 +7,16 @@ use ledgerline::{Definition, Lake, TableId, Token, Version};
 use ledgerline_format::FileName;
 use ledgerline_format::layout::Load;
 
-use super::protocol::{NewSnapshot, Requirement, Update};
+use super::protocol::{MAIN, NewSnapshot, Requirement, Update};
 use super::summary;
-use crate::failure::{Failure, Result, invalid, unsupported};
+use crate::failure::{Result, invalid, unsupported};
 use crate::mirror::{history, metadata};
 use crate::notes::SortOrder;
 use crate::properties::{self, Properties};
 use crate::schema::Schema;
 
-const MAIN: &str = "main";
+/// An adopted table has this property if its source has partitions that it lacks.
+const OTHER_PARTITIONS: &str = "adopted-partitions";
 const NO_REPLACING: &str = "a table or schema cannot be replaced: overwrite, restore or drop it";
 
 #[derive(Debug, Default)]
@@ -26,6 +27,8 @@ pub struct Wish {
     /// In place of `schema`. An engine does not send again one that its load had, but names it.
     earlier_schema: Option<i64>,
     pub order: Option<SortOrder>,
+    /// In place of `order`: the id of one that the request does not bring.
+    kept_order: Option<i64>,
     pub set: Properties,
     pub unset: BTreeSet<String>,
     /// Each is the parent of the next.
@@ -35,7 +38,7 @@ pub struct Wish {
 impl Wish {
     pub fn new(updates: Vec<Update>) -> Result<Self> {
         let (mut wish, mut head, mut added_schema) = (Self::default(), None, None);
-        let mut added_order = None;
+        let mut added_order = None::<SortOrder>;
         for update in updates {
             match update {
                 Update::AssignUuid { uuid } => wish.uuid = Some(uuid),
@@ -47,11 +50,13 @@ impl Wish {
                     wish.earlier_schema = wish.schema.is_none().then_some(schema_id);
                 }
                 Update::AddSortOrder { sort_order } => added_order = Some(sort_order),
-                Update::SetDefaultSortOrder { sort_order_id: 0 } => {
-                    wish.order = Some(SortOrder::default());
+                Update::SetDefaultSortOrder { sort_order_id } => {
+                    wish.order = match sort_order_id {
+                        0 => Some(SortOrder::default()),
+                        id => added_order.take_if(|it| id == -1 || it.order_id == Some(id)),
+                    };
+                    wish.kept_order = wish.order.is_none().then_some(sort_order_id);
                 }
-                // If none was added, it means the one that the table has.
-                Update::SetDefaultSortOrder { .. } => wish.order = added_order.take(),
                 Update::SetProperties { updates } => {
                     wish.unset.retain(|key| !updates.contains_key(key));
                     wish.set.extend(updates);
@@ -167,13 +172,16 @@ impl Wish {
         {
             return Err(unsupported("the catalog decides a table's UUID and location"));
         }
+        if self.kept_order.is_some_and(|id| id != i64::from(SortOrder::of(definition).id())) {
+            return Err(unsupported("only the table's present sort order is kept: send it whole"));
+        }
         if let Some(key) = self.unset.iter().find(|key| properties::is_derived(key)) {
             return Err(unsupported(format!("the catalog decides the property {key}")));
         }
         // The engine sees one partition, so it would replace them all.
-        if !definition.partition_by.is_empty()
-            && self.summaries("replace-partitions").any(|flag| flag == "true")
-        {
+        let is_partitioned = !definition.partition_by.is_empty()
+            || definition.properties.contains_key(OTHER_PARTITIONS);
+        if is_partitioned && self.summaries("replace-partitions").any(|flag| flag == "true") {
             return Err(unsupported("partitions cannot be overwritten dynamically: give a filter"));
         }
         Ok(())
@@ -183,49 +191,18 @@ impl Wish {
 fn check_harmless(update: &Update) -> Result<()> {
     match update {
         Update::UpgradeFormatVersion { format_version: 2 }
-        | Update::SetDefaultSpec
+        | Update::SetDefaultSpec { spec_id: -1 | metadata::SPEC_ID }
         // Hints, which Trino sends after every insert.
         | Update::SetStatistics
         | Update::RemoveStatistics => Ok(()),
         Update::AddSpec { spec } if spec.fields.is_empty() => Ok(()),
         Update::UpgradeFormatVersion { .. } => Err(unsupported("the format version is always 2")),
-        Update::AddSpec { .. } => Err(unsupported("a table's partitions are fixed")),
+        Update::AddSpec { .. } | Update::SetDefaultSpec { .. } => {
+            Err(unsupported("a table's partitions are fixed"))
+        }
         Update::SetSnapshotRef { .. } | Update::RemoveSnapshotRef { .. } => {
             Err(unsupported("there are no branches or tags, nor ages for them: pin a snapshot instead"))
         }
         _ => Err(unsupported("an update has no meaning here; `ledgerline vacuum` expires versions")),
-    }
-}
-
-/// That `main` has not moved is not required. The log judges conflicts by row instead.
-pub fn check(requirements: &[Requirement], table: TableId, definition: &Definition) -> Result<()> {
-    let failed = |requirement: &Requirement| match requirement {
-        Requirement::AssertCreate => Some("table already exists"),
-        Requirement::AssertTableUuid { uuid } if *uuid != metadata::uuid(table) => {
-            Some("UUID does not match")
-        }
-        Requirement::AssertRefSnapshotId { branch, snapshot_id: Some(_) } if branch != MAIN => {
-            Some("branch or tag is missing")
-        }
-        Requirement::AssertCurrentSchemaId { current_schema_id }
-            if *current_schema_id != definition.revision =>
-        {
-            Some("current schema changed")
-        }
-        Requirement::AssertLastAssignedFieldId { last_assigned_field_id }
-            if *last_assigned_field_id != definition.next_column - 1 =>
-        {
-            Some("last assigned field id changed")
-        }
-        Requirement::AssertDefaultSortOrderId { default_sort_order_id }
-            if *default_sort_order_id != SortOrder::of(definition).id() =>
-        {
-            Some("default sort order changed")
-        }
-        _ => None,
-    };
-    match requirements.iter().find_map(failed) {
-        Some(problem) => Err(Failure::Outdated(format!("Requirement failed: {problem}"))),
-        None => Ok(()),
     }
 }

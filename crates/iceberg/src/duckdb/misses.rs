@@ -1,0 +1,86 @@
+//! Stopping DuckDB 1.5 from reading something else in place of a table's past.
+//!
+//! If `AT (TIMESTAMP => ...)` finds a [twin](super::logs), DuckDB takes the table for missing, and
+//! reads any Python frame of that name. But after each miss it first asks whether the namespace
+//! exists, and an error ends the query. So that question is refused if it follows a load that succeeded.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::Response;
+use ledgerline::{TableId, Time};
+
+use crate::Catalog;
+use crate::client::{Client, is_duckdb_1};
+use crate::failure::{Failure, Result};
+use crate::mirror::twins::LONGEST_TRANSACTION;
+use crate::names::{NOW, Namespace};
+use crate::routes::{NAMESPACE_ROUTE, TABLE_ROUTE};
+use crate::session::{Event, Session};
+
+/// DuckDB gives up on a request after this long.
+const LONGEST_LOAD: Duration = Duration::from_secs(30);
+
+pub async fn guard(
+    State(catalog): State<Arc<Catalog>>,
+    route: MatchedPath,
+    path: RawPathParams,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let headers = request.headers();
+    let Some(Client { id, .. }) = Client::of_any(headers).filter(|_| is_duckdb_1(headers)) else {
+        return Ok(next.run(request).await);
+    };
+    let (method, route) = (request.method().clone(), route.as_str());
+    if let Some((_, namespace)) = path.iter().next()
+        && route == NAMESPACE_ROUTE
+        && method.is_safe()
+        && catalog.has_missed_a_table_in(id, namespace).await?
+    {
+        // After a refused HEAD it sends a GET.
+        if method == Method::GET {
+            catalog.record(id, Event::MovedOn).await?;
+        }
+        let advice =
+            "put the time in the table's name after an @, or run it again if it names none";
+        return Err(Failure::Outdated(advice.to_owned()));
+    }
+    let response = next.run(request).await;
+    let is_a_miss = route == TABLE_ROUTE && response.status() == StatusCode::NOT_FOUND;
+    if is_a_miss || !method.is_safe() {
+        // A failure only leaves the next question refused.
+        catalog.record(id, if is_a_miss { Event::Missed } else { Event::MovedOn }).await.ok();
+    }
+    Ok(response)
+}
+
+impl Catalog {
+    async fn has_missed_a_table_in(&self, client: u64, namespace: &str) -> Result<bool> {
+        let now = self.lake.logs().objects().now();
+        let (Some(table), Ok(namespace)) =
+            (suspect(&self.session(client).await?, now), Namespace::parse(namespace))
+        else {
+            return Ok(false);
+        };
+        let listing = self.listing(&NOW).await?;
+        let name = listing.name_of(table).filter(|_| namespace.when == NOW);
+        Ok(name.is_some_and(|name| namespace.member(name).is_some()))
+    }
+}
+
+/// The table whose twin DuckDB may just have found.
+///
+/// A transaction remembers that a table does not exist, and asks about the namespace again with no
+/// load. It loads each table once, so it began after the previous load of the last one.
+fn suspect(session: &Session, now: Time) -> Option<TableId> {
+    let mut openings = session.openings.iter().rev();
+    let last = openings.next().filter(|it| it.number > session.moved_on_after)?;
+    let previous = openings.find(|it| it.table == last.table).map_or(0, |it| it.number);
+    let has_a_twin = last.version > 0 && last.time > last.asked - LONGEST_TRANSACTION;
+    let knows_of_a_miss = session.missed_after >= Some(previous);
+    (has_a_twin && !knows_of_a_miss && last.asked > now - LONGEST_LOAD).then_some(last.table)
+}

@@ -1,0 +1,90 @@
+//! DuckDB's loads. It asks for each table as it was when its transaction began, and does not say
+//! when that was. So it is given [twins](crate::mirror::twins) for earlier times, in a [log](logs).
+
+mod logs;
+pub mod misses;
+
+use axum::http::HeaderMap;
+use futures::future::try_join_all;
+use ledgerline::{Error, TableView, Time};
+use serde_json::Value;
+
+use crate::Catalog;
+use crate::client::{Client, Library, is_duckdb_1};
+use crate::failure::{Failure, Result};
+use crate::mirror::Served;
+use crate::mirror::twins::{self, Twins};
+use crate::names::{NOW, When};
+use crate::schema::check_for_duckdb;
+use crate::session::{Event, Opening, Session};
+
+impl Catalog {
+    pub async fn latest_for_duckdb(
+        &self,
+        view: TableView,
+        asked: Time,
+        headers: &HeaderMap,
+    ) -> Result<Value> {
+        let client = Client::of_any(headers);
+        let connected = client.map(|client| client.connected).unwrap_or_default();
+        // It may have connected to a server whose clock is ahead of this one's.
+        let asked = asked.max(connected);
+        let id = self.lake.logs().objects().env().random();
+        let opened = Event::Opened(Opening::of(&view, id, asked));
+        let open = async {
+            match client {
+                Some(client) => Ok(self.record(client.id, opened).await?),
+                None => Ok(Session::default()),
+            }
+        };
+        let ((view, closed), mut earlier) = futures::try_join!(twins::decided(view, asked), open)?;
+        earlier.openings.retain(|it| it.handle != id);
+        let served = self.mirrors.latest(&view).await?;
+        self.mirrors.check_imports(&served).await?;
+        let twins = self.mirrors.twins(&served, asked..=closed, connected, &earlier).await?;
+        let mut response = served.response(Library::DuckDb);
+        match is_duckdb_1(headers) {
+            true => _ = logs::log_snapshots(&mut response["metadata"], &self.lake, &twins),
+            false => log_metadata(&served, &mut response["metadata"], &twins).await?,
+        }
+        Ok(response)
+    }
+
+    /// Has DuckDB take a version that it asked for by name, whenever its transaction began.
+    pub fn fix_for_duckdb(&self, served: &Served, metadata: &mut Value, headers: &HeaderMap) {
+        match is_duckdb_1(headers) {
+            true => _ = logs::log_snapshots(metadata, &self.lake, &served.only_twin()),
+            false => metadata["last-updated-ms"] = 0.into(),
+        }
+    }
+
+    pub async fn check_names_for_duckdb(
+        &self,
+        view: &TableView,
+        name: &str,
+        when: &When,
+    ) -> Result<()> {
+        check_for_duckdb(&view.definition().fields)?;
+        let listing = match self.listing(when).await {
+            // A table that has always had its name can be found at a time whose others are forgotten.
+            Err(Failure::Lake(Error::Expired(_))) => self.listing(&NOW).await,
+            listing => listing,
+        };
+        listing?.check_for_duckdb(name, when)
+    }
+}
+
+/// Each load stores its own files, since they name the folder to which its transaction writes.
+async fn log_metadata(served: &Served, metadata: &mut Value, twins: &Twins) -> Result<()> {
+    let stretches = logs::stretches(twins);
+    let entries = stretches.iter().map(async |(from, shown)| {
+        let file = match shown {
+            Ok(twin) => served.store(&logs::metadata_of_twin(served, metadata, twin)).await?,
+            Err(refusal) => refusal.name.to_owned(),
+        };
+        Result::<_>::Ok((*from, file))
+    });
+    let entries = try_join_all(Vec::from_iter(entries)).await?;
+    logs::log_metadata(metadata, entries, twins);
+    Ok(())
+}

@@ -1,0 +1,85 @@
+"""ClickHouse, as chDB. `make test-engines` installs it in a folder of its own."""
+
+import contextlib
+
+import pyarrow as pa
+import pytest
+from conftest import SCHEMA, rows, wait_until
+
+from engines import ROOT, TOKEN, by_id, racing
+
+pytestmark = pytest.mark.engines
+
+
+@pytest.fixture
+def clickhouse(catalog, monkeypatch):
+    monkeypatch.syspath_prepend(ROOT / ".tools/chdb")
+    from chdb.session import Session
+
+    with Session() as session:
+        session.query("SET allow_experimental_database_iceberg = 1")
+        session.query(f"""
+            CREATE DATABASE lake
+            ENGINE = DataLakeCatalog('{catalog.url}/v1', '{catalog.key}', '{catalog.secret}')
+            SETTINGS catalog_type = 'rest', warehouse = 'lake', vended_credentials = false,
+                     auth_header = 'Authorization: Bearer {TOKEN}',
+                     storage_endpoint = '{catalog.endpoint}/corvid'""")
+        yield lambda text: session.query(text, "ArrowTable")
+        session.query("DROP DATABASE lake")
+
+
+def test_clickhouse_reads_every_kind_of_change(catalog, clickhouse):
+    table = catalog.lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
+    assert clickhouse("SELECT count() n FROM lake.`default.t`").to_pylist() == [{"n": 0}]
+    for change in [
+        lambda: table.append(rows(*range(10))),
+        lambda: table.upsert(rows(3, 20, depot="bern")),
+        lambda: table.delete("id in (5, 20)"),
+        lambda: table.compact(effort="full"),
+        lambda: table.delete("id = 6"),
+        lambda: table.rename_column("kg", "weight"),
+        lambda: table.add_column(pa.field("kg", pa.int32())),
+        lambda: table.append({"id": [30], "kg": [5]}),
+        lambda: table.widen_column("kg", pa.int64()),
+        lambda: table.drop_column("kg"),
+        lambda: table.add_column(pa.field("kg", pa.string())),
+        lambda: table.restore(2),
+    ]:
+        change()
+        for where in "true", "id > 4", "depot = 'bern'":
+            expected = by_id(table.scan(where=where).to_arrow())
+            assert by_id(clickhouse(f"SELECT * FROM lake.`default.t` WHERE {where}")) == expected
+        counted = clickhouse("SELECT count() n FROM lake.`default.t`")
+        assert counted.to_pylist() == [{"n": table.scan().count()}]
+
+
+def test_clickhouse_reads_imported_files_after_changes_of_columns(catalog, clickhouse):
+    for expected in catalog.import_and_alter("t"):
+        for row in expected:
+            # A tuple of ClickHouse's cannot be null.
+            if row.get("place", {}) is None:
+                row["place"] = {"east": None, "y": None}
+        assert by_id(clickhouse("SELECT * FROM lake.`default.t`")) == expected
+
+
+def test_clickhouse_reads_beside_a_stream_and_at_a_pin(catalog, clickhouse):
+    table = catalog.lake.create_table("t", SCHEMA)
+    earlier = int(table.append(rows(-1)).timestamp.timestamp() * 1000) + 1
+    catalog.lake.snapshot().pin("audit")
+    with racing(lambda n: table.append(rows(n))) as done:
+        wait_until(lambda: done)
+        for _ in range(10):
+            acknowledged = {-1, *done}
+            assert acknowledged <= set(
+                clickhouse("FROM lake.`default.t` SELECT id")["id"].to_pylist()
+            )
+    assert by_id(clickhouse("SELECT id FROM lake.`default@pin-audit.t`")) == [{"id": -1}]
+    with pytest.raises(RuntimeError, match=r"No snapshot found|time-in-the-name"):
+        clickhouse(f"SELECT * FROM lake.`default.t` SETTINGS iceberg_timestamp_ms = {earlier}")
+
+
+def test_clickhouse_can_drop_no_table(catalog, clickhouse):
+    catalog.lake.create_table("t", SCHEMA).append(rows(1))
+    with contextlib.suppress(RuntimeError):
+        clickhouse("DROP TABLE lake.`default.t`")
+    assert catalog.lake.tables() == ["t"]
