@@ -1,12 +1,13 @@
-//! What the catalog keeps for engines: each day's metadata, and copies of some data files.
+//! What is kept for engines and other tools: each day's metadata, and copies of some data files.
 
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use ledgerline_bucket::Listed;
+use ledgerline_bucket::{Listed, Objects};
 use ledgerline_format::{Definition, FileId, IdSet, Result, TableId, Time, layout};
 use ledgerline_log::Target;
 
+use crate::expired::queued;
 use crate::listing::Listing;
 use crate::sweep::{Kind, Sweep};
 
@@ -40,15 +41,37 @@ impl Sweep<'_> {
         Ok(copies)
     }
 
-    /// Deletes those of the copies whose files are in no retained version and no pin.
+    /// Deletes those of these copies, and of readers' copies of carried files, whose files are in no
+    /// retained version and no pin. A copy may land at any time, so every run looks for them.
     pub async fn delete_unused_copies(
         &mut self,
         table: TableId,
-        mut copies: Vec<(FileId, Listed)>,
+        copies: Vec<(FileId, Listed)>,
     ) -> Result<()> {
-        if copies.is_empty() {
+        let mut listing = Listing::all(table.into(), Objects::SHOWN);
+        let mut page = listing.next(self.objects).await?;
+        if copies.is_empty() && page.is_none() {
             return Ok(());
         }
+        let (used, first_new) = self.files_in_use(table).await?;
+        let unused = |copies: Vec<(FileId, Listed)>| {
+            let unused = copies.into_iter().filter(|it| it.0 < first_new && !used.contains(it.0));
+            Vec::from_iter(unused.map(|(_, it)| (it.key, it.bytes)))
+        };
+        self.delete(Kind::Metadata, unused(copies)).await?;
+        while let Some(found) = page {
+            let of_file = |it: Listed| Some((Objects::shown_file(&it.key)?, it));
+            let shown = Vec::from_iter(found.into_iter().filter_map(of_file));
+            // A busy table may have millions more, all of files that retained commits have added.
+            let is_last = shown.last().is_some_and(|(file, _)| *file >= first_new);
+            self.delete(Kind::Metadata, unused(shown)).await?;
+            page = if is_last { None } else { listing.next(self.objects).await? };
+        }
+        Ok(())
+    }
+
+    /// The old files that are still needed, and the first id that a later commit has given or will.
+    async fn files_in_use(&self, table: TableId) -> Result<(IdSet, FileId)> {
         let head = self.logs.settled_or_stopped(&self.log).await?;
         let (state, oldest) = (&head.state.table, head.state.fence.oldest);
         // A file is in the oldest version, or a restore brings it back, or a later commit adds it.
@@ -61,11 +84,11 @@ impl Sweep<'_> {
         for pin in state.pins.values() {
             used |= self.logs.pinned(&self.log, pin).await?.ids().await?;
         }
-        if oldest < state.mark.version {
-            let next = self.log.commits(&head, oldest + 1..=oldest + 1).try_concat().await?;
-            copies.retain(|(file, _)| next.iter().any(|commit| *file < commit.first_file));
+        used.extend(queued(&head.state).flat_map(|change| &change.revive).map(|live| live.id));
+        if oldest >= state.mark.version {
+            return Ok((used, state.next_file));
         }
-        let unused = copies.into_iter().filter(|(file, _)| !used.contains(*file));
-        self.delete(Kind::Metadata, unused.map(|(_, it)| (it.key, it.bytes)).collect()).await
+        let next = self.log.commits(&head, oldest + 1..=oldest + 1).try_concat().await?;
+        Ok((used, next.first().map_or(0, |commit| commit.first_file)))
     }
 }

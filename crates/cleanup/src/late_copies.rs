@@ -1,9 +1,11 @@
 //! Copies of carried files that land after cleanup has deleted those files (R17).
 //!
-//! Whoever copies a file out may freeze before its put. Only the weekly sweep would find such a
-//! copy, which may hold an erased value. So its maker looks at the log again afterwards.
+//! Whoever copies a file out may freeze before its put, and the copy may hold an erased value. Every
+//! vacuum lists readers' copies, but an idle or a purged table has only one a week, and a cleaner's
+//! copy is at the file's own key. So the maker also looks at the log again afterwards.
 
-use ledgerline_format::{FileId, IdSet, Result, TableId, Version};
+use ledgerline_bucket::Hedging;
+use ledgerline_format::{Error, FileId, Floor, IdSet, Result, TableId, Version};
 use ledgerline_log::{Logs, Target, View};
 
 use crate::expired::{batches, queued};
@@ -17,7 +19,15 @@ pub async fn withdraw_late_copies(
     mut copies: Vec<(FileId, String)>,
 ) -> Result<bool> {
     let log = logs.log(table);
-    let head = logs.settled(&log).await?;
+    let head = match logs.settled(&log).await {
+        // The table has been purged.
+        Err(Error::NotFound(_))
+            if log.floors(Default::default(), Hedging::Normal).await?.last == Some(Floor::Gone) =>
+        {
+            return delete(logs, copies).await;
+        }
+        head => head?,
+    };
     let state = &head.state;
     // A fence counts only once nothing is undecided ahead of it.
     let is_decided = state.undecided().next().is_none();
@@ -38,6 +48,10 @@ pub async fn withdraw_late_copies(
         }
     }
     copies.retain(|(id, _)| gone.contains(*id));
+    delete(logs, copies).await
+}
+
+async fn delete(logs: &Logs, copies: Vec<(FileId, String)>) -> Result<bool> {
     let keys = Vec::from_iter(copies.into_iter().map(|(_, key)| key));
     logs.objects().delete(&keys).await?;
     Ok(!keys.is_empty())

@@ -85,6 +85,8 @@ impl Listing {
                 self.is_done = shard >= SHARDS;
                 after = after.max(format!("{}{shard:x}/{}", self.folder, names.start));
             }
+            // '0' is the character after the slash. Readers' copies lie beyond the last shard.
+            self.is_done |= last.key >= format!("{}{:x}0", self.folder, SHARDS - 1);
             let is_wanted = |name: &str| (names.start.as_str()..names.end.as_str()).contains(&name);
             page.retain(|found| self.split(&found.key).is_some_and(|(_, name)| is_wanted(name)));
         }

@@ -438,6 +438,14 @@ impl Lake {
     /// The URI or path by which other tools can open a data file, after [`TableView::copy_out`].
     ///
     /// [`TableView::copy_out`]: crate::TableView::copy_out
+    pub fn shown_path(&self, table: TableId, live: &ledgerline_format::LiveFile) -> String {
+        match Objects::shown_key(table, live) {
+            Some(key) => format!("{}{key}", self.uri()),
+            None => self.path(table, &live.file.location),
+        }
+    }
+
+    /// The URI or path of a data file's own object, which one within a segment or a pack may lack.
     pub fn path(&self, table: TableId, location: &Location) -> String {
         match location {
             Location::Imported(uri) => uri.clone(),

@@ -124,8 +124,17 @@ impl Scan {
     /// Small files that share an object are first copied out of it, which takes the right to write.
     pub async fn paths(&self) -> Result<Vec<String>> {
         let (files, table) = (self.files().await?, self.view.table());
-        self.view.copy_out(&files).await?;
-        Ok(files.iter().map(|live| table.lake().path(table.id(), &live.file.location)).collect())
+        let (lake, floors) = (table.lake(), table.lake().logs().log(table.id()).known_floors());
+        // Cleanup has given these their own objects.
+        let is_trimmed =
+            |it: &LiveFile| it.file.place().is_some_and(|it| floors.cover(it.position));
+        let shared = Vec::from_iter(files.iter().filter(|it| !is_trimmed(it)).cloned());
+        self.view.copy_out(&shared).await?;
+        let path = |live: &LiveFile| match is_trimmed(live) {
+            true => lake.path(table.id(), &live.file.location),
+            false => lake.shown_path(table.id(), live),
+        };
+        Ok(files.iter().map(path).collect())
     }
 
     /// Those files, with the rows to leave out of them.

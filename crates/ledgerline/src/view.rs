@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use ledgerline_bucket::Objects;
 use ledgerline_cleanup::withdraw_late_copies;
 use ledgerline_data::{
     Assignments, Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, Source,
     Superseded, Task, gather_ids,
 };
-use ledgerline_format::{Filter, IdSet, Location, RowId, RowIds};
+use ledgerline_format::{FileId, Filter, IdSet, Location, RowId, RowIds};
 use ledgerline_log::View;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -190,30 +191,32 @@ impl TableView {
         batches.or_else(explain).boxed()
     }
 
-    /// Gives each of these files an object of its own, at its [path](crate::Lake::path), for tools that
-    /// cannot read one within a segment or a pack. Cleanup deletes it with its file.
+    /// Gives each of these files an object of its own, at its [path](crate::Lake::shown_path), for
+    /// tools that cannot read one within a segment or a pack. Cleanup deletes it with its file.
     pub async fn copy_out(&self, files: &[LiveFile]) -> Result<()> {
-        let (logs, table) = (self.table.lake.logs(), self.table.id);
-        let floors = logs.log(table).known_floors();
-        let may_lack_one =
-            |live: &&LiveFile| !live.file.place().is_some_and(|it| floors.cover(it.position));
-        let files = Vec::from_iter(files.iter().filter(may_lack_one));
-        let wanted = Vec::from_iter(files.iter().map(|live| &live.file));
-        let copied = logs.objects().copy_out_missing(table, wanted).await;
+        let table = self.table.id;
+        let files = files.iter().filter(|live| live.file.within.is_some());
+        let copies =
+            Vec::from_iter(files.filter_map(|live| Some((live, Objects::shown_key(table, live)?))));
+        let wanted = copies.iter().map(|(live, key)| (&live.file, key.clone())).collect();
+        let copied = self.table.lake.logs().objects().copy_missing(table, wanted).await;
         if !matches!(copied, Ok(false)) {
-            let carried = files.iter().filter(|live| live.file.place().is_some());
-            let copies = carried.filter_map(|live| Some((live.id, live.file.location.key(table)?)));
-            let (copies, version) = (Vec::from_iter(copies), self.version());
-            // If this fails, the weekly sweep takes them.
-            let withdrawn = Box::pin(withdraw_late_copies(logs, table, version, copies)).await;
-            if withdrawn.unwrap_or(false) {
-                let name = self.table.name();
-                return Err(Error::Expired(format!("version {version} of {name:?} has expired")));
-            }
+            let saved = copies.into_iter().filter(|(live, _)| live.file.place().is_some());
+            self.withdraw_if_late(saved.map(|(live, key)| (live.id, key)).collect()).await?;
         }
         match copied {
             Err(error) => Err(self.view.explain(error).await),
             Ok(_) => Ok(()),
+        }
+    }
+
+    /// Takes back objects that were just made from these files, if cleanup has passed those meanwhile.
+    /// It then fails. If it cannot tell, the table's next vacuum takes them.
+    pub async fn withdraw_if_late(&self, copies: Vec<(FileId, String)>) -> Result<()> {
+        let (logs, version, name) = (self.table.lake.logs(), self.version(), self.table.name());
+        match Box::pin(withdraw_late_copies(logs, self.table.id, version, copies)).await {
+            Ok(true) => Err(Error::Expired(format!("version {version} of {name:?} has expired"))),
+            Ok(false) | Err(_) => Ok(()),
         }
     }
 

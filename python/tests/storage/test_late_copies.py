@@ -8,7 +8,6 @@ import time
 import ledgerline as ll
 import pytest
 from conftest import SCHEMA, endpoint, ids, rows
-from known_issues import known
 from pyarrow.fs import FileType, S3FileSystem
 
 COPY = """
@@ -24,9 +23,13 @@ def test_a_late_copy_stays_only_if_its_file_is_needed(uri, proxy, maker, fate):
     copy_late(uri, proxy, maker, fate, signal.SIGCONT)
 
 
-@known("only the weekly sweep finds it")
-def test_a_late_copy_goes_though_its_maker_dies(uri, proxy):
-    copy_late(uri, proxy, "reader", "erased", signal.SIGKILL)
+@pytest.mark.parametrize("fate", ["erased", "live", "pinned", "restored"])
+def test_the_next_vacuum_judges_a_late_copy_whose_maker_has_died(uri, proxy, fate):
+    copy_late(uri, proxy, "reader", fate, signal.SIGKILL)
+
+
+def test_a_late_copy_does_not_stay_in_a_purged_table(uri, proxy):
+    copy_late(uri, proxy, "reader", "purged", signal.SIGCONT)
 
 
 def copy_late(uri, proxy, maker, fate, then):
@@ -40,6 +43,8 @@ def copy_late(uri, proxy, maker, fate, then):
         if fate == "pinned":
             lake.snapshot(["t"]).pin("kept")
         table.append(rows(2)) if fate == "live" else table.overwrite(rows(2))
+        if fate == "purged":
+            lake.drop_table("t")
         if fate == "restored":
             table.restore(first)
         for pause in 6, 2:
@@ -66,8 +71,11 @@ def copy_late(uri, proxy, maker, fate, then):
             process.kill()
     lake.vacuum()
     store = S3FileSystem(endpoint_override=endpoint(), region="us-east-1")
-    assert (store.get_file_info(late[0]).type == FileType.File) == (fate != "erased")
+    assert (store.get_file_info(late[0]).type == FileType.File) == (fate not in ("erased", "purged"))
     fresh = ll.open(uri)
+    if fate == "purged":
+        assert fresh.dropped() == []
+        return
     assert ids(fresh.table("t").scan()) == {"live": [1, 2], "restored": [1]}.get(fate, [2])
     if fate == "pinned":
         assert ids(fresh.snapshot(pin="kept").table("t").scan()) == [1]

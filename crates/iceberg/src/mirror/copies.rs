@@ -148,11 +148,13 @@ async fn find_or_make(
         objects.put(&format!("{stem}{revision}-{NO_COPY}"), Bytes::new(), Hedging::Normal).await?;
         return Ok(None);
     }
+    let file = live.id;
     let content: Bytes = portable_copy(view.shape(), live, source).await?;
     // Its name follows from its bytes, so copies that race never put other bytes under one key.
     let key = format!("{stem}{revision}-{:016x}.parquet", xxh3_64(&content));
     let bytes = content.len() as u64;
     objects.put(&key, content, Hedging::Normal).await?;
+    view.withdraw_if_late(vec![(file, key.clone())]).await?;
     Ok(Some(FileCopy { key, bytes }))
 }
 

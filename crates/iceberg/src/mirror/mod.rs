@@ -89,6 +89,9 @@ struct Mirror {
     /// Oldest first. Empty at version 0.
     history: Vec<Snapshot>,
     schemas: Vec<Schema>,
+    /// False if it names carried files by their own keys, as releases up to 0.3.0 did.
+    #[serde(default)]
+    names_shown_keys: bool,
 }
 
 codec::kinds!(b'E' => Mirror);

@@ -14,7 +14,7 @@ const PUTS_AT_ONCE: usize = 256;
 pub struct Uploads {
     objects: Objects,
     turns: Arc<Semaphore>,
-    started: Mutex<Vec<AbortOnDropHandle<Result<()>>>>,
+    started: Mutex<Vec<AbortOnDropHandle<Result<String>>>>,
 }
 
 impl Uploads {
@@ -28,14 +28,15 @@ impl Uploads {
         let (objects, key) = (self.objects.clone(), key.to_owned());
         let put = tokio::spawn(async move {
             let _turn = turn;
-            objects.put(&key, bytes.into(), Hedging::Normal).await
+            objects.put(&key, bytes.into(), Hedging::Normal).await.map(|()| key)
         });
         self.started.lock().push(AbortOnDropHandle::new(put));
     }
 
-    pub async fn finish(&self) -> Result<()> {
+    /// Gives the keys.
+    pub async fn finish(&self) -> Result<Vec<String>> {
         let started = std::mem::take(&mut *self.started.lock());
-        try_join_all(started.into_iter().map(joined)).await.map(drop)
+        try_join_all(started.into_iter().map(joined)).await
     }
 }
 

@@ -101,7 +101,7 @@ pub async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<Live
         return Ok(Vec::new());
     }
     let table: &Table = view.table();
-    let path = |live: &LiveFile| table.lake().path(table.id(), &live.file.location);
+    let path = |live: &LiveFile| table.lake().shown_path(table.id(), live);
     let mut files = view.files(&Filter::ALL).await?;
     let copied = IdSet::from_iter(edit.removed.iter().filter_map(|uri| original_of(table, uri)));
     files.retain(|live| copied.contains(live.id) || edit.removed.contains(&path(live)));

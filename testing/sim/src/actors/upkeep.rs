@@ -47,8 +47,11 @@ impl Client {
     async fn copy_for_an_engine(&self, table: TableId) -> Result<()> {
         let view = self.logs.view(table, Target::Latest).await?;
         let files = view.files(&filter(&EVERY_KEY)).await?;
-        let files = Vec::from_iter(files.iter().map(|live| &live.file));
-        match self.logs.objects().copy_out_missing(table, files).await {
+        let files = files.iter().filter(|live| live.file.within.is_some());
+        let copies = files.filter_map(|live| {
+            Some((&live.file, ledgerline_bucket::Objects::shown_key(table, live)?))
+        });
+        match self.logs.objects().copy_missing(table, copies.collect()).await {
             Err(error) => Err(view.explain(error).await),
             Ok(_) => Ok(()),
         }

@@ -84,9 +84,10 @@ pub async fn mirror(
     let (before, old) = match lineage {
         Lineage::After(previous) => (Some(&previous.view), previous.mirror.clone()),
         Lineage::Beside(later) => {
-            let Mirror { day, chunks, dead, copies, .. } = &*later.mirror;
+            let Mirror { day, names_shown_keys, .. } = *later.mirror;
+            let Mirror { chunks, dead, copies, .. } = &*later.mirror;
             let (chunks, dead, copies) = (chunks.clone(), dead.clone(), copies.clone());
-            let files = Mirror { day: *day, chunks, dead, copies, ..Mirror::default() };
+            let files = Mirror { day, chunks, dead, copies, names_shown_keys, ..Mirror::default() };
             (Some(&later.view), Arc::new(files))
         }
         Lineage::FromCreation | Lineage::Unknown => (None, Arc::default()),
@@ -102,7 +103,8 @@ pub async fn mirror(
         try_join!(contents(Some(view)), contents(before), appends)?;
     let (then, now) = (before.map(TableView::definition), view.definition());
     let carries_over = then.is_some_and(|then| copies::carry_over(then, now));
-    let needs_the_same = carries_over && then.is_some_and(|then| keeps_forms(then, now));
+    let needs_the_same =
+        carries_over && old.names_shown_keys && then.is_some_and(|then| keeps_forms(then, now));
     let known = needs_the_same.then_some((&*old, &was_live));
     let copies = find_copies(view, day, known, &live, &mut appends).await?;
     // A file that is shown at another path has been replaced, as if by a compaction.
@@ -113,6 +115,7 @@ pub async fn mirror(
     let (added, mut removed) = ((&live - &was_live) | &moved, (was_live - &live) | moved);
     // Bounds are as wide as their column, and engines read them by its present type.
     let reuses_manifests = old.day == day
+        && old.names_shown_keys
         && then.is_some_and(|then| {
             then.fields == now.fields && has_full_metrics(then) == has_full_metrics(now)
         });
@@ -298,7 +301,9 @@ impl Builder {
             && !self.stored_ids.holds_any(&self.view, live, &self.changed).await?
         {
             match self.old.dead.get(&live.id) {
-                Some(Dead::Some(old)) if self.old.day != self.day => version = old.version,
+                Some(Dead::Some(old)) if self.old.day != self.day || !self.old.names_shown_keys => {
+                    version = old.version
+                }
                 old => return Ok(old.cloned()),
             }
         }
@@ -365,7 +370,7 @@ impl Builder {
         let (lake, table) = (self.view.table().lake(), self.view.table().id());
         match copies.get(&live.id) {
             Some(copy) => (format!("{}{}", lake.uri(), copy.key), copy.bytes),
-            None => (lake.path(table, &live.file.location), live.file.bytes),
+            None => (lake.shown_path(table, live), live.file.bytes),
         }
     }
 

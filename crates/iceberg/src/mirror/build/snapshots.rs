@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use ledgerline::{Definition, LiveFile};
+use ledgerline::{Definition, Error, LiveFile};
 use ledgerline_data::is_inside_int32;
 use ledgerline_format::{ColumnId, layout};
 use tokio_util::task::AbortOnDropHandle;
@@ -117,7 +117,7 @@ impl Builder {
         let metadata = metadata_of(&self.view, self.day).render(&next.schemas, &next.history);
         let (metadata_key, metadata) = (self.new_key("metadata.json"), metadata.to_string());
         self.uploads.start(&metadata_key, metadata.into_bytes()).await;
-        self.uploads.finish().await?;
+        self.check_in_time(self.uploads.finish().await?).await?;
         let (lake_uri, version) = (lake.uri().to_owned(), self.version());
         Ok(Mirror {
             lake_uri,
@@ -126,8 +126,32 @@ impl Builder {
             day: self.day,
             metadata_key,
             list_key,
+            names_shown_keys: true,
             ..next
         })
+    }
+
+    /// Manifests hold bounds, and so values. If this load was paused for so long that their version is
+    /// gone, they may have come after the table's last daily vacuum.
+    async fn check_in_time(&self, stored: Vec<String>) -> Result<()> {
+        let (table, version) = (self.view.table(), self.version());
+        let (logs, objects) = (table.lake().logs(), table.lake().logs().objects());
+        if layout::cache_day(objects.now()) <= layout::cache_day(self.view.timestamp()) {
+            return Ok(());
+        }
+        let is_kept = match logs.settled_or_stopped(&logs.log(table.id())).await {
+            Err(Error::NotFound(_)) => false,
+            head => {
+                let state = &head?.state;
+                version >= state.swept.oldest
+                    || state.table.pins.values().any(|pin| pin.mark.version == version)
+            }
+        };
+        if is_kept {
+            return Ok(());
+        }
+        objects.delete(&stored).await?;
+        Err(Error::Expired(format!("version {version} of {:?} has expired", table.name())).into())
     }
 
     /// The manifest of [the bait](bait), which is stored unless the old mirror's still does.
