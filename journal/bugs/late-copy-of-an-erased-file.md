@@ -6,7 +6,7 @@
 
 **Cause.** Neither looked at the log again, and daily runs list only new names.
 
-**Fix.** Both then read the fence, and `cleanup/late_copies.rs` deletes the copies of files that no retained version or pin has. The reader gets `ExpiredError`. Deleting every copy of an expired version would lose rows, as the copy of a live file may by then be its only object. A maker that dies first, or may not delete, still leaves its copy to the weekly sweep.
+**Fix.** Both then read the fence, and `cleanup/late_copies.rs` deletes the copies of files that no retained version or pin has. The reader gets `ExpiredError`. Deleting every copy of an expired version would lose rows, as the copy of a live file may by then be its only object. Readers' copies have since been given [a folder that every vacuum lists](../readers-copies.md).
 
 **Test.** `test_a_late_copy_stays_only_if_its_file_is_needed`.
 

@@ -71,7 +71,9 @@ def copy_late(uri, proxy, maker, fate, then):
             process.kill()
     lake.vacuum()
     store = S3FileSystem(endpoint_override=endpoint(), region="us-east-1")
-    assert (store.get_file_info(late[0]).type == FileType.File) == (fate not in ("erased", "purged"))
+    assert (store.get_file_info(late[0]).type == FileType.File) == (
+        fate not in ("erased", "purged")
+    )
     fresh = ll.open(uri)
     if fate == "purged":
         assert fresh.dropped() == []
