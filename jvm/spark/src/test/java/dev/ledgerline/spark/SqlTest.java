@@ -285,7 +285,7 @@ class SqlTest extends WithSpark {
   }
 
   @Test
-  void aMergeKeepsTheOrderOfADoubledKeysRows() {
+  void aPartialUpsertChoosesNoneOfADoubledKeysRowsAfterAMerge() {
     for (String source : List.of("(1), (9)", "(9), (1)")) {
       for (String rest : List.of("", "WHEN NOT MATCHED BY SOURCE THEN DELETE")) {
         table("t", Fixtures.KEYED);
@@ -298,8 +298,10 @@ class SqlTest extends WithSpark {
             WHEN MATCHED THEN UPDATE SET kg = 0
             WHEN NOT MATCHED THEN INSERT (id, kg, note) VALUES (k + 100, 0, '') %s"""
                 .formatted(source, rest));
-        sql("INSERT INTO t WITH (onDuplicateKey = 'replace') (id, kg) VALUES (1, 77)");
-        assertThat(sql("SELECT * FROM t WHERE id = 1")).containsExactly("1 77 new");
+        refuses(
+            "INSERT INTO t WITH (onDuplicateKey = 'replace') (id, kg) VALUES (1, 77)",
+            "a key is in several rows");
+        assertThat(sql("SELECT * FROM t WHERE id = 1")).containsExactly("1 0 new", "1 0 old");
         sql("DROP TABLE t");
       }
     }
