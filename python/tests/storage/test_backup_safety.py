@@ -1,6 +1,7 @@
 """A backup destroys nothing, succeeds only if it is whole, and is not ended by its readers."""
 
 import contextlib
+import email.utils
 import os
 import shutil
 import subprocess
@@ -84,7 +85,7 @@ def test_a_copy_that_has_it_all_is_refused_until_it_is_said_to_have_moved(
         ll.open(folder).backup(vault)
 
 
-def test_the_same_address_at_another_endpoint_is_another_lake(uri, vault):
+def test_the_same_address_in_another_store_is_another_lake(uri, vault):
     first, *others = os.environ["AWS_ENDPOINT_URL"].split(",")
 
     def back_up(endpoint, **options):
@@ -94,7 +95,18 @@ def test_the_same_address_at_another_endpoint_is_another_lake(uri, vault):
     ll.open(uri).create_table("shipments", SCHEMA)
     back_up(first)
     back_up(",".join([*others, first]))
-    with gateway(first, lambda _, __, forward: forward()) as elsewhere:
+    with gateway(first, lambda _, __, forward: forward()) as proxy:
+        back_up(proxy)
+
+    def as_a_copy(_, path, forward):
+        status, headers, body = forward()
+        if path.endswith("lake/marker"):
+            headers = [it for it in headers if it[0].lower() != "last-modified"]
+            headers.append(("Last-Modified", email.utils.formatdate(usegmt=True)))
+        return status, headers, body
+
+    back_up(first)
+    with gateway(first, as_a_copy) as elsewhere:
         with pytest.raises(ll.AlreadyExistsError, match="another endpoint"):
             back_up(elsewhere)
         back_up(elsewhere, moved=True)

@@ -223,7 +223,7 @@ impl Copier {
             self.check_agreement(&cut)?;
             self.check_inside(&cut.lake.catalog, last).boxed().await?;
         }
-        if sources(&self.transfer).await? != self.sources {
+        if sources(&self.transfer).await?.len() != self.sources.len() {
             let why = "the lake was a backup, and was taken over while it was copied: try again";
             return Err(Error::Unavailable(why.to_owned()));
         }
