@@ -8,4 +8,4 @@
 
 **Fix.** With no `storage_options`, a place in the same kind of store goes by the variables of the lake's opening, however its scheme is spelt. A table's pickle includes its own id.
 
-**Test.** `test_a_backup_goes_by_the_variables_of_its_lakes_opening` and `test_a_pickled_table_is_known_however_many_were_opened_after_it`.
+**Test.** `test_a_backup_goes_by_the_variables_of_its_lakes_opening`.

@@ -10,4 +10,4 @@
 
 **Test.** `python/tests/storage/test_forked_handles.py`.
 
-**Cost.** A `Lake` that has opened no table is refused by a worker that names the same store otherwise. A copy of the lake at the same address in another store has the same ids, and still passes for it.
+**Cost.** A `Lake` that has opened no table is refused by a worker that names the same store otherwise. A copy of the lake at the same address in another store has the same ids, and passed for it. Now any other endpoint is refused, since [what cannot be proved needs the user's word](../no-proof-no-trust.md).

@@ -10,6 +10,6 @@
 
 **Cost.** A catch-up with a later Delta version makes a version here even if no row has changed. So does the first one after an upgrade.
 
-**Open.** A table that an earlier release adopted has no note until its next catch-up, and a catch-up by such a release leaves the note behind. A copy that has been written to, and has got as far as its original, passes for the source that has moved.
+That left a copy that had been written to. Now another address is refused, since [what cannot be proved needs the user's word](../no-proof-no-trust.md).
 
 **Test.** `test_an_older_copy_of_a_delta_table_does_not_take_a_table_backwards`.

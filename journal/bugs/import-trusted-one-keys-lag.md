@@ -8,6 +8,6 @@
 
 **Fix.** A prefix is refused if the first listing does not show the marker. A longer wait was passed over, since a listing may lag for any length of time. A store that shows the marker at once and hides older keys still cannot be told from a sound one.
 
-**Test.** `test_a_listing_that_lags_at_all_is_refused`. It and one other replace the two tests of the wait.
+The marker has since gone, and [what cannot be proved needs the user's word](../no-proof-no-trust.md).
 
 **Cost.** On a store whose listings lag, a prefix needs `trust_listing`, or a list of files in its place. Amazon S3, Google Cloud Storage and Azure list at once.

@@ -10,4 +10,4 @@
 
 **Test.** `test_forked_handles.py`, `test_a_forked_child_keeps_the_credentials_of_the_opening` and `test_the_azure_cli_has_the_variables_of_the_opening`.
 
-**Cost.** A program that wants new variables must open a new handle. Proxies, certificates and Google's default credentials file are still looked up by libraries, as a client is made.
+**Cost.** A program that wants new variables must open a new handle. It now [keeps its proxies and certificates too](../no-proof-no-trust.md#addresses), and Google's default credentials file.

@@ -14,4 +14,4 @@
 
 **Left.** Until a file tells of the default, only Spark's metastore knows it. A file that was compacted away is not seen once it is deleted, or once it has left the history and is not in the folder. To refuse whenever a file is unseen would stop all later imports into a column that has true nulls, so a fix needs a record in the table.
 
-**Tried.** A refusal whenever the log shows that the column was added after the last import also stopped tables whose older rows had been updated or deleted, if they had one true null. It was undone. `test_a_true_null_stops_no_import_once_the_older_files_are_deleted` holds that case.
+**Tried.** A refusal whenever the log shows that the column was added after the last import also stopped tables whose older rows had been updated or deleted, if they had one true null. It was undone. That refusal is back with a flag, since [what cannot be proved needs the user's word](../no-proof-no-trust.md).

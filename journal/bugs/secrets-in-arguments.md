@@ -8,6 +8,8 @@
 
 **Fix.** `cli/secrets.rs` overwrites those values as the command starts, and takes stray words out of errors. Refusing such options would break scripts, and would show the secret for just as long. They still show for the moment before that, and outside Linux.
 
-**Test.** `test_in_the_list_of_processes`, `test_in_refused_arguments` and `test_in_the_name_of_an_option`.
+Secrets are now [refused as arguments](../no-proof-no-trust.md#secrets).
+
+**Test.** `test_no_secret_is_taken_as_an_argument`, `test_in_refused_arguments` and `test_in_the_name_of_an_option`.
 
 **Cost.** An error no longer quotes a mistyped command, though it still suggests the right one.
