@@ -114,8 +114,12 @@ pub trait Bucket: Debug + Send + Sync + 'static {
         self.is_folder()
     }
 
-    /// The names of the folders within one, if [`Self::list`] would have to read all that they hold
-    /// to leap from one to the next.
+    /// False if [`Self::list`] has to read all that a folder holds, to sort it.
+    fn lists_in_order(&self) -> bool {
+        true
+    }
+
+    /// The names of the folders within one, if it does not list in order.
     async fn folders_at_once(&self, _prefix: &str) -> Result<Option<Vec<String>>, Failure> {
         Ok(None)
     }

@@ -89,7 +89,12 @@ async fn a_directory_bucket_gives_its_folders_without_their_objects() {
         listing("<CommonPrefixes><Prefix>lake/f/a/</Prefix></CommonPrefixes>")
     })
     .await;
-    let folders = async |uri| s3(uri, &endpoint).folders_at_once("f/").await.unwrap();
+    let folders = async |uri| {
+        Objects::new(s3(uri, &endpoint), Env::system(), Policy::default())
+            .folders_at_once("f/")
+            .await
+            .unwrap()
+    };
     assert_eq!(folders("s3://b--use1-az4--x-s3/lake").await, Some(vec!["a".to_owned()]));
     assert_eq!(folders("s3://b/lake").await, None);
 }

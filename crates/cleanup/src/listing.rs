@@ -110,11 +110,19 @@ impl Listing {
 #[derive(Default)]
 pub struct Folders {
     after: Option<String>,
+    is_done: bool,
 }
 
 impl Folders {
     /// The next few. None at the end.
     pub async fn next(&mut self, objects: &Objects) -> Result<Option<BTreeSet<TableId>>> {
+        if self.is_done {
+            return Ok(None);
+        } else if let Some(names) = objects.folders_at_once("tables/").await? {
+            self.is_done = true;
+            let table = |name: &String| layout::table_of(&format!("tables/{name}/"));
+            return Ok(Some(names.iter().filter_map(table).collect()));
+        }
         let page = objects.list("tables/", self.after.as_deref()).await?;
         let Some(last) = page.last() else { return Ok(None) };
         // '0' is the character after the slash, so this leaps the rest of the folder.

@@ -53,7 +53,7 @@ pub struct Args {
     #[command(flatten)]
     pub listen: Listen,
     /// The bearer token that may read and write. With neither token, one is made up and printed.
-    /// Set them by their variables: other users can read a command line.
+    /// Each is taken only from its variable.
     #[arg(long, env = "LEDGERLINE_ICEBERG_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
     /// The bearer token that may only read.

@@ -72,7 +72,7 @@ impl Cloud {
         self.list_whole(prefix, after).await.map(ListStep::Page)
     }
 
-    fn is_unsorted(&self) -> bool {
+    pub(super) fn is_unsorted(&self) -> bool {
         self.order.get() == Some(&Order::Unsorted)
     }
 
@@ -88,9 +88,14 @@ impl Cloud {
             let store = self.endpoints().choose(prefix);
             let page = store.store.list_paginated(Some(&folder), options).await;
             let page = store.finish(page.map_err(failure))?;
-            names.extend(
-                page.result.common_prefixes.iter().filter_map(|it| it.filename()).map(Into::into),
-            );
+            // A store that ignores the delimiter gives the objects themselves.
+            let objects = page.result.objects.iter().map(|it| it.location.to_string());
+            let paths =
+                page.result.common_prefixes.iter().map(|it| format!("{it}/")).chain(objects);
+            names
+                .extend(paths.filter_map(|it| {
+                    Some(it.strip_prefix(&folder)?.split_once('/')?.0.to_owned())
+                }));
             page_token = page.page_token.filter(|token| !token.is_empty());
             match &page_token {
                 None => return Ok(Some(names)),

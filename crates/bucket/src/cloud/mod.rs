@@ -173,6 +173,10 @@ impl Bucket for Cloud {
         self.destination.is_a_cloud
     }
 
+    fn lists_in_order(&self) -> bool {
+        !self.is_unsorted()
+    }
+
     async fn folders_at_once(&self, prefix: &str) -> Result<Option<Vec<String>>, Failure> {
         self.folders(prefix).await
     }

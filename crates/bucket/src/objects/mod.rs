@@ -342,6 +342,19 @@ impl Objects {
         }
     }
 
+    /// As [`Bucket::folders_at_once`].
+    pub async fn folders_at_once(&self, prefix: &str) -> Result<Option<Vec<String>>> {
+        if self.bucket.lists_in_order() {
+            return Ok(None);
+        }
+        let attempt = || {
+            let (bucket, prefix) = (self.bucket.clone(), prefix.to_owned());
+            async move { bucket.folders_at_once(&prefix).await }
+        };
+        let plan = self.plan(&self.writes, prefix, Hedging::Idle, 16 << 20);
+        Ok(self.race(prefix, plan, attempt).await?)
+    }
+
     /// Waits about `span`, at random, so that many who wait do not wake together.
     pub async fn pause(&self, span: Duration) {
         sleep(self.env.jitter(span)).await;
