@@ -79,6 +79,8 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [soak.md](soak.md): why half an hour of merges and compaction filled sixteen cores, and now takes one.
 - [import.md](import.md): remembering every imported file, and what a folder's name does not tell.
 - [adopt.md](adopt.md): taking in Delta, Iceberg and Hive tables by the last 128 KiB of each file.
+- [a-sources-settings.md](a-sources-settings.md): metadata that is read strictly, and a source's rules as properties that refuse writes.
+- [no-proof-no-trust.md](no-proof-no-trust.md): copies of a source or a lake, listings, Spark's defaults and secret arguments, with the guesses taken out.
 - [undrop.md](undrop.md): how the log puts an undrop and a purge in order, with no new record.
 - [cleanup.md](cleanup.md): cleanup that costs what expired, and not what the table holds.
 - [clocks.md](clocks.md): telling the time when one clock is wrong, and a fence that names the definition it obeys.
@@ -115,6 +117,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 
 - [buckets.md](buckets.md): a folder that survives a power cut with no locks, S3's errors, and several endpoints.
 - [credentials.md](credentials.md): AWS's chain of credentials, Object Lock, directory buckets and Azurite.
+- [first-day-on-a-cloud.md](first-day-on-a-cloud.md): the providers' variables, buckets in other regions, OneLake and SeaweedFS.
 - [store-replication.md](store-replication.md): how the store keeps put-if-absent and 404 linearizable.
 - [cluster-up.md](cluster-up.md): what one command starts, and what it remembers.
 - [store-disks.md](store-disks.md): the store's two engines, corruption, and full disks.
