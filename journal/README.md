@@ -145,6 +145,8 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 ## Designs that ended bugs
 
 - [expiring-on-proof.md](expiring-on-proof.md): the clocks' tolerance in every expiry, a folder with no witness, and reports that say only what is known.
+- [what-a-backup-knows.md](what-a-backup-knows.md): whose backup it is, which times it can answer for, and what a takeover saves.
+- [repair-plan.md](repair-plan.md): a repair that stores its plan first, and counts what it cannot read as lost.
 - [backup-safety.md](backup-safety.md): making backups safe from clones, pauses and damage.
 - [connect-worker-fields.md](connect-worker-fields.md): why Kafka Connect's sink reads the worker's private fields.
 - [flink-updates.md](flink-updates.md): telling Flink's updates from deletes and inserts.

@@ -10,6 +10,8 @@
 
 **Cost.** A repair rehearses once more for each damaged dropped table, and takes over a second to be sure that a log is wholly lost.
 
-**Open.** If the lake log has lost segments too, `repair` still fails at a dropped table's damaged log. The lost segments may have held an undrop, so neither log can show that the table is dropped. Without the id, `repair` does not notice a damaged data file or receipt, as in any table; `verify` does.
+If the lake log had lost segments too, `repair` still failed at a dropped table's damaged log. It now [offers that table](../repair-plan.md#a-damaged-log), and says that an undrop may be among the losses.
+
+**Open.** Without the id, `repair` does not notice a damaged data file or receipt, as in any table; `verify` does.
 
 **Test.** `python/tests/storage/test_damaged_after_a_drop.py`.

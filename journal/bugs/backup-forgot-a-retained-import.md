@@ -10,7 +10,7 @@
 
 An independent test of the fix, run by a model, found two more ways. A first backup that was refused and run again forgot an import that only a checkpoint had told of, so the note of its progress now has that too, and notes without it are not gone by. And damage in an earlier release's backup passed for no imports, so the search then goes by the original. That was checked by a script with the earlier release, and has no test here.
 
-**Open.** If the original's log is damaged too, the search finds nothing, and is not made again. Failing the round instead stopped the backup of every other table.
+If the original's log was damaged too, the search found nothing, and was not made again. Such a backup now [takes no more rounds](../what-a-backup-knows.md#whose-it-is). Failing the round instead stopped the backup of every other table.
 
 **Cost.** A round is a few bytes longer for each such table. The first run on an earlier release's backup reads the retained logs once more, and not at the pace that was asked for. Such a table stays among those that `leave_outside` names, like any that has had an import, but it is refused only while a version needs the file.
 

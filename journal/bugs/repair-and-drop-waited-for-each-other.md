@@ -8,6 +8,6 @@
 
 **Fix.** If the lake's log has lost segments, the pin of a wholly lost table is given up by its id, like any other.
 
-**Open.** A live table with a damaged log still stops the repair. To pass over it would lose the verdicts that only it has noted, so that was not built. Put its segments back, or move its whole folder aside and give it up as lost.
+A live table with a damaged log still stopped the repair, since to pass over it would lose the verdicts that only it had noted. A repair now [asks for those](../repair-plan.md#a-damaged-log), and counts them as lost.
 
 **Test.** `python/tests/storage/test_lost_lake_and_table.py`. The test of the damaged table is expected to fail.

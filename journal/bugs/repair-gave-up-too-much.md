@@ -16,6 +16,8 @@
 
 **Cost.** Each table that is given up takes over a second longer, and a damaged log two more rehearsals. If the repair mends something and the table's pin or subscriber then refuses, the mending stands, and the command prints both.
 
-**Open.** An independent test of the fix, run by a model, found that some of this remains if the table's log itself is damaged. Its subscribers are then not named, nor is a part of its transactions that another table has lost: `test_giving_up_a_damaged_log_asks_for_each_other_loss` is expected to fail. An undrop that the lake's log has lost cannot be seen once a vacuum has trimmed it from the table's, or if both have lost it.
+If the table's log itself was damaged, its subscribers were still not named, nor was a part of its transactions that another table had lost. A repair now [counts what it cannot read as lost](../repair-plan.md).
+
+**Open.** An undrop that the lake's log has lost cannot be seen once a vacuum has trimmed it from the table's, or if both have lost it.
 
 **Test.** `python/tests/storage/test_giving_up_too_much.py`, and `crates/cleanup/tests/cleanup/giving_up.rs`.

@@ -8,7 +8,7 @@
 
 **Fix.** A repair gives each table that has lost segments the fence that a vacuum would. It does so after it has made transactions whole, since a log passes for having every request from before its fence.
 
-**Left.** A repair that is killed between those steps raises no such fence, nor does the next. If the lost segments also shortened the grace, the fence is too low. To fence off all uploads would lose the staged rows of jobs that were stopped for the repair.
+A repair that was killed between those steps raised no such fence, and if the lost segments had shortened the grace, the fence was too low. [A stored plan, and a note of the cleaner's](../repair-plan.md) ended both.
 
 **Test.** `test_a_handle_cannot_commit_an_upload_that_a_lost_vacuum_deleted` and `test_an_upload_within_its_grace_outlasts_a_repair`.
 

@@ -10,8 +10,8 @@
 
 An independent test of the fix, run by a model, found that the kept pin gave a table under a name which it had taken later. Such a table is now `recovered_ID` there: `test_a_kept_pin_gives_no_table_a_name_that_it_took_later`.
 
-**Open.** If such a repair is killed after it has mended the lake's log, the next one sees no loss, and the pin gets no name. To ask about every pin with no name would refuse a sound lake in which a pin's maker has died.
+A repair that was killed after it had mended the lake's log left the next one no sign of the loss. [A stored plan](../repair-plan.md) ended that.
 
-**Test.** `test_a_pin_that_has_lost_its_name_keeps_an_expired_version`. `test_a_repair_that_was_killed_and_run_again_still_names_a_pin` is expected to fail.
+**Test.** `test_a_pin_that_has_lost_its_name_keeps_an_expired_version`. Also `test_a_pin_is_named_though_nothing_else_tells_of_the_loss`.
 
 **Cost.** One more segment in the lake's log.
