@@ -11,6 +11,7 @@ from ._reports import (
     CompactReport,
     ImportReport,
     RepairReport,
+    UpgradeReport,
     VacuumReport,
     VerifyReport,
 )
@@ -70,6 +71,7 @@ __all__ = [
     "TransactionTable",
     "UnavailableError",
     "UnsupportedError",
+    "UpgradeReport",
     "VacuumReport",
     "VerifyReport",
     "WriterState",

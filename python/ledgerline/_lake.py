@@ -19,6 +19,7 @@ from ._reports import (
     BackupReport,
     ImportReport,
     RepairReport,
+    UpgradeReport,
     VacuumReport,
     VerifyReport,
 )
@@ -325,6 +326,17 @@ class Lake:
     ) -> VacuumReport:
         """Runs `Table.vacuum` on every table, and removes the dropped tables that are due."""
         return VacuumReport(**json.loads(self._handle.vacuum(dry_run, full, trust_clock)))
+
+    def upgrade(self, *, take_over: bool = False, dry_run: bool = False) -> UpgradeReport:
+        """Raises a lake of an older release to this one's format. Until then it can only be read.
+
+        Older releases then refuse the lake, so stop their processes first. Its present backups can
+        still be read, but take no more rounds: back it up to a new place afterwards. A backup is
+        itself upgraded only with `take_over`, which makes it a lake of its own.
+
+        It can be stopped and run again, and no table gains a version.
+        """
+        return UpgradeReport(**json.loads(self._handle.upgrade(take_over, dry_run)))
 
     def verify(self) -> VerifyReport:
         """Checks the lake's own log, and runs `Table.verify` on every table."""

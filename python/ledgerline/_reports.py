@@ -86,6 +86,18 @@ class RepairReport:
 
 
 @dataclass(frozen=True, slots=True)
+class UpgradeReport:
+    """What an upgrade did, or in a dry run would do."""
+
+    upgraded: bool
+    """False if the lake was in this release's format already."""
+    tables: int
+    """How many tables were in the older format, dropped ones too."""
+    damaged: list[str]
+    """The tables that it left out since their logs are damaged, by name, or if dropped by id."""
+
+
+@dataclass(frozen=True, slots=True)
 class VacuumReport:
     """What a vacuum deleted, or in a dry run would delete."""
 

@@ -232,14 +232,6 @@ class Table(RowWrites[Commit]):
             self._labelled(labels).configure(*spans, isolation, dict(properties or {}))
         )
 
-    def upgrade(self) -> Commit | None:
-        """Takes up the features that a new table has, or gives None if it has them all.
-
-        A small commit is then one put. Older releases can no longer read or write the table.
-        """
-        saved = self._handle.upgrade()
-        return None if saved is None else Commit._of(saved)
-
     def __repr__(self) -> str:
         return f"<Table {self.name!r} in {self._lake.uri!r}>"
 

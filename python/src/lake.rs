@@ -5,7 +5,8 @@ use std::ffi::OsString;
 use std::time::Duration;
 
 use ledgerline::{
-    BackupOptions, Options, Surroundings, TableId, TableOptions, Time, VacuumOptions,
+    BackupOptions, Options, Surroundings, TableId, TableOptions, Time, UpgradeOptions,
+    VacuumOptions,
 };
 use ledgerline_adopt::ImportOptions;
 use ledgerline_adopt::{AdoptOptions, adopt};
@@ -279,6 +280,11 @@ impl Lake {
         let progress = Progress::new("vacuuming").callback();
         let (lake, options) = (self.lake.get()?, VacuumOptions { dry_run, full, trust_clock });
         json(run(py, lake.vacuum(options, progress))?)
+    }
+
+    fn upgrade(&self, py: Python<'_>, take_over: bool, dry_run: bool) -> PyResult<String> {
+        let progress = Progress::new("upgrading").callback();
+        json(run(py, self.lake.get()?.upgrade(UpgradeOptions { take_over, dry_run }, progress))?)
     }
 
     fn verify(&self, py: Python<'_>) -> PyResult<String> {

@@ -163,8 +163,4 @@ impl Table {
         let isolation = isolation.map(variant).transpose()?;
         run(py, self.0.get()?.configure(retention, grace, isolation, properties)).map(commit)
     }
-
-    fn upgrade(&self, py: Python<'_>) -> PyResult<Option<Commit>> {
-        Ok(run(py, self.0.get()?.upgrade())?.map(commit))
-    }
 }

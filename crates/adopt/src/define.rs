@@ -125,7 +125,6 @@ fn begin(
 ) -> Result<()> {
     (next.retention, next.grace) = (options.retention, options.grace);
     (next.isolation, next.properties) = (options.isolation, options.properties.clone());
-    next.take_up_usual_features();
     next.reader_features.push(ADOPTED_FILES.to_owned());
     let comparable = |id: &ColumnId| {
         let field = next.fields.iter().find(|field| Some(&field.id) == ids.get(id));

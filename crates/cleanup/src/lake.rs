@@ -67,6 +67,9 @@ fn vacuum_unnamed(writer: &Writer, options: Options) -> BoxFuture<'_, Result<Rep
         if head.state.position == 0 {
             return Ok(Report::default());
         }
+        if !options.dry_run {
+            writer.require_writable_lake().await?;
+        }
         let mut sweep = Sweep::begin(writer, LogId::Lake, options).await?;
         check_end(sweep.logs, &sweep.log, &head).await?;
         let catalog = &head.state.catalog;

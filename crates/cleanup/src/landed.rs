@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
     Bookmark, Checkpoint, Error, Late, Link, Mark, Position, Receipt, Record, Result, Ruling,
-    TableId, Time, Verdict, Version, feature, layout,
+    TableId, Time, Verdict, Version, layout,
 };
 use ledgerline_log::{Head, Log, Target};
 
@@ -93,9 +93,7 @@ impl Sweep<'_> {
         let (table, mut commits) = (&head.state.table, head.tail.commits().iter());
         let lone = commits.rfind(|commit| commit.tables.is_empty()).map(|it| it.mark.version);
         let lone = lone.unwrap_or(head.tail.start()).min(table.mark.version.saturating_sub(1));
-        Ok(table.definition.as_ref().is_some_and(|it| it.has_feature(feature::OPEN_PARTS))
-            && lone > head.state.fence.oldest
-            && self.landed_by(head, lone, then).await? < lone)
+        Ok(lone > head.state.fence.oldest && self.landed_by(head, lone, then).await? < lone)
     }
 
     /// Whether a segment may have landed after `then`, though its own dates say otherwise.

@@ -33,6 +33,7 @@ mod subscribers;
 mod sweep;
 mod table;
 mod trim;
+mod upgrade;
 mod uploads;
 mod verify;
 
@@ -50,6 +51,7 @@ pub use late_copies::withdraw_late_copies;
 pub use pins::{pin, pin_named, pins, unpin, view_of_pin};
 pub use subscribers::copy_places;
 pub use table::vacuum_table;
+pub use upgrade::{UPGRADE_NOTICE, UpgradeOptions, UpgradeReport, upgrade};
 pub use verify::{Budget, CheckFile, Verified, verify, verify_within};
 
 /// The steps of cleanup and verification that `ledgerline-repair` takes too.

@@ -40,6 +40,7 @@ pub async fn pin(
     let objects = writer.objects();
     // In this order, for the replies tell a machine that was suspended to read the clock again.
     let lake = writer.logs().lake().refresh().await?;
+    writer.require_writable_lake().await?;
     objects.prepare_to_write().await?;
     match lake.state.catalog.pins.get(name) {
         Some(old) if !objects.has_passed(old.expires).await => return Err(name_taken(name)),

@@ -1,11 +1,11 @@
 //! Keeping what named subscribers need: their places, and up to a limit the versions after those (R20).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_commit::{Writer, explain};
-use ledgerline_format::feature::SUBSCRIBERS;
 use ledgerline_format::place::PlaceKey;
 use ledgerline_format::subscriber::{PlaceAtDrop, Subscriber, SubscriberEdit};
 use ledgerline_format::{Definition, Error, Result, TableId, Version};
@@ -34,6 +34,28 @@ pub async fn copy_places(writer: &Writer, output: TableId) {
     if outcome != Ok(Ok(())) {
         tracing::warn!(%output, ?outcome, "a dropped table's places are kept only in its own log");
     }
+}
+
+/// Sees to it that the places of a table's subscribers outlive their outputs. Release 0.2.0 left no
+/// sign of them in an output until the first commit there, and copied none when it dropped one.
+pub async fn anchor_places(writer: &Writer, table: TableId) -> Result<()> {
+    let Some(source) = writer.logs().unless_gone(table).await? else { return Ok(()) };
+    let records = source.state.table.subscribers.values();
+    for output in BTreeSet::from_iter(records.filter_map(|it| it.output)) {
+        let head = match writer.logs().unless_gone(output).await {
+            Ok(Some(head)) => head,
+            Ok(None) | Err(Error::Corrupt { .. }) => continue,
+            Err(error) => return Err(error),
+        };
+        if let Some(claim) = head.state.table.missing_claim(table) {
+            // If it is refused, another upgrade has made it.
+            writer.record(output.into(), claim).await?.ok();
+        }
+        if head.state.table.dropped {
+            copy_places_of(writer, table, output, &head).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn copy_places_of(
@@ -134,9 +156,10 @@ impl Sweep<'_> {
         head: &Arc<Head>,
         table: TableId,
     ) -> Result<Vec<Place>> {
-        let Some(source) = self.logs.unless_gone(table).await? else { return Ok(Vec::new()) };
-        let definition = source.state.table.definition.as_ref();
-        if !self.options.dry_run && definition.is_some_and(|it| it.has_feature(SUBSCRIBERS)) {
+        if self.logs.unless_gone(table).await?.is_none() {
+            return Ok(Vec::new());
+        }
+        if !self.options.dry_run {
             let notice = SubscriberEdit::purge_notice(output).into();
             match self.writer.record(table.into(), notice).await {
                 Ok(Ok(_)) | Err(Error::NotFound(_)) => {}

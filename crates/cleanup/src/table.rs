@@ -45,15 +45,15 @@ async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Rep
         return Err(Error::NotFound(format!("there is no table with the id {table}")));
     };
     definition.check_writable()?;
+    if !options.dry_run {
+        sweep.objects.require_upgraded().await?;
+    }
     let due = Box::pin(sweep.oldest_wanted(table, &head, &definition));
     let (ends, due) = futures::join!(check_end(sweep.logs, &sweep.log, &head), due);
     ends?;
     if head.state.undecided().next().is_some() {
         // A fence has such a part aborted, so its verdict must not lie past a gap.
         check_end_of_lake(sweep.logs).await?;
-    }
-    if !options.dry_run {
-        writer.stop_misleading(&sweep.log, &head).await?;
     }
     let lapsed = sweep.release_lapsed_pins(&head).await?;
     if head.state.table.dropped {

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::layout::{self, Area};
@@ -21,8 +20,6 @@ use crate::Writer;
 
 /// A process that is closing waits for a hint, but not through an outage.
 const HINT_WAITED_FOR: Duration = Duration::from_secs(2);
-/// A record has its committer learn a verdict, the next notes it, and then a checkpoint can be made.
-const STEPS_TO_A_CHECKPOINT: usize = 8;
 
 /// A large root takes a tenth of a second, for which no commit should lose its thread.
 async fn encode(root: &Root, is_large: bool) -> Result<Bytes> {
@@ -36,8 +33,7 @@ async fn encode(root: &Root, is_large: bool) -> Result<Bytes> {
 impl Writer {
     /// Checkpoints a log at `head`, which must be confirmed, with no verdict that the log has not noted.
     ///
-    /// Returns None if another checkpoint came first, if there was nothing new to cover, or if an undrop
-    /// has yet to be noted.
+    /// Returns None if another checkpoint came first, or if there was nothing new to cover.
     pub async fn checkpoint(&self, log: &Log, head: &Head) -> Result<Option<Checkpoint>> {
         let number = head.state.checkpoints.next_number();
         match self.write_checkpoint(log, head).await {
@@ -51,27 +47,10 @@ impl Writer {
         }
     }
 
-    /// Has the hint name a checkpoint after all that release 0.1.0 would take for damage on its way to `seen`.
-    pub fn stop_misleading<'a>(&'a self, log: &'a Log, seen: &Head) -> BoxFuture<'a, Result<()>> {
-        let Some(until) = seen.misleads_until else { return Box::pin(async { Ok(()) }) };
-        Box::pin(async move {
-            for _ in 0..STEPS_TO_A_CHECKPOINT {
-                let head = log.refresh().await?;
-                if head.state.checkpoints.newest().is_some_and(|it| it.position >= until) {
-                    head.state.check_writable()?;
-                    return log.write_hint(&head).await;
-                } else if self.checkpoint(log, &head).await?.is_none() {
-                    let _ = self.record(log.id(), Action::Nothing).await?;
-                }
-            }
-            Err(Error::Unavailable("a table has yet to note its verdicts; try again".into()))
-        })
-    }
-
     async fn write_checkpoint(&self, log: &Log, head: &Head) -> Result<Option<Checkpoint>> {
         let (objects, state) = (self.objects(), &head.state);
         let parent = state.checkpoints.newest();
-        if state.position <= parent.map_or(0, |parent| parent.position) || state.has_later_words() {
+        if state.position <= parent.map_or(0, |parent| parent.position) {
             return Ok(None);
         }
         state.check_writable()?;

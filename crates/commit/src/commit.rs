@@ -113,6 +113,7 @@ impl Writer {
     /// Its log is begun, so that cleanup will take the folder if the table never comes. It
     /// waits for a day, or for `grace` if that is longer.
     pub async fn reserve_table(&self, grace: Duration) -> Result<TableId> {
+        self.require_writable_lake().await?;
         let table = TableId(self.objects().env().random());
         let outcome = self.record(table.into(), Action::Fill(grace)).await?;
         outcome.map(|_| table).map_err(|refusal| explain("a new table", refusal))
@@ -256,6 +257,7 @@ impl Writer {
             self.sign(&mut edits);
             check_tables(&edits)?;
             check_size(&edits)?;
+            self.objects().require_upgraded().await?;
             for edit in edits.iter().filter(|_| naming.is_none()) {
                 self.route().expect(self, edit.table.into());
             }

@@ -611,7 +611,7 @@ impl NextSegment {
             cursors: plan.notice.cursors.clone(),
             records: Vec::new(),
             object: None,
-            misleads: false,
+            is_first_format: false,
         };
         let mut head = tip.clone();
         head.state.begin(&segment);

@@ -178,6 +178,7 @@ impl Writer {
         if Box::pin(self.is_at_backup()).await? {
             return Ok(true);
         }
+        self.objects().require_upgraded().await?;
         // A denial may pass. But one that has lasted once is not waited out again.
         let written = if self.0.was_denied.load(Relaxed) && self.objects().refuses_a_write().await {
             Err(Error::Denied("the bucket refuses its writes".to_owned()))

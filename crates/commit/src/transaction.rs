@@ -227,7 +227,9 @@ impl Writer {
             tokio::spawn(async move { lake.recent(age).await.map(drop) });
         }
         let Some(head) = held.filter(|_| txn.attempt == 0) else {
-            return Ok(lake.recent(FRESH_ENOUGH).await?.state.since_for(txn));
+            // It could ask for no verdict, and its parts would hold up their tables.
+            let state = &lake.recent(FRESH_ENOUGH).await?.state;
+            return state.check_writable().map(|()| state.since_for(txn));
         };
         if lake.staleness() > FRESH_ENOUGH {
             // Its committer is then ready for the verdict by the time that the parts are placed.

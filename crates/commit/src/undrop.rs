@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use ledgerline_format::feature::UNDROP;
 use ledgerline_format::{Change, Definition, Error, Naming, Operation, Result, TableId};
 use ledgerline_log::{Target, check_name};
 
@@ -27,22 +26,14 @@ impl Writer {
         let definition = state.table.definition.as_deref().filter(|_| state.table.dropped);
         let definition = definition.ok_or_else(|| not_dropped(name))?;
         let last = state.table.mark.version.saturating_sub(1);
-        if !definition.has_feature(UNDROP) {
+        if !state.table.has_kept_its_files() {
             return Err(Error::Unsupported(format!(
-                "{name:?} was dropped before it was upgraded, so a cleaner of release 0.1 could \
-                 still purge it: read it as of a time before the drop, and copy its rows"
-            )));
-        }
-        // Such a cleaner raises no fence, so nothing tells whether one has begun.
-        if head.misleads() && state.time + definition.retention <= self.objects().now() {
-            return Err(Error::Unsupported(format!(
-                "{name:?} is past its retention, and was stored so that a cleaner of release 0.1 \
-                 may be purging it: read it as of a time before the drop, and copy its rows"
+                "{name:?} was dropped in the format of release 0.1, which has no undrop: read it as \
+                 of a time before the drop, and copy its rows"
             )));
         }
         // A damaged table would hold up snapshots and the cleanup of the lake log.
         self.logs().view(table, Target::Version(last)).await?;
-        self.stop_misleading(&self.logs().log(table), &head).await?;
         let next = Definition { revision: definition.revision + 1, ..definition.clone() };
         let (operation, definition) = (Operation::Undrop, Some(Arc::new(next)));
         let offsets = self.logs().shedding_places(table, &state.table).await;

@@ -148,6 +148,18 @@ impl Writer {
         &self.0.stats
     }
 
+    /// Fails if the lake awaits its upgrade, or needs a later release. In any other lake it reads the
+    /// lake log only if this process never has.
+    pub async fn require_writable_lake(&self) -> Result<()> {
+        let lake = self.logs().lake();
+        let state = &lake.recent(Duration::MAX).await?.state;
+        if state.awaits_upgrade(lake.id()) && lake.refresh().await?.state.awaits_upgrade(lake.id())
+        {
+            return Err(ledgerline_format::upgrade::needed());
+        }
+        state.check_writable()
+    }
+
     /// Makes ready to write to a table, and returns a source of names for its data files.
     ///
     /// Call it before uploading: the route to the committer then warms up during the upload.
@@ -155,6 +167,7 @@ impl Writer {
         &self,
         table: TableId,
     ) -> Result<impl Fn() -> FileName + Clone + Send + Sync + 'static> {
+        self.objects().require_upgraded().await?;
         self.route().expect(self, table.into());
         self.objects().prepare_to_stamp().await?;
         let writer = self.clone();
@@ -184,6 +197,7 @@ impl Writer {
         request: Request,
         delivery: &Delivery,
     ) -> Result<Answer> {
+        self.objects().require_upgraded().await?;
         self.route().submit(self, log, request, delivery).await
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use ledgerline_format::feature::{COMPATIBLE_WITH, UUID};
+use ledgerline_format::feature::UUID;
 use ledgerline_format::{DEEPEST_NESTING, Definition, Field, Isolation, Result, Type};
 
 use crate::evolve::children;
@@ -78,14 +78,6 @@ pub fn check(definition: &Definition) -> Result<()> {
         return Err(invalid(format!("a column may nest {DEEPEST_NESTING} deep at most")));
     }
     check_names(&definition.fields)?;
-    if let Some(feature) =
-        definition.reader_features.iter().chain(&definition.writer_features).next()
-        && definition.properties.contains_key(COMPATIBLE_WITH)
-    {
-        return Err(invalid(format!(
-            "a table that uses {feature:?} cannot be `{COMPATIBLE_WITH}` release 0.1"
-        )));
-    }
     if definition.grace.is_zero() {
         return Err(invalid("the grace period must be longer than the slowest write, not zero"));
     }

@@ -20,7 +20,6 @@ pub fn revise(
     let mut next = Definition { revision: definition.revision + 1, ..definition.clone() };
     edit(&mut next)?;
     define::take_up_uuids(&mut next);
-    next.shut_out_outgrown_writers();
     define::check(&next)?;
     crate::properties::check(&definition.properties, &next)?;
     Ok(next)

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 
-use ledgerline_format::feature::COMPATIBLE_WITH;
 use ledgerline_format::subscriber::HOLD;
 use ledgerline_format::{Definition, Result};
 
@@ -11,11 +10,10 @@ use crate::define::column;
 use crate::invalid;
 
 /// The properties that Ledgerline acts on.
-const KNOWN: [&str; 10] = [
+const KNOWN: [&str; 9] = [
     "auto-compact",
     "bounds-columns",
     "carry-files",
-    COMPATIBLE_WITH,
     "compression",
     "key-index",
     "open-parts",
@@ -27,7 +25,7 @@ const PARTITIONS: &str =
     "partitions are fixed when a table is created, by partition_by or PARTITION BY";
 const KEY: &str = "a key is fixed when a table is created, by key or PRIMARY KEY";
 /// The names of what is no property, and how to set each.
-const SETTINGS: [(&str, &str); 7] = [
+const SETTINGS: [(&str, &str); 8] = [
     ("retention", "set the option `retention`, which is no property"),
     ("grace", "set the option `grace`, which is no property"),
     ("isolation", "set the option `isolation`, which is no property"),
@@ -35,6 +33,7 @@ const SETTINGS: [(&str, &str); 7] = [
     ("partition", PARTITIONS),
     ("partitioning", PARTITIONS),
     ("primary-key", KEY),
+    ("compatible-with", "no older release can use a lake that this one writes to"),
 ];
 const RETENTION: &str = "how long versions are kept is the table's option `retention`, as in \
                          ALTER TABLE t SET (retention = '400 days') in Ledgerline's SQL";
@@ -68,7 +67,6 @@ pub fn check(before: &BTreeMap<String, String>, next: &Definition) -> Result<()>
             {
                 "true or false"
             }
-            COMPATIBLE_WITH if value != "0.1" => "0.1",
             HOLD if value.parse::<u32>().is_err() => "a number of seconds",
             "target-bytes" if value.parse::<NonZeroU64>().is_err() => "a positive number",
             "ledgerline.incremental-commits" if value.parse::<u64>().is_err() => "a count",

@@ -179,7 +179,8 @@ fn check_features(state: &State, write: &Write) -> Result<(), Obstacle> {
         Action::Change(change) => lacking(&change.definition),
         _ => None,
     };
-    if let Some(feature) = in_its_own.or_else(|| lacking(&state.table.definition)) {
+    let in_the_log = write.features.lacks_of(&state.required).map(str::to_owned);
+    if let Some(feature) = in_its_own.or(in_the_log).or_else(|| lacking(&state.table.definition)) {
         return Err(Refusal::Unsupported(feature).into());
     }
     let upgrade = queued_changes(state).find(|(_, change)| lacking(&change.definition).is_some());

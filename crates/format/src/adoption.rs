@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::feature::OWN_KILLS;
 use crate::{Change, ColumnId, DataFile, Definition, Operation, Table, Value};
 
 /// Begins the name of a property that holds a rule of the table's source, which the table cannot
@@ -144,7 +143,6 @@ impl Change {
     pub(crate) fn creates_with_dead_rows(&self) -> bool {
         self.operation == Operation::Create
             && self.undone > 0
-            && self.definition.as_ref().is_some_and(|it| it.has_feature(OWN_KILLS))
             && !Self { kill: None, ..self.clone() }.needs_basis()
     }
 }

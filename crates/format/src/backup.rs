@@ -144,4 +144,4 @@ impl From<Bookmark> for Flagged {
     }
 }
 
-codec::kinds!(b'k' => Round, b'M' => Flagged);
+codec::kinds!(b'k' => Round [1..=2], b'M' => Flagged);

@@ -7,10 +7,9 @@
 //! ```text
 //! "LDGL" | CRC-32C of all that follows | 2 | "C" | 0 | length of the frame (4) | the frame | the files
 //! ```
-//! An older release finds a sound frame of a later version there, and asks to be upgraded. So a
-//! segment whose records that release cannot decode has this form too, with or without files.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +20,7 @@ use crate::codec::{self, DecodeError, Framed};
 use crate::layout::{self, Area};
 use crate::{
     Action, Change, DataFile, Definition, FileName, Location, Position, Record, Request, Segment,
-    State, TableId, Write, feature,
+    State, TableId, Write,
 };
 
 /// A pack is stamped this far ahead of its log, so that a fence which lands during its put spares it.
@@ -151,14 +150,14 @@ pub fn by_request<T>(
 impl Definition {
     /// Whether writers should enclose their small files.
     pub fn wants_enclosed_files(&self) -> bool {
-        self.has_feature(feature::CARRIED_FILES) && !self.turns_off("carry-files")
+        !self.turns_off("carry-files")
     }
 }
 
 impl State {
-    /// Whether its table may have files within shared objects.
+    /// Whether it is a table's, which may have files within shared objects.
     pub fn shares_objects(&self) -> bool {
-        self.table.definition.as_ref().is_some_and(|it| it.has_feature(feature::CARRIED_FILES))
+        self.table.definition.is_some()
     }
 
     /// Whether the next record may name this pack. Cleanup deletes those that a fence has passed.
@@ -178,7 +177,7 @@ impl Change {
         self.enclosed().map(|content| content.len() as u64).sum()
     }
 
-    /// Only a committer gives a new file a place, and only in a table that has the feature.
+    /// Only a committer gives a new file a place, and only in a table that exists.
     pub(crate) fn encloses_rightly(&self, state: &State) -> bool {
         let is_whole = |file: &DataFile| {
             file.enclosed().is_some_and(|content| content.len() as u64 == file.bytes)
@@ -268,6 +267,7 @@ fn carrying(frame: &[u8], contents: &[Bytes]) -> Bytes {
 
 impl Framed for Segment {
     const KIND: u8 = b'S';
+    const VERSIONS: RangeInclusive<u8> = 1..=2;
 
     #[inline(never)]
     fn from_body(body: &[u8]) -> Result<Self, DecodeError> {
@@ -275,21 +275,17 @@ impl Framed for Segment {
     }
 
     fn to_object(&self) -> Bytes {
-        self.object.clone().unwrap_or_else(|| {
-            let frame = codec::encode_padded(self, 0);
-            if self.has_later_words() { carrying(&frame, &[]) } else { frame }
-        })
+        self.object.clone().unwrap_or_else(|| codec::encode_padded(self, 0))
     }
 
     /// The files need not be there. Each has a checksum of its own.
     fn from_object(object: &[u8]) -> Result<Self, DecodeError> {
-        let Some(end) = Self::frame_end(object) else {
-            let segment: Self = codec::decode_frame(object)?;
-            return Ok(Self { misleads: segment.has_later_words(), ..segment });
-        };
-        let frame = object.get(PREAMBLE_BYTES..end).ok_or(DecodeError::Checksum)?;
+        let end = Self::frame_end(object);
+        let frame = end.map_or(Some(object), |end| object.get(PREAMBLE_BYTES..end));
+        let frame = frame.ok_or(DecodeError::Checksum)?;
         let mut segment: Self = codec::decode_frame(frame)?;
-        segment.count_offsets_from(end);
+        segment.is_first_format = codec::is_first_format(frame);
+        end.into_iter().for_each(|end| segment.count_offsets_from(end));
         Ok(segment)
     }
 }

@@ -7,6 +7,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::io::Read;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -17,8 +18,8 @@ use zstd::zstd_safe::{
 
 use crate::inflation;
 
-/// The format version that this release writes, and the highest that it reads.
-pub const VERSION: u8 = 1;
+/// The highest version of any frame that this release reads.
+pub const VERSION: u8 = 2;
 
 const MAGIC: &[u8; 4] = b"LDGL";
 pub(crate) const HEADER_BYTES: usize = 11;
@@ -46,6 +47,8 @@ thread_local! {
 pub trait Framed: Serialize + DeserializeOwned {
     /// Tells it from the other kinds.
     const KIND: u8;
+    /// The versions of its frame that this release reads. It writes the last.
+    const VERSIONS: RangeInclusive<u8> = 1..=1;
 
     /// Reads a body that has been unpacked.
     fn from_body(body: &[u8]) -> Result<Self, DecodeError> {
@@ -73,8 +76,11 @@ pub enum DecodeError {
     #[error("its checksum does not match")]
     Checksum,
     /// A later release wrote it.
-    #[error("it is in format version {0}, and this release reads up to {VERSION}")]
+    #[error("it is in format version {0}, which only a later release reads")]
     TooNew(u8),
+    /// It is a message from an older release, which has no say in an upgraded lake.
+    #[error("an older release wrote it")]
+    TooOld,
     /// It belongs somewhere else.
     #[error("it holds another kind of object")]
     WrongKind,
@@ -107,7 +113,7 @@ pub fn encode_padded<T: Framed>(value: &T, length: usize) -> Bytes {
         body.extend([SKIPPABLE, padding as u32].map(u32::to_le_bytes).as_flattened());
     }
     body.resize(body.len() + padding, 0);
-    frame(&[VERSION, T::KIND, packing], &[&body])
+    frame(&[*T::VERSIONS.end(), T::KIND, packing], &[&body])
 }
 
 fn pack(plain: &[u8]) -> Option<Vec<u8>> {
@@ -140,6 +146,11 @@ pub(crate) fn note_nested(frame: &[u8]) {
 /// What a frame's checksum covers, or as much of that as there is.
 pub(crate) fn after_checksum(frame: &[u8]) -> Option<&[u8]> {
     frame.strip_prefix(MAGIC)?.get(size_of::<u32>()..)
+}
+
+/// False only for a frame of a later version than the first.
+pub fn is_first_format(object: &[u8]) -> bool {
+    after_checksum(object).and_then(<[u8]>::first).is_none_or(|version| *version <= 1)
 }
 
 fn may_pack(bytes: usize) -> bool {
@@ -186,6 +197,8 @@ pub(crate) fn decode_frame<T: Framed>(bytes: &[u8]) -> Result<T, DecodeError> {
     inflation::limited(bytes.len(), || match checked {
         [version, ..] if *version > VERSION => Err(DecodeError::TooNew(*version)),
         [_, kind, ..] if *kind != T::KIND => Err(DecodeError::WrongKind),
+        [version, ..] if version > T::VERSIONS.end() => Err(DecodeError::TooNew(*version)),
+        [version, ..] if version < T::VERSIONS.start() => Err(DecodeError::TooOld),
         [_, _, PLAIN, body @ ..] => parse(body),
         [_, _, ZSTD, body @ ..] => parse(&unpack(body)?),
         _ => Err(DecodeError::NotFramed),
@@ -249,14 +262,15 @@ pub fn from_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, DecodeError> {
     rmp_serde::from_slice(body).map_err(malformed)
 }
 
-/// Implements [`Framed`] for each `kind => Type`.
+/// Implements [`Framed`] for each `kind => Type`, which its [versions](Framed::VERSIONS) may follow.
 ///
 /// The type's decoder is then compiled in its own crate, and not again in each crate that reads it.
 #[macro_export]
 macro_rules! kinds {
-    ($($kind:literal => $type:ty),* $(,)?) => {
+    ($($kind:literal => $type:ty $([$versions:expr])?),* $(,)?) => {
         $(impl $crate::codec::Framed for $type {
             const KIND: u8 = $kind;
+            $(const VERSIONS: std::ops::RangeInclusive<u8> = $versions;)?
 
             #[inline(never)]
             fn from_body(body: &[u8]) -> std::result::Result<Self, $crate::codec::DecodeError> {
@@ -269,13 +283,13 @@ pub use kinds;
 
 kinds! {
     b'O' => crate::Late,
-    b'R' => crate::Root,
+    b'R' => crate::Root [1..=2],
     b'G' => crate::WriteSet,
-    b'F' => crate::Floor,
+    b'F' => crate::Floor [1..=2],
     b'H' => crate::Hint,
     b'M' => crate::Bookmark,
     b'M' => crate::Receipt,
-    b'Q' => crate::Post,
+    b'Q' => crate::Post [2..=2],
     b'D' => crate::Board,
     b'T' => crate::TableId,
     b'N' => crate::NamedPin,

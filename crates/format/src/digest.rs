@@ -37,18 +37,14 @@ pub struct Digest {
     /// What they said of it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<Arc<Note>>,
-    /// An undrop is stored as an alter with this, since release 0.1.0 must be able to decode a root.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// The first format stored an undrop as an alter with this.
+    #[serde(default, skip_serializing)]
     pub undoes_drop: bool,
 }
 
 impl Serialize for Digest {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.operation != Operation::Undrop {
-            return Self::serialize(self, serializer);
-        }
-        let stored = Self { operation: Operation::Alter, undoes_drop: true, ..self.clone() };
-        Self::serialize(&stored, serializer)
+        Self::serialize(self, serializer)
     }
 }
 
@@ -94,7 +90,7 @@ impl From<&Commit> for Digest {
             tables: tables.clone(),
             by: change.by.clone(),
             note: change.note.clone(),
-            undoes_drop: change.operation == Operation::Undrop,
+            undoes_drop: false,
         }
     }
 }

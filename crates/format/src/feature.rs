@@ -3,44 +3,36 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::upgrade::Required;
 use crate::{Definition, Error, Result};
 
 /// A reader feature: some field holds UUIDs.
 pub const UUID: &str = "uuid";
 
-/// A writer feature: the table may hold its writers' offsets, or has outgrown the writers of 0.1.0.
-pub const OFFSETS: &str = "offsets";
-
-/// A reader feature: small data files may lie within segments and packs (R17).
-pub const CARRIED_FILES: &str = "carried-files";
-
-/// A reader feature: a change may kill rows of the files that it adds (R18).
-pub const OWN_KILLS: &str = "own-kills";
-
-/// A reader feature: the log may record named subscribers (R20).
-pub const SUBSCRIBERS: &str = "subscribers";
-
-/// A reader feature: a drop can be undone until a fence reaches it (R22).
-pub const UNDROP: &str = "undrop";
-
 /// A reader feature: some imported files are read as the definition's `adoption` says.
 pub const ADOPTED_FILES: &str = "adopted-files";
 
-/// A reader feature: writes may go ahead of a transaction's part (R21).
-///
-/// As a property with the value `false`, it stops them. That costs a busy table's appends the wait for
-/// its transactions, and suits one that must be read with no right to write while all writers are down.
-pub const OPEN_PARTS: &str = "open-parts";
+/// A reader feature of the first format: a drop can be undone until a fence reaches it (R22).
+pub const UNDROP: &str = "undrop";
 
-/// The features that this release knows.
-const KNOWN: &[&str] =
-    &[UUID, OFFSETS, CARRIED_FILES, OWN_KILLS, SUBSCRIBERS, UNDROP, ADOPTED_FILES, OPEN_PARTS];
-/// The reader features that a new table has, and that an upgrade gives an older one.
-const USUAL: &[&str] = &[CARRIED_FILES, OWN_KILLS, SUBSCRIBERS, UNDROP, OPEN_PARTS];
+/// A writer feature of the first format: the table may hold its writers' offsets.
+pub const OFFSETS: &str = "offsets";
 
-/// A table that has this property, whose one value is `0.1`, takes up no feature until it
-/// [outgrows](Definition::has_outgrown_its_writers) that release's writers.
-pub const COMPATIBLE_WITH: &str = "compatible-with";
+/// A reader feature of the first format: a change may kill rows of the files that it adds (R18).
+pub const OWN_KILLS: &str = "own-kills";
+
+/// The features that this release knows. Tables of the first format list those after the first two,
+/// which in the second format every table has.
+const KNOWN: &[&str] = &[
+    UUID,
+    ADOPTED_FILES,
+    UNDROP,
+    OFFSETS,
+    "carried-files",
+    OWN_KILLS,
+    "subscribers",
+    "open-parts",
+];
 
 /// The features that a request's writer knows. A request that names none has the default.
 ///
@@ -58,14 +50,22 @@ impl Features {
         KNOWN.iter().zip(self.0).filter_map(|(name, is_known)| is_known.then_some(*name))
     }
 
-    fn first_lacking(self, needed: &[String]) -> Option<&str> {
-        needed.iter().map(String::as_str).find(|needed| !self.names().any(|name| name == *needed))
+    fn first_lacking<'a>(self, needed: impl IntoIterator<Item = &'a String>) -> Option<&'a str> {
+        needed
+            .into_iter()
+            .map(String::as_str)
+            .find(|needed| !self.names().any(|name| name == *needed))
     }
 
     /// A feature that a writer of this table must know, and that is not among these.
     pub(crate) fn lacks_to_write(self, definition: &Definition) -> Option<&str> {
         self.first_lacking(&definition.reader_features)
             .or_else(|| self.first_lacking(&definition.writer_features))
+    }
+
+    /// The same, of those that a whole log requires.
+    pub(crate) fn lacks_of(self, required: &Required) -> Option<&str> {
+        self.first_lacking(required.reader_features.iter().chain(&required.writer_features))
     }
 }
 
@@ -87,23 +87,21 @@ impl Definition {
         self.reader_features.iter().chain(&self.writer_features).any(|name| name == feature)
     }
 
-    /// Takes up the features that a new table has, unless it is to stay compatible.
+    /// Takes up the features that a new table has.
     pub fn take_up_usual_features(&mut self) {
-        for feature in USUAL {
-            if !self.has_feature(feature) && !self.properties.contains_key(COMPATIBLE_WITH) {
-                self.reader_features.push((*feature).to_owned());
-            }
+        if !self.has_feature(OWN_KILLS) {
+            self.reader_features.push(OWN_KILLS.to_owned());
         }
     }
 
     /// Fails if the table uses a feature without which this release must not read it.
     pub fn check_readable(&self) -> Result<()> {
-        refuse_if_lacking("read", Features::ALL.first_lacking(&self.reader_features))
+        refuse_if_lacking("read tables", Features::ALL.first_lacking(&self.reader_features))
     }
 
     /// Fails if the table uses a feature without which this release must not write or clean it.
     pub fn check_writable(&self) -> Result<()> {
-        refuse_if_lacking("write", Features::ALL.lacks_to_write(self))
+        refuse_if_lacking("write tables", Features::ALL.lacks_to_write(self))
     }
 
     /// A feature is never taken away, because retained versions and their files still use it.
@@ -113,8 +111,19 @@ impl Definition {
     }
 }
 
+impl Required {
+    /// Fails if the lake uses a feature without which this release must not read its log.
+    pub fn check_readable(&self) -> Result<()> {
+        refuse_if_lacking("read lakes", Features::ALL.first_lacking(&self.reader_features))
+    }
+
+    pub(crate) fn check_writable(&self) -> Result<()> {
+        refuse_if_lacking("write lakes", Features::ALL.lacks_of(self))
+    }
+}
+
 fn refuse_if_lacking(verb: &str, feature: Option<&str>) -> Result<()> {
     feature.map_or(Ok(()), |feature| {
-        Err(Error::Unsupported(format!("upgrade to {verb} tables that use {feature:?}")))
+        Err(Error::Unsupported(format!("upgrade to {verb} that use {feature:?}")))
     })
 }

@@ -25,7 +25,6 @@ mod definition;
 mod digest;
 mod error;
 pub mod feature;
-mod first_release;
 mod ids;
 mod inbox;
 mod inflation;
@@ -56,6 +55,7 @@ mod tail;
 mod tenure;
 mod transaction;
 mod undrop;
+pub mod upgrade;
 mod write_set;
 
 pub use admit::{Admission, CLOCK_LEAD, ORDER_LEAD, admit, check_write};

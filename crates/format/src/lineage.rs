@@ -116,7 +116,7 @@ impl SampledFloor {
     }
 }
 
-codec::kinds!(b'F' => SampledFloor);
+codec::kinds!(b'F' => SampledFloor [1..=2]);
 
 impl State {
     /// Whether `later` has forgotten so much that [`Self::may_lead_to`] would pass any history.

@@ -9,7 +9,6 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::conflict::Reason;
-use crate::feature::OFFSETS;
 use crate::{Change, Refusal, Table};
 
 /// How many offsets a table holds for all its writers. Each of its checkpoints has them all.
@@ -61,8 +60,7 @@ impl Offsets {
 impl Table {
     pub(crate) fn check_offsets(&self, change: &Change) -> Result<(), Refusal> {
         let Some(offsets) = &change.offsets else { return Ok(()) };
-        let definition = change.definition.as_ref().or(self.definition.as_ref());
-        if !offsets.is_well_formed() || !definition.is_some_and(|it| it.has_feature(OFFSETS)) {
+        if !offsets.is_well_formed() {
             return Err(Refusal::Malformed);
         }
         let held = |source| self.offsets.get(&offsets.writer)?.get(source).copied();

@@ -16,10 +16,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::feature::OPEN_PARTS;
 use crate::{
     Action, Change, Entry, Operation, Ruling, State, Tail, Time, TxnId, Undecided, Verdict, Write,
 };
+
+/// The property by which a table asks for open parts.
+const OPEN_PARTS: &str = "open-parts";
 
 /// A part is open for no longer than this, by its log's time.
 pub const LONGEST_OPENING: Duration = Duration::from_millis(500);
@@ -101,8 +103,7 @@ impl State {
         let Action::Change(change) = action else { return None };
         // Nothing that goes ahead of it is checked against what it saw.
         let may_follow_anything = write.basis.is_none() && (change.is_blind() || change.overrules);
-        let is_allowed = definition.has_feature(OPEN_PARTS) && definition.turns_on(OPEN_PARTS);
-        if !is_allowed || !may_follow_anything || change.redefines() {
+        if !definition.turns_on(OPEN_PARTS) || !may_follow_anything || change.redefines() {
             return None;
         }
         let last = self.open_parts().next().map(|(_, last)| last.until);

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::subscriber::SubscriberEdit;
+use crate::upgrade::Required;
 use crate::{
     Change, Checkpoint, Definition, FileName, Manifest, Mark, NamedPin, NamespaceEdit, Opening,
     Position, Proposal, RequestId, Reservation, TableId, Time, Verdict, Version,
@@ -55,9 +56,9 @@ pub struct Segment {
     /// In its committer: the object to put, if that carries files (R17).
     #[serde(skip)]
     pub object: Option<Bytes>,
-    /// Whether release 0.1.0 would take the object that it was read from for a damaged one.
+    /// Whether it was read from a frame of the first format.
     #[serde(skip)]
-    pub misleads: bool,
+    pub is_first_format: bool,
 }
 
 impl Segment {
@@ -177,6 +178,8 @@ pub enum Action {
     ForgetNames(Time),
     /// In the lake log: forgets a dropped table, whose files are gone.
     Purged(TableId),
+    /// In the lake log: the lake is in the second format, and takes up these features.
+    Require(Required),
 }
 
 /// What a log no longer accepts (R2). Each field only rises.

@@ -6,10 +6,11 @@ use std::time::Duration;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
+use crate::upgrade::{Format, Required};
 use crate::{
     Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, FileName, Lane, Lock, Mark,
-    Opening, Part, Position, Question, Record, Refusal, Request, RequestId, Result, Ruling,
-    Segment, Swept, Table, Ticket, Time, TxnId, Undecided, Verdict, pairs,
+    Opening, Operation, Part, Position, Question, Record, Refusal, Request, RequestId, Result,
+    Ruling, Segment, Swept, Table, Ticket, Time, TxnId, Undecided, Verdict, pairs,
 };
 
 /// How long past the fence a log remembers an [`Outcome::Recorded`], which no history shows.
@@ -26,6 +27,12 @@ pub struct State {
     /// That segment's [run](Segment::run).
     #[serde(default)]
     pub run: Position,
+    /// The format of the segments so far.
+    #[serde(default = "Format::first")]
+    pub format: Format,
+    /// In the lake log: the lake's features.
+    #[serde(default, skip_serializing_if = "Required::is_empty")]
+    pub required: Required,
     /// That segment's time.
     pub time: Time,
     /// How many lanes of the inbox that segment's committer was polling.
@@ -124,10 +131,11 @@ impl State {
 
     /// Of the lake log's state, what it says of these names of tables and pins. It cannot be replayed.
     pub fn excerpt(&self, names: &[String]) -> Self {
-        let Self { position, segment, time, fence, .. } = *self;
+        let Self { position, segment, format, time, fence, .. } = *self;
         let (queue, catalog) = (self.queue.clone(), self.catalog.excerpt(names, position));
         let mut excerpt =
-            Self { position, segment, time, fence, queue, catalog, ..Self::default() };
+            Self { position, segment, format, time, fence, queue, catalog, ..Self::default() };
+        excerpt.required = self.required.clone();
         excerpt.table.mark = self.table.mark;
         excerpt
     }
@@ -152,6 +160,7 @@ impl State {
         self.position = segment.position;
         self.segment = segment.id;
         self.run = segment.run;
+        self.format = self.format.after(segment);
         self.time = segment.time;
         self.polled_lanes = segment.polled_lanes;
         self.kept.remove(&segment.by);
@@ -170,7 +179,7 @@ impl State {
             Record::Accepted { id, action, part, time } => {
                 self.apply_bookkeeping(action);
                 let attempt = part.as_ref().map(|part| part.attempt);
-                let (action, part) = (action.queued(), part.clone());
+                let (action, part) = (action.clone(), part.clone());
                 let time = time.unwrap_or(self.time);
                 let entry = Entry { id: *id, action, time, part, verdict: None };
                 if attempt.is_none() && self.queue.is_empty() {
@@ -301,10 +310,11 @@ impl State {
         }
     }
 
-    /// Fails if the table uses a feature that this release does not know, or is about to.
+    /// Fails if the log uses a feature that this release does not know, or is about to.
     ///
     /// Then it must add nothing to the log. Its checkpoints would lack the fields of that feature.
     pub fn check_writable(&self) -> Result<()> {
+        self.required.check_writable()?;
         self.definitions().try_for_each(|definition| definition.check_writable())
     }
 
@@ -423,7 +433,14 @@ impl State {
     fn apply_bookkeeping(&mut self, action: &Action) {
         self.table.lock = Lock::after(self.table.lock, action, self.position, self.time);
         match action {
+            Action::Change(change) if change.operation == Operation::Drop => {
+                self.table.has_undoable_drop = self.format != Format::First;
+            }
             Action::Change(_) | Action::Nothing => {}
+            Action::Require(more) => {
+                self.format = Format::Second;
+                self.required.extend(more);
+            }
             Action::Checkpoint(checkpoint) => self.checkpoints.push(*checkpoint),
             Action::Fence(fence) => self.raise_fence(*fence),
             Action::Swept(swept) => {

@@ -8,7 +8,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::conflict::Reason;
-use crate::feature::SUBSCRIBERS;
 use crate::place::Reached;
 use crate::{Action, Definition, Fence, Position, Refusal, State, Table, TableId, Time, Version};
 
@@ -147,9 +146,11 @@ impl State {
         if edit.since.is_some_and(|since| since < table.purge_notice_at) {
             return Err(Refusal::Conflict(table.mark.version, Reason::Sequence));
         }
-        let has_feature = table.definition.as_ref().is_some_and(|it| it.has_feature(SUBSCRIBERS));
         let has_room = edit.from.is_some() || table.subscribers.len() < MOST_SUBSCRIBERS;
-        match has_feature && has_room && (1..=LONGEST_NAME).contains(&edit.name.len()) {
+        match table.definition.is_some()
+            && has_room
+            && (1..=LONGEST_NAME).contains(&edit.name.len())
+        {
             true => Ok(()),
             false => Err(Refusal::Malformed),
         }

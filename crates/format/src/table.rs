@@ -55,6 +55,9 @@ pub struct Table {
     pub adopted_at: Version,
     /// Whether the last commit dropped it.
     pub dropped: bool,
+    /// Whether its last drop was recorded in the second format, and so needs no feature to be undone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_undoable_drop: bool,
     /// The drops that have been undone, from [`Swept::oldest`] on.
     #[serde(default, skip_serializing_if = "OrdSet::is_empty")]
     pub undone_drops: OrdSet<Version>,

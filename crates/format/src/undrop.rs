@@ -6,18 +6,20 @@
 use std::time::Duration;
 
 use crate::feature::UNDROP;
-use crate::{Catalog, Naming, State, TableId, Time};
+use crate::{Catalog, Naming, State, Table, TableId, Time};
 
-/// Release 0.1.0 goes on taking the table for dropped, and after this long would purge it as damaged.
-const FOR_EVER: Duration = Duration::from_hours(1000 * 365 * 24);
+impl Table {
+    /// Whether its last drop kept what an undrop needs. In the first format that took a feature.
+    pub fn has_kept_its_files(&self) -> bool {
+        self.has_undoable_drop || self.definition.as_ref().is_some_and(|it| it.has_feature(UNDROP))
+    }
+}
 
 impl State {
     /// Whether the table is dropped, and the version before the drop can still be brought back.
     pub fn can_undrop(&self) -> bool {
         let table = &self.table;
-        table.dropped
-            && self.fence.oldest < table.mark.version
-            && table.definition.as_ref().is_some_and(|it| it.has_feature(UNDROP))
+        table.dropped && self.fence.oldest < table.mark.version && table.has_kept_its_files()
     }
 
     /// Whether the table is dropped, and will never take another commit.
@@ -29,8 +31,7 @@ impl State {
 impl Naming {
     /// Gives a name to the table that was dropped at this time.
     pub fn undrop(table: TableId, dropped_at: Time, to: &str) -> Self {
-        let (retention, dropped_at) = (Some(FOR_EVER), Some(dropped_at));
-        Self { retention, dropped_at, ..Self::new(table, None, Some(to)) }
+        Self { dropped_at: Some(dropped_at), ..Self::new(table, None, Some(to)) }
     }
 
     /// Dates a drop anew, with no retention left. The table's own log keeps the first date, so no

@@ -7,7 +7,6 @@ use std::time::Duration;
 use arrow::datatypes::{DataType, Field};
 use ledgerline_commit::Edit;
 use ledgerline_data::evolve;
-use ledgerline_format::feature::COMPATIBLE_WITH;
 use ledgerline_format::{Basis, Change};
 
 use crate::{Commit, Definition, Error, Isolation, Operation, Reason, Result, Table};
@@ -54,27 +53,6 @@ impl Table {
             evolve::set_properties(next, properties)
         };
         self.alter(edit).await
-    }
-
-    /// Takes up the features that a new table has, so that a small commit is one put. Older releases
-    /// can then neither read nor write the table. None if it has them all.
-    pub async fn upgrade(&self) -> Result<Option<Commit>> {
-        let upgrade = |next: &mut Definition| {
-            next.properties.remove(COMPATIBLE_WITH);
-            next.take_up_usual_features();
-            Ok(())
-        };
-        self.lake
-            .writer()
-            .stop_misleading(&self.lake.logs().log(self.id), &*self.head().await?)
-            .await?;
-        let now = self.definition().await?;
-        let mut next = Definition::clone(&now);
-        upgrade(&mut next)?;
-        if next == *now {
-            return Ok(None);
-        }
-        self.alter(upgrade).await.map(Some)
     }
 
     /// Commits any edit of the definition, such as several of [`evolve`]'s at once.

@@ -84,7 +84,10 @@ pub use input::Rows;
 pub use lake::{Lake, Options, address};
 pub use ledgerline_backup::{Backup, BackupOptions, BackupReport};
 pub use ledgerline_bucket::Surroundings;
-pub use ledgerline_cleanup::{Options as VacuumOptions, Report as VacuumReport, Verified};
+pub use ledgerline_cleanup::{
+    Options as VacuumOptions, Report as VacuumReport, UPGRADE_NOTICE, UpgradeOptions,
+    UpgradeReport, Verified,
+};
 pub use ledgerline_commit::{NoBarrier, Sent};
 pub use ledgerline_data::{
     Batches, Condition, Expression, Formula, Keys, Named, Plannable, Predicate, Shape,

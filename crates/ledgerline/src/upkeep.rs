@@ -7,8 +7,8 @@ use ledgerline_data::check_file;
 use ledgerline_format::{DataFile, LogId, TableId};
 
 use crate::{
-    Backup, BackupOptions, Error, Lake, Repaired, Result, Table, Target, VacuumOptions,
-    VacuumReport, Verified,
+    Backup, BackupOptions, Error, Lake, Repaired, Result, Table, Target, UpgradeOptions,
+    UpgradeReport, VacuumOptions, VacuumReport, Verified,
 };
 
 impl Table {
@@ -47,6 +47,18 @@ impl Table {
 }
 
 impl Lake {
+    /// Raises a lake that an older release has written to this release's format. Until then this
+    /// release only reads it. Afterwards older releases refuse it, and its backups take no more rounds.
+    ///
+    /// It can be stopped and run again. `progress` hears how many tables are done, and of how many.
+    pub async fn upgrade(
+        &self,
+        options: UpgradeOptions,
+        progress: impl Fn(u64, u64) + Sync,
+    ) -> Result<UpgradeReport> {
+        cleanup::upgrade(self.writer(), options, &progress).await
+    }
+
     /// Cleans every table, purges the dropped ones that are due, and trims the lake's own log.
     ///
     /// `progress` hears how many tables are done, and of how many.

@@ -60,7 +60,7 @@ pub(crate) struct Summary {
     commits: CommitColumns,
 }
 
-codec::kinds!(b'J' => Summary);
+codec::kinds!(b'J' => Summary [1..=2]);
 
 impl Log {
     /// Asks for a new hint. Gives the time to call [`Self::write_hint`], unless another caller is
@@ -88,7 +88,6 @@ impl Log {
 
     /// Call it as [`Self::write_hint`] begins. Writes the second hint in its time, if it is needed.
     pub async fn write_second_hint(&self) -> Result<()> {
-        // Release 0.1.0 would not erase it, but cleans no table that carries files.
         let Some(before) = self.cached().filter(|it| it.state.shares_objects()) else {
             return Ok(());
         };
@@ -105,13 +104,7 @@ impl Log {
         let Some(hint) = Hint::new(&head.state.checkpoints, self.known_floors().count) else {
             return Ok(None);
         };
-        // Older releases would take a summary that begins with version 0 for a damaged one.
-        let has_base = async || {
-            let base = self.base(Some(hint.checkpoint)).await?;
-            Result::<_>::Ok(self.id == LogId::Lake || base.definition.is_some())
-        };
-        let summary =
-            if with_summary && has_base().await? { self.summary_of(head).await? } else { None };
+        let summary = if with_summary { self.summary_of(head).await? } else { None };
         Ok(Some(
             [codec::encode_padded(&hint, Hint::BYTES), summary.unwrap_or_default()].concat().into(),
         ))

@@ -5,9 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{
-    DataFile, Error, LogId, Position, Result, Segment, codec, feature, layout,
-};
+use ledgerline_format::{DataFile, Error, LogId, Position, Result, Segment, codec, layout};
 
 use crate::{Floors, Log};
 
@@ -38,7 +36,7 @@ impl Log {
     /// The segment at a position. It counts for nothing until a floor read confirms it.
     pub async fn segment(&self, position: Position, hedging: Hedging) -> Result<Option<Segment>> {
         let key = layout::segment(self.id, position);
-        let mut range = self.may_carry().then(|| self.frame_guess.range());
+        let mut range = (self.id != LogId::Lake).then(|| self.frame_guess.range());
         // Each request begins at the start, as another object may have taken the position meanwhile.
         while let Some(object) = self.objects.get(&key, range.clone(), hedging).await? {
             let (end, fetched) = (Segment::frame_end(&object.bytes), object.bytes.len());
@@ -52,11 +50,6 @@ impl Log {
             range = end.map(|end| 0..end as u64);
         }
         Ok(None)
-    }
-
-    fn may_carry(&self) -> bool {
-        self.id != LogId::Lake
-            && self.last_definition().is_none_or(|it| it.has_feature(feature::CARRIED_FILES))
     }
 }
 

@@ -159,6 +159,7 @@ impl Maintainer {
     /// A table that fails does not hold up the others. The first error comes back at the end.
     pub async fn once(&self, progress: impl Fn(u64, u64)) -> Result<MaintainReport> {
         let tables = self.0.lake.tables().await?;
+        self.0.lake.writer().require_writable_lake().await?;
         let (total, mut done, mut failures) =
             (tables.len() as u64, 0, Failures::new(VISITS_AT_ONCE));
         self.0.places.report.lock().tables = total;
@@ -182,6 +183,7 @@ impl Maintainer {
         let mut watch = Watch::new(self.clone(), reporter.id());
         let watching = async {
             let tables = watch.tables().await?;
+            self.0.lake.writer().require_writable_lake().await?;
             self.0.lake.logs().objects().bucket().check_safe_to_write()?;
             tokio::join!(watch.follow(tables), self.keep_reporting(&mut reporter));
             Ok(())

@@ -211,4 +211,4 @@ impl Reply {
     }
 }
 
-codec::kinds!(b'p' => Health, b'n' => News, b'c' => Call, b'r' => Reply);
+codec::kinds!(b'p' => Health, b'n' => News, b'c' => Call [2..=2], b'r' => Reply);

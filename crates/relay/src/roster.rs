@@ -43,7 +43,7 @@ pub(super) struct Roster {
     pub nonces: Vec<Nonce>,
 }
 
-codec::kinds!(b'L' => Roster);
+codec::kinds!(b'L' => Roster [2..=2]);
 
 impl Roster {
     pub async fn read(objects: &Objects, hedging: Hedging) -> Result<Self> {

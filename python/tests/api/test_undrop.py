@@ -58,13 +58,6 @@ def test_a_purged_table_does_not_come_back(lake):
         lake.undrop_table("orders")
 
 
-def test_a_table_that_an_older_cleaner_may_purge_is_refused(lake):
-    lake.create_table("old", SCHEMA, properties={"compatible-with": "0.1"})
-    lake.drop_table("old")
-    with pytest.raises(ll.UnsupportedError, match="upgraded"):
-        lake.undrop_table("old")
-
-
 def test_the_command_brings_one_back_beside_a_relay(table, folder):
     with Server("--lake", str(folder), "relay") as relay:
         relay.wait_until_healthy()

@@ -13,6 +13,7 @@ from golden.write_adopted import FILES
 def test_it_catches_up_with_a_warning_and_takes_no_more_such_files(cluster):
     put_back(objects_of("adopted"))
     lake, new = ll.open(URI), f"{PREFIX}/imports/day=1/new.parquet"
+    lake.upgrade()
     for rows in FILES:
         pq.write_table(rows, new, filesystem=store())
         with pytest.raises(ll.UnsupportedError, match=r"new\.parquet"):

@@ -1,12 +1,11 @@
 """A lake of the last release before `upgrade`, its backup, and a backup that was taken over."""
 
-import json
-
 import ledgerline as ll
 import pytest
 from conftest import ids
 
-from golden import BACKUP, GOLDEN, IMPORTS, TAKEN, URI, objects_of, put_back, transcript
+from golden import BACKUP, IMPORTS, TAKEN, URI, objects_of, put_back
+from golden.test_golden import read_across_upgrade
 
 EXPECTED = {URI: "expected", BACKUP: "expected", TAKEN: "taken"}
 
@@ -16,7 +15,9 @@ def test_every_version_reads_as_it_did(cluster, monkeypatch, uri):
     monkeypatch.setenv("LEDGERLINE_TRUST_REDATED_FILES", "1")
     put_back(objects_of("e26faa0a"))
     lake = ll.open(uri, allow_imports=[IMPORTS])
-    assert transcript(lake) == json.loads((GOLDEN / f"e26faa0a/{EXPECTED[uri]}.json").read_text())
-    lake.verify()
+    if uri == BACKUP:
+        with pytest.raises(ll.InvalidInputError, match="take_over"):
+            lake.upgrade()
+    read_across_upgrade(lake, f"e26faa0a/{EXPECTED[uri]}.json")
     if uri != TAKEN:
         assert ids(lake.table("source").subscribe(name="staged").poll(30)) == [3]

@@ -1,13 +1,11 @@
 """A lake with the format's features, and its backup, go on from where their release left them."""
 
-import json
-
 import ledgerline as ll
 import pytest
 from conftest import ids, rows
 
-from golden import BACKUP, GOLDEN, IMPORTS, URI, objects_of, put_back, transcript
-from golden.test_golden import write_and_clean
+from golden import BACKUP, IMPORTS, URI, objects_of, put_back, transcript
+from golden.test_golden import read_across_upgrade, write_and_clean
 
 EITHER = pytest.mark.parametrize("uri", [URI, BACKUP], ids=["lake", "backup"])
 
@@ -21,8 +19,7 @@ def opened(cluster):
 @EITHER
 def test_every_version_reads_as_it_did_and_can_be_written_to(opened, uri):
     lake = opened(uri)
-    assert transcript(lake) == json.loads((GOLDEN / "features/expected.json").read_text())
-    lake.verify()
+    read_across_upgrade(lake, "features/expected.json")
     assert ids(lake.undrop_table("dropped").scan()) == [1]
     write_and_clean(lake)
 
@@ -31,6 +28,8 @@ def test_every_version_reads_as_it_did_and_can_be_written_to(opened, uri):
 def test_subscribers_go_on_from_their_places(opened, uri):
     lake = opened(uri)
     source = lake.table("source")
+    assert ids(source.subscribe(name="staged").poll(30)) == [3]
+    lake.upgrade(take_over=True)
     for id in 3, 4:
         alone, staged = (source.subscribe(name=name).poll(30) for name in ("alone", "staged"))
         assert ids(alone) == ids(staged) == [id]

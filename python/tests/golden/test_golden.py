@@ -3,10 +3,11 @@
 import json
 import re
 import shutil
+import subprocess
 
 import ledgerline as ll
 import pytest
-from conftest import rows, run_json, wait_until
+from conftest import command, rows, run_json, wait_until
 from engines import Catalog
 
 from golden import GOLDEN, IMPORTS, URI, lines, objects_of, put_back, transcript, transcript_of_pins
@@ -32,14 +33,23 @@ def test_the_released_lake_has_every_kind_of_object():
     assert set("SORGFHMJQDTNIKVPLotseZBE") - kinds == set()
 
 
+def read_across_upgrade(lake, expected):
+    for is_due in True, False:
+        assert transcript(lake) == json.loads((GOLDEN / expected).read_text())
+        lake.verify()
+        assert lake.upgrade(take_over=True).upgraded == is_due
+
+
 def test_every_version_of_the_released_lake_reads_as_it_did(released):
-    assert transcript(released) == json.loads((GOLDEN / "0.1.0/expected.json").read_text())
-    released.verify()
+    read_across_upgrade(released, "0.1.0/expected.json")
 
 
 def test_engines_read_the_released_lake(released):
     with Catalog(URI) as catalog:
         catalog.restart("--allow-imports", IMPORTS)
+        read = catalog.load("orders", "sales").scan().to_arrow()
+        assert len(read) == released.table("sales.orders").scan().count()
+        released.upgrade()
         catalog.check("orders", released.table("sales.orders").scan(), namespace="sales")
         catalog.check("shipments", released.table("shipments").scan())
         catalog.check("imported", released.table("imported").scan(where="id < 4"), "id < 4")
@@ -66,6 +76,10 @@ def write_and_clean(lake):
 
 
 def test_the_released_lake_can_be_written_to_and_cleaned(released):
+    for server in ["relay", "--listen", "127.0.0.1:0"], ["maintain", "--once"]:
+        refused = subprocess.run([command(), "--lake", URI, *server], capture_output=True)
+        assert refused.returncode == 10 and b"`ledgerline upgrade`" in refused.stderr
+    assert run_json("--lake", URI, "upgrade")["upgraded"]
     shipments = released.table("shipments")
     assert shipments.append({"id": [99]}, writer="gps-7", epoch=1, sequence=812).replayed
     with released.transaction() as transaction:
@@ -79,4 +93,6 @@ def test_the_released_lake_can_be_written_to_and_cleaned(released):
 
 def test_the_small_lake_can_be_written_to_and_cleaned_in_a_folder(folder):
     shutil.copytree(GOLDEN / "0.2/lake", folder)
+    ll.open(folder).upgrade()
+    ll.open(folder).vacuum(trust_clock=True)
     write_and_clean(ll.open(folder))

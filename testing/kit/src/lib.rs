@@ -5,12 +5,14 @@
 
 mod later;
 mod link;
+mod older;
 mod passes;
 mod process;
 mod seeds;
 mod wires;
 mod world;
 
+pub use older::Older;
 pub use process::{Process, bound, definition, described, edit};
 pub use seeds::{on_each_seed, simulate};
 pub use wires::Wires;

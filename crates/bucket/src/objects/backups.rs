@@ -41,7 +41,8 @@ pub struct Backups {
 impl Objects {
     /// The same, for the process that makes a backup here. Its writes do not end that.
     pub fn for_copier(self) -> Self {
-        Self { backups: Arc::new(Backups { is_copier: true, ..Backups::default() }), ..self }
+        let backups = Arc::new(Backups { is_copier: true, ..Backups::default() });
+        Self { backups, ..self.for_upgrade() }
     }
 
     /// Whether this lake has been found to be a backup that nobody has written to.

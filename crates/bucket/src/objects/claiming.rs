@@ -20,6 +20,7 @@ impl Objects {
     /// After any error, a refusal too, the object may have landed or may yet.
     pub async fn claim(&self, key: &str, bytes: Bytes, hedging: Hedging) -> Result<Claim> {
         self.permit_write().await?;
+        self.require_upgraded_for(&bytes).await?;
         if self.is_backup() {
             self.end_backup_for(key).await?;
         }
@@ -45,6 +46,7 @@ impl Objects {
     /// It tries until the store says whether the key was in use.
     pub async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation> {
         self.permit_write().await?;
+        self.require_upgraded_for(&bytes).await?;
         self.create_anywhere(key, bytes).await
     }
 

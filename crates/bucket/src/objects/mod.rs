@@ -8,6 +8,7 @@ mod failed_writes;
 mod planning;
 mod prepare;
 mod presence;
+mod upgrades;
 mod waiting;
 mod witnesses;
 
@@ -28,6 +29,7 @@ use self::congestion::Congestion;
 pub use self::failed_writes::{Doubts, Puts};
 use self::planning::Lane;
 use self::presence::Presence;
+use self::upgrades::Upgrades;
 use self::waiting::Failures;
 use self::witnesses::Witnesses;
 use crate::budget::Budget;
@@ -107,6 +109,7 @@ pub struct Objects {
     /// None if the bucket is taken for a lake as it is.
     presence: Option<Arc<Presence>>,
     backups: Arc<Backups>,
+    upgrades: Arc<Upgrades>,
 }
 
 impl Objects {
@@ -135,6 +138,7 @@ impl Objects {
             witnesses: Arc::default(),
             presence: None,
             backups: Arc::default(),
+            upgrades: Arc::default(),
         }
     }
 
@@ -281,6 +285,7 @@ impl Objects {
     /// Writes an object whose name nobody else uses, or whose content nobody trusts.
     pub async fn put(&self, key: &str, bytes: Bytes, hedging: Hedging) -> Result<()> {
         self.permit_write().await?;
+        self.require_upgraded_for(&bytes).await?;
         let plan = self.plan(&self.writes, key, hedging, bytes.len() as u64);
         let attempt = || {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());

@@ -11,6 +11,7 @@ mod servers;
 mod sql;
 mod status;
 mod tail;
+mod upgrade;
 mod upkeep;
 mod write;
 
@@ -45,8 +46,6 @@ pub enum Command {
     Adopt(adopt::Adopt),
     /// Make a new version with the rows of an old one.
     Restore(write::Restore),
-    /// Give a table the features that a new one has. Older releases can then no longer use it.
-    Upgrade { table: String },
     /// Rename a table.
     Rename { table: String, new_name: String },
     /// Drop a table. Its files stay until its retention is over.
@@ -75,6 +74,11 @@ pub enum Command {
     Backup(backup::Backup),
     /// Go on after the bucket has lost the last segments of a log. Stop all other processes first.
     Repair(upkeep::Repair),
+    /// Raise a lake of an older release to this one's format, so that this release can write to it.
+    ///
+    /// Older releases then refuse the lake, so stop their processes first. Its present backups can
+    /// still be read, but take no more rounds: back it up to a new place afterwards.
+    Upgrade(upgrade::Upgrade),
     /// Check logs, checkpoints and data files against each other.
     Verify {
         /// Without one, the whole lake.
@@ -108,7 +112,7 @@ impl Command {
         match self {
             Sql(sql) => !sql.prompts(),
             Create(_) | Append(_) | Import(_) | Restore(_) | Rename { .. } | Drop { .. } => true,
-            Upsert(_) | Adopt(_) | Undrop(_) | Upgrade { .. } | Pin(_) | Unpin { .. } => true,
+            Upsert(_) | Adopt(_) | Undrop(_) | Pin(_) | Unpin { .. } => true,
             _ => false,
         }
     }
@@ -137,7 +141,7 @@ impl Command {
             Self::Upsert(command) => command.run(context).await,
             Self::Restore(command) => command.run(context).await,
             Self::Rename { table, new_name } => write::rename(context, &table, &new_name).await,
-            Self::Upgrade { table } => write::upgrade(context, &table).await,
+            Self::Upgrade(command) => command.run(context).await,
             Self::Drop { table } => write::drop(context, &table).await,
             Self::Dropped => dropped::list(context).await,
             Self::Undrop(command) => command.run(context).await,

@@ -239,13 +239,6 @@ impl Restore {
     }
 }
 
-pub async fn upgrade(context: &Context, table: &str) -> Result<()> {
-    match context.table(table).await?.upgrade().await? {
-        Some(commit) => context.print_commit(format!("upgraded {table}"), commit),
-        None => context.print(json!({ "upgraded": false }), format!("{table} needs no upgrade")),
-    }
-}
-
 pub async fn rename(context: &Context, table: &str, name: &str) -> Result<()> {
     context.lake()?.rename_table(table, name).await?;
     context

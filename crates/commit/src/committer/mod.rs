@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::TryFutureExt;
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_bucket::Claim;
@@ -342,7 +343,8 @@ impl Committer {
         let log = self.log.clone();
         let needed = self.machine.tip().map(|head| log.needed(head)).unwrap_or_default();
         self.start(async move {
-            if let Err(error) = log.recheck_for_claim(needed).await {
+            let may_claim = writer.objects().require_upgraded();
+            if let Err(error) = may_claim.and_then(|()| log.recheck_for_claim(needed)).await {
                 sent.iter().for_each(Delivery::bounced);
                 return Done::Put(Box::new(segment), Err(error));
             }

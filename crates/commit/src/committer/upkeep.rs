@@ -43,12 +43,10 @@ impl Upkeep {
         // A giant commit counts from its own record, or from the note that lets it out of the queue.
         let may_add_many = |record| is_giant(record) || matches!(record, Record::Note(_));
         self.is_checkpoint_due |= segment.records.iter().any(may_add_many) && tip.is_heavy();
-        self.is_checkpoint_due |= tip.misleads();
         // A process that has checkpointed before is not one of those that end too soon.
         if self.is_checkpoint_due
-            && (self.checkpointing.is_none()
-                && lag >= every.saturating_mul(3).max(OVERDUE_POSITIONS)
-                || tip.misleads())
+            && self.checkpointing.is_none()
+            && lag >= every.saturating_mul(3).max(OVERDUE_POSITIONS)
             && !writer.options().is_server
         {
             self.overdue = Some(writer.0.overdue.begin());
@@ -59,7 +57,7 @@ impl Upkeep {
     pub fn confirmed(&mut self, writer: &Writer, log: &Arc<Log>, head: &Arc<Head>, is_own: bool) {
         let (every, overdue) = (writer.options().checkpoint_every, self.overdue.take());
         if std::mem::take(&mut self.is_checkpoint_due)
-            && (checkpoint_lag(head) + 1 >= every || head.is_heavy() || head.misleads())
+            && (checkpoint_lag(head) + 1 >= every || head.is_heavy())
             && self.checkpointing.as_ref().is_none_or(JoinHandle::is_finished)
         {
             let checkpoint = writer.clone().checkpoint_until_light(log.clone(), head.clone());

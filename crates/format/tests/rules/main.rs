@@ -6,7 +6,6 @@ mod bookkeeping;
 mod catalog;
 mod conflicts;
 mod features;
-mod first_release;
 mod left_out;
 mod log;
 mod offsets;

@@ -3,10 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_format::conflict::Reason;
-use ledgerline_format::feature::OFFSETS;
-use ledgerline_format::{
-    Admission, Answer, Change, Definition, MOST_OFFSETS, Move, Offsets, Refusal,
-};
+use ledgerline_format::{Admission, Answer, Change, MOST_OFFSETS, Move, Offsets, Refusal};
 
 use crate::log::*;
 
@@ -17,16 +14,9 @@ fn moving(sources: std::ops::Range<usize>, from: Option<u64>, to: Option<u64>) -
 
 /// A table whose one offset stands at 5.
 fn table() -> Log {
-    let writer_features = vec![OFFSETS.to_owned()];
-    let definition = Some(Arc::new(Definition { revision: 1, writer_features, ..<_>::default() }));
     let mut log = Log::table();
-    assert_eq!(log.commit(Change { definition, ..moving(0..1, None, Some(5)) }), 1);
+    assert_eq!(log.commit(moving(0..1, None, Some(5))), 1);
     log
-}
-
-#[test]
-fn offsets_need_their_feature() {
-    assert_eq!(Log::table().try_commit(moving(0..1, None, Some(5))), Err(Refusal::Malformed));
 }
 
 #[test]

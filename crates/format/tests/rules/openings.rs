@@ -16,8 +16,7 @@ fn table(appends: usize, properties: &[(&str, &str)]) -> Log {
 
 fn table_with(appends: usize, properties: &[(&str, &str)]) -> Log {
     let properties = properties.iter().map(|(k, v)| ((*k).into(), (*v).into())).collect();
-    let (mut log, mut new) = (Log::default(), Definition { properties, ..Definition::default() });
-    new.take_up_usual_features();
+    let (mut log, new) = (Log::default(), Definition { properties, ..Definition::default() });
     let definition = Some(Arc::new(new));
     log.commit(Change { operation: Operation::Create, definition, ..Change::default() });
     (0..appends).for_each(|_| _ = log.commit(append()));
@@ -45,10 +44,9 @@ fn alter(log: &Log) -> Change {
 }
 
 #[test]
-fn only_a_part_that_saw_nothing_is_opened_and_only_in_a_busy_table_with_the_feature() {
+fn only_a_part_that_saw_nothing_is_opened_and_only_in_a_busy_table_that_asks() {
     assert!(!offer(&mut table_with(2, &[]), append(), UNTIL));
     assert!(!offer(&mut table(0, &[]), append(), UNTIL));
-    assert!(!offer(&mut table(2, &[("compatible-with", "0.1")]), append(), UNTIL));
     assert!(!offer(&mut table(2, &[("open-parts", "false")]), append(), UNTIL));
     let log = table(2, &[]);
     for change in

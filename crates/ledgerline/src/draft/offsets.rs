@@ -27,21 +27,11 @@ impl Draft {
         Ok(())
     }
 
-    /// Has its commit take up the feature, if it moves offsets and the table never had any, or if an
-    /// earlier release has left the table open to writers that would erase its values.
+    /// Has its commit take up the feature, if it moves offsets and the table never had any.
     pub(super) async fn take_up_offsets(&mut self) -> Result<()> {
         let (writer, id) = (self.table.lake.writer(), self.table.id);
         self.upgrade = None;
-        let is_wanted = match self.offsets {
-            Some(_) => !writer.definition(id).await?.has_feature(OFFSETS),
-            None => {
-                let known = writer.logs().log(id).last_definition();
-                self.has_written()
-                    && !self.grows()
-                    && known.is_some_and(|it| it.has_outgrown_its_writers())
-            }
-        };
-        if !is_wanted {
+        if self.offsets.is_none() || writer.definition(id).await?.has_feature(OFFSETS) {
             return Ok(());
         }
         let latest = match self.grown.as_ref().filter(|it| it.is_new()) {
@@ -51,7 +41,6 @@ impl Draft {
         if !latest.has_feature(OFFSETS) {
             let list = |next: &mut Definition| {
                 self.new_definition().iter().for_each(|grown| next.clone_from(grown));
-                next.shut_out_outgrown_writers();
                 if self.offsets.is_some() && !next.has_feature(OFFSETS) {
                     next.writer_features.push(OFFSETS.to_owned());
                 }

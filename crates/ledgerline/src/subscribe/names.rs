@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
 use ledgerline_commit::explain;
+use ledgerline_format::Refusal;
 use ledgerline_format::place::{PlaceKey, Reached};
 use ledgerline_format::subscriber::{LONGEST_NAME, MOST_SUBSCRIBERS, Subscriber, SubscriberEdit};
-use ledgerline_format::{Refusal, feature};
 use ledgerline_log::{Output, Place, Standing};
 
 use crate::{
@@ -125,13 +125,6 @@ impl Table {
         after: Option<Version>,
     ) -> Result<Option<(Start, TableView)>> {
         let start = self.start_after(after).await?;
-        if !self.definition().await?.has_feature(feature::SUBSCRIBERS) {
-            let table = self.name();
-            return Err(Error::Unsupported(format!(
-                "{table:?} is in an older format, which has no named subscribers: run \
-                 `ledgerline upgrade {table}`"
-            )));
-        }
         let id = self.lake.logs().objects().env().random();
         let record = Subscriber::at(id, start.log_view().mark.into());
         if self.lake.writer().is_at_backup().await? {

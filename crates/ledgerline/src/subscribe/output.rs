@@ -4,8 +4,6 @@
 //! table must be able to hold the place, and its purge must find the record without an offset.
 
 use ledgerline_commit::explain;
-use ledgerline_data::evolve;
-use ledgerline_format::feature::OFFSETS;
 use ledgerline_format::place::{PlaceKey, Reached};
 use ledgerline_format::{MOST_OFFSETS, Refusal};
 use ledgerline_log::Output;
@@ -25,12 +23,6 @@ impl Lake {
         };
         let table = &head.state.table;
         let name = table.name.as_deref().map_or_else(|| output.to_string(), str::to_owned);
-        if let Some(definition) = table.definition.as_ref().filter(|it| !it.has_feature(OFFSETS)) {
-            evolve::revise(definition, |next| {
-                next.writer_features.push(OFFSETS.to_owned());
-                Ok(())
-            })?;
-        }
         if !table.has_room_for(&table.moving_place(key, reached)) {
             return Err(invalid(format!(
                 "{name:?} holds {MOST_OFFSETS} offsets at most, and has no room for a subscriber's \

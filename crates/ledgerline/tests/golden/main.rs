@@ -136,8 +136,9 @@ fn lines(batch: &RecordBatch) -> impl Iterator<Item = String> {
     })
 }
 
-/// Writes on top of a lake, checkpoints it and cleans it.
+/// Upgrades a lake, writes on top of it, checkpoints it and cleans it.
 async fn carry_on(lake: &Lake) -> Result<()> {
+    lake.upgrade(Default::default(), |_, _| ()).await?;
     for table in lake.tables().await? {
         table.update(vec![("id".to_owned(), sql("id + 100"))], Some(sql("id = 3"))).await?;
         make::checkpoint(lake, table.id().into()).await?;

@@ -65,7 +65,7 @@ async fn fill(lake: &Lake) -> Result<()> {
     reserve_all(lake, &sparse).await?;
     checkpoint(lake, sparse.id().into()).await?;
     create_filled(lake, &sparse).await?;
-    upgrade_one(lake).await?;
+    list_keys(lake).await?;
     checkpoint(lake, LogId::Lake).await?;
     lake.rename_table("draft", "types").await?;
     add_chunks(&lake.create_table("dropped", &plain_schema(), &TableOptions::default()).await?)
@@ -153,14 +153,12 @@ async fn add_packed(lake: &Lake, table: &Table) -> Result<()> {
     Ok(())
 }
 
-/// A table that 0.1.0 could read until its upgrade. Its first list of keys is a file.
-async fn upgrade_one(lake: &Lake) -> Result<()> {
-    let properties = [("compatible-with".to_owned(), "0.1".to_owned())].into();
-    let options = TableOptions { key: vec!["id".to_owned()], properties, ..Default::default() };
-    let table = lake.create_table("upgraded", &plain_schema(), &options).await?;
+/// A table whose first list of keys is a file.
+async fn list_keys(lake: &Lake) -> Result<()> {
+    let options = TableOptions { key: vec!["id".to_owned()], ..Default::default() };
+    let table = lake.create_table("listed", &plain_schema(), &options).await?;
     table.append(plain([1, 2, 3])).await?;
     table.delete_keys(plain([3].into_iter().chain(1000..2100))).await?;
-    table.upgrade().await?;
     table.append(plain([4])).await?;
     checkpoint(lake, table.id().into()).await
 }

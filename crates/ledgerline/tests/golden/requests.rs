@@ -109,6 +109,8 @@ async fn open(objects: &Objects, time: Time) -> Lake {
     for (key, bytes) in objects {
         bucket.put(key, bytes.clone()).await.unwrap();
     }
+    // A log that ends in the first format can then be written on.
+    bucket.put(ledgerline_format::upgrade::CONSENT, Bytes::new()).await.unwrap();
     Lake::new(bucket, env, options())
 }
 

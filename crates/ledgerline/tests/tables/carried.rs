@@ -7,8 +7,7 @@ use futures::future::try_join_all;
 use ledgerline::{Error, LiveFile, Options, VacuumOptions};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Verb};
-use ledgerline_format::codec::{self, DecodeError};
-use ledgerline_format::{Change, DataFile, Place, Root, Segment};
+use ledgerline_format::{Change, DataFile, Place, Segment};
 use tokio::time::sleep;
 
 use super::*;
@@ -314,36 +313,16 @@ async fn paths_name_whole_files_which_are_copied_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_table_stays_compatible_until_it_is_upgraded() {
+async fn a_table_can_stop_carrying_files() {
     let world = World::new(1);
-    let properties = [("compatible-with".to_owned(), "0.1".to_owned())];
-    let options = TableOptions { properties: properties.clone().into(), ..Default::default() };
-    let table = world.lake().create_table("t", &schema(), &options).await.unwrap();
-    table.append(rows(&[(1, 10)])).await.unwrap();
-    assert!(table.definition().await.unwrap().reader_features.is_empty());
-    let enclosed =
-        table.stage(rows(&[(9, 9)])).await.unwrap().files.remove(0).enclosing("x".into());
-    let refused = table.commit_change(vec![enclosed].into(), None).await;
-    assert!(matches!(refused, Err(Error::InvalidInput(_))), "{refused:?}");
-
-    assert_eq!(table.upgrade().await.unwrap().unwrap().version, 2);
-    assert_eq!(table.upgrade().await.unwrap(), None);
+    let table = world.lake().create_table("t", &schema(), &Default::default()).await.unwrap();
     table.append(rows(&[(2, 20)])).await.unwrap();
-    let back = properties.map(|(name, value)| (name, Some(value)));
-    assert!(matches!(
-        table.configure(None, None, None, back.into()).await,
-        Err(Error::InvalidInput(_))
-    ));
     let off = [("carry-files".to_owned(), Some("false".to_owned()))];
     table.configure(None, None, None, off.into()).await.unwrap();
     table.append(rows(&[(3, 30)])).await.unwrap();
     let places = places(&table).await;
-    assert!(matches!(places[..], [None, Some(_), None]), "{places:?}");
-    assert_eq!(latest(&table).await, [(1, 10), (2, 20), (3, 30)]);
-
-    // To anything that knows only the first version of frames, it is a sound one of the second.
-    let segment = world.bucket.get(&places[1].unwrap().key(table.id()), None).await.unwrap();
-    assert_eq!(codec::decode::<Root>(&segment.unwrap().bytes).err(), Some(DecodeError::TooNew(2)));
+    assert!(matches!(places[..], [Some(_), None]), "{places:?}");
+    assert_eq!(latest(&table).await, [(2, 20), (3, 30)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -37,6 +37,7 @@ mod stale_writers;
 mod status;
 mod subscribe;
 mod transactions;
+mod upgrade;
 mod upkeep;
 mod wide;
 

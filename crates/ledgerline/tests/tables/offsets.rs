@@ -89,32 +89,3 @@ async fn a_full_table_says_so() {
     assert!(error.to_string().contains("8192 offsets at most"), "{error}");
     assert!(matches!(save(&table, "", None, 1).await, Err(Error::InvalidInput(_))));
 }
-
-#[tokio::test(start_paused = true)]
-async fn any_write_shuts_out_the_writers_that_an_earlier_release_let_a_table_outgrow() {
-    use ledgerline::{Definition, Operation, TableOptions};
-    use ledgerline_format::Change;
-
-    for write in ["append", "upsert", "update"] {
-        let properties = [("compatible-with".into(), "0.1".into())].into();
-        let options =
-            TableOptions { properties, key: vec!["id".into()], ..TableOptions::default() };
-        let lake = World::new(1).lake();
-        let table = lake.create_table("t", &schema(), &options).await.unwrap();
-        table.append(rows(&[(1, 10)])).await.unwrap();
-        let first = Definition::clone(&table.definition().await.unwrap());
-        let next = Definition { revision: 1, added_at: vec![(first.fields[1].id, 1)], ..first };
-        let (operation, definition) = (Operation::Alter, Some(next.into()));
-        table
-            .commit_change(Change { operation, definition, ..Change::default() }, None)
-            .await
-            .unwrap();
-        let saved = match write {
-            "append" => table.append(rows(&[(2, 20)])).await,
-            "upsert" => table.upsert(rows(&[(1, 20)])).await,
-            _ => table.update(set("kg", "20"), None).await,
-        };
-        assert_eq!(saved.unwrap().version, 3);
-        assert_eq!(table.definition().await.unwrap().writer_features, ["offsets"], "{write}");
-    }
-}

@@ -196,10 +196,9 @@ async fn statements_beside_streams(seed: u64) {
         0 => keyed(),
         1 => TableOptions { partition_by: vec!["bucket(3, kg)".to_owned()], ..keyed() },
         2 => TableOptions { partition_by: vec!["bucket(3, id)".to_owned()], ..Default::default() },
-        _ => TableOptions {
-            properties: [("compatible-with".into(), "0.1".into())].into(),
-            ..keyed()
-        },
+        _ => {
+            TableOptions { properties: [("carry-files".into(), "false".into())].into(), ..keyed() }
+        }
     };
     let via = [Via::Relay, Via::Inbox, Via::Direct][seed as usize % 3];
     let (scene, commits) = (Scene::new(seed, via, options).await, RefCell::new(Vec::new()));

@@ -17,7 +17,7 @@ const RESTARTS_FOR: Duration = Duration::from_secs(30);
 pub struct Floors {
     /// How many have been seen to exist. The next one takes this number.
     pub count: u64,
-    /// The last of those.
+    /// The last of those, unless it covers no position.
     pub last: Option<Floor>,
     /// How many a hint or a segment says there are.
     pub(crate) reported: u64,
@@ -48,7 +48,7 @@ impl Floors {
 
     fn saw(&mut self, number: u64, floor: Floor) {
         self.count = number + 1;
-        self.last = Some(floor);
+        self.last = Some(floor).filter(|floor| *floor != Floor::at_start());
     }
 }
 

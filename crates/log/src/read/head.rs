@@ -62,9 +62,6 @@ pub struct Head {
     pub unchecked: Vec<Link>,
     /// Whether the state came from a summary. Only [`Need::Summary`] gets such a head, which is never shared.
     pub(crate) is_abridged: bool,
-    /// If release 0.1.0 would take something on the way here for damage, the first position from
-    /// whose checkpoint it would not.
-    pub misleads_until: Option<Position>,
 }
 
 /// What a caller needs of a log's head.
@@ -87,14 +84,6 @@ impl Head {
         self.state.apply(segment, &mut self.tail);
         self.floors.note_reported(segment.floors);
         self.drop_old_commits();
-        if segment.misleads {
-            self.misleads_until = Some(segment.position);
-        }
-    }
-
-    /// Whether release 0.1.0 takes the log for damaged, until it has another checkpoint.
-    pub fn misleads(&self) -> bool {
-        self.misleads_until > self.state.checkpoints.newest().map(|newest| newest.position)
     }
 
     /// Names its last segment.
@@ -193,7 +182,7 @@ impl Log {
                 futures::try_join!(self.floors(head.floors, Hedging::Copies(2)), checked)?.0;
             if !head.floors.cover(head.state.position) {
                 head.unchecked.clear();
-                return Ok(head);
+                return head.state.required.check_readable().map(|()| head);
             }
             restarts.allow()?;
             head = self.open_to(head.floors, Need::Whole, restarts).await?;
@@ -211,6 +200,7 @@ impl Log {
     }
 
     fn less_checked(&self, head: Head) -> Head {
+        self.objects.hear_of_format(self.id, &head.state);
         Head { unchecked: self.shortened(&head.trail()).into_earlier(), ..head }
     }
 
@@ -426,8 +416,7 @@ impl Log {
         let (root, probed) = futures::try_join!(self.root(at), probe)?;
         Ok(root.map(|root| {
             let tail = Tail::new(root.state.table.mark.version);
-            let misleads_until = root.misleads().then(|| at.position.saturating_add(1));
-            (Head { state: root.state, tail, floors, misleads_until, ..Head::default() }, probed)
+            (Head { state: root.state, tail, floors, ..Head::default() }, probed)
         }))
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_bucket::testing::{Faulty, Profile, Verb};
 use ledgerline_commit::{Options, Writer};
-use ledgerline_format::{Filter, TableId, feature, layout};
+use ledgerline_format::{Filter, TableId, layout};
 use ledgerline_kit::{Process, World};
 use ledgerline_log::Target;
 use ledgerline_relay::{Router, Via};
@@ -91,8 +91,7 @@ fn and_a_cold_read_of_a_busy_one_45() {
     meets_its_limit_on_every_seed(async |seed| {
         let mut world = World::new(Profile::S3, seed).dating_replies();
         let relay = server(&world);
-        let mut definition = ledgerline_kit::definition();
-        definition.reader_features.push(feature::CARRIED_FILES.to_owned());
+        let definition = ledgerline_kit::definition();
         let table = relay.writer.create_table("t", definition).await.unwrap().id.table;
         for _ in 0..4 {
             let relay = relay.clone();

@@ -6,9 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_format::feature::CARRIED_FILES;
 use ledgerline_format::{
-    Action, Definition, Ending, Error, Features, Mark, Record, Ruling, TableId, Time, Transaction,
+    Action, Ending, Error, Features, Mark, Record, Ruling, TableId, Time, Transaction,
 };
 use ledgerline_kit::{Process, World, definition, edit, on_each_seed, simulate};
 use ledgerline_relay::{Relay, Via};
@@ -23,9 +22,7 @@ async fn warm(world: &World, tables: usize) -> (Process, Vec<TableId>, [Arc<Rela
     sleep(MS * 1000).await;
     let me = world.process(Via::Relay);
     let create = async |number| {
-        let reader_features = vec![CARRIED_FILES.to_owned()];
-        let definition = Definition { reader_features, ..definition() };
-        me.writer.create_table(&format!("t{number}"), definition).await.unwrap().id.table
+        me.writer.create_table(&format!("t{number}"), definition()).await.unwrap().id.table
     };
     let tables = join_all((0..tables).map(create)).await;
     me.append(&tables).await.unwrap();

@@ -226,7 +226,6 @@ async fn assert_no_round_tears(sites: &Sites, process: impl Fn(u64) -> Process, 
     let tables = [process(0).create("a").await, process(1).create("b").await];
     for name in ["a", "b"] {
         let table = open(&sites.home).table(name).await.unwrap();
-        table.upgrade().await.unwrap();
         let opens = [("open-parts".to_owned(), Some("true".to_owned()))];
         table.configure(None, None, None, opens.into()).await.unwrap();
     }

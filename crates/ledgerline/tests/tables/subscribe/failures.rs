@@ -1,11 +1,9 @@
 //! What a call that fails, or that others overtake, leaves of a place (R20).
 
-use std::collections::BTreeMap;
-
 use ledgerline::{Move, Offsets};
 use ledgerline_bucket::testing::Verb;
 use ledgerline_format::MOST_OFFSETS;
-use ledgerline_format::subscriber::{Subscriber, SubscriberEdit};
+use ledgerline_format::subscriber::SubscriberEdit;
 
 use super::named::{billing, is_outrun, one_more, place, save};
 use super::places::{PAUSE, during, pausing, purged_after, tables};
@@ -88,9 +86,6 @@ async fn a_record_never_comes_to_name_an_output_that_is_purged() {
 async fn a_table_that_cannot_hold_a_place_does_not_become_its_output() {
     let world = World::new(4);
     let ((table, full, b), lake) = (tables(&world).await, world.lake());
-    let properties = BTreeMap::from([("compatible-with".to_owned(), "0.1".to_owned())]);
-    let options = TableOptions { properties, ..TableOptions::default() };
-    let old = lake.create_table("old", &schema(), &options).await.unwrap();
     let moves = (1..MOST_OFFSETS).map(|it| (it.to_string(), Move { from: None, to: Some(0) }));
     let offsets = Offsets { writer: "feed".to_owned(), moves: moves.collect() };
     let transaction = lake.transaction(Isolation::default());
@@ -98,13 +93,11 @@ async fn a_table_that_cannot_hold_a_place_does_not_become_its_output() {
     transaction.commit().await.unwrap();
 
     let mut stage = billing(&world, "t").await.unwrap();
-    for output in [&old, &full] {
-        let changes = one_more(&table, &mut stage).await;
-        assert!(matches!(save(&lake, &[&changes], &[output]).await, Err(Error::InvalidInput(_))));
-        changes.done().await.unwrap();
-    }
+    let changes = one_more(&table, &mut stage).await;
+    assert!(matches!(save(&lake, &[&changes], &[&full]).await, Err(Error::InvalidInput(_))));
+    changes.done().await.unwrap();
     save(&lake, &[&one_more(&table, &mut stage).await], &[&b]).await.unwrap();
-    assert_eq!(place(&world).await, 3);
+    assert_eq!(place(&world).await, 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -203,36 +196,4 @@ async fn a_repair_revives_no_subscriber_that_was_ended_in_its_record_alone() {
         }
         assert_eq!(lake.repair(false).await, Ok(Default::default()));
     }
-}
-
-/// Leaves what a failed first transaction of the previous release does, which prepares no output.
-async fn name_unprepared(world: &World, table: &Table, output: &Table) {
-    billing(world, "t").await.unwrap();
-    let from = table.lake().logs().subscriber(table.id(), "billing").await.unwrap();
-    let to = from.map(|it| Subscriber { output: Some(output.id()), ..it });
-    let edit = SubscriberEdit::new("billing".to_owned(), from, to);
-    table.lake().writer().record(table.id().into(), edit.into()).await.unwrap().unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
-async fn a_place_outlives_the_purge_of_an_output_that_was_not_prepared() {
-    let world = World::new(10);
-    let ((table, a, _), lake) = (tables(&world).await, world.lake());
-    name_unprepared(&world, &table, &a).await;
-    lake.drop_table("a").await.unwrap();
-    assert_eq!(purged_after(&lake, 63).await, 1);
-    billing(&world, "t").await.expect("a known issue");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
-async fn a_place_leaves_an_output_that_was_not_prepared_and_cannot_hold_it() {
-    let world = World::new(11);
-    let table = world.table("t", &[&[(1, 0)]]).await;
-    let properties = BTreeMap::from([("compatible-with".to_owned(), "0.1".to_owned())]);
-    let options = TableOptions { properties, ..TableOptions::default() };
-    let old = table.lake().create_table("old", &schema(), &options).await.unwrap();
-    name_unprepared(&world, &table, &old).await;
-    billing(&world, "t").await.unwrap().next().await.unwrap().done().await.expect("a known issue");
 }

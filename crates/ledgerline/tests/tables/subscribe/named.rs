@@ -157,16 +157,6 @@ async fn a_place_holds_back_expiry_for_a_week() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_table_of_the_first_release_must_be_upgraded_for_names() {
-    let world = World::new(7);
-    let properties = BTreeMap::from([("compatible-with".to_owned(), "0.1".to_owned())]);
-    let options = TableOptions { properties, ..TableOptions::default() };
-    let table = world.lake().create_table("t", &schema(), &options).await.unwrap();
-    assert!(matches!(billing(&world, "t").await, Err(Error::Unsupported(_))));
-    assert_eq!(one_more(&table, &mut after(&table, 0).await.unwrap()).await.through(), 1);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_place_moves_past_a_compaction_only_once_all_before_it_is_done() {
     let world = World::new(8);
     let table = world.table("t", &[]).await;
