@@ -14,7 +14,7 @@ use ledgerline_log::check_name;
 use ledgerline_manifest::detach_large_sets;
 use tokio::time::{Instant, timeout};
 
-use crate::inspect::{Checks, take_over_premises};
+use crate::inspect::Checks;
 use crate::send::timed_out;
 use crate::{Delivery, Inspection, Writer};
 
@@ -269,13 +269,12 @@ impl Writer {
             // Checking a large set of rows or keys for conflicts would hold up the committer. So the
             // writer checks against the commits so far, and leaves it only those that come meanwhile.
             let mut must_catch_up = edits.iter().any(Edit::has_large_sets);
-            let (mut checks_premises, mut was_behind) = (false, false);
+            let (mut takes_a_turn, mut was_behind) = (false, false);
             loop {
                 if must_catch_up {
                     try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
                 }
-                let premises = if checks_premises { &edits[..] } else { &[] };
-                let checks = Checks { rows: inspection, premises };
+                let checks = Checks { rows: inspection, takes_a_turn };
                 let (id, ending) = self.send(&edits, naming.clone(), checks, deadline).await?;
                 match ending {
                     Ending::Saved(marks) => {
@@ -285,13 +284,9 @@ impl Writer {
                     }
                     Ending::Refused(_, Refusal::Behind) => {
                         // If catching up is no help, it must be a transaction to be dated in turn (R8).
-                        checks_premises |=
+                        takes_a_turn |=
                             edits.len() == 1 && (was_behind || edits[0].basis.is_none());
                         (must_catch_up, was_behind) = (true, true);
-                    }
-                    // So says a committer of an earlier release, which has dropped a premise.
-                    Ending::Refused(_, Refusal::Malformed) if take_over_premises(&mut edits) => {
-                        checks_premises = true
                     }
                     Ending::Refused(index, refusal) => {
                         return self.refused(&edits, index, refusal).await;

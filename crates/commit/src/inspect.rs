@@ -6,12 +6,10 @@
 //! ahead of them. The writer inspects the tables, and asks for one verdict or the other. Later commits
 //! wait meanwhile, as behind any part, and abort it if it takes too long.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
-use ledgerline_format::conflict::Reason;
-use ledgerline_format::{Error, Operation, Result, TableId, TxnId};
+use ledgerline_format::{Result, TableId, TxnId};
 
 use crate::{Edit, Saved, Writer};
 
@@ -22,29 +20,18 @@ pub type Inspection<'a> = &'a (dyn Fn() -> BoxFuture<'a, Result<()>> + Sync);
 
 /// What a writer checks for itself.
 #[derive(Clone, Copy)]
-pub(crate) struct Checks<'a, 'b> {
+pub(crate) struct Checks<'b> {
     pub rows: Option<Inspection<'b>>,
-    /// The edits whose premises a committer of an earlier release would pass over.
-    pub premises: &'a [Edit],
+    /// Whether it goes as a transaction even with nothing to inspect, so that it is dated in turn (R8).
+    pub takes_a_turn: bool,
 }
 
-impl Checks<'_, '_> {
-    pub const NONE: Self = Self { rows: None, premises: &[] };
+impl Checks<'_> {
+    pub const NONE: Self = Self { rows: None, takes_a_turn: false };
 
     pub fn is_none(self) -> bool {
-        self.rows.is_none() && self.premises.is_empty()
+        self.rows.is_none() && !self.takes_a_turn
     }
-}
-
-/// Lets any committer place these edits. Says whether only some could before.
-pub(crate) fn take_over_premises(edits: &mut [Edit]) -> bool {
-    let mut has_any = false;
-    let changes = edits.iter_mut().filter_map(|edit| edit.change.as_mut());
-    for change in changes.filter(|it| it.leaves_premise_to_committer()) {
-        Arc::make_mut(Arc::make_mut(change).premise.get_or_insert_default()).is_inspected = true;
-        has_any = true;
-    }
-    has_any
 }
 
 impl Writer {
@@ -61,31 +48,14 @@ impl Writer {
         &self,
         txn: TxnId,
         tables: &[TableId],
-        checks: Checks<'_, '_>,
+        checks: Checks<'_>,
     ) -> Result<bool> {
-        try_join_all(checks.premises.iter().map(|edit| self.check_premise(edit))).await?;
         let Some(inspection) = checks.rows else { return Ok(true) };
         let fronts = try_join_all(tables.iter().map(|table| self.reaches_front(txn, *table)));
         if fronts.await?.contains(&false) {
             return Ok(false);
         }
         inspection().await.map(|()| true)
-    }
-
-    /// A part is placed behind no queued definition, so the latest is the one that it would be saved on.
-    async fn check_premise(&self, edit: &Edit) -> Result<()> {
-        let Some(change) = edit.change.as_ref().filter(|it| it.operation != Operation::Create)
-        else {
-            return Ok(());
-        };
-        let definition = self.latest_definition(edit.table).await?;
-        let fits = definition.keeps_meaning_of(change);
-        if fits && definition.keeps_omissions_of(change) {
-            return Ok(());
-        }
-        let table = &self.logs().settled(&self.logs().log(edit.table)).await?.state.table;
-        let reason = if fits { Reason::ReadChanged } else { Reason::Definition };
-        Err(Error::conflict(&edit.name, table.defined_at, reason))
     }
 
     /// Waits until all that is ahead of a part has its version, or has been aborted.

@@ -34,7 +34,7 @@ impl Writer {
         &self,
         edits: &[Edit],
         naming: Option<Naming>,
-        inspection: Checks<'_, '_>,
+        inspection: Checks<'_>,
         deadline: Instant,
     ) -> Result<(CommitId, Ending)> {
         let request = self.0.clients.begin(self.objects());
@@ -133,7 +133,7 @@ impl Writer {
     async fn deliver(
         &self,
         txn: &Transaction,
-        inspection: Checks<'_, '_>,
+        inspection: Checks<'_>,
         delivery: &Delivery,
     ) -> Result<Ending> {
         let ([(table, action, basis)], None, true) =

@@ -39,7 +39,7 @@ const PATIENCE: Duration = Duration::from_millis(900);
 #[derive(Clone, Copy)]
 struct Job<'a, 'b> {
     txn: &'a Transaction,
-    inspection: Checks<'a, 'b>,
+    inspection: Checks<'b>,
     delivery: &'a Delivery,
     /// Whether to ask for brief tickets first. They pay only where many transactions meet.
     is_brief: bool,
@@ -81,7 +81,7 @@ impl Writer {
     pub(crate) async fn transact(
         &self,
         txn: &Transaction,
-        inspection: Checks<'_, '_>,
+        inspection: Checks<'_>,
         delivery: &Delivery,
     ) -> Result<Ending> {
         let (mut attempt, job) =

@@ -56,7 +56,6 @@ pub fn define(schema: &Schema, options: &TableOptions) -> Result<Definition> {
         ..Definition::default()
     };
     take_up_uuids(&mut definition);
-    definition.take_up_usual_features();
     check(&definition)?;
     properties::check(&BTreeMap::new(), &definition)?;
     Ok(definition)

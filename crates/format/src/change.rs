@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::adoption::Adopted;
@@ -192,7 +192,7 @@ pub struct Token {
 
 /// One commit's edit of a table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, remote = "Self")]
+#[serde(default)]
 pub struct Change {
     /// What the user asked for.
     pub operation: Operation,
@@ -305,27 +305,6 @@ pub struct Change {
     pub premise: Option<Arc<Premise>>,
 }
 
-/// A process that does not know `premise` drops it. A `resolves` beside it makes what remains
-/// malformed, so the change is never saved unchecked.
-impl Serialize for Change {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.leaves_premise_to_committer() {
-            true => Self::serialize(&Self { resolves: Some(0), ..self.clone() }, serializer),
-            false => Self::serialize(self, serializer),
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Change {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut change = Self::deserialize(deserializer)?;
-        if change.leaves_premise_to_committer() {
-            change.resolves = None;
-        }
-        Ok(change)
-    }
-}
-
 impl From<Vec<DataFile>> for Change {
     /// An append of these files.
     fn from(files: Vec<DataFile>) -> Self {
@@ -345,7 +324,7 @@ impl Change {
             && self.revive.is_empty()
             && self.kill.is_none()
             && self.retire.is_none()
-            && (self.keys.is_none() || self.left_out.is_some())
+            && self.keys.is_none()
             && self.resolves.is_none()
             && self.replaces.is_none())
     }

@@ -15,21 +15,15 @@ pub const ADOPTED_FILES: &str = "adopted-files";
 /// A reader feature of the first format: a drop can be undone until a fence reaches it (R22).
 pub const UNDROP: &str = "undrop";
 
-/// A writer feature of the first format: the table may hold its writers' offsets.
-pub const OFFSETS: &str = "offsets";
-
-/// A reader feature of the first format: a change may kill rows of the files that it adds (R18).
-pub const OWN_KILLS: &str = "own-kills";
-
 /// The features that this release knows. Tables of the first format list those after the first two,
 /// which in the second format every table has.
 const KNOWN: &[&str] = &[
     UUID,
     ADOPTED_FILES,
     UNDROP,
-    OFFSETS,
+    "offsets",
     "carried-files",
-    OWN_KILLS,
+    "own-kills",
     "subscribers",
     "open-parts",
 ];
@@ -85,13 +79,6 @@ impl Definition {
     /// Whether the table lists this feature, for readers or for writers.
     pub fn has_feature(&self, feature: &str) -> bool {
         self.reader_features.iter().chain(&self.writer_features).any(|name| name == feature)
-    }
-
-    /// Takes up the features that a new table has.
-    pub fn take_up_usual_features(&mut self) {
-        if !self.has_feature(OWN_KILLS) {
-            self.reader_features.push(OWN_KILLS.to_owned());
-        }
     }
 
     /// Fails if the table uses a feature without which this release must not read it.

@@ -9,9 +9,7 @@ use std::sync::Arc;
 use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Attached, Change, ColumnId, DataFile, Definition, Field, KeySet, Operation, Table, Type,
-};
+use crate::{Change, ColumnId, DataFile, Definition, Field, Operation, Table, Type};
 
 /// The columns, and fields of structs, for which some rows give no value.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,11 +73,8 @@ impl Definition {
 
 impl Change {
     /// Has a change by key refused if a field that it leaves out may hold a value.
-    ///
-    /// A process that does not know `left_out` drops it. The empty `keys` makes what remains
-    /// malformed, so the change is never saved without its condition.
     pub fn leaving_out(self, left_out: LeftOut) -> Self {
-        Self { left_out: Some(left_out), keys: Some(Attached::Inline(KeySet::default())), ..self }
+        Self { left_out: Some(left_out), keys: None, ..self }
     }
 
     /// What the log holds of it, once its conditions have been met.
@@ -92,11 +87,10 @@ impl Change {
         let mut left_out = self.left_out.iter().zip(&table.definition);
         let is_whole = left_out.all(|(it, definition)| it.among(definition).is_empty());
         let overrules = self.by_key.is_some() && is_whole && !has_basis;
-        let keys = self.keys.clone().filter(|_| self.left_out.is_none());
         let (left_out, guard, copied, lock, is_row_by_row) = Default::default();
         let omitted = self.omitted.clone().filter(|_| !overrules);
         let rest = Self { premise: None, has_read, omitted, ..Self::clone(self) };
-        Arc::new(Self { left_out, guard, copied, lock, is_row_by_row, overrules, keys, ..rest })
+        Arc::new(Self { left_out, guard, copied, lock, is_row_by_row, overrules, ..rest })
     }
 
     /// The fields to which it may give their first values.

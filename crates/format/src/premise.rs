@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::conflict::Reason;
-use crate::{Change, ColumnId, Definition, Field, Isolation, Operation, Refusal, Table, Type};
+use crate::{Change, ColumnId, Definition, Field, Isolation, Refusal, Table, Type};
 
 /// What must be true of a definition for a write to mean there what it meant to its writer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,9 +42,6 @@ pub struct Premise {
     /// The table's properties have this [hash](Definition::hash_of_properties).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub properties: Option<u64>,
-    /// Its writer checks it once the write has its place, so a committer may pass it over.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub is_inspected: bool,
 }
 
 impl Premise {
@@ -122,14 +119,6 @@ impl Seen {
             }
             _ => Ok(()),
         }
-    }
-}
-
-impl Change {
-    /// Whether only a committer that knows premises may accept it.
-    pub fn leaves_premise_to_committer(&self) -> bool {
-        self.operation != Operation::Resolve
-            && self.premise.as_ref().is_some_and(|it| !it.is_inspected)
     }
 }
 

@@ -76,9 +76,7 @@ async fn overfill() -> usize {
     let _relay = start_with(memory.clone(), Args { listen, advertise }).await;
     tokio::spawn(throttle(proxy, behind));
 
-    let (founder, mut definition) =
-        (process(&memory, Via::Direct, Options::default()), definition());
-    definition.take_up_usual_features();
+    let (founder, definition) = (process(&memory, Via::Direct, Options::default()), definition());
     let create =
         async |name| founder.writer.create_table(name, definition.clone()).await.unwrap().id.table;
     let tables = join_all(["a", "b"].map(create)).await;

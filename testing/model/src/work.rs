@@ -127,7 +127,6 @@ pub fn new_table(time: Time) -> Ledger {
 /// A table that has every feature, and is busy enough to open parts.
 pub fn busy_table(time: Time) -> Ledger {
     let mut definition = Definition::default();
-    definition.take_up_usual_features();
     definition.properties.insert("open-parts".into(), "true".into());
     let (operation, definition) = (Operation::Create, Some(Arc::new(definition)));
     let create = Action::Change(Change { operation, definition, ..Change::default() }.into());

@@ -33,8 +33,7 @@ struct Tables(Vec<(TableId, f64)>);
 
 impl Tables {
     async fn create(owner: &Process) -> Self {
-        let mut definition = definition();
-        definition.take_up_usual_features();
+        let definition = definition();
         let create = async |rank: &usize| {
             let created = owner.writer.create_table(&format!("t{rank}"), definition.clone()).await;
             created.unwrap().id.table

@@ -164,8 +164,7 @@ async fn main() {
     let mut world = World::new(profile, setting("seed", 1.0) as u64);
     world.policy.hedge = setting("hedge", 1.0) > 0.0;
     world.options.pack_bytes = setting("pack_kb", 512.0) as u64 * 1024;
-    let mut definition = definition();
-    definition.take_up_usual_features();
+    let definition = definition();
     let founder = world.process(Via::Direct);
     let names = (0..setting("tables", 1.0) as usize).map(|n| format!("t{n}"));
     let create = async |name: String| {

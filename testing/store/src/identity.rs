@@ -7,7 +7,6 @@
 use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -26,8 +25,6 @@ const FILE: &str = "identity";
 const RIVAL_LIFE: Duration = Duration::from_secs(30);
 /// Stands for a caller of an earlier release, which does not say its number.
 pub const UNNAMED: NodeId = 0;
-/// Two of those show only when their calls take turns, which is rarer than a call.
-const UNNAMED_PAIR_LIFE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoreId {
@@ -103,9 +100,6 @@ pub struct Identity {
     changing: Mutex<()>,
     /// When nodes of another store last called.
     rivals: Mutex<HashMap<NodeId, Instant>>,
-    /// The connection on which an unnamed one last did, and when that last showed them to be two.
-    last_unnamed: AtomicU64,
-    unnamed_pair: Mutex<Option<Instant>>,
     witnesses: Mutex<Witnesses>,
 }
 
@@ -127,17 +121,9 @@ impl Identity {
             }
             id
         };
-        let (changing, rivals, last_unnamed, unnamed_pair) = Default::default();
+        let (changing, rivals) = Default::default();
         let witnesses = Witnesses::new(own, map.founding.nodes).into();
-        Ok(Self {
-            path,
-            id: watch::Sender::new(id),
-            changing,
-            rivals,
-            last_unnamed,
-            unnamed_pair,
-            witnesses,
-        })
+        Ok(Self { path, id: watch::Sender::new(id), changing, rivals, witnesses })
     }
 
     pub fn get(&self) -> StoreId {
@@ -186,24 +172,10 @@ impl Identity {
         self.rivals.lock().insert(caller, Instant::now());
     }
 
-    /// Connections are numbered as they open. A node has one at a time for its calls, so a call on
-    /// an older connection than the last comes from a second node.
-    pub fn note_unnamed_rival(&self, connection: u64) {
-        self.note_rival(UNNAMED);
-        if self.last_unnamed.swap(connection, Relaxed) > connection {
-            *self.unnamed_pair.lock() = Some(Instant::now());
-        }
-    }
-
     /// Whether another store takes this address for its own, and has enough nodes running to serve.
     /// Its clients would then be given this store's answers. One stray disk is not enough.
     pub fn is_contested(&self) -> bool {
-        let is_pair =
-            || self.unnamed_pair.lock().is_some_and(|at| at.elapsed() < UNNAMED_PAIR_LIFE);
-        let rivals = self.rivals.lock();
-        let mut running = rivals.iter().filter(|(_, called)| called.elapsed() < RIVAL_LIFE);
-        let Some((first, _)) = running.next() else { return false };
-        running.next().is_some() || *first == UNNAMED && is_pair()
+        self.rivals.lock().values().filter(|called| called.elapsed() < RIVAL_LIFE).count() > 1
     }
 }
 

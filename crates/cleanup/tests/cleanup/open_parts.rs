@@ -24,7 +24,6 @@ async fn tables(process: &Process) -> [TableId; 2] {
 async fn tables_that(process: &Process, open_parts: bool) -> [TableId; 2] {
     let mut definition = Definition { retention: RETENTION, ..definition() };
     definition.properties.extend(open_parts.then(|| ("open-parts".into(), "true".into())));
-    definition.take_up_usual_features();
     let create = async |name| process.writer.create_table(name, definition.clone()).await.unwrap();
     let tables = [create("a").await.id.table, create("b").await.id.table];
     for _ in 0..2 {

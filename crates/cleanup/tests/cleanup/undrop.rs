@@ -13,8 +13,7 @@ use crate::damaged::damage;
 
 /// A dropped table of two files, with a checkpoint after the drop, whose retention is over.
 async fn overdue(process: &Process, is_pinned: bool) -> TableId {
-    let mut new = definition(MINUTE, MINUTE);
-    new.take_up_usual_features();
+    let new = definition(MINUTE, MINUTE);
     let table = process.writer.create_table("t", new).await.unwrap().id.table;
     process.append(table).await.unwrap();
     if is_pinned {

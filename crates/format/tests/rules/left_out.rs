@@ -120,13 +120,6 @@ fn an_upsert_waits_for_the_verdict_on_a_part_that_fills_what_it_leaves_out() {
 }
 
 #[test]
-fn an_upsert_whose_condition_an_older_release_has_dropped_is_malformed() {
-    let stripped = Change { left_out: None, ..without(&[2]) };
-    assert_eq!(send(&mut table(), stripped.clone()), Err(Refusal::Malformed));
-    assert_eq!(table().try_from(0, stripped), Err(Refusal::Malformed));
-}
-
-#[test]
 fn the_log_holds_an_accepted_upsert_without_its_condition() {
     let mut log = table();
     send(&mut log, without(&[2])).unwrap();

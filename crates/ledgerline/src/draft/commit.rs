@@ -12,7 +12,6 @@ use ledgerline_format::{
 };
 
 use super::Draft;
-use super::offsets::upgrade_again;
 use super::partial::{Refilling, Tries};
 use super::premise::check_only_read;
 use super::redo::{alone, upserts, yielding};
@@ -82,7 +81,6 @@ pub(super) fn commit_as_they_are(
             join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
         }
         prepared?;
-        try_join_all(drafts.iter_mut().map(Draft::take_up_offsets)).await?;
         for draft in &mut drafts {
             draft.claim_appended().await?;
         }
@@ -120,9 +118,6 @@ pub(super) fn commit_as_they_are(
                 if !drafts.iter().map(Draft::known_properties).eq(known) {
                     continue;
                 }
-            }
-            if Box::pin(upgrade_again(&mut drafts, &error)).await? {
-                continue;
             }
             let error = match Box::pin(catch_up_with_reads(&writer, &mut drafts, &error)).await {
                 Ok(true) => continue,
@@ -287,7 +282,7 @@ impl Draft {
             by: self.table.lake.writer().options().author.clone(),
             note: self.note.clone(),
             offsets: self.offsets.clone().map(Arc::new),
-            definition: self.upgrade.clone().or_else(|| self.new_definition()),
+            definition: self.new_definition(),
             premise: self.whole_premise(),
             ..Change::default()
         }))

@@ -78,8 +78,6 @@ pub struct Draft {
     token: Option<Token>,
     note: Option<Arc<Note>>,
     offsets: Option<Offsets>,
-    /// The definition by which its commit takes up a feature.
-    upgrade: Option<Arc<Definition>>,
     /// Present once a write has needed more or wider columns.
     grown: Option<Grown>,
     /// The oldest revision that its values were given by. A file that is written again forgets that.
@@ -144,7 +142,6 @@ impl Draft {
             token: None,
             note: table.lake.note(),
             offsets: None,
-            upgrade: None,
             grown: None,
             oldest_revision: u32::MAX,
             premise: Premise::default(),

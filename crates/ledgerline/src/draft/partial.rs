@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, TryFutureExt};
-use ledgerline_commit::{Redo, Saved, Writer, explain};
+use ledgerline_commit::{Redo, Saved, Writer};
 use ledgerline_data::Keys;
-use ledgerline_format::{DataFile, Field, LeftOut, Refusal};
+use ledgerline_format::{DataFile, Field, LeftOut};
 use ledgerline_log::View;
 use tokio::time::Instant;
 
@@ -176,14 +176,12 @@ impl Draft {
         self.drop_own_dead_rows().await
     }
 
-    /// Whether an error says that its condition was not met, or that an older release lost it.
+    /// Whether an error says that its condition was not met.
     pub(super) fn has_unmet_condition(&self, error: &Error) -> bool {
-        let name = self.table.name();
-        self.condition().is_some()
-            && match error {
-                Error::Conflict { table, reason: Reason::ReadChanged, .. } => table == name,
-                error => *error == explain(name, Refusal::Malformed),
-            }
+        let Error::Conflict { table, reason: Reason::ReadChanged, .. } = error else {
+            return false;
+        };
+        self.condition().is_some() && table == self.table.name()
     }
 
     /// Whether it guards its keys only because it has copied values.

@@ -20,14 +20,12 @@ async fn save(table: &Table, source: &str, from: Option<u64>, to: u64) -> Result
 }
 
 #[tokio::test(start_paused = true)]
-async fn racing_first_uses_take_up_the_feature_with_no_version_of_its_own() {
+async fn racing_first_uses_each_take_one_version() {
     let world = World::new(1);
     let table = world.table("t", &[]).await;
     let racers = ["a", "bb", "ccc"].map(|it| (it, world.lake().table_by_id(table.id(), "t")));
     let saved = join_all(racers.iter().map(|(source, table)| save(table, source, None, 1))).await;
     assert!(saved.iter().all(Result::is_ok), "{saved:?}");
-    let definition = table.definition().await.unwrap();
-    assert_eq!(definition.writer_features.iter().filter(|it| *it == "offsets").count(), 1);
     assert_eq!(table.version().await.unwrap(), 3);
     assert_eq!(latest(&table).await, [(0, 1), (0, 2), (0, 3)]);
     assert_eq!(table.offsets("sink").await.unwrap().len(), 3);

@@ -48,8 +48,7 @@ where
 impl Load {
     /// Each writer has made one commit when this returns.
     pub async fn start(world: World, relays: &[&str], mix: Mix) -> Arc<Self> {
-        let (founder, mut definition) = (world.process(Via::Direct).writer, definition());
-        definition.take_up_usual_features();
+        let (founder, definition) = (world.process(Via::Direct).writer, definition());
         let create = async |number| {
             founder.create_table(&format!("t{number}"), definition.clone()).await.unwrap().id.table
         };

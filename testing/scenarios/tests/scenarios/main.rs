@@ -15,7 +15,6 @@ mod inboxes;
 mod late_writes;
 mod load;
 mod many_tables;
-mod old_committers;
 mod old_parts;
 mod order;
 mod outcomes;

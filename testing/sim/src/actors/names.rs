@@ -111,13 +111,6 @@ impl Client {
         let (retention, grace) = (settings.retention, settings.grace);
         let mut new = Definition { next_column: 2, retention, grace, ..Definition::default() };
         let plan = &self.world.plan;
-        if plan.enclosed_files.is_some()
-            || plan.subscribers > 0
-            || !plan.undroppers.is_empty()
-            || plan.opening.is_some()
-        {
-            new.take_up_usual_features();
-        }
         new.properties.extend(plan.opening.map(|_| ("open-parts".into(), "true".into())));
         new
     }

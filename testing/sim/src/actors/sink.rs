@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_format::conflict::Reason;
-use ledgerline_format::feature::OFFSETS;
-use ledgerline_format::{Definition, Error, Move, Offsets, Operation, Result};
-use ledgerline_log::Target;
+use ledgerline_format::{Error, Move, Offsets, Operation, Result};
 
 use super::Client;
 use super::draft::Planned;
@@ -21,9 +19,6 @@ impl Client {
     /// Saves one record, from where this task last knew the offset to stand.
     pub(super) async fn sink(&self, known: &mut Option<u64>) -> Result<()> {
         let tables = self.banks();
-        if !self.writer.definition(tables[0]).await?.has_feature(OFFSETS) {
-            return self.take_up_offsets().await;
-        }
         let next = known.unwrap_or(0);
         let step = Move { from: *known, to: Some(next + 1) };
         let mut drafts = vec![Planned::blind(tables[0], Operation::Append)];
@@ -51,18 +46,5 @@ impl Client {
             Err(_) => {}
         }
         result
-    }
-
-    async fn take_up_offsets(&self) -> Result<()> {
-        let view = self.logs.view(self.banks()[0], Target::Latest).await?;
-        if view.definition.has_feature(OFFSETS) {
-            return self.writer.latest_definition(view.table).await.map(drop);
-        }
-        let revision = view.definition.revision + 1;
-        let mut next = Definition { revision, ..Definition::clone(&view.definition) };
-        next.writer_features.push(OFFSETS.to_owned());
-        let mut draft = Planned::after(&view, Operation::Alter, None);
-        draft.change.definition = Some(Arc::new(next));
-        self.commit(&[draft]).await
     }
 }

@@ -27,13 +27,6 @@ type Nonce = [u8; 16];
 /// Starts the nonce of a node that will name its store. An earlier release sees only random bytes.
 const NAMES_STORE: &[u8] = b"store1";
 
-/// How a handshake with a node that holds the secret ends, unless both ends know it to have failed.
-pub enum Meeting {
-    Agreed(StoreId),
-    /// The peer is not of this store, and its release is too old to be told so.
-    Outsider,
-}
-
 #[derive(Clone)]
 pub struct Dialer {
     pub own: NodeId,
@@ -52,19 +45,15 @@ impl Dialer {
         address: &str,
     ) -> io::Result<(Box<dyn Stream>, StoreId)> {
         let mut stream = timeout(PATIENCE, self.connect(address)).await??;
-        let meeting = timeout(3 * PATIENCE, async {
+        let agreed = timeout(3 * PATIENCE, async {
             upgrade(&mut stream, address).await?;
             self.prove(&mut stream, node, true).await
         })
         .await??;
-        let why = "the peer is of another store, or its release is older than this store";
-        match meeting {
-            Meeting::Agreed(agreed) => Ok((stream, agreed)),
-            Meeting::Outsider => Err(io::Error::new(ErrorKind::PermissionDenied, why)),
-        }
+        Ok((stream, agreed))
     }
 
-    pub async fn accept(&self, stream: &mut impl Stream) -> io::Result<Meeting> {
+    pub async fn accept(&self, stream: &mut impl Stream) -> io::Result<StoreId> {
         timeout(3 * PATIENCE, self.prove(stream, self.own, false)).await?
     }
 
@@ -85,7 +74,7 @@ impl Dialer {
         stream: &mut impl Stream,
         callee: NodeId,
         calling: bool,
-    ) -> io::Result<Meeting> {
+    ) -> io::Result<StoreId> {
         let mut ours: Nonce = rand::random();
         ours[..NAMES_STORE.len()].copy_from_slice(NAMES_STORE);
         let theirs = swap(stream, ours).await?;
@@ -103,7 +92,7 @@ impl Dialer {
         stream: &mut impl Stream,
         names_store: bool,
         called: Option<NodeId>,
-    ) -> io::Result<Meeting> {
+    ) -> io::Result<StoreId> {
         let (ours, mut theirs) = (self.identity.get(), StoreId::EARLIER_RELEASE);
         let mut peer = called.unwrap_or(UNNAMED);
         if names_store {
@@ -115,12 +104,9 @@ impl Dialer {
             if self.identity.get().number != agreed.number {
                 return Err(io::Error::other("this node has yet to learn which store it is of"));
             }
-            return Ok(Meeting::Agreed(agreed));
+            return Ok(agreed);
         }
-        if !names_store {
-            return Ok(Meeting::Outsider);
-        }
-        if called.is_none() {
+        if called.is_none() && names_store {
             tracing::error!(peer, "a node of another store takes this address for its own");
             self.identity.note_rival(peer);
         }

@@ -4,7 +4,6 @@
 mod greeting;
 mod handshake;
 mod link;
-mod outsider;
 #[cfg(test)]
 mod tests;
 
@@ -19,10 +18,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
 pub use self::greeting::Greeting;
-pub use self::handshake::{Dialer, Meeting, PATH, Stream};
+pub use self::handshake::{Dialer, PATH, Stream};
 use self::link::Link;
 pub use self::link::serve;
-pub use self::outsider::hear_out;
 use crate::cloud::Demand;
 use crate::codec::{encode_about, encode_named};
 use crate::disk::Generation;

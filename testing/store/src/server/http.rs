@@ -115,10 +115,8 @@ impl Site {
         // Another node's connection counts like any other until it has proved itself.
         let Some(upgrade) = caller.upgrade.lock().take() else { return Ok(()) };
         let mut stream = TokioIo::new(upgrade.await.map_err(io::Error::other)?);
-        match dialer.accept(&mut stream).await? {
-            peer::Meeting::Agreed(id) => tokio::spawn(peer::serve(self.node.clone(), stream, id)),
-            peer::Meeting::Outsider => tokio::spawn(peer::hear_out(dialer.clone(), stream)),
-        };
+        let id = dialer.accept(&mut stream).await?;
+        tokio::spawn(peer::serve(self.node.clone(), stream, id));
         Ok(())
     }
 

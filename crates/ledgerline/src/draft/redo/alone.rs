@@ -63,7 +63,6 @@ pub async fn commit(
         return as_it_is(draft, sources, NotRedone::InsertsWithoutKey).await;
     }
     draft.inserted = Vec::from_iter(inserts);
-    draft.take_up_offsets().await?;
     let (table, writer) = (draft.table.clone(), draft.table.lake.writer().clone());
     let first = Some((draft, trail));
     let mut work = Redoing { statement, table, sources, first, revised: None, ahead: None };

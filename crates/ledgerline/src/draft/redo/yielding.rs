@@ -4,7 +4,6 @@
 //! read, in every table that it writes.
 
 use std::collections::BTreeSet;
-use std::slice::from_mut;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -18,7 +17,6 @@ use ledgerline_log::View;
 
 use super::{Revised, Trail};
 use crate::draft::commit::{name_rows_exactly, results};
-use crate::draft::offsets::upgrade_again;
 use crate::draft::since::commit_in_doubt;
 use crate::draft::{Draft, together};
 use crate::view::{Overlay, Reads};
@@ -292,16 +290,10 @@ impl Yielding {
 
     /// Answers a refusal that needs no pass, as any commit would. Says whether it did.
     async fn answer(&mut self, error: &Error) -> Result<bool> {
-        for table in &mut self.tables {
-            if upgrade_again(from_mut(&mut table.revised.draft), error).await? {
-                return Ok(true);
-            }
-        }
         if let Some(draft) = self.others.iter_mut().find(|it| it.has_unmet_condition(error)) {
             return draft.fill_from_latest().await.map(|()| true);
         }
-        Ok(upgrade_again(&mut self.others, error).await?
-            || name_rows_exactly(&mut self.others, error).await?)
+        name_rows_exactly(&mut self.others, error).await
     }
 }
 
