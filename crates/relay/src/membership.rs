@@ -200,9 +200,6 @@ impl Relay {
     async fn heartbeat(&self) -> Result<()> {
         let objects = self.writer().objects();
         objects.prepare_to_write().await?;
-        if !self.is_listed() {
-            self.writer().require_writable_lake().await?;
-        }
         let mut listed = self.relays.read_roster().await?;
         self.check_alone_at_address(&listed).await?;
         if !self.membership.record.lock().note(listed.relays.contains(&self.me)) {

@@ -90,7 +90,7 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
     let life = async {
         let _drain = drain;
         Ok(tokio::select! {
-            error = service.relay.run() => Err(error),
+            error = run_if_upgraded(&service.relay) => Err(error),
             never = service.sockets_lag.report_to(&service.relay) => match never {},
             never = keep_tidy(&objects, pass::LIFETIME / 2, || service.gate.tidy()) => match never {},
             never = keep_tidy(&objects, rights::LIFETIME, || service.permits.tidy()) => match never {},
@@ -101,6 +101,26 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
     let _ = stop_reporting.send(ended.is_ok());
     let _ = tokio::join!(timeout(CLOSE_TIMEOUT, service.relay.writer().close()), reporting);
     ended
+}
+
+/// A relay on a lake that awaits its upgrade would overwrite the roster that older processes use.
+async fn run_if_upgraded(relay: &Relay) -> ledgerline_format::Error {
+    // Apart from the relay's own logs, which it opens only as it takes them over.
+    let lake = Logs::new(relay.writer().objects().clone(), Shape::USUAL).lake();
+    loop {
+        match lake.refresh().await {
+            Ok(head) if head.state.awaits_upgrade(lake.id()) => {
+                return ledgerline_format::upgrade::needed();
+            }
+            Err(ledgerline_format::Error::Unavailable(why)) => {
+                tracing::warn!(why, "the bucket is out of reach");
+                relay.writer().objects().pause(std::time::Duration::from_millis(300)).await;
+            }
+            _ => break,
+        }
+    }
+    drop(lake);
+    relay.run().await
 }
 
 /// Reports on the relay's health until it hears whether that has stopped on purpose.
