@@ -1,5 +1,7 @@
 # Making release 0.1.0 refuse
 
+[One upgrade of the whole lake](upgrade.md) has since replaced all of this.
+
 Release 0.1.0 destroys a table that it cannot decode, and its upserts erase added columns. It cannot be changed, and the release after it must go on using the same tables.
 
 ## Records that it cannot decode

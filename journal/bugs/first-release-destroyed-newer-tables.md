@@ -8,7 +8,7 @@
 
 **Fix.** Their segments are frames of version 2, and no root holds them. A log that already has one gets a checkpoint after it, at its next commit, vacuum or `upgrade`. An undrop is refused if such a purge may have begun. [The options](../first-release.md) have their own entry.
 
-**Test.** `python/tests/api/test_first_release.py`, which also runs the real 0.1.0 if it is given one, and `crates/format/tests/rules/first_release.rs`.
+**Since.** [One upgrade of the whole lake](../upgrade.md) has replaced that fix and its tests.
 
 **Cost.** 15 bytes in each such segment, and one checkpoint for each older table that has one.
 

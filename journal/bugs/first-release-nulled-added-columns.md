@@ -8,7 +8,7 @@
 
 **Fix.** A table with a key takes up a feature for writers when it gains a field or reuses a name, so 0.1.0 refuses to write to it. If an earlier release changed the columns, the next write of rows takes it up.
 
-**Test.** `test_a_table_with_a_key_shuts_out_the_writers_that_it_outgrows`, and `any_write_shuts_out_the_writers_that_an_earlier_release_let_a_table_outgrow`.
+**Since.** [One upgrade of the whole lake](../upgrade.md) has replaced that fix and its tests.
 
 **Cost.** 0.1.0 can then only read that table, even if it was made with `compatible-with=0.1`, and its relays and maintainers cannot serve it.
 

@@ -364,8 +364,12 @@ impl Copier {
         let is_recent = claimed.is_some_and(|last| coverage.next.since(last) < IDLE_EVERY);
         let time = claimed.max(Some(coverage.next.max(cut.newest)));
         let imports = Some(self.logs.values().filter_map(LogCopy::with_hidden_imports).collect());
-        let round =
+        let mut round =
             Round { steps, stopped, time, imports, ..self.round(Phase::Saved, &cut.lake.catalog) };
+        if cut.lake.awaits_upgrade(LogId::Lake) {
+            // Older cleaners may trim past this copy with no samples, so no round may follow.
+            round.sources.clear();
+        }
         let is_same = round.steps.is_empty() && round.sources == last.sources;
         if is_same && is_recent && self.base == Some(number) {
             return Ok((self.last_round().await?.0 == number).then_some((number, round)));
