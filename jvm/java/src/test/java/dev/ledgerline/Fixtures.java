@@ -97,6 +97,7 @@ public final class Fixtures {
         Files.copy(file, copy);
       }
     }
+    Servers.command("--lake", to.resolve("lake").toString(), "upgrade");
     return to.resolve("lake");
   }
 
