@@ -151,6 +151,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [connect-worker-fields.md](connect-worker-fields.md): why Kafka Connect's sink reads the worker's private fields.
 - [flink-updates.md](flink-updates.md): telling Flink's updates from deletes and inserts.
 - [first-release.md](first-release.md): having 0.1.0 refuse what it would harm.
+- [upgrade.md](upgrade.md): one upgrade of the whole lake, in place of running beside older releases.
 - [rechecks-and-gaps.md](rechecks-and-gaps.md): noticing a lost segment, and closing the gap.
 - [places.md](places.md): one home for a subscriber's place.
 - [premises.md](premises.md): premises: writes by a definition that is out of date.

@@ -57,3 +57,11 @@ The first test of this found that a refused pin had left its snapshots behind, a
 
 `crates/ledgerline/tests/tables/upgrade.rs` runs in simulated time, beside a stand-in for an older release: this code behind a bucket that moves the frames' versions by one. It kills the upgrade at each write, and pauses an older vacuum and an older transaction at each of theirs.
 `scripts/check-releases` runs the real builds of `41b104c`, `7a2b1bb6` and `e26faa0a`.
+
+| With each real build | Result |
+|---|---|
+| A stream that commits directly, by the inbox or through its own release's relay, beside its maintainer, while the lake is upgraded | All nine runs passed. The stream stopped, and the table had exactly the rows that were saved or resolved as saved |
+| Reads, writes, `unpin`, `vacuum`, `maintain`, `repair` and `backup`, on an upgraded lake and on a new one | All were refused, and changed no table. The run was made before this release refused old backups, so its last check failed for the two releases that have any |
+| A vacuum that is paused at each of its writes | No result: the run was stopped after five minutes on a loaded machine |
+
+No upgrade of 100,000 tables has been timed. It takes 128 tables at a time, and holds only their ids and names.
