@@ -41,7 +41,8 @@ impl Evidence<'_> {
     /// has landed. If the store may date that too early, a short pause goes unnoticed.
     fn landed(&self, table: TableId, commit: &Commit) -> Time {
         let sent = commit.write.map(|write| self.history.writes[write].sent - CLOCK_ERROR);
-        let dated = commit.mark.time.max(sent.unwrap_or_default());
+        // Its date may be ahead of the true time.
+        let dated = (commit.mark.time - CLOCK_ERROR).max(sent.unwrap_or_default());
         let landed = |(log, position)| {
             let at = written(self.past, log, position);
             if self.plan.hazards.may_store_be_behind() { at - CLOCK_ERROR } else { at }
