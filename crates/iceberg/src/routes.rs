@@ -11,6 +11,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use futures::TryFutureExt;
 use ledgerline::{Error, Version};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -251,14 +252,14 @@ async fn report(
 ) -> Result<StatusCode> {
     let TableName { name, when } = TableName::parse(&path.0, &path.1)?;
     if let Some(client) = Client::of(&headers).filter(|it| it.reports && when == NOW) {
-        let event = Event::Reported {
-            table: catalog.lake.table(&name).await?.id(),
+        let event = catalog.lake.table(&name).map_ok(|table| Event::Reported {
+            table: table.id(),
             // Spark opens a table through several handles, and scans through one.
             handle: client.handle.filter(|_| client.is_trino).map(|it| it.id),
             version: client.handle.map_or(Version::MAX, |it| it.opened),
             is_scan: !body.is_ok_and(|report| report.report_type == "commit-report"),
-        };
-        catalog.record(client.query.unwrap_or(client.id), event).await?;
+        });
+        catalog.note_report(client.query.unwrap_or(client.id), event).await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -12,6 +12,7 @@ use ledgerline_bucket::Objects;
 use ledgerline_format::{LogId, codec, layout};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::Catalog;
 use crate::edits::{self, Note};
@@ -102,6 +103,10 @@ pub struct Remembered {
     note: tokio::sync::Mutex<Session>,
     /// All of a cluster's queries may share a session, so those who wait for an edit share the next.
     waiting: Mutex<Vec<Event>>,
+    /// Shared by the reports that are being noted.
+    reporting: tokio::sync::RwLock<()>,
+    /// When one of those last failed.
+    lost_report: Mutex<Option<Instant>>,
 }
 
 impl Session {
@@ -143,14 +148,6 @@ impl Session {
     fn of_handle(&self, handle: u64) -> Option<&Opening> {
         self.openings.iter().find(|it| it.handle == handle)
     }
-
-    /// Whether the statement that writes through a handle may have scanned the same table.
-    pub fn may_have_scanned(&self, handle: u64) -> bool {
-        self.of_handle(handle).is_none_or(|write| {
-            let mut same = self.openings.iter().filter(|it| it.table == write.table);
-            same.any(|it| it.scanned_after >= Some(write.number))
-        })
-    }
 }
 
 impl Catalog {
@@ -178,6 +175,32 @@ impl Catalog {
             tokio::spawn(delete_before(objects.clone(), day.saturating_sub(1)));
         }
         Ok(note.clone())
+    }
+
+    /// Records a report of a client's, which neither waits for the answer nor sends it again.
+    pub async fn note_report(
+        &self,
+        client: u64,
+        report: impl Future<Output = Result<Event>>,
+    ) -> Result<()> {
+        let remembered = self.remembered(client);
+        let _noting = remembered.reporting.read().await;
+        let noted = async { self.record(client, report.await?).await }.await;
+        noted.map(drop).inspect_err(|_| *remembered.lost_report.lock() = Some(Instant::now()))
+    }
+
+    /// Whether the statement that writes through a handle may have scanned the same table. Silence
+    /// says no only if this server has been up, and has lost no report, since the handle was opened.
+    pub async fn may_have_scanned(&self, client: u64, handle: u64) -> Result<bool> {
+        let (objects, remembered) = (self.lake.logs().objects(), self.remembered(client));
+        drop(objects.in_time(async { Ok(remembered.reporting.write().await) }).await?);
+        let heard_since = remembered.lost_report.lock().unwrap_or(self.started);
+        let session = self.session(client).await?;
+        Ok(session.of_handle(handle).is_none_or(|write| {
+            let mut same = session.openings.iter().filter(|it| it.table == write.table);
+            objects.now().since(write.asked) >= heard_since.elapsed()
+                || same.any(|it| it.scanned_after >= Some(write.number))
+        }))
     }
 
     fn remembered(&self, client: u64) -> Arc<Remembered> {

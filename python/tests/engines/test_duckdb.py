@@ -1,11 +1,13 @@
 """What differs between DuckDB 1.5 and 2.0. `make test-engines` runs DuckDB's tests with 2.0 too."""
 
+import contextlib
 import time
 from datetime import UTC, datetime
 
 import duckdb
 import pytest
 from conftest import SCHEMA, ids, rows, wait_until
+from gateway import gateway
 
 from engines import IS_DUCKDB_1, TOKEN, racing
 from engines.test_iceberg_moments import begin, both, found
@@ -81,6 +83,21 @@ def test_duckdb_at_a_recent_time_is_refused_and_reads_no_frame(catalog, columns)
     assert len(shipments) == 1
 
 
+def test_duckdb_reads_no_frame_for_a_time_though_it_has_loaded_other_tables_since(catalog):
+    table = catalog.lake.create_table("t", SCHEMA)
+    catalog.lake.create_table("empty", SCHEMA)
+    catalog.lake.create_table("other.u", SCHEMA).append(rows(1))
+    then = table.append(rows(1)).timestamp
+    time.sleep(0.002)
+    table.append(rows(2))
+    t = rows(9)  # noqa: F841
+    for other in "default.empty", "other.u":
+        with pytest.raises(duckdb.Error, match="HTTP 409" if IS_DUCKDB_1 else "time-in-the-name"):
+            catalog.duckdb().execute(f"""
+                SELECT t.id FROM lake.default.t, lake.{other}
+                UNION ALL SELECT id FROM lake.default.t AT (TIMESTAMP => TIMESTAMPTZ '{then}')""")
+
+
 def test_duckdb_finds_frames_and_makes_tables_after_a_load(catalog):
     """DuckDB 1.5 asks about the namespace at each of these, as after a time that it misses."""
     for name in "ab":
@@ -116,6 +133,27 @@ def test_what_the_guard_of_duckdb_1s_misses_costs_and_leaves(catalog):
     db.execute("DROP TABLE IF EXISTS lake.default.missing")
     past = f"SELECT id FROM lake.default.t AT (TIMESTAMP => TIMESTAMPTZ '{then}')"
     assert db.execute(past).fetchall() == [(9,)]
+
+
+@pytest.mark.skipif(not IS_DUCKDB_1, reason="only 1.5 takes a time that it misses for no table")
+def test_duckdb_1_reads_a_frame_for_a_time_if_another_cursor_draws_its_refusal(catalog):
+    """The wrong answer. Cursors share a client's id."""
+    table, t = catalog.lake.create_table("t", SCHEMA), rows(9)
+    then = table.append(rows(1)).timestamp
+    time.sleep(0.002)
+    table.append(rows(2))
+    past, others = f"SELECT id FROM lake.default.t AT (TIMESTAMP => TIMESTAMPTZ '{then}')", []
+
+    def let_another_go_first(method, path, forward):
+        if path.endswith("/namespaces/default") and others:
+            with contextlib.suppress(duckdb.Error):
+                others.pop().execute(past)
+        return forward()
+
+    with gateway(catalog.url, let_another_go_first) as catalog.url:
+        db = catalog.duckdb()
+        others.append(db.cursor())
+        assert db.execute(past).fetchall() == [(t["id"][0].as_py(),)]
 
 
 def test_duckdb_reads_a_frame_in_place_of_any_table_that_it_misses():

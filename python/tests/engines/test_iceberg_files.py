@@ -1,6 +1,7 @@
 """No file that an engine wrote is committed, so nothing that it does later can harm a table."""
 
 import contextlib
+import copy
 import os
 import shutil
 import threading
@@ -16,7 +17,7 @@ from conftest import SCHEMA, Server, ids, rows
 from gateway import gateway
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import CommitFailedException
-from pyiceberg.manifest import DataFile
+from pyiceberg.manifest import DataFile, ManifestWriter
 from pyiceberg.table import CommitTableRequest
 
 from engines import TOKEN, Catalog
@@ -212,3 +213,25 @@ def test_a_misdated_upload_has_its_grace_though_its_load_is_long_past(shared_clu
             time.sleep(0.01)
             native.vacuum(full=True)
         assert (upload.exists(), send(catalog, change)) == (True, 204)
+
+
+def test_an_engine_removes_a_carried_file_by_the_key_that_an_older_cache_gave(catalog, monkeypatch):
+    def name_by_its_own_key(writer, entry):
+        home, is_shown, name = entry.data_file.file_path.partition("/data/shown/")
+        if is_shown:
+            _, stamp, origin, number = name.removesuffix(".parquet").split("-")
+            shard = (int(origin, 16) + int(number, 16)) % 16
+            entry = copy.deepcopy(entry)
+            entry.data_file[1] = f"{home}/data/{shard:x}/{stamp}-{origin}-{number}.parquet"
+            renamed.append(name)
+        return add_entry(writer, entry)
+
+    native, renamed, add_entry = (
+        catalog.lake.create_table("t", SCHEMA),
+        [],
+        ManifestWriter.add_entry,
+    )
+    native.append(rows(1, 2))
+    monkeypatch.setattr(ManifestWriter, "add_entry", name_by_its_own_key)
+    catalog.load("t").delete("id = 1")
+    assert renamed and ids(native.scan()) == [2]

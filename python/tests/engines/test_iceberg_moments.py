@@ -212,8 +212,8 @@ def test_a_duckdb_whose_clock_is_a_little_behind_misses_a_transaction_whole(cata
         try:
             assert found(db, "a") == found(db, "b") == [0]
         except duckdb.Error as error:
-            # The machine was so slow that the lag came to more than 4 s.
             assert "clock-is-behind" in str(error)
+            assert milliseconds(datetime.now(UTC)) - saved >= 4000, "the lag was under 4 s"
 
 
 def test_a_long_duckdb_transaction_is_not_taken_for_a_slow_clock(catalog):

@@ -225,6 +225,27 @@ def test_overwrites_that_matched_nothing_conflict_only_within_a_range(catalog, k
     catalog.check("t", native.scan())
 
 
+@pytest.mark.parametrize("old", [[], [1]], ids=["new table", "old table"])
+def test_overwrites_that_name_their_ranges_conflict_only_within_them_without_a_key(catalog, old):
+    def overwrite(engine, id, depot):
+        where = f"depot = '{depot}'"
+        engine.overwrite(rows(id, depot=depot), where, {"ledgerline.replaces": where})
+
+    native = catalog.lake.create_table("t", SCHEMA)
+    for id in old:
+        native.append(rows(id))
+    upserter, of_its_row, first, same, other, late = (catalog.load("t") for _ in range(6))
+    upserter.upsert(rows(6, depot="turku"), ["id"])
+    overwrite(first, 7, "bern")
+    overwrite(other, 9, "riga")
+    for engine, id, depot in (same, 8, "bern"), (of_its_row, 6, "turku"):
+        with pytest.raises((CommitFailedException, ValidationException)):
+            overwrite(engine, id, depot)
+    with pytest.raises(CommitFailedException):
+        late.upsert(rows(7, depot="bern"), ["id"])
+    assert ids(native.scan()) == [*old, 6, 7, 9]
+
+
 @pytest.mark.parametrize("is_first", [False, True])
 def test_an_overwrite_of_an_empty_range_conflicts_with_a_native_one_of_it(catalog, is_first):
     native = catalog.lake.create_table("t", SCHEMA)

@@ -2,22 +2,27 @@
 
 import pytest
 import requests
-from conftest import wait_until
+from conftest import SCHEMA, ids, rows, wait_until
 
 from engines import TOKEN, Catalog
+from engines.test_iceberg_write import prepare
 from engines.whole import Pair
 
 SPARK, TRINO = 17, 25
 
 
-def connect(catalog, java, is_named=False):
-    """Gives a function that opens a table, and gives its version or None if it is refused."""
+def headers_of(catalog, java):
     headers = {"Authorization": f"Bearer {TOKEN}", "x-client-version": "Apache Iceberg 1.12.0"}
     headers["User-Agent"] = f"Apache-HttpClient/5.6 (Java/{java})"
     if java == SPARK:
         headers["x-ledgerline-cache-enabled"] = "false"
     given = requests.get(f"{catalog.url}/v1/config", headers=headers).json()["overrides"]
-    headers |= {key[7:]: value for key, value in given.items() if key.startswith("header.")}
+    return headers | {key[7:]: value for key, value in given.items() if key.startswith("header.")}
+
+
+def connect(catalog, java, is_named=False):
+    """Gives a function that opens a table, and gives its version or None if it is refused."""
+    headers = headers_of(catalog, java)
     if is_named:
         form = {"subject_token_type": "urn:ietf:params:oauth:token-type:jwt"}
         named = requests.post(f"{catalog.url}/v1/oauth/tokens", form, headers=headers)
@@ -46,6 +51,26 @@ def test_a_query_that_follows_a_refused_one_is_shown_the_latest_on_any_server(ca
     assert load(b) is None
     catalog.restart()
     assert [load(name) for name in (a, b, a, b)] == [2] * 4
+
+
+@pytest.mark.parametrize(("fault", "status"), [(None, 200), ("restart", 409), ("failure", 409)])
+def test_an_append_may_be_a_merge_if_the_catalog_may_have_lost_its_report(catalog, fault, status):
+    table = catalog.lake.create_table("t", SCHEMA)
+    table.append(rows(1))
+    url, headers = f"{catalog.url}/v1/namespaces/default/tables/t", headers_of(catalog, SPARK)
+    token = requests.get(f"{url}?snapshots=all", headers=headers).json()["config"]["token"]
+    headers["Authorization"] = f"Bearer {token}"
+    change = prepare(catalog, "t", lambda t: t.append(rows(7)))
+    if fault == "restart":
+        catalog.restart()
+    if fault == "failure":
+        catalog.lake.rename_table("t", "away")
+        report = {"report-type": "scan-report"}
+        assert not requests.post(f"{url}/metrics", json=report, headers=headers).ok
+        catalog.lake.rename_table("away", "t")
+    catalog.load("t").upsert(rows(7), ["id"])
+    assert requests.post(url, json=change, headers=headers).status_code == status
+    assert ids(table.scan()) == ([1, 7] if fault else [1, 7, 7])
 
 
 def test_the_notes_of_earlier_days_are_deleted(shared_cluster, folder):

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import re
-from datetime import UTC, datetime
 
 from conftest import SCHEMA, rows, wait_until
 from gateway import gateway
@@ -76,13 +75,14 @@ def meddled(catalog):
 
 def check_each_moment(engine, lake, meddler, may_refuse=False):
     for filled in 0, 1:
-        for arm in meddler.turns():
+        for turn, arm in enumerate(meddler.turns()):
             pair = Pair(lake, filled)
             arm(pair.add)
             try:
                 a, b = counts(engine, pair.names)
             except EngineError as error:
                 assert may_refuse and re.search(REFUSAL, str(error))
+                assert turn > 0 and pair.count > filled, "no transaction came between its loads"
                 a, b = counts(engine, pair.names)
             assert a == b >= filled
 
@@ -108,7 +108,8 @@ def check_beside_a_stream(engine, lake, may_refuse=False):
                 assert a == b >= acknowledged
             except EngineError as error:
                 assert may_refuse and re.search(REFUSAL, str(error))
-        if may_refuse:
-            acknowledged, now = pair.count, f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
-            a, b = counts(engine, pair.names, f"`default@{now}`")
-            assert a == b >= acknowledged
+            if may_refuse:
+                acknowledged, time = pair.count, pair.tables[0].history()[0].timestamp
+                a, b = counts(engine, pair.names, f"`default@{time:%Y-%m-%dT%H:%M:%S.%fZ}`")
+                assert a == b >= acknowledged
+    assert counts(engine, pair.names) == [pair.count] * 2

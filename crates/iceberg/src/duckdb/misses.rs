@@ -19,7 +19,7 @@ use crate::failure::{Failure, Result};
 use crate::mirror::twins::LONGEST_TRANSACTION;
 use crate::names::{NOW, Namespace};
 use crate::routes::{NAMESPACE_ROUTE, TABLE_ROUTE};
-use crate::session::{Event, Session};
+use crate::session::{Event, Opening, Session};
 
 /// DuckDB gives up on a request after this long.
 const LONGEST_LOAD: Duration = Duration::from_secs(30);
@@ -61,26 +61,33 @@ pub async fn guard(
 impl Catalog {
     async fn has_missed_a_table_in(&self, client: u64, namespace: &str) -> Result<bool> {
         let now = self.lake.logs().objects().now();
-        let (Some(table), Ok(namespace)) =
-            (suspect(&self.session(client).await?, now), Namespace::parse(namespace))
+        let tables = suspects(&self.session(client).await?, now);
+        let Some(namespace) =
+            Namespace::parse(namespace).ok().filter(|it| it.when == NOW && !tables.is_empty())
         else {
             return Ok(false);
         };
         let listing = self.listing(&NOW).await?;
-        let name = listing.name_of(table).filter(|_| namespace.when == NOW);
-        Ok(name.is_some_and(|name| namespace.member(name).is_some()))
+        let mut names = tables.into_iter().filter_map(|table| listing.name_of(table));
+        Ok(names.any(|name| namespace.member(name).is_some()))
     }
 }
 
-/// The table whose twin DuckDB may just have found.
+/// The tables whose twins DuckDB may just have found. A transaction loads each table once, so other
+/// loads may have come between that and its miss.
 ///
-/// A transaction remembers that a table does not exist, and asks about the namespace again with no
-/// load. It loads each table once, so it began after the previous load of the last one.
-fn suspect(session: &Session, now: Time) -> Option<TableId> {
-    let mut openings = session.openings.iter().rev();
-    let last = openings.next().filter(|it| it.number > session.moved_on_after)?;
-    let previous = openings.find(|it| it.table == last.table).map_or(0, |it| it.number);
-    let has_a_twin = last.version > 0 && last.time > last.asked - LONGEST_TRANSACTION;
-    let knows_of_a_miss = session.missed_after >= Some(previous);
-    (has_a_twin && !knows_of_a_miss && last.asked > now - LONGEST_LOAD).then_some(last.table)
+/// It also remembers that a table does not exist, and asks about the namespace again with no load.
+/// It began after the previous load of any table that it has loaded.
+fn suspects(session: &Session, now: Time) -> Vec<TableId> {
+    let openings = || session.openings.iter().rev();
+    let may_know_of_a_miss = |last: &Opening| {
+        let previous = openings().find(|it| it.table == last.table && it.number < last.number);
+        session.missed_after >= Some(previous.map_or(0, |it| it.number))
+    };
+    openings()
+        .take_while(|it| it.number > session.moved_on_after && it.asked > now - LONGEST_LOAD)
+        .take_while(|it| !may_know_of_a_miss(it))
+        .filter(|it| it.version > 0 && it.time > it.asked - LONGEST_TRANSACTION)
+        .map(|it| it.table)
+        .collect()
 }

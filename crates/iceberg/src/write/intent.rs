@@ -3,7 +3,7 @@
 //! An overwrite conflicts with any change of rows in its range, but the protocol does not carry the
 //! range, nor tell an overwrite from an update. So what may be one is taken to cover the table.
 
-use ledgerline::Time;
+use ledgerline::{Time, Version};
 use ledgerline_data::Shape;
 use ledgerline_format::Filter;
 
@@ -48,5 +48,19 @@ impl Intent {
         } else {
             Self::Overwrite(Filter::ALL)
         })
+    }
+
+    /// Where the write may have looked for its new rows, in the version that it had `seen`.
+    ///
+    /// PyIceberg's overwrite looks just like a delete and an upsert, unless it states its range. An
+    /// upsert may state the range of the rows that it changes, but it then appends the others apart.
+    pub fn range_searched(&self, wish: &Wish, files: &FileEdit, seen: Version) -> Filter {
+        let is_one_overwrite = (files.takes_bait || seen == 0)
+            && wish.summaries(REPLACES).count() == wish.snapshots.len()
+            && wish.snapshots.iter().filter(|it| it.is_append()).count() == 1;
+        match self {
+            Self::Overwrite(range) if is_one_overwrite => range.clone(),
+            _ => Filter::ALL,
+        }
     }
 }

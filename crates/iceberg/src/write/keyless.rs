@@ -9,21 +9,24 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::TryStreamExt;
 use ledgerline::{Error, Operation, Reason, Result, Table, TableView, Target, Version};
-use ledgerline_format::Change;
+use ledgerline_format::{Change, Filter};
 
+use super::summary::REPLACES;
 use crate::failure::Failure;
 use crate::properties::BLIND_APPENDS;
 
 pub struct Doubt {
     table: Table,
+    /// Rows outside this are none that it looked for.
+    range: Filter,
     /// The commits up to this version were seen by the engine, or have been found harmless.
     looked: AtomicU64,
     rival: OnceLock<Version>,
 }
 
 impl Doubt {
-    pub fn of(now: &TableView, seen: Version) -> Self {
-        Self { table: now.table().clone(), looked: seen.into(), rival: OnceLock::new() }
+    pub fn of(now: &TableView, seen: Version, range: Filter) -> Self {
+        Self { table: now.table().clone(), range, looked: seen.into(), rival: OnceLock::new() }
     }
 
     /// A stream's batch reads nothing of its table.
@@ -37,7 +40,7 @@ impl Doubt {
     /// Fails if a rival has come since the last look, or if the commits since then have expired.
     pub async fn look(&self) -> Result<()> {
         let view = self.table.view(Target::Latest).await?;
-        let rival = match first_rival(&view, self.looked.load(Relaxed)).await {
+        let rival = match first_rival(&view, self.looked.load(Relaxed), &self.range).await {
             Err(Error::Expired(_)) => Some(view.version()),
             rival => rival?,
         };
@@ -54,7 +57,8 @@ impl Doubt {
         Some(Failure::Outdated(format!(
             "{conflict}. The table has no key to tell whether that write added the same rows as \
              this one. Load the table again, and redo the write. If no engine upserts into it, set \
-             its property {BLIND_APPENDS} to true"
+             its property {BLIND_APPENDS} to true. An overwrite may instead give its condition in \
+             the snapshot property {REPLACES}"
         )))
     }
 
@@ -63,21 +67,21 @@ impl Doubt {
     }
 }
 
-async fn first_rival(view: &TableView, after: Version) -> Result<Option<Version>> {
+async fn first_rival(view: &TableView, after: Version, range: &Filter) -> Result<Option<Version>> {
     let mut batches = pin!(view.log_view().commits_after(after).await?);
     while let Some(commits) = batches.try_next().await? {
-        if let Some(rival) = commits.iter().find(|it| is_rival(&it.change)) {
+        if let Some(rival) = commits.iter().find(|it| is_rival(&it.change, range)) {
             return Ok(Some(rival.mark.version));
         }
     }
     Ok(None)
 }
 
-fn is_rival(change: &Change) -> bool {
+fn is_rival(change: &Change, range: &Filter) -> bool {
     match change.operation {
         Operation::Restore(_) => true,
         Operation::Compact | Operation::Resolve | Operation::Import => false,
         Operation::Append if !change.has_read => false,
-        _ => !change.add.is_empty(),
+        _ => change.add.iter().any(|file| range.may_match(&file.bounds)),
     }
 }

@@ -306,7 +306,8 @@ impl Catalog {
         let version = planned.map_or(seen.basis, |planned| planned.min(seen.basis));
         let is_in_doubt = Doubt::arises_in(now, &change)
             && self.may_upsert(wish, &intent, &uploads, client).await?;
-        let doubt = is_in_doubt.then(|| Doubt::of(now, version));
+        let doubt = is_in_doubt
+            .then(|| Doubt::of(now, version, intent.range_searched(wish, &edit, version)));
         let change = match intent {
             Intent::Append => {
                 // With no snapshot there was no bait, so this may be an overwrite. Its retry tells.
@@ -362,7 +363,7 @@ impl Catalog {
             (
                 Some(Client { id, query, reports: true, handle: Some(handle), .. }),
                 Intent::Append,
-            ) => Ok(self.session(query.unwrap_or(id)).await?.may_have_scanned(handle.id)),
+            ) => Ok(self.may_have_scanned(query.unwrap_or(id), handle.id).await?),
             _ => Ok(true),
         }
     }

@@ -101,10 +101,15 @@ pub async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<Live
         return Ok(Vec::new());
     }
     let table: &Table = view.table();
-    let path = |live: &LiveFile| table.lake().shown_path(table.id(), live);
+    // Manifests that 0.3.0 stored name a carried file by its own key.
+    let is_named = |live: &LiveFile| {
+        let (lake, id) = (table.lake(), table.id());
+        edit.removed.contains(&lake.shown_path(id, live))
+            || edit.removed.contains(&lake.path(id, &live.file.location))
+    };
     let mut files = view.files(&Filter::ALL).await?;
     let copied = IdSet::from_iter(edit.removed.iter().filter_map(|uri| original_of(table, uri)));
-    files.retain(|live| copied.contains(live.id) || edit.removed.contains(&path(live)));
+    files.retain(|live| copied.contains(live.id) || is_named(live));
     if files.len() != edit.removed.len() {
         return Err(invalid("a removed file is not in the parent snapshot"));
     }
