@@ -65,6 +65,7 @@ def change(lake, table, steps):
         (["RENAME kg TO z, RENAME box TO kg, RENAME z TO box"], {2: ["box", "kg"]}),
         (["DROP COLUMN kg", 1], {2: ["kg"], 3: ["kg"]}),
         (["DROP COLUMN kg, ADD COLUMN kg INT", 1], {2: ["kg"], 3: ["kg"]}),
+        (["DROP COLUMN kg", "ADD COLUMN z STRUCT<kg INT>"], {2: ["kg"]}),
         (["ADD COLUMN z INT", 1], {3: ["z"]}),
         (["RENAME kg TO z", "RENAME z TO kg", "ADD COLUMN y INT"], {}),
         (["RENAME kg TO z", "ALTER COLUMN z TYPE BIGINT", 1, 1], {}),
@@ -77,6 +78,16 @@ def test_it_stops_at_just_the_versions_where_values_go_or_come(
     change(lake, table, steps)
     last = lake.table("t").append({"id": [2]}).version
     assert dict(stops(subscription, last)) == expected
+
+
+@pytest.mark.parametrize("old_rows", [False, True])
+@pytest.mark.parametrize("kind", ["INT", "TEXT"])
+def test_a_copy_gets_no_row_again_when_a_new_column_takes_a_name(lake, table, kind, old_rows):
+    change(lake, table, ["DROP COLUMN kg", f"ADD COLUMN kg {kind}"])
+    lake.table("t").append({"id": [2]})
+    subscription = table.subscribe(1, old_rows=old_rows)
+    subscription.accept(3)
+    assert [subscription.poll(60).to_arrow()["id"].to_pylist() for _ in range(3)] == [[], [], [2]]
 
 
 def test_the_fields_of_a_struct_count_too(lake, table):
@@ -134,6 +145,19 @@ def test_one_that_lists_its_columns_gets_them_and_stops_only_for_them(lake, key,
     assert table.subscribe(last - 1, columns=["kg"]).poll(60).to_arrow().num_rows == 1
     with pytest.raises(ll.NotFoundError, match='never had a column "gk"'):
         table.subscribe(columns=["gk"])
+
+
+def test_it_stops_where_the_columns_of_the_key_swap_names_though_it_lists_neither(lake):
+    lake.sql("CREATE TABLE t (a INT, b INT, kg INT, PRIMARY KEY (a, b))")
+    table = lake.table("t")
+    subscription = table.subscribe(columns=["kg"])
+    change(
+        lake,
+        table,
+        ["RENAME a TO z", "RENAME z TO a", "RENAME a TO z, RENAME b TO a, RENAME z TO b"],
+    )
+    table.upsert([{"a": 1, "b": 2, "kg": 3}])
+    assert stops(subscription, 4) == [(3, ["a", "b"])]
 
 
 @pytest.mark.parametrize("has_output", [False, True])

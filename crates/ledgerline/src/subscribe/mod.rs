@@ -153,7 +153,7 @@ impl Subscription {
         self.passed.0.version
     }
 
-    /// Has it give only these columns and the key's, and stop only where one of these changes.
+    /// Has it give only these columns and the key's, and stop only where one of those changes.
     pub async fn select(&mut self, columns: Vec<String>) -> Result<()> {
         self.table.require_ever_had(&columns).await?;
         self.columns = Some(columns);
@@ -268,7 +268,12 @@ impl Subscription {
     fn changed_by(&self, commit: &Commit) -> Vec<ColumnChange> {
         let next = commit.change.definition.iter();
         let own = next.flat_map(|next| ColumnChange::between(self.passed.1.definition(), next));
-        own.chain(self.untold.clone()).filter(|it| it.stops(self.columns.as_deref())).collect()
+        // It is given the key's columns whatever it lists, and their names can be passed on too.
+        let key = commit.change.definition.clone().map(|it| Shape::new(it).key_names());
+        let in_key = |it: &ColumnChange| key.as_ref().is_some_and(|key| it.lies_in(key));
+        let stops =
+            |it: &ColumnChange| it.stops(self.columns.as_deref()) || it.stops(None) && in_key(it);
+        own.chain(self.untold.clone()).filter(stops).collect()
     }
 
     /// How many of the waiting commits go together.
