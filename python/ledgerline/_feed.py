@@ -39,12 +39,18 @@ def feed(
                 "this write was not saved, but one that its source made may have been, as commit "
                 f"{error.commit_id}"
             ) from error
-        return call.finish()
+        result = call.finish()
     except BaseException:
         _spent.note_unsaved(rows)
         raise
     finally:
         call.abandon()
+    for warning in call.warnings():
+        import logging
+
+        # A filter could turn `warnings.warn` into an error, though the write is saved.
+        logging.getLogger("ledgerline").warning(warning)
+    return result
 
 
 def _streams(

@@ -27,6 +27,8 @@ struct Leaf {
     has_zoned: bool,
     has_local: bool,
     has_clock: bool,
+    /// Whether some text was blank, which every other type takes for null.
+    has_blank: bool,
     values: usize,
     /// How many values have digits, and no letters.
     figures: usize,
@@ -86,9 +88,15 @@ impl Guess {
         }
     }
 
+    /// Notes that a null which it has seen was written as blank text.
+    pub fn see_blank(&mut self) {
+        self.leaves.iter_mut().for_each(|leaf| leaf.has_blank = true);
+    }
+
     /// The type. Values that no other would keep stay text, and nulls alone have the null type.
     pub fn finish(&self) -> DataType {
         let kind = |leaf: &Leaf| match leaf.values {
+            0 if leaf.has_blank => DataType::Utf8,
             0 => DataType::Null,
             _ => leaf.kind().unwrap_or(DataType::Utf8),
         };
@@ -142,6 +150,7 @@ impl Leaf {
         self.has_zoned |= later.has_zoned;
         self.has_local |= later.has_local;
         self.has_clock |= later.has_clock;
+        self.has_blank |= later.has_blank;
         self.values += later.values;
         self.figures += later.figures;
         self.odd = self.odd.take().or(later.odd);

@@ -45,11 +45,16 @@ pub fn unknown(given: &Fields, known: &Fields) -> Vec<String> {
 }
 
 /// The same rows without the fields, at any depth, that have no type and are not `known`.
-pub fn trimmed(rows: &StructArray, known: &Fields) -> Result<StructArray> {
+/// It adds to `nulled` the names of those that hold more than nulls, such as empty lists.
+pub fn trimmed(
+    rows: &StructArray,
+    known: &Fields,
+    nulled: &mut Vec<String>,
+) -> Result<StructArray> {
     let (mut fields, mut columns) = (Vec::new(), Vec::new());
     for (field, column) in rows.fields().iter().zip(rows.columns()) {
         let column = match known.find(field.name()) {
-            Some((_, own)) => trimmed_within(column, own.data_type())?,
+            Some((_, own)) => trimmed_within(column, own.data_type(), nulled)?,
             None if typed_field(field).is_some() => column.clone(),
             None if has_items(column)? => {
                 return Err(invalid(format!(
@@ -58,7 +63,12 @@ pub fn trimmed(rows: &StructArray, known: &Fields) -> Result<StructArray> {
                     field.name()
                 )));
             }
-            None => continue,
+            None => {
+                if column.logical_null_count() < column.len() {
+                    nulled.push(field.name().clone());
+                }
+                continue;
+            }
         };
         fields.push(Field::clone(field).with_data_type(column.data_type().clone()));
         columns.push(column);
@@ -67,15 +77,22 @@ pub fn trimmed(rows: &StructArray, known: &Fields) -> Result<StructArray> {
         .map_err(invalid)
 }
 
-fn trimmed_within(column: &ArrayRef, known: &DataType) -> Result<ArrayRef> {
+fn trimmed_within(
+    column: &ArrayRef,
+    known: &DataType,
+    nulled: &mut Vec<String>,
+) -> Result<ArrayRef> {
     match (column.data_type(), known) {
         (DataType::Struct(_), DataType::Struct(known)) => {
-            Ok(make_array(trimmed(column.as_struct(), known)?.into_data()))
+            Ok(make_array(trimmed(column.as_struct(), known, nulled)?.into_data()))
         }
         (kind, _) if let Some((item, known)) = item_of(kind).zip(item_of(known)) => {
             let data = column.to_data();
-            let items =
-                trimmed_within(&make_array(data.child_data()[0].clone()), known.data_type())?;
+            let items = trimmed_within(
+                &make_array(data.child_data()[0].clone()),
+                known.data_type(),
+                nulled,
+            )?;
             if items.data_type() == item.data_type() {
                 return Ok(column.clone());
             }

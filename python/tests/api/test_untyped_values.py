@@ -1,6 +1,7 @@
 """What has no value tells no type, so `merge_schema` leaves it out until it has one."""
 
 import json
+import re
 import subprocess
 
 import ledgerline as ll
@@ -58,6 +59,49 @@ def test_a_part_gets_its_type_from_its_first_value(table, folder, tmp_path, way,
             assert done.returncode == 0, done.stderr
     assert column(table, "v")[:2] == [kept, then]
     assert (column(table, "v")[2] is None) == (first is None)
+
+
+@pytest.mark.parametrize("way", ["append", "upsert", "overwrite", "transaction", "command"])
+@pytest.mark.parametrize(
+    "value, named",
+    [
+        (None, []),
+        ({"b": 1, "a": None}, []),
+        ([], ["v"]),
+        ({"a": None}, ["v"]),
+        ([{"b": 1, "a": []}], ["a"]),
+    ],
+)
+def test_it_warns_of_each_value_that_will_be_read_as_null(
+    lake, table, folder, tmp_path, caplog, way, value, named
+):
+    rows = [{"id": id, "v": value} for id in range(2)]
+    if way == "command":
+        done = run(folder, "append", "t", saved(tmp_path / "a.jsonl", rows), "--merge-schema")
+        said = done.stderr
+    elif way == "transaction":
+        with lake.transaction() as job:
+            job.table(table).upsert(rows, merge_schema=True)
+        said = caplog.text
+    else:
+        getattr(table, way)(rows, merge_schema=True)
+        said = caplog.text
+    assert re.findall(r'field "(\w+)" has only lists .* will have null', said) == named
+    assert table.scan().count() == 2
+
+
+@pytest.mark.parametrize("written, text", [('""', ""), (" ", " ")])
+def test_a_new_column_of_blank_text_keeps_it(table, folder, tmp_path, written, text):
+    (tmp_path / "a.csv").write_text(f"id,v\n1,{written}\n2,\n")
+    assert run(folder, "append", "t", tmp_path / "a.csv", "--merge-schema").returncode == 0
+    assert column(table, "v") == [text, None]
+
+
+def test_a_new_table_warns_that_it_makes_text_of_nulls(lake, folder, tmp_path):
+    path = saved(tmp_path / "a.jsonl", [{"id": 1, "kg": None, "depot": "oslo"}])
+    said = run(folder, "create", "t", "--from", path).stderr
+    assert re.findall(r'column "(\w+)" .* taken as text', said) == ["kg"]
+    assert lake.table("t").schema.field("kg").type == pa.string()
 
 
 @pytest.mark.parametrize("together", [False, True])

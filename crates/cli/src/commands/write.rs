@@ -56,7 +56,7 @@ impl Create {
             ..defaults
         };
         let mut file = files::Input::new(context, self.from, &self.dialect)?;
-        let (name, schema) = (self.table, file.schema().await?);
+        let (name, schema) = (self.table, file.schema_for_table().await?);
         let lake = context.lake()?;
         let created = if self.empty {
             lake.create_table(&name, &schema, &options).await.map(|_| None)

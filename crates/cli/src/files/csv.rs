@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::iter::{from_fn, once};
 use std::sync::{Arc, Once};
 
-use arrow::array::{ArrayRef, RecordBatch, StringArray, StringBuilder};
+use arrow::array::{Array, ArrayRef, RecordBatch, StringArray, StringBuilder};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Result};
@@ -95,8 +95,11 @@ async fn each_block<T: Send + 'static>(
 impl Layout {
     fn guess(&self, block: &Block) -> Result<Vec<Guess>, String> {
         let guesses = self.texts(block)?.0.into_iter().map(|texts| {
-            let mut guess = Guess::of_text();
-            guess.see(&self.plain(&texts));
+            let (mut guess, plain) = (Guess::of_text(), self.plain(&texts));
+            guess.see(&plain);
+            if plain.null_count() > texts.null_count() {
+                guess.see_blank();
+            }
             guess
         });
         Ok(guesses.collect())

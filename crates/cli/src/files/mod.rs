@@ -75,13 +75,31 @@ impl Input {
         Self { notes_omissions, ..self }
     }
 
-    /// Its columns, for a new table. Those of a text file are guessed from all its rows.
+    /// Its columns. Those of a text file are guessed from all its rows.
     pub async fn schema(&mut self) -> Result<SchemaRef> {
+        Ok(foreign::nulls_as_text(&*self.own_columns().await?).into())
+    }
+
+    async fn own_columns(&mut self) -> Result<SchemaRef> {
         let schema = self.columns(&Schema::empty()).await?;
         if schema.fields().is_empty() {
             return Err(self.source.bad("it is empty, and so names no columns"));
         }
-        Ok(foreign::nulls_as_text(&schema).into())
+        Ok(schema)
+    }
+
+    /// The same for a new table, which keeps the types for good.
+    pub async fn schema_for_table(&mut self) -> Result<SchemaRef> {
+        let schema = self.own_columns().await?;
+        let typed = foreign::nulls_as_text(&schema);
+        for (field, _) in schema.fields().iter().zip(typed.fields()).filter(|(a, b)| a != b) {
+            tracing::warn!(
+                "the column {:?} has no value, or a part with none, so that is taken as text. To \
+                 give it another type, create the table with `sql` and then append the file",
+                field.name()
+            );
+        }
+        Ok(typed.into())
     }
 
     /// `known`, and after its own the columns and nested fields that only this file has.
