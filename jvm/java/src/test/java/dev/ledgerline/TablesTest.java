@@ -121,6 +121,21 @@ class TablesTest extends WithLake {
   }
 
   @Test
+  void stagedChangesChooseNoneOfTheRowsOfOneKey() {
+    Table table = keyed("t");
+    table.append(pairs(1, 10, 1, 11));
+    try (Upload changes = table.destination().stageChanges(lake, null)) {
+      changes.write(VectorSchemaRoot.of(batch(1, 0, 2, 0).getVector("id")));
+      List<Staged> staged = List.of(changes.finish());
+      assertThatThrownBy(() -> table.commit(staged)).hasMessageContaining("several rows");
+      assertThat(rows(table)).containsExactly("1 10", "1 11");
+      table.upsert(pairs(1, 12));
+      table.commit(staged);
+    }
+    assertThat(rows(table)).containsExactly("1 12", "2 null");
+  }
+
+  @Test
   void namedWritersSaveOnceAndAreShutOut() {
     Table table = keyed("t");
     Table batch = table.once(new Token("gps", 0, 7));

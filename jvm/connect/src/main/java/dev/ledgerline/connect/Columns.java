@@ -49,7 +49,17 @@ record Columns(Schema schema, List<String> key) {
       var given = Cells.members("the record's value", value);
       return new Change(this, Cells.convertMembers(schema.getFields(), given, false), false);
     }
-    return value == null ? new Change(this, keyCells(recordKey), true) : upsert(value, recordKey);
+    return value == null ? delete(record, recordKey) : upsert(value, recordKey);
+  }
+
+  private Change delete(SinkRecord record, Object recordKey) {
+    if (recordKey instanceof String text && text.startsWith("Struct{") && text.endsWith("}")) {
+      throw BadRecords.intolerable(
+          record,
+          "it is not known which row this deletes, since its key is a struct that was written as"
+              + " text. Have the source write its keys with JsonConverter, and delete that row");
+    }
+    return new Change(this, keyCells(recordKey), true);
   }
 
   private boolean has(String column) {

@@ -24,10 +24,16 @@ record Decoder(boolean isTransformed, List<String> defaulting) {
   /** JSON has no such numbers. The converter writes them as text, and reads that as zero. */
   private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
 
+  /** The converter gives null for an empty message too. */
+  static boolean isTombstone(SinkRecord record) {
+    return record.value() == null
+        && Worker.original(record).filter(it -> Written.isEmpty(it.value())).isEmpty();
+  }
+
   /** Null for a tombstone. */
   Object value(SinkRecord record) {
     if (record.value() == null) {
-      if (Worker.original(record).filter(it -> Written.isEmpty(it.value())).isPresent()) {
+      if (!isTombstone(record)) {
         throw new DataException("the message is empty, which is neither a row nor a tombstone");
       }
       return null;

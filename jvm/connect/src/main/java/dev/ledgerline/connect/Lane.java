@@ -50,13 +50,14 @@ final class Lane {
   /** Takes the next record, or passes it if it is bad and that is tolerated. */
   void add(SinkRecord record, String topicId, Function<SinkRecord, Change> convert) {
     Place next = reached.after(record, topicId, mark);
+    // Its key may not even fit the table, and it would then pass for a bad record.
+    if (Decoder.isTombstone(record)) {
+      reached.requireRowKeys(record);
+    }
     try {
       Change change = convert.apply(record);
-      if (change.deletes()) {
-        reached.requireRowKeys(record);
-      }
+      next = next.withKeyOf(record, change);
       entries.add(new Entry(record, change, reached));
-      next = change.hasOtherKey() ? next.withOtherKey(record) : next;
     } catch (DataException error) {
       reports.add(badRecords.report(record, error));
     }

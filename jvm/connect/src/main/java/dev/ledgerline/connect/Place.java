@@ -26,6 +26,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
  *       has the topic's id and a hash of the table's name at that time, where those were known.
  *   <li>{@code gps-0/reset} is there while a reset may have been meant for this partition too.
  *   <li>{@code gps-0/other-key} is the offset of the first record whose key was not its row's.
+ *   <li>{@code gps-0/deleted} is that of the first delete since a record's key was its row's.
  *   <li>{@code gps-0/start/ID} is an offset before which the connector wants no record for any
  *       table.
  *   <li>{@code gps-0/was} and the like hold all those after a change of offsets, which may fail.
@@ -46,6 +47,7 @@ record Place(TopicPartition partition, Map<String, Long> held) {
   private static final String TIME = "/time";
   private static final String RESET = "/reset";
   private static final String OTHER_KEY = "/other-key";
+  private static final String DELETED = "/deleted";
   private static final String START = "/start";
   private static final String SET = "/set";
   private static final String WAS = "/was";
@@ -214,7 +216,19 @@ record Place(TopicPartition partition, Map<String, Long> held) {
     return newest() > 0 && record.timestamp() != null && record.timestamp() > newest();
   }
 
-  ConnectException madeAgain(String sign) {
+  /** The error for a record that it covers, and that is newer than any which the table got. */
+  ConnectException lacks(SinkRecord record, String id) {
+    String sign = "the record at " + record.originalKafkaOffset() + " is newer";
+    if (id == null || !id.equals(topicId())) {
+      return madeAgain(sign);
+    }
+    return refusal(
+        sign + ", so an earlier table got it, or Kafka has lost records and reused their offsets",
+        "the partition's offset to %s to skip those records, or to %s to write them"
+            .formatted(next(), record.originalKafkaOffset()));
+  }
+
+  private ConnectException madeAgain(String sign) {
     return refusal(sign + ", so the topic was made again or is another cluster's", FOR_NEW_TOPIC);
   }
 
@@ -234,22 +248,40 @@ record Place(TopicPartition partition, Map<String, Long> held) {
     return new Place(partition, next);
   }
 
-  Place withOtherKey(SinkRecord record) {
+  /**
+   * Notes what a record shows of the partition's keys. Of a delete and a record whose key is not
+   * its row's, the later one fails.
+   */
+  Place withKeyOf(SinkRecord record, Change change) {
     var marked = new HashMap<>(held);
-    marked.putIfAbsent(OTHER_KEY, record.originalKafkaOffset());
+    if (change.deletes()) {
+      requireRowKeys(record);
+      marked.putIfAbsent(DELETED, record.originalKafkaOffset());
+    } else if (change.hasOtherKey()) {
+      if (held.containsKey(DELETED)) {
+        throw otherKeys(record, held.get(DELETED), record.originalKafkaOffset());
+      }
+      marked.putIfAbsent(OTHER_KEY, record.originalKafkaOffset());
+    } else if (record.key() != null) {
+      marked.remove(DELETED);
+    }
     return new Place(partition, marked);
   }
 
   /** Fails unless a tombstone's key can be taken for that of a row. */
   void requireRowKeys(SinkRecord tombstone) {
     if (held.containsKey(OTHER_KEY)) {
-      throw BadRecords.intolerable(
-          tombstone,
-          ("it is not known which row this deletes, since the key of the record at %s was not the"
-                  + " table's key in its value. Set a key.converter that reads the table's key, or"
-                  + " filter out tombstones. %sthe partition's offset to %s to go on")
-              .formatted(held.get(OTHER_KEY), HOW_TO_SET, tombstone.originalKafkaOffset()));
+      throw otherKeys(tombstone, tombstone.originalKafkaOffset(), held.get(OTHER_KEY));
     }
+  }
+
+  private static ConnectException otherKeys(SinkRecord record, long tombstone, long upsert) {
+    return BadRecords.intolerable(
+        record,
+        ("it is not known which row the tombstone at %s deletes, since the key of the record at %s"
+                + " was not the table's key in its value. Set a key.converter that reads the"
+                + " table's key, or filter out tombstones. %sthe partition's offset to %s to go on")
+            .formatted(tombstone, upsert, HOW_TO_SET, tombstone));
   }
 
   Map<String, Move> movesTo(Place to) {

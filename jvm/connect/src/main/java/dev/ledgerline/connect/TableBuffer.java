@@ -105,7 +105,7 @@ final class TableBuffer {
       lane.add(record, topicId, this::convert);
     } else if (place.isOlderThan(record) && fits(record)) {
       // A stored time may leave out the bad records, so only a good one's time is a sign.
-      throw place.madeAgain("the record at " + record.originalKafkaOffset() + " is newer");
+      throw place.lacks(record, topicId);
     } else {
       lane.skip(record, table.name());
     }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -169,6 +170,7 @@ class DebeziumTest extends WithWorker {
   private Connection database;
   private List<Column> columns;
   private int marks;
+  private int partitions = 1;
 
   private static Field listOf(ArrowType item) {
     var items = List.of(Field.nullable("item", item));
@@ -251,7 +253,7 @@ class DebeziumTest extends WithWorker {
 
   /** Starts both connectors, and waits for the snapshot. */
   private void mirror(Map<String, String> ofSource, Map<String, String> ofSink) throws Exception {
-    createTopic("corvid.public." + name);
+    createTopic("corvid.public." + name, partitions);
     var sink = example(2);
     sink.putAll(
         Map.of(
@@ -306,6 +308,10 @@ class DebeziumTest extends WithWorker {
     String mark = "mark" + marks++;
     insert(mark, it -> "null");
     awaitRow(mark);
+    assertThat(Fixtures.rows(lake.table(name))).containsExactlyInAnyOrderElementsOf(sourceRows());
+  }
+
+  private List<String> sourceRows() throws SQLException {
     String shown =
         each(
             at ->
@@ -320,7 +326,34 @@ class DebeziumTest extends WithWorker {
         rows.add(found.getString(1));
       }
     }
-    assertThat(Fixtures.rows(lake.table(name))).containsExactlyInAnyOrderElementsOf(rows);
+    return rows;
+  }
+
+  @Test
+  void tasksOfSeveralPartitionsFollowOneTable() throws Exception {
+    partitions = 3;
+    createTables(LONG_VALUES.subList(0, 2));
+    mirror(Map.of(), Map.of("tasks.max", "3"));
+    for (int round = 0; round < 3; round++) {
+      for (int n = 0; n < 6; n++) {
+        insert("long" + round + n, Column::first);
+        insert("short" + round + n, it -> "null");
+      }
+      sql("update $ set c0 = coalesce(c0, 0) + 1");
+      sql("update $ set id = id || 'x' where id like 'short%'");
+      sql("delete from $ where id like '%%%s%s%%'".formatted(round, round));
+      sql("update $ set c0 = c0 * 2");
+      // No one row is the last of every partition.
+      Set<String> due = Set.copyOf(sourceRows());
+      Fixtures.await(
+          "the source's rows",
+          () -> {
+            List<String> rows = Fixtures.rows(lake.table(name));
+            return rows.size() == due.size() && due.equals(Set.copyOf(rows));
+          });
+    }
+    assertThat(request("GET", "connectors/" + name + "/status", null).body())
+        .doesNotContain("FAILED");
   }
 
   private void changeRowsOfUsualTypes(

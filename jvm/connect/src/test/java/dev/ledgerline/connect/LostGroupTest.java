@@ -162,6 +162,24 @@ class LostGroupTest extends WithWorker {
   }
 
   @Test
+  void newerRecordsOfTheRenamedTableAreNotTakenForAnotherTopic() throws Exception {
+    writeAndStop(Map.of(), 0);
+    lake.renameTable(name, "archive");
+    lake.createTable(name, Fixtures.PAIRS);
+    produce(name, minute, null, "{\"id\": 1}");
+    resume();
+    stop();
+    send(2);
+    deleteGroup();
+    rest("PUT", "resume", null);
+    assertThat(awaitFailure()).contains("an earlier table got it", "to 2 to skip those");
+    stop();
+    setOffset(name, 2L);
+    resume();
+    assertThat(List.of(ids("archive"), ids(name))).containsExactly("0", "1 2");
+  }
+
+  @Test
   void tablesThatTheConnectorLeftAreNotTakenForRenamed() throws Exception {
     writeAndStop(Map.of(), 0, 1);
     lake.createTable("next", Fixtures.PAIRS);

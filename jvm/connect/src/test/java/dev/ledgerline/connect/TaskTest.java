@@ -549,6 +549,84 @@ class TaskTest {
     assertThat(Fixtures.rows(table)).containsExactly("0 7", "1 1");
   }
 
+  private Table tableWithTextKey() {
+    var fields = List.of(Field.notNullable("id", new ArrowType.Utf8()));
+    return lake.createTable("t", new Schema(fields), Fixtures.KEYED);
+  }
+
+  @Test
+  void tombstonesWhoseKeysAreStructsAsTextFailTheTask() {
+    final Table table = tableWithTextKey();
+    LakeSinkTask task = task(true);
+    task.put(values(Map.of("id", "P1")));
+    commit(task, FIRST);
+    assertThatThrownBy(() -> task.put(List.of(record(SECOND, 0, 5, "Struct{id=P1}", null))))
+        .hasMessageContainingAll("offset 0 of t-1", "a struct that was written as text");
+    assertThat(reported).isEmpty();
+    assertThat(table.offsets("connect/sink")).doesNotContainKey("t-1");
+  }
+
+  @Test
+  void keysThatProveToDifferAfterTombstonesFailTheTask() {
+    final Table table = tableWithTextKey();
+    LakeSinkTask task = task(true);
+    task.put(
+        List.of(
+            record(FIRST, 0, 5, null, Map.of("id", "P1")),
+            record(FIRST, 1, 5, "\"P1\"", null),
+            record(FIRST, 2, 5, "\"P2\"", null),
+            record(FIRST, 3, 5, null, Map.of("id", "P3"))));
+    commit(task, FIRST);
+    var differing = List.of(record(FIRST, 4, 5, "\"P4\"", Map.of("id", "P4")));
+    assertThatThrownBy(() -> task(true).put(differing))
+        .hasMessageContainingAll("tombstone at 1", "record at 4", "offset to 1 to go on");
+    assertThat(table.offsets("connect/sink")).containsEntry("t-0", 4L);
+  }
+
+  @Test
+  void keysThatAgreeClearTheTombstonesBeforeThem() {
+    final Table table = tableWithTextKey();
+    LakeSinkTask task = task(true);
+    task.put(List.of(record(FIRST, 0, 5, "P1", null)));
+    commit(task, FIRST);
+    task.put(
+        List.of(
+            record(FIRST, 1, 5, "P2", Map.of("id", "P2")),
+            record(FIRST, 2, 5, "other", Map.of("id", "P3"))));
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(table)).containsExactly("P2", "P3");
+  }
+
+  @Test
+  void tombstonesAreNoDeadLettersOnceKeysHaveDiffered() {
+    lake.createTable("t", Fixtures.PAIRS, Fixtures.KEYED);
+    var records =
+        List.of(record(FIRST, 0, 5, "id:1", Map.of("id", 1)), record(FIRST, 1, 5, "id:1", null));
+    assertThatThrownBy(() -> task(true).put(records))
+        .hasMessageContainingAll("tombstone at 1", "record at 0");
+    assertThat(reported).isEmpty();
+  }
+
+  @Test
+  void tasksOfOtherPartitionsDoNotRefuseAnUnchangedValue() {
+    final Table table = lake.createTable("t", Fixtures.PAIRS, Fixtures.KEYED);
+    LakeSinkTask task = task(true);
+    LakeSinkTask other = task(true);
+    task.put(values(Map.of("id", 0, "kg", 7)));
+    commit(task, FIRST);
+    other.put(List.of(record(SECOND, 0, 5, 1, Map.of("kg", 1)), record(SECOND, 1, 5, 2, null)));
+    watcher =
+        step -> {
+          if (step == Step.BEFORE_COMMIT) {
+            watcher = later -> {};
+            commit(other, SECOND);
+          }
+        };
+    task.put(List.of(record(FIRST, 1, 5, 0, Map.of("kg", "__debezium_unavailable_value"))));
+    commit(task, FIRST);
+    assertThat(Fixtures.rows(table)).containsExactly("0 7", "1 1");
+  }
+
   @Test
   void recordsThatComeAgainAreNotWrittenToTheNextTable() {
     lake.createTable("t", Fixtures.PAIRS);

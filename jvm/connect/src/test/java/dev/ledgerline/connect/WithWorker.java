@@ -102,7 +102,12 @@ abstract class WithWorker {
   }
 
   static void createTopic(String topic) throws Exception {
-    insist(() -> admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get());
+    createTopic(topic, 1);
+  }
+
+  static void createTopic(String topic, int partitions) throws Exception {
+    var topics = List.of(new NewTopic(topic, partitions, (short) 1));
+    insist(() -> admin.createTopics(topics).all().get());
   }
 
   static HttpResponse<String> request(String method, String path, Object body) throws Exception {
