@@ -23,6 +23,11 @@ All had one cause: the tests wrote their own records. `DebeziumTest` now runs th
 
 That failure ignores `errors.tolerance`. The fault is in the settings, so every later delete would become a dead letter while the task showed as running.
 
+That rule first looked only backwards, so a partition that began with tombstones lost them in silence, as one does after its offset is set. Now a table also keeps the offset of the first delete since keys last agreed, and a record with another key then fails the task and names it.
+Text like `Struct{id=P1}` is refused at once. The check also came after the key's conversion, so with an integer key such tombstones did become dead letters. It now comes first.
+
+**Open.** If no record of a partition has both a key and a value, nothing shows that `"P1"` in quotes is not the key's own text. To fail at each tombstone that finds no row would stop compacted topics and topics of deletes.
+
 ## Nulls
 
 The task already reads each record's original JSON for its numbers, so it puts a null back by its path. The same walk restores `NaN`, which the converter writes as text and reads as zero.

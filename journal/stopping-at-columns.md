@@ -17,7 +17,7 @@
 - **`accept` does not return that batch.** A write with `merge_schema` can reuse a name and bring rows, and a caller that ignored the result would lose them.
 - **The remedy is to read the columns at that version,** and not to reset them. A reset is right for a drop, but not when two columns swap names.
 - **A reused name stops again after its drop has.** It may have been freed by a rename, which stops nobody, and the rule would otherwise depend on what this subscriber had seen.
-- **A list of columns also narrows the batches,** or a program could use a column that it does not stop for. Such a subscriber also stops when a listed name is renamed away or into the list, since it is not given the column under its other name.
+- **A list of columns also narrows the batches,** or a program could use a column that it does not stop for. Such a subscriber also stops when a listed name is renamed away or into the list, since it is not given the column under its other name. It is given the key too, so it stops where the key's columns swap names. At first it did not, and a copy filed rows under the wrong keys.
 
 **What goes on.** Beside 100 appends, 10 added columns stop a subscriber 0 times, 10 renames 0 times, and 10 drops 10 times. One that lists other columns stops 0 times in each case. At `e26faa0a` none stopped, and the model test below had a wrong sum by version 7 with each of its seeds.
 

@@ -12,7 +12,10 @@
 
 **Decision.** The core leaves out each new part that has no type, at any depth (`data/src/untyped.rs`), and the command passes it the null type where it used to guess. The part is added by the first write that gives it a value.
 
-**Cost.** Until then `[]`, `{}` and a blank value of a CSV file are read back as null. A list that has only nulls is refused, since its length would be lost. `create --from` must give every column a type, so it still makes text of nulls, and it refuses `{}` by name.
+**Cost.** Until then `[]` and `{}` are read back as null, so the write warns of them by name. A list that has only nulls is refused, since its length would be lost. `create --from` must give every column a type, so it still makes text of nulls, with a warning, and it refuses `{}` by name.
+
+At first a CSV file's `""` was left out too, since the guess takes blank text for null. That lost a value which 0.3.0 had kept, so such a column is text again.
+Python gets the warning through `logging`. With `warnings.warn`, a filter could raise an error from a write that was saved.
 
 An upsert that passes over a null must not keep a value that a rival has put there meanwhile. Its premise already listed such columns, and now lists the paths of fields too.
 

@@ -61,3 +61,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Variants of the bugs that were known in 0.1.0](variants-of-the-known-bugs.md)
 - [The promises under faults, after the defaults were made safe](safe-defaults.md)
 - [Tests that were loosened](loosened-tests.md)
+- [Doubled keys, stops at columns, and Connect's starts and deletes](keys-columns-and-connect.md)

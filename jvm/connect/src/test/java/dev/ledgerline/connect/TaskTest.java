@@ -583,6 +583,18 @@ class TaskTest {
     assertThat(table.offsets("connect/sink")).containsEntry("t-0", 4L);
   }
 
+  /** A known issue: the row should go, or the task fail. */
+  @Test
+  void quotedKeysDeleteNothingWhereNoRecordShowsThatKeysDiffer() {
+    final Table table = tableWithTextKey();
+    LakeSinkTask task = task(true);
+    task.put(values(Map.of("id", "P1")));
+    commit(task, FIRST);
+    task.put(List.of(record(SECOND, 0, 5, "\"P1\"", null)));
+    commit(task, SECOND);
+    assertThat(Fixtures.rows(table)).as("the known wrong answer").containsExactly("P1");
+  }
+
   @Test
   void keysThatAgreeClearTheTombstonesBeforeThem() {
     final Table table = tableWithTextKey();
