@@ -16,7 +16,7 @@ An upsert that finds no row arrives as an append, so two of them could add one r
 | Let a delete that is followed by an append pass as an overwrite | Not built. A transaction that deletes and then upserts sends the same, so it leaves a narrower bug |
 | **Refuse new rows that missed any rival's** | Chosen. It reads commits and no rows, and 230 lines of guessing went |
 
-**Cost.** PyIceberg or DuckDB jobs that race to append to a table with no key, or to overwrite different ranges of it, must set `ledgerline.blind-appends` once. So must a job that outlasts the table's retention.
+**Cost.** PyIceberg or DuckDB jobs that race to append to a table with no key, or to overwrite different ranges of it [without stating them](reviews/catalog-without-guesses.md), must set `ledgerline.blind-appends` once. So must a job that outlasts the table's retention.
 
 **Who is a rival** mattered little while rows were compared, and now decides everything. Engines' appends were known by their idempotency keys, which staged native appends have too, so a stream of those would have refused every engine.
 The catalog now sends a basis with rows that are in doubt, and the log's own `has_read` marks them. One wrong guess was that every engine's append should stay a rival: a plain `INSERT` of Spark's then refused the PyIceberg job beside it, for nothing.

@@ -36,7 +36,7 @@ A plain query and `AT` look in one log, by one function. They differ only in the
 That question is also asked after a true miss, which the catalog has seen, and by `CREATE SCHEMA` and `DROP SCHEMA`, which it cannot tell apart. A transaction remembers a true miss, and asks again with no load, as two inserts from one frame do.
 So the guard stands down if the client has had a true miss since it last loaded that table. Twins are now given only for the last hour, so a table that has been quiet for longer needs no guard.
 
-**What is left.** After such a true miss, DuckDB 1.5 still reads the frame. `CREATE SCHEMA IF NOT EXISTS` of a namespace is refused once if it comes straight after a read in it. DuckDB prints only the status of that refusal, even with a reason phrase of our own.
+**What is left.** After such a true miss, DuckDB 1.5 still reads the frame, as it does [beside another cursor](reviews/catalog-without-guesses.md). `CREATE SCHEMA IF NOT EXISTS` of a namespace is refused once if it comes within 30 seconds of a read in it. DuckDB prints only the status of that refusal, even with a reason phrase of our own.
 `test_what_the_guard_of_duckdb_1s_misses_costs_and_leaves` has both.
 
 ## ClickHouse

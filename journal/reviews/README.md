@@ -62,3 +62,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [The promises under faults, after the defaults were made safe](safe-defaults.md)
 - [Tests that were loosened](loosened-tests.md)
 - [Doubled keys, stops at columns, and Connect's starts and deletes](keys-columns-and-connect.md)
+- [The catalog without its guesses, DuckDB 2.0, ClickHouse and readers' copies](catalog-without-guesses.md)
