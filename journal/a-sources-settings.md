@@ -32,6 +32,7 @@ A rule is checked in `admit`, so it holds for every writer and costs no request.
 A committer cannot tell a dynamic overwrite from one by a filter, so the two places that know, the Spark connector and the catalog, look at `adopted-partitions`. Flink has no overwrite.
 
 Retention and isolation are only ever raised. Delta's retention is a least time, and to cut 62 days to a source's one hour would expire what pins' owners and subscribers count on. The report says when the two differ.
+A setting whose value cannot be read is a rule too. It first failed the adoption, but deltalake and PyIceberg store any text, such as a retention of `30d`, and such tables read rightly.
 A Delta writer feature that is not known to be harmless counts as a rule, so the list of settings need not be complete for features yet to come.
 
 ## Where it meets other features
@@ -40,6 +41,8 @@ A Delta writer feature that is not known to be harmless counts as a rule, so the
 - **Transactions and redone statements** are refused at the commit, as a whole. **Restore** counts as new rows, and under `appendOnly` is refused if it takes any.
 - **Keys.** An upsert is refused under `appendOnly` even if its keys are new, since a blind write cannot know.
 - **Backup, drop and undrop** carry the properties with the definition.
-- **Earlier releases' tables** get the properties at their next catch-up. One that can no longer catch up has nothing that tells of its source's settings.
+- **Earlier releases' tables** get the properties at their next catch-up. At first no property meant no difference, so a dynamic overwrite could still delete other partitions there. Now each adoption also sets `adopted-settings`, and an adopted table that lacks it refuses dynamic overwrites.
+  A flag in the stored adoption would have needed a second way for the user's word, and `upgrade` cannot set a property, since it gives no table a version.
+  Their other writes go on. A table that has been written to cannot catch up, so to refuse new rows would stop every job on it for a rule that few sources have.
 
 `python/tests/adopt/test_metadata.py` and `test_settings.py` hold the cases.

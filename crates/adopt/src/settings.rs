@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline::{Definition, Isolation};
-use ledgerline_format::adoption::{APPEND_ONLY, OTHER_PARTITIONS, RULE};
+use ledgerline_format::adoption::{APPEND_ONLY, OTHER_PARTITIONS, RULE, SETTINGS_READ};
 
 /// Those of a source's settings that change what a write means.
 #[derive(Default)]
@@ -22,6 +22,7 @@ impl Settings {
     pub fn impose(&self, next: &mut Definition, partitions: Option<String>) -> Vec<String> {
         let mut warnings = Vec::new();
         next.properties.retain(|name, _| !name.starts_with(RULE) && name != OTHER_PARTITIONS);
+        next.properties.insert(SETTINGS_READ.to_owned(), "read".to_owned());
         if let Some(theirs) = partitions {
             warnings.push(format!(
                 "the source's partitions ({theirs}) are not the table's, so dynamic overwrites \

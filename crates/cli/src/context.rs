@@ -123,11 +123,14 @@ impl Context {
 
     /// A handle on another place, with these storage options or else with the lake's.
     pub fn elsewhere(&self, uri: &str, given: &[String]) -> Result<Lake> {
-        let (mut options, defaults) = (storage_options(given)?, Options::default());
-        options.extend(std::env::vars_os().filter_map(|(name, value)| {
+        let variables = std::env::vars_os().filter(|(_, value)| !value.is_empty());
+        let variables = variables.filter_map(|(name, value)| {
             let key = name.to_str()?.strip_prefix(OPTION_ELSEWHERE)?.to_ascii_lowercase();
             Some((key, value.to_string_lossy().into_owned()))
-        }));
+        });
+        // A flag overrules a variable.
+        let options = BTreeMap::from_iter(variables.chain(storage_options(given)?));
+        let defaults = Options::default();
         let storage_options =
             if options.is_empty() { storage_options(&self.storage_option)? } else { options };
         let timeout = self.timeout.unwrap_or(defaults.timeout);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, ColumnId, DataFile, Definition, Operation, Table, Value};
+use crate::{Change, ColumnId, DataFile, Definition, Error, Operation, Table, Value};
 
 /// Begins the name of a property that holds a rule of the table's source, which the table cannot
 /// apply. It takes no new rows while it has one, but from its source.
@@ -14,6 +14,8 @@ pub const APPEND_ONLY: &str = "adopted-rule.delta.appendOnly";
 /// A property that has the source's partitions, if the table has others. A job that replaces the
 /// partitions for which it has rows would then replace other rows than in the source.
 pub const OTHER_PARTITIONS: &str = "adopted-partitions";
+/// A property that says that the others are complete. Releases up to 0.3.0 set none of them.
+pub const SETTINGS_READ: &str = "adopted-settings";
 
 /// A table's source, and how its columns are found in that source's files.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +79,25 @@ impl DataFile {
 }
 
 impl Definition {
+    /// Fails if a dynamic overwrite might replace other rows here than it did in the table's source.
+    pub fn check_dynamic_overwrite(&self) -> Result<(), Error> {
+        let why = match self.properties.get(OTHER_PARTITIONS) {
+            Some(theirs) => format!(
+                "the table's source has other partitions ({theirs}), so give a filter, as with \
+                 REPLACE WHERE, or remove the table's property {OTHER_PARTITIONS}"
+            ),
+            None if self.adoption.is_some() && !self.properties.contains_key(SETTINGS_READ) => {
+                format!(
+                    "an older release adopted the table, whose source may have other partitions, so \
+                     give a filter, as with REPLACE WHERE, or adopt it again. If its partitions are \
+                     those that the job means, set its property {SETTINGS_READ} to \"read\""
+                )
+            }
+            None => return Ok(()),
+        };
+        Err(Error::Unsupported(format!("partitions cannot be overwritten dynamically: {why}")))
+    }
+
     /// The property with a [rule](RULE) of its source that stands against this change.
     pub(crate) fn rule_against(&self, change: &Change) -> Option<&String> {
         let is_adoption = |next: &Arc<Self>| {

@@ -85,6 +85,9 @@ pub enum Call {
     Settings {
         view: Handle<TableView>,
     },
+    CheckDynamicOverwrite {
+        view: Handle<TableView>,
+    },
     Destination {
         view: Handle<TableView>,
     },
@@ -163,6 +166,9 @@ impl Call {
                 views.map(|(name, view)| Ok((name, hold(&handle, view.clone())?))).collect()
             }
             Self::Settings { view } => Ok(json!(Settings::of(view.get()?.definition()))),
+            Self::CheckDynamicOverwrite { view } => {
+                Ok(view.get()?.definition().check_dynamic_overwrite()?.into())
+            }
             Self::Destination { view } => Ok(values::destination(&view.get()?.destination())),
             Self::PlannedBy { view, to, columns } => {
                 hold(&to.lake, view.get()?.planned_by(&to.get()?, &columns)?)

@@ -4,7 +4,7 @@ import ledgerline as ll
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import rows, run_json
+from conftest import ids, rows, run_json
 from deltalake import DeltaTable, write_deltalake
 from pyiceberg.exceptions import RESTError
 
@@ -70,3 +70,43 @@ def test_the_catalog_notices_a_file_that_was_written_over(catalog):
     pq.write_table(pa.table({"id": numbers}), f"{uri[5:]}/a.parquet", **options)
     with pytest.raises(RESTError, match="changed"):
         catalog.load("t")
+
+
+def overwrite_dynamically(catalog, *ids):
+    """As Spark does to a table in which it sees no partitions."""
+    catalog.load("t").overwrite(rows(*ids), snapshot_properties={"replace-partitions": "true"})
+
+
+@pytest.mark.parametrize("name", ["adopted-partitions", "adopted-settings"])
+def test_the_catalog_refuses_a_dynamic_overwrite_unless_the_partitions_are_the_sources(
+    catalog, name
+):
+    uri = f"{catalog.uri}-source"
+    catalog.restart("--allow-imports", uri)
+    write_deltalake(uri, rows(1), **reaching(catalog))
+    catalog.lake.adopt("t", uri)
+    table = catalog.lake.table("t")
+    anew = {"partition_by": ["depot"], "mode": "overwrite", "schema_mode": "overwrite"}
+    write_deltalake(uri, rows(2), **anew, **reaching(catalog))
+    catalog.lake.adopt("t", uri)
+    if name == "adopted-settings":
+        # As an older release left it.
+        table.configure(properties={"adopted-partitions": None, name: None})
+    with pytest.raises(RESTError, match=name):
+        overwrite_dynamically(catalog, 3)
+    assert ids(table.scan()) == [2]
+    table.configure(properties={"adopted-partitions": None, "adopted-settings": "read"})
+    overwrite_dynamically(catalog, 3)
+    assert ids(table.scan()) == [3]
+
+
+def test_the_catalog_takes_only_appends_if_the_source_did(catalog):
+    uri = f"{catalog.uri}-source"
+    catalog.restart("--allow-imports", uri)
+    write_deltalake(uri, rows(1), configuration={"delta.appendOnly": "true"}, **reaching(catalog))
+    catalog.lake.adopt("t", uri)
+    catalog.load("t").append(rows(2, 3))
+    for write in lambda it: it.delete("id = 2"), lambda it: it.overwrite(rows(4)):
+        with pytest.raises(RESTError, match="appendOnly"):
+            write(catalog.load("t"))
+    assert ids(catalog.lake.table("t").scan()) == [1, 2, 3]

@@ -57,7 +57,6 @@ def setting(*path, to):
         (setting("schemas", 0, "identifier-field-ids", to=["1"]), "identifier-field-ids"),
         (setting("schemas", 0, "fields", 0, "required", to="true"), "required"),
         (setting("properties", "schema.name-mapping.default", to='[{"names": "id"}]'), "names"),
-        (setting("properties", "history.expire.max-snapshot-age-ms", to="1y"), "age-ms"),
     ],
 )
 def test_an_unreadable_field_of_iceberg_changes_no_row(lake, source, edit, named):

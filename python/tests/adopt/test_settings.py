@@ -78,6 +78,38 @@ def test_icebergs_retention_and_isolation_are_kept(lake, source):
     assert (settings.retention, settings.isolation) == (timedelta(days=400), "serializable")
 
 
+def test_an_age_below_zero_asks_for_no_history(lake, source):
+    theirs = iceberg_table(source, ROWS.schema)
+    asked = {"history.expire.max-snapshot-age-ms": -1}
+    theirs.transaction().set_properties(asked).commit_transaction()
+    lake.adopt("t", theirs.metadata_location)
+    assert lake.table("t").settings().retention == timedelta(days=62)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("delta.logRetentionDuration", "30d"),
+        ("delta.deletedFileRetentionDuration", ""),
+        ("delta.appendOnly", "1"),
+        ("history.expire.max-snapshot-age-ms", "1y"),
+        ("history.expire.min-snapshots-to-keep", "all"),
+    ],
+)
+def test_a_setting_that_cannot_be_read_is_a_rule(lake, source, name, value):
+    if name.startswith("delta."):
+        write_deltalake(source, ROWS, configuration={name: value})
+    else:
+        theirs = iceberg_table(source, ROWS.schema)
+        theirs.append(ROWS)
+        theirs.transaction().set_properties({name: value}).commit_transaction()
+        source = theirs.metadata_location
+    assert name in lake.adopt("t", source).warnings[1]
+    with pytest.raises(ll.UnsupportedError, match=name):
+        lake.table("t").overwrite(MORE)
+    assert ids(lake.table("t").scan()) == [1, 2]
+
+
 def in_a_transaction(lake):
     with lake.transaction() as tx:
         tx.table("t").delete("id = 1")
@@ -161,7 +193,7 @@ def test_a_table_with_rules_still_catches_up_and_follows_them(lake, source):
     DeltaTable(source).alter.drop_constraint("small")
     DeltaTable(source).delete("id = 1")
     assert lake.adopt("t", source).rows == 2
-    assert list(lake.table("t").settings().properties) == ["adopted-metadata"]
+    assert list(lake.table("t").settings().properties) == ["adopted-metadata", "adopted-settings"]
 
 
 def test_a_key_and_a_required_column_that_the_source_gains_are_rules(lake, source):

@@ -10,7 +10,7 @@ import traceback
 import ledgerline as ll
 import pytest
 import requests
-from conftest import SCHEMA, Server, command, found_store, rows, run_json
+from conftest import SCHEMA, Server, command, endpoint, found_store, rows, run_json
 
 SECRET = "hunter2-hunter2-hunter2"
 LAKE = "s3://corvid/lake"
@@ -130,6 +130,16 @@ def test_a_backups_credentials_have_variables_of_their_own(folder, table, uri):
     variables = {f"LEDGERLINE_TO_{name}": os.environ[f"AWS_{name}"] for name in names}
     variables["AWS_SECRET_ACCESS_KEY"] = SECRET
     assert output_of(command(), "--lake", folder, "backup", uri, **variables)[0] == 0
+    assert ll.open(uri).tables() == [table.name]
+
+
+@pytest.mark.parametrize(
+    ("flag", "variable"), [("--to-storage-option", "http://127.0.0.1:1"), ("--storage-option", "")]
+)
+def test_a_backups_variable_overrules_no_flag(folder, table, uri, flag, variable):
+    words = ["--lake", folder, "backup", uri, f"{flag}=endpoint={endpoint()}"]
+    variables = {"LEDGERLINE_TO_ENDPOINT": variable, "AWS_ENDPOINT_URL": "http://127.0.0.1:1"}
+    assert output_of(command(), *words, **variables)[0] == 0
     assert ll.open(uri).tables() == [table.name]
 
 

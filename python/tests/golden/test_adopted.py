@@ -14,6 +14,7 @@ def test_it_catches_up_with_a_warning_and_takes_no_more_such_files(cluster):
     put_back(objects_of("adopted"))
     lake, new = ll.open(URI), f"{PREFIX}/imports/day=1/new.parquet"
     lake.upgrade()
+    assert "adopted-settings" not in lake.table("t").settings().properties
     for rows in FILES:
         pq.write_table(rows, new, filesystem=store())
         with pytest.raises(ll.UnsupportedError, match=r"new\.parquet"):
@@ -21,3 +22,4 @@ def test_it_catches_up_with_a_warning_and_takes_no_more_such_files(cluster):
     pq.write_table(pa.table({"id": [5], "kg": [4]}), new, filesystem=store())
     assert "misreads 3 of the files" in lake.adopt("t", IMPORTS, trust_listing=True).warnings[-1]
     assert ids(lake.table("t").scan()) == [1, 2, 3, 4, 5]
+    assert "adopted-settings" in lake.table("t").settings().properties

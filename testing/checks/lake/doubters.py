@@ -50,15 +50,11 @@ class Upload:
 
 
 def _import(lake, _, new, file):
-    """Imports the file's folder, or the file by name if the listing may lag."""
+    """Imports the file's folder, or the file by name if the listing has hidden it."""
     try:
-        lake.import_files(new, file.folder)
+        lake.import_files(new, file.folder, trust_listing=True)
     except ll.NotFoundError:
         if not file.hidden:
-            raise
-        lake.import_files(new, file.uri)
-    except ll.InvalidInputError as error:
-        if "may lag and hide files" not in str(error):
             raise
         lake.import_files(new, file.uri)
 

@@ -627,7 +627,8 @@ def test_a_run_whose_maintainers_missed_the_last_calm_does_not_pass():
 def test_an_import_may_find_nothing_only_if_its_listing_lagged(prefix, listed, is_excused):
     file = doubters.Upload("s3://bucket/a")
 
-    def import_files(_, source):
+    def import_files(_, source, trust_listing=False):
+        assert trust_listing or source == file.uri
         file.notice(f"/bucket?prefix={prefix}", f"<ListBucketResult>{listed}".encode())
         if source != file.uri:
             raise ll.NotFoundError(source)

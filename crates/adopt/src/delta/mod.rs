@@ -43,7 +43,7 @@ pub async fn read(store: Store<'_>, root: &str) -> Result<Option<Inventory>> {
     let text =
         metadata.schema_string.as_ref().ok_or_else(|| malformed(root, "it has no schema"))?;
     let schema = Schema::parse(root, text, mode != "none")?;
-    let mut settings = settings::read(&protocol, &metadata).map_err(|why| malformed(root, why))?;
+    let mut settings = settings::read(&protocol, &metadata);
     settings.rules.extend(schema.rules.iter().cloned());
     let column = |name: &String| {
         let field = schema.fields.iter().find(|field| are_alike(&field.name, name));

@@ -41,18 +41,19 @@ const WRITER_FEATURES: [&str; 25] = [
     "variantType",
 ];
 
-pub fn read(protocol: &Protocol, metadata: &Metadata) -> Result<Settings, String> {
+/// A value that cannot be read may ask anything, so it is a rule.
+pub fn read(protocol: &Protocol, metadata: &Metadata) -> Settings {
     let mut settings = Settings::default();
     for (name, value) in &metadata.configuration {
         let Some(value) = value else { continue };
         // Delta's own writers take these names in any case.
         let (is, lower) = (|known: &str| known.eq_ignore_ascii_case(name), value.to_lowercase());
-        let unreadable = || format!("its setting {name} is {value:?}");
         if RETENTIONS.into_iter().any(is) {
-            let asked = interval(&lower).ok_or_else(unreadable)?;
-            settings.retention = settings.retention.max(Some(asked));
+            let asked = interval(&lower);
+            settings.retention = settings.retention.max(asked);
+            settings.rules.extend(asked.is_none().then(|| (name.clone(), value.clone())));
         } else if let Some((name, rule)) = SWITCHES.into_iter().find(|(known, _)| is(known)) {
-            if lower.trim().parse::<bool>().map_err(|_| unreadable())? == rule {
+            if lower.trim().parse() != Ok(!rule) {
                 settings.rules.insert(name.to_owned(), lower);
             }
         } else if name.to_ascii_lowercase().starts_with("delta.constraints.") {
@@ -64,7 +65,7 @@ pub fn read(protocol: &Protocol, metadata: &Metadata) -> Result<Settings, String
     let is_unknown = |it: &&String| !WRITER_FEATURES.contains(&it.trim_end_matches("-preview"));
     let unknown = protocol.writer_features.iter().flatten().filter(is_unknown);
     settings.rules.extend(unknown.map(|it| (format!("delta.feature.{it}"), "supported".into())));
-    Ok(settings)
+    settings
 }
 
 /// Such as `interval 1 week 2 days`.

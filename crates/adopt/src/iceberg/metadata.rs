@@ -165,26 +165,31 @@ impl Metadata {
         self.refs.iter().flat_map(BTreeMap::keys).filter(|name| *name != "main")
     }
 
-    pub fn settings(&self) -> Result<Settings, String> {
+    /// A number that cannot be read may ask anything, so it is a rule.
+    pub fn settings(&self) -> Settings {
         let number = |name: &str, on_main: Option<u64>| {
-            let parse = |text: String| {
-                text.trim().parse().map_err(|_| format!("its {name} is {text:?}, and no number"))
+            // Iceberg takes a negative one, and then keeps nothing.
+            let parse = |text: String| match text.trim().parse::<i64>() {
+                Ok(number) => Ok(number.max(0).cast_unsigned()),
+                Err(_) => Err(text),
             };
             on_main.map(Ok).or_else(|| self.property(name).map(parse)).transpose()
         };
-        let age = number(MAX_AGE, self.main().and_then(|it| it.max_snapshot_age_ms))?;
-        let count = number(MIN_COUNT, self.main().and_then(|it| it.min_snapshots_to_keep))?;
+        let age = number(MAX_AGE, self.main().and_then(|it| it.max_snapshot_age_ms));
+        let count = number(MIN_COUNT, self.main().and_then(|it| it.min_snapshots_to_keep));
+        let count = count.map(|it| it.filter(|count| *count > 1).map(|count| count.to_string()));
         let says =
             |name, value| self.property(name).is_some_and(|it| it.eq_ignore_ascii_case(value));
         let rules = [
-            (MIN_COUNT, count.filter(|count| *count > 1).map(|count| count.to_string())),
+            (MAX_AGE, age.clone().err()),
+            (MIN_COUNT, count.unwrap_or_else(Some)),
             ("write.wap.enabled", says("write.wap.enabled", "true").then(|| "true".to_owned())),
             ("encryption.key-id", self.property("encryption.key-id")),
         ];
-        Ok(Settings {
-            retention: age.map(Duration::from_millis),
+        Settings {
+            retention: age.ok().flatten().map(Duration::from_millis),
             is_serializable: ISOLATIONS.iter().any(|name| says(name, "serializable")),
             rules: rules.into_iter().filter_map(|(name, it)| Some((name.into(), it?))).collect(),
-        })
+        }
     }
 }

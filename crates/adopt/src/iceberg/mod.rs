@@ -74,7 +74,7 @@ pub async fn read(store: Store<'_>, uri: &str) -> Result<Inventory> {
     let layout = Arc::new(Layout::new(specs, default, &fields));
     let mapping = metadata.property(NAME_MAPPING).unwrap_or("[]".to_owned());
     let mapping = from_json(&format!("the {NAME_MAPPING} of {uri}"), mapping.as_bytes())?;
-    let mut settings = metadata.settings().map_err(|why| malformed(uri, why))?;
+    let mut settings = metadata.settings();
     settings.rules.extend(remarks.rules);
     let (snapshot, mut files) = (metadata.snapshot().map_err(bad)?, Vec::new());
     if let Some(snapshot) = snapshot {

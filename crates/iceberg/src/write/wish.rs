@@ -15,8 +15,6 @@ use crate::notes::SortOrder;
 use crate::properties::{self, Properties};
 use crate::schema::Schema;
 
-/// An adopted table has this property if its source has partitions that it lacks.
-const OTHER_PARTITIONS: &str = "adopted-partitions";
 const NO_REPLACING: &str = "a table or schema cannot be replaced: overwrite, restore or drop it";
 
 #[derive(Debug, Default)]
@@ -178,13 +176,14 @@ impl Wish {
         if let Some(key) = self.unset.iter().find(|key| properties::is_derived(key)) {
             return Err(unsupported(format!("the catalog decides the property {key}")));
         }
+        if !self.summaries("replace-partitions").any(|flag| flag == "true") {
+            return Ok(());
+        }
         // The engine sees one partition, so it would replace them all.
-        let is_partitioned = !definition.partition_by.is_empty()
-            || definition.properties.contains_key(OTHER_PARTITIONS);
-        if is_partitioned && self.summaries("replace-partitions").any(|flag| flag == "true") {
+        if !definition.partition_by.is_empty() {
             return Err(unsupported("partitions cannot be overwritten dynamically: give a filter"));
         }
-        Ok(())
+        Ok(definition.check_dynamic_overwrite()?)
     }
 }
 

@@ -47,6 +47,11 @@ public final class TableView implements AutoCloseable {
     return TableOptions.of(new Call("read", "settings").with("view", handle).run());
   }
 
+  /** Fails if the table was adopted, and its source may have had other partitions. */
+  public void checkDynamicOverwrite() {
+    new Call("read", "check_dynamic_overwrite").with("view", handle).run();
+  }
+
   /** Its table with the columns of this version. Makes no request. */
   public Destination destination() {
     return new Destination(new Call("read", "destination").with("view", handle).run());

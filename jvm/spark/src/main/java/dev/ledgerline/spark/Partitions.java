@@ -22,14 +22,7 @@ record Partitions(List<String> columns) implements Serializable {
 
   static Partitions of(LakeTable table) {
     List<String> columns = table.settings.partitionBy();
-    String theirs = table.settings.properties().get("adopted-partitions");
-    if (theirs != null) {
-      throw new InvalidInputException(
-          "the table was adopted from one with other partitions ("
-              + theirs
-              + "): give a condition, as with REPLACE WHERE, or remove its property"
-              + " adopted-partitions");
-    }
+    table.loaded.checkDynamicOverwrite();
     if (!List.of(table.rowType.fieldNames()).containsAll(columns)) {
       throw new InvalidInputException(
           "partitions by "

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Fixtures;
 import dev.ledgerline.Table;
+import java.io.IOException;
 import java.util.List;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Row;
@@ -40,6 +41,46 @@ class UsageTest extends WithSpark {
     assertThatThrownBy(() -> spark.table("t").limit(1).writeTo("t").overwritePartitions())
         .hasStackTraceContaining("adopted-partitions");
     assertThat(sql("SELECT * FROM t")).containsExactly("1 10", "2 20");
+  }
+
+  private void adoptParquet() throws IOException {
+    String source = folder.resolve("source").toString();
+    spark.sql("SELECT 1L AS id, 10L AS kg").write().parquet(source);
+    command("adopt t " + source);
+  }
+
+  @Test
+  void aDynamicOverwriteIsRefusedUntilAnAdoptionHasReadItsSourcesPartitions() throws IOException {
+    adoptParquet();
+    // As an older release left it.
+    sql("ALTER TABLE t UNSET TBLPROPERTIES ('adopted-settings')");
+    assertThatThrownBy(() -> overwrite(11, "partitionOverwriteMode", "dynamic").insertInto("t"))
+        .hasStackTraceContaining("adopt it again");
+    assertThat(sql("SELECT * FROM t")).containsExactly("1 10");
+    command("adopt t " + folder.resolve("source"));
+    overwrite(12, "partitionOverwriteMode", "dynamic").insertInto("t");
+    assertThat(sql("SELECT * FROM t")).containsExactly("1 12");
+  }
+
+  @Test
+  void aTableWhoseSourceTookOnlyAppendsTakesNothingElse() throws IOException {
+    adoptParquet();
+    sql("ALTER TABLE t SET TBLPROPERTIES ('adopted-rule.delta.appendOnly' = 'true')");
+    sql("INSERT INTO t VALUES (2, 20)");
+    String merge = "MERGE INTO t USING (SELECT %dL id, 30L kg) s ON t.id = s.id WHEN ";
+    sql(merge.formatted(3) + "NOT MATCHED THEN INSERT *");
+    for (String statement :
+        List.of(
+            merge.formatted(1) + "MATCHED THEN UPDATE SET *",
+            "UPDATE t SET kg = 0",
+            "DELETE FROM t WHERE id = 1",
+            "DELETE FROM t WHERE id % 2 = 1",
+            "TRUNCATE TABLE t",
+            "INSERT OVERWRITE t VALUES (4, 40)",
+            "REPLACE TABLE t AS SELECT 4L id, 40L kg")) {
+      refuses(statement, "adopted-rule.delta.appendOnly");
+    }
+    assertThat(sql("SELECT * FROM t")).containsExactly("1 10", "2 20", "3 30");
   }
 
   @Test
