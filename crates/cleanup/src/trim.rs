@@ -9,8 +9,8 @@ use std::time::Duration;
 use ledgerline_bucket::Listed;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Change, Checkpoint, Error, FileName, Floor, LogId, Position, Post, Result, Root, Segment,
-    State, Time, codec,
+    Checkpoint, Error, FileName, Floor, LogId, Position, Post, Reference, Referrer, Result, Root,
+    Segment, State, Time, codec,
 };
 use ledgerline_log::{Head, View};
 
@@ -92,21 +92,29 @@ impl Sweep<'_> {
 
         self.delete_packs(&root.state).await?;
 
-        // Whatever later checkpoints and pins use, they either made later or got from this one.
-        let mut used = BTreeSet::from_iter(root.manifest.pieces());
-        for pin in pins {
-            used.extend(
-                pin.base.manifest.pieces().chain(pin.base.pin.as_ref().map(|p| p.snapshot)),
-            );
-        }
-        self.delete_older(Area::Checkpoints, checkpoint.root.stamp, &used).await?;
-
         // No later segment can name a set from before a state's fence. An idle table gets no later
         // checkpoint, so only its head's fence passes the sets that a cleaner left when it died.
         let is_idle = head.state.table.mark == checkpoint.mark;
         let fenced = if is_idle { &head.state } else { &root.state };
-        let used = queued(&root.state).chain(queued(fenced)).flat_map(Change::set_files).collect();
-        self.delete_older(Area::Sets, fenced.fence.stamp, &used).await
+        let waiting = queued(&root.state).chain(queued(fenced)).map(Referrer::Change);
+        // Whatever later checkpoints and pins use, they either made later or got from this one.
+        let pins = pins
+            .iter()
+            .filter_map(|it| Some(Referrer::Pin(it.base.pin.as_ref()?, &it.base.manifest)));
+        let referrers = waiting.chain(pins).chain([Referrer::Checkpoint(*checkpoint, root)]);
+        let (mut described, mut sets) = (BTreeSet::new(), BTreeSet::new());
+        for reference in referrers.flat_map(Referrer::references) {
+            match reference {
+                Reference::Piece(name) | Reference::WriteSet(name) | Reference::Snapshot(name) => {
+                    described.insert(name);
+                }
+                Reference::Set(set) => sets.extend(set.files()),
+                // It goes when its versions expire.
+                Reference::Data(_) => {}
+            }
+        }
+        self.delete_older(Area::Checkpoints, checkpoint.root.stamp, &described).await?;
+        self.delete_older(Area::Sets, fenced.fence.stamp, &sets).await
     }
 
     /// Finds the posts that the log does not lead to.

@@ -9,9 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::Pace;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Layers, LiveFile, Location,
-    LogId, Manifest, Mark, Position, Record, Result, Root, Segment, State, TableId, Version,
-    WriteSet,
+    Action, ChangeSet, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Layers, LiveFile,
+    Location, LogId, Manifest, Mark, Position, Record, Reference, Referrer, Result, Root, Segment,
+    State, TableId, Version, WriteSet,
 };
 use ledgerline_log::{Head, Log, Logs};
 use ledgerline_manifest::{Manifests, Shape, fetch};
@@ -255,7 +255,7 @@ impl<'a, 'f> Check<'a, 'f> {
     }
 
     async fn commit(&mut self, commit: &Commit, position: Position) -> Result<()> {
-        let (objects, table, change) = (self.logs.objects(), self.table(), &commit.change);
+        let change = &commit.change;
         if !change.remove.is_subset(&self.live) {
             let problem =
                 format!("version {} removes a file that is not live", commit.mark.version);
@@ -263,26 +263,37 @@ impl<'a, 'f> Check<'a, 'f> {
         }
         self.live -= &change.remove;
         self.live.extend(commit.added().chain(change.revive.iter().cloned()).map(|live| live.id));
-        if let Some(retire) = &change.retire {
-            self.dead -= fetch(objects, table, retire).await?;
+        for reference in Referrer::Change(change).references() {
+            self.read(reference).await?;
         }
-        if let Some(kill) = &change.kill {
-            self.dead |= fetch(objects, table, kill).await?;
-        }
-        if let Some(keys) = &change.keys {
-            fetch(objects, table, keys).await?;
-        }
-        if let Some(imported) = &change.imported {
-            fetch(objects, table, imported).await?;
-        }
-        if let Some(by_key) = &change.by_key {
-            fetch(objects, table, &by_key.keys).await?;
-            self.unresolved.push(commit.mark.version);
-        }
+        self.unresolved.extend(change.by_key.as_ref().map(|_| commit.mark.version));
         if let Some(resolved) = commit.resolves() {
             self.unresolved.retain(|version| *version > resolved);
         }
         self.verified.commits += 1;
+        Ok(())
+    }
+
+    /// Reads what the log refers to, and keeps track of the dead rows.
+    async fn read(&mut self, reference: Reference<'_>) -> Result<()> {
+        let (objects, table) = (self.logs.objects(), self.table());
+        match reference {
+            Reference::Set(ChangeSet::Retired(set)) => {
+                self.dead -= fetch(objects, table, set).await?
+            }
+            Reference::Set(ChangeSet::Killed(set)) => {
+                self.dead |= fetch(objects, table, set).await?
+            }
+            Reference::Set(ChangeSet::Claimed(set)) => _ = fetch(objects, table, set).await?,
+            Reference::Set(ChangeSet::Changed(set)) => _ = fetch(objects, table, set).await?,
+            Reference::Set(ChangeSet::Imported(set)) => _ = fetch(objects, table, set).await?,
+            Reference::WriteSet(name) => {
+                let key = layout::file(self.log.id(), Area::Checkpoints, name);
+                objects.read_named::<WriteSet>(&key).await?;
+            }
+            // These are read by `versions`, `pieces` and `pins`, once for all who refer to them.
+            Reference::Data(_) | Reference::Piece(_) | Reference::Snapshot(_) => {}
+        }
         Ok(())
     }
 
@@ -302,11 +313,8 @@ impl<'a, 'f> Check<'a, 'f> {
         let root = self.log.root(checkpoint).await?;
         let root = root.ok_or_else(|| Error::missing(&self.log.root_key(checkpoint)))?;
         self.pieces(&root.manifest).await?;
-        let write_sets = root.stretch.iter().flat_map(|stretch| &stretch.write_sets);
-        if let Some(own) = write_sets.last().filter(|last| last.name.stamp == checkpoint.root.stamp)
-        {
-            let key = layout::file(self.log.id(), Area::Checkpoints, own.name);
-            self.logs.objects().read_named::<WriteSet>(&key).await?;
+        for reference in Referrer::Checkpoint(checkpoint, &root).references() {
+            self.read(reference).await?;
         }
         self.verified.checkpoints += 1;
         Ok(root)

@@ -345,14 +345,6 @@ impl Change {
         files.filter_map(|file| file.seal.as_ref()).map(|seal| seal.parts.len()).sum()
     }
 
-    /// The files that hold its large sets.
-    pub fn set_files(&self) -> impl Iterator<Item = FileName> {
-        let ids = [&self.kill, &self.retire].into_iter().flatten().flat_map(Attached::files);
-        let keys = self.keys.iter().flat_map(Attached::files);
-        let by_key = self.by_key.iter().flat_map(|by_key| by_key.keys.files());
-        ids.chain(keys).chain(by_key).chain(self.imported.iter().flat_map(Attached::files)).copied()
-    }
-
     /// The names by which a table remembers its new data files, so that none is committed twice:
     /// removing one copy would then delete both. A foreign file's name is made from its path.
     pub fn new_names(&self) -> impl Iterator<Item = FileName> {

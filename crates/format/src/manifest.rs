@@ -30,17 +30,6 @@ pub struct Manifest {
     pub last: Option<Digest>,
 }
 
-impl Manifest {
-    /// The names of its pieces. No piece names another.
-    pub fn pieces(&self) -> impl Iterator<Item = FileName> {
-        let layers =
-            [&self.removed, &self.dead, &self.imported].into_iter().flat_map(|it| &it.layers);
-        let runs = self.runs.iter().map(|run| run.piece);
-        let unresolved = self.unresolved.iter().map(|listed| listed.piece);
-        runs.chain(layers.map(|layer| layer.piece)).chain(unresolved).map(|piece| piece.name)
-    }
-}
-
 /// An immutable object made of frames, each of which can be read and checked alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {

@@ -15,7 +15,7 @@ use ledgerline_commit::Edit;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Basis, Change, Checkpoint, Commit, Error, Fence, Filter, IdSet, LiveFile, Mark,
-    Operation, Pin, Result, TableId, Version,
+    Operation, Pin, Reference, Referrer, Result, TableId, Version,
 };
 use ledgerline_log::{Head, Log, Logs, Target};
 
@@ -75,7 +75,15 @@ impl Search<'_> {
     async fn sets(&mut self, commits: &[Commit]) -> Result<()> {
         for Commit { mark, change, .. } in commits {
             let key = |name| layout::file(self.table.into(), Area::Sets, name);
-            for key in Vec::from_iter(change.set_files().map(key)) {
+            let sets =
+                Referrer::Change(change).references().into_iter().filter_map(|it| match it {
+                    Reference::Set(set) => Some(set.files()),
+                    // `gone` looks for these, by the versions that have them.
+                    Reference::Data(_) => None,
+                    // No change has any.
+                    Reference::Piece(_) | Reference::WriteSet(_) | Reference::Snapshot(_) => None,
+                });
+            for key in Vec::from_iter(sets.flatten().map(key)) {
                 if !self.listed.contains(&key)
                     && self.objects.get(&key, Some(0..1), Normal).await?.is_none()
                 {
@@ -150,6 +158,7 @@ impl Search<'_> {
 async fn lack_at(logs: &Logs, table: TableId, head: &Head) -> Result<Lack> {
     let objects = logs.objects();
     let mut listed = Listing::all(table.into(), "data/").keys(objects).await?;
+    listed.retain(|key| Objects::shown_file(key).is_none());
     let waiting = queued(&head.state).flat_map(|it| &it.add);
     let strays = &listed - &waiting.filter_map(|it| it.location.key(table)).collect();
     listed.extend(Listing::all(table.into(), "sets/").keys(objects).await?);

@@ -15,7 +15,8 @@ use ledgerline_bucket::Hedging;
 use ledgerline_format::backup::{Cleaning, Step, progress_key, staged_key};
 use ledgerline_format::{
     Action, Checkpoint, Commit, Error, FileName, Floor, Hint, IdSet, LogId, Position, Proposal,
-    Record, RequestId, Result, Ruling, Segment, State, TableId, Time, Version, codec, layout,
+    Record, Reference, Referrer, RequestId, Result, Ruling, Segment, State, TableId, Time, Version,
+    codec, layout,
 };
 use ledgerline_log::{Floors, Head, Log};
 use serde::{Deserialize, Serialize};
@@ -80,7 +81,7 @@ pub struct LogCopy {
     /// What need not be looked for again: the files of a version whose copying was interrupted, the
     /// last checkpoint's pieces, and the snapshots of pins.
     files: IdSet,
-    pieces: BTreeSet<FileName>,
+    pieces: BTreeSet<String>,
     snapshots: BTreeSet<FileName>,
     pub told: Told,
     has_imports: bool,
@@ -346,8 +347,12 @@ impl LogCopy {
             if imports(change) {
                 (self.has_imports, self.is_all_inside) = (true, false);
             }
-            wanted.extend(self.sets_of(change).filter(|_| mark.version > expired.sets));
-            wanted.extend(self.files_of(change).filter(|_| mark.version > expired.files));
+            for reference in Referrer::Change(change).references() {
+                let is_data = matches!(reference, Reference::Data(_));
+                if mark.version > if is_data { expired.files } else { expired.sets } {
+                    wanted.extend(self.objects_of(reference));
+                }
+            }
         }
         let (transfer, id) = (self.transfer.clone(), self.id);
         let put = async |(segment, bytes): (Segment, Bytes)| {

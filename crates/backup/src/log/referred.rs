@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Change, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Manifest, Pinned, Result,
-    Root, Ruling, Segment, State, Undecided, codec,
+    Action, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Manifest, Pinned, Reference,
+    Referrer, Result, Root, Ruling, Segment, State, Undecided, codec,
 };
 use ledgerline_log::Head;
 
@@ -36,7 +36,7 @@ impl LogCopy {
             return Err(unfit());
         }
         let changes = entries.iter().filter_map(|entry| match &entry.action {
-            Action::Change(change) => Some(self.files_of(change).chain(self.sets_of(change))),
+            Action::Change(change) => Some(self.named_by(Referrer::Change(change))),
             _ => None,
         });
         let wanted = changes.flatten().collect();
@@ -71,12 +71,10 @@ impl LogCopy {
     /// Copies a checkpoint's root, pieces and write set, and gives its state.
     pub(super) async fn copy_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<State> {
         let root: Root = self.copy_frame(checkpoint.root).await?;
-        let write_sets = root.stretch.iter().flat_map(|stretch| &stretch.write_sets);
-        let own =
-            write_sets.last().map(|it| it.name).filter(|it| it.stamp == checkpoint.root.stamp);
-        let pieces = BTreeSet::from_iter(root.manifest.pieces().chain(own));
-        let new = Vec::from_iter(pieces.difference(&self.pieces).map(|name| self.piece(*name)));
-        self.transfer.ensure(new).await?;
+        let mut wanted = self.named_by(Referrer::Checkpoint(checkpoint, &root));
+        let pieces = BTreeSet::from_iter(wanted.iter().map(|(key, _)| key.clone()));
+        wanted.retain(|(key, _)| !self.pieces.contains(key));
+        self.transfer.ensure(wanted).await?;
         if !root.manifest.imported.is_empty() {
             (self.has_imports, self.imports_at) = (true, Some(checkpoint));
         }
@@ -152,13 +150,19 @@ impl LogCopy {
         Ok(packs.into_iter().map(|(key, files)| (key, Contents::Shared(table, files))).collect())
     }
 
-    pub(super) fn files_of(&self, change: &Change) -> impl Iterator<Item = Wanted> {
-        let revived = change.revive.iter().map(|live| &live.file);
-        change.add.iter().chain(revived).filter_map(|file| self.own_key(file))
+    fn named_by(&self, referrer: Referrer) -> Vec<Wanted> {
+        referrer.references().into_iter().flat_map(|it| self.objects_of(it)).collect()
     }
 
-    pub(super) fn sets_of(&self, change: &Change) -> impl Iterator<Item = Wanted> {
-        change.set_files().map(|name| (layout::file(self.id, Area::Sets, name), Contents::Frames))
+    pub(super) fn objects_of(&self, reference: Reference) -> Vec<Wanted> {
+        let set_file = |name| (layout::file(self.id, Area::Sets, name), Contents::Frames);
+        match reference {
+            Reference::Data(file) => Vec::from_iter(self.own_key(file)),
+            Reference::Set(set) => set.files().map(set_file).collect(),
+            Reference::Piece(name) | Reference::WriteSet(name) | Reference::Snapshot(name) => {
+                vec![self.piece(name)]
+            }
+        }
     }
 
     fn piece(&self, name: FileName) -> Wanted {

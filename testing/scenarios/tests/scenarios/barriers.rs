@@ -104,10 +104,12 @@ async fn snapshots_of_many_tables(streams: usize) -> Option<NoBarrier> {
         tokio::spawn(async move {
             for pair in share.chunks(2).cycle() {
                 writer.append(pair).await.unwrap();
-                tokio::time::sleep(Duration::from_millis(500)).await;
+                tokio::time::sleep(Duration::from_secs(1)).await;
             }
         });
     }
+    // So each of its tries lasts for a few turns of a stream.
+    reader.bucket.script(|_, _| Some(Fault::Stall(Duration::from_millis(300))));
     let refusal = reader.writer.snapshot_at_barrier(None).await.err().unwrap().to_string();
     assert!(refusal.contains("no barrier can be had"), "{refusal}");
     let (views, why) = reader.writer.snapshot_trying_barrier(None).await.unwrap();
