@@ -5,6 +5,7 @@
 //! [follows](ledgerline_format::Write::follows). This may be wrong at no cost but time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,7 +81,12 @@ impl InOrder {
     ) {
         let now = Instant::now();
         while let Some((_, mut missing)) = self.deadlines.pop_front_if(|(at, missing)| {
-            *at <= now || !self.held.contains_key(missing) || is_logged(*missing)
+            // Parts come in any order, so the one in the log may be further up the chain.
+            let chain = successors(Some(*missing), |it| self.awaits.get(it).copied());
+            *at <= now
+                || !self.held.contains_key(missing)
+                || is_logged(*missing)
+                || chain.take(self.awaits.len() + 1).last().is_some_and(&is_logged)
         }) {
             // The one that it follows may be here, and be held in its turn.
             while let Some(earlier) = self.awaits.remove(&missing) {
