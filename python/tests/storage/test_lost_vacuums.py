@@ -301,3 +301,16 @@ def test_a_backup_gets_back_what_says_that_a_table_was_purged(folder, tmp_path):
     shutil.rmtree(backup / log.relative_to(folder))
     ll.open(folder).backup(backup)
     ll.open(backup).verify()
+
+
+def test_a_repair_takes_no_readers_copy_for_the_file_of_a_lost_commit(folder):
+    with ll.open(folder) as lake:
+        table, log = create(lake, folder)
+        table.append(rows(1))
+        files = list(log.glob("data/*/*"))
+        table.configure(properties={"carry-files": "true"})
+        table.append(rows(2))
+        assert any("/data/shown/" in path for path in table.scan().files())
+    lose_a_vacuum(folder, log, set(segments(log)), files)
+    refusal, _ = give_up(folder)
+    assert "rows leave it" in refusal and "data/shown/" not in refusal
