@@ -260,7 +260,7 @@ impl Transaction {
         Box::pin(fit_to_reads(tables, false)).await?;
         let (cut, mut held) = (self.cut.get(&self.lake).await?, drafts_of(tables).await?);
         let mut drafts = Vec::from_iter(held.iter_mut().map(|draft| &mut **draft));
-        Box::pin(together::read_together(cut, &mut drafts, &[])).await
+        Box::pin(together::read_together(cut, &mut drafts, false)).await
     }
 
     /// Saves every write or none, and ends the transaction either way.

@@ -3,10 +3,14 @@
 A table is a sorted list of rows `(id, a, b)`, and a lake is a dict of tables.
 """
 
+import random
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import ledgerline as ll
+
 KEYS = range(8)
+NAMES = "wxyz"
 COLUMNS = ("id", "a", "b")
 
 
@@ -105,3 +109,31 @@ def after(tables, commits):
     for write in (write for writes in commits for write in writes):
         tables[write.table] = write.model(tables[write.table])
     return {name: in_order(rows) for name, rows in tables.items()}
+
+
+class Race:
+    """A lake, a second handle for the job, and the commits that have overtaken the job."""
+
+    def __init__(self, folder, seed):
+        self.dice, self.lake = random.Random(seed), ll.open(folder)
+        self.tables, self.commits = create(self.lake, self.dice, NAMES), []
+        self.own, self.opens_first = ll.open(folder), self.dice.random() < 0.7
+        self.most_tables = self.dice.choice([1, 2, 2])
+
+    def begin(self, **options):
+        job = self.own.transaction(**options)
+        for name in NAMES * self.opens_first:
+            job.table(name)
+        return job
+
+    def overtake(self, kinds, count):
+        for _ in range(count):
+            now = after(self.tables, self.commits)
+            names = self.dice.sample(NAMES, self.dice.randint(1, self.most_tables))
+            self.commits.append(
+                [draw(self.dice, self.dice.choice(kinds), it, now[it]) for it in names]
+            )
+            commit(self.lake, self.commits[-1])
+
+    def places(self):
+        return [(self.commits[:at], self.commits[at:]) for at in range(len(self.commits) + 1)]

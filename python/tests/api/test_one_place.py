@@ -1,43 +1,12 @@
 """Whatever overtakes a transaction, all its tables agree on its place in the order."""
 
-import random
-
 import ledgerline as ll
 import pytest
 
-from .orders import KEYS, after, commit, create, draw, read
+from .orders import KEYS, NAMES, Race, after, draw, read
 
-NAMES = "wxyz"
 STREAMS = ["upsert", "upsert", "remove"]
 OTHERS = ["partial", "update", "delete", "append", "overwrite"]
-
-
-class Race:
-    """A lake, a second handle for the job, and the commits that have overtaken the job."""
-
-    def __init__(self, folder, seed):
-        self.dice, self.lake = random.Random(seed), ll.open(folder)
-        self.tables, self.commits = create(self.lake, self.dice, NAMES), []
-        self.own, self.opens_first = ll.open(folder), self.dice.random() < 0.7
-        self.most_tables = self.dice.choice([1, 2, 2])
-
-    def begin(self, **options):
-        job = self.own.transaction(**options)
-        for name in NAMES * self.opens_first:
-            job.table(name)
-        return job
-
-    def overtake(self, kinds, count):
-        for _ in range(count):
-            now = after(self.tables, self.commits)
-            names = self.dice.sample(NAMES, self.dice.randint(1, self.most_tables))
-            self.commits.append(
-                [draw(self.dice, self.dice.choice(kinds), it, now[it]) for it in names]
-            )
-            commit(self.lake, self.commits[-1])
-
-    def places(self):
-        return [(self.commits[:at], self.commits[at:]) for at in range(len(self.commits) + 1)]
 
 
 @pytest.mark.parametrize("seed", range(100))

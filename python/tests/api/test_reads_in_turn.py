@@ -4,6 +4,8 @@ import ledgerline as ll
 import pytest
 from conftest import SCHEMA, ids, rows
 
+from .orders import NAMES, Race, after
+
 READS = {
     "scan": lambda transaction, name: ids(transaction.table(name).scan()),
     "get": lambda transaction, name: ids(transaction.table(name).get({"id": list(range(9))})),
@@ -186,18 +188,39 @@ def test_counts_of_tables_that_were_not_opened_are_one_snapshot(folder, sell):
 
 
 @EACH_READ
-def test_a_second_table_leaves_room_for_a_third_that_was_opened(folder, read):
-    lake = ll.open(folder)
-    tables = [
-        lake.create_table(name, SCHEMA, key=["id"])
-        for name in ("depots", "lines", "orders", "stock")
-    ]
-    with ll.open(folder).transaction() as transaction:
-        for table in tables[:3]:
-            transaction.table(table.name)
-        read(transaction, "depots")
+@pytest.mark.parametrize("opened", [0, 2, 4])
+def test_a_third_table_has_the_transaction_that_came_before_what_the_second_showed(
+    folder, read, opened
+):
+    lake, names = ll.open(folder), ("depots", "lines", "orders", "stock")
+    _, lines, orders, stock = (lake.create_table(name, SCHEMA, key=["id"]) for name in names)
+
+    def sell(id):
         with lake.transaction() as sale:
-            for table in tables[2:]:
-                sale.table(table).append(rows(1))
-        tables[1].append(rows(1))
-        assert read(transaction, "lines") == read(transaction, "orders")
+            for table in (orders, stock):
+                sale.table(table).append(rows(id))
+        lines.append(rows(id))
+
+    with ll.open(folder).transaction() as transaction:
+        for name in names[:opened]:
+            transaction.table(name)
+        assert read(transaction, "depots") == []
+        for id, name in enumerate(names[1:], 1):
+            sell(id)
+            assert read(transaction, name) == [1]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_whatever_a_saved_transaction_was_shown_was_one_snapshot(folder, seed):
+    race = Race(folder, seed)
+    job, shown = race.begin(), {}
+    for name in race.dice.sample(NAMES, len(NAMES)):
+        shown[name] = race.dice.choice(list(READS.values()))(job, name)
+        race.overtake(["remove"], race.dice.randint(1, 2))
+    try:
+        job.commit()
+    except ll.ConflictError:
+        assert not race.opens_first
+        return
+    states = [after(race.tables, before) for before, _ in race.places()]
+    assert shown in [{name: [row[0] for row in it[name]] for name in NAMES} for it in states]

@@ -544,6 +544,52 @@ def test_a_serializable_table_lets_no_statement_come_first(shop, overtaken):
     assert ids(shop.table("lines").scan()) == [1, 5, 9]
 
 
+@pytest.fixture
+def overtaken_twice(uri, proxy):
+    """Runs a statement, with one rival ahead of its first try at a commit and one ahead of its second."""
+
+    def run(sql, first, second):
+        # A try that has lost makes a second put, of its refusal.
+        rivals, turn = [first, None, second], threading.Lock()
+
+        def overtake(method, path, forward):
+            with turn:
+                if method == "PUT" and "/log/" in path and rivals and (rival := rivals.pop(0)):
+                    rival()
+            return forward()
+
+        with ll.open(uri, storage_options=proxy(overtake), hedge=False, via="direct") as slow:
+            slow.sql(sql)
+
+    return run
+
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["before its pass", "after its pass"])
+@pytest.mark.parametrize("rival", ["append", "delete"])
+def test_one_that_comes_first_is_refused_by_a_write_that_would_have_met_its_rows(
+    shop, overtaken_twice, rival, is_late
+):
+    shop.sql("CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (9, 7)")
+    shop.sql("INSERT INTO orders VALUES (2)")
+    table = shop.table("t")
+    write, left = {
+        "append": (lambda: table.append({"id": [1], "v": [5]}), [(1, 5), (2, 0), (9, 7)]),
+        "delete": (lambda: table.delete("v = 7"), [(2, 0)]),
+    }[rival]
+
+    def first():
+        shop.sql("DELETE FROM orders")
+        table.upsert({"id": [2], "v": [0]})
+        if not is_late:
+            write()
+
+    merge = """MERGE INTO t USING orders o ON t.id = o.id
+        WHEN NOT MATCHED THEN INSERT VALUES (o.id, 7)"""
+    with pytest.raises(ll.ConflictError, match="VERSION AS OF"):
+        overtaken_twice(merge, first, write if is_late else None)
+    assert values(table) == left
+
+
 def put(*rows, **options):
     return lambda table: table.upsert(list(rows), **options)
 

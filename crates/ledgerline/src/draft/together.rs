@@ -107,11 +107,11 @@ pub fn unite(drafts: &mut [&mut Draft]) {
 }
 
 /// Fixes the versions of those that have read nothing, so that all are one snapshot. If the others
-/// were read apart and are none, it says so. It leaves room for the tables that may be read `next`.
+/// were read apart and are none, it says so. `are_all` if no other draft has a version.
 pub async fn read_together(
     cut: &Cut,
     drafts: &mut [&mut Draft],
-    next: &[TableId],
+    are_all: bool,
 ) -> Result<Option<Apart>> {
     if drafts.iter().tuple_combinations().all(|(a, b)| a.together.contains(&b.table.id)) {
         return Ok(None);
@@ -119,9 +119,10 @@ pub async fn read_together(
     let read = drafts.iter().filter_map(|draft| Some((draft.table.id, draft.fixed()?.mark)));
     let wanted = drafts.iter().filter(|draft| draft.fixed().is_none()).map(|draft| draft.table.id);
     let (read, wanted) = (Vec::from_iter(read), Vec::from_iter(wanted));
-    let mut found = cut.views_together(&read, &[&wanted, next].concat()).await?;
-    found.views.truncate(wanted.len());
-    found.missed.truncate(read.len() + wanted.len());
+    let found = match are_all {
+        true => cut.views_after(&read, &wanted).await?,
+        false => cut.views_together(&read, &wanted).await?,
+    };
 
     let all = read.into_iter().chain(found.views.iter().map(|view| (view.table, view.mark)));
     let all = Vec::from_iter(all);

@@ -63,8 +63,6 @@ pub(super) async fn fit_to_reads(wanted: &[TransactionTable], will_be_shown: boo
         return Ok(());
     }
     let cut = first.cut.get(&first.table.lake).await?;
-    // No table can be read past a later transaction, so these must stop before any of the others' too.
-    let next = others.iter().filter(|it| !it.is_fixed()).map(|it| it.table_id());
-    let next = Vec::from_iter(next.filter(|table| cut.covers(*table)));
-    Box::pin(together::read_together(cut, &mut drafts, &next)).await.map(drop)
+    let are_all = !others.iter().any(|it| it.is_fixed());
+    Box::pin(together::read_together(cut, &mut drafts, are_all)).await.map(drop)
 }

@@ -22,6 +22,8 @@ pub struct Cut {
     pub(super) covered: Vec<TableId>,
     /// The tables that could not be read early enough to fit the others.
     pub(super) unfitted: Arc<Mutex<BTreeSet<TableId>>>,
+    /// It also holds the commits up to this time, as far as their verdicts are within this position.
+    pub(super) extended: Arc<Mutex<Option<(Time, Position)>>>,
     /// The lake log, which was read first (R7). It is an excerpt if a relay gave it.
     lake: Arc<Head>,
     /// Then these names have been looked up, in this excerpt, which may be later.
@@ -67,11 +69,16 @@ impl Cut {
             let head = self.logs.skim(&log, Some(target)).await?;
             return self.view_in(&log, self.logs.settle(&log, head).await?, target).await;
         }
-        let head = self.logs.with_verdicts(&log, log.head(Need::Whole).await?, &self.lake).await?;
+        let (head, is_extended) = (log.head(Need::Whole).await?, self.extended.lock().is_some());
+        let head = match is_extended {
+            true => self.logs.with_latest_verdicts(&log, head).await?,
+            false => self.logs.with_verdicts(&log, head, &self.lake).await?,
+        };
         self.view_in(&log, head, target).await
     }
 
-    /// Leaves out the first commit that was decided after this cut, and all that follow it.
+    /// Leaves out the first commit that was decided after this cut, and all that follow it, unless the
+    /// cut has been extended over it.
     pub(super) async fn view_in(
         &self,
         log: &Arc<Log>,
@@ -86,6 +93,13 @@ impl Cut {
             if let Some(left_out) = commits.first().filter(|it| it.mark.lake > position) {
                 // A verdict that is lost would pass for one that came after this cut.
                 Box::pin(self.logs.check_verdict(left_out)).await?;
+                let extended = *self.extended.lock();
+                if let Some((time, lake)) = extended
+                    && left_out.mark.time <= time
+                    && left_out.mark.lake <= lake
+                {
+                    return self.logs.view_in(log, head, Target::AsOf(time), lake).await;
+                }
             }
         }
         Ok(view)
@@ -109,7 +123,7 @@ impl Logs {
         let lake = self.look_up(Lookup::of_all(names.clone())).await?;
         let known = self.observed().newest().max(lake.state.newest_time());
         let looked_up = Arc::new(Mutex::new((names.into_iter().collect(), lake.clone())));
-        let (covered, unfitted) = Default::default();
-        Ok(Cut { logs: self.clone(), known, covered, unfitted, lake, looked_up })
+        let (covered, unfitted, extended) = Default::default();
+        Ok(Cut { logs: self.clone(), known, covered, unfitted, extended, lake, looked_up })
     }
 }

@@ -24,6 +24,10 @@ pub struct Together {
     pub missed: Vec<Option<Mark>>,
 }
 
+fn just_before(time: Time) -> Time {
+    Time(time.0.saturating_sub(1))
+}
+
 impl Logs {
     /// A cut in which [`Cut::views_together`] can always make these tables fit each other, and
     /// also those that are `likely` to be read.
@@ -113,6 +117,27 @@ impl Cut {
         read: &[(TableId, Mark)],
         wanted: &[TableId],
     ) -> Result<Together> {
+        self.fit(read, wanted, false).await
+    }
+
+    /// The same, for a caller that names every table which it has `read` in this cut.
+    ///
+    /// One of those may show a lone write that followed a transaction from after the cut. The cut is
+    /// then extended over that transaction, if none of them lacks anything that old.
+    pub async fn views_after(
+        &self,
+        read: &[(TableId, Mark)],
+        wanted: &[TableId],
+    ) -> Result<Together> {
+        self.fit(read, wanted, true).await
+    }
+
+    async fn fit(
+        &self,
+        read: &[(TableId, Mark)],
+        wanted: &[TableId],
+        may_extend: bool,
+    ) -> Result<Together> {
         let logs = &self.logs;
         let all = read.iter().map(|(table, _)| *table).chain(wanted.iter().copied());
         let heads = logs.heads_at_one_time(all.collect()).await?;
@@ -132,18 +157,43 @@ impl Cut {
             Ok(None)
         };
 
-        let mut views = try_join_all(wanted.iter().map(|it| view_at(*it, heads[it].1))).await?;
-        let marks = read.iter().copied().chain(views.iter().map(|view| (view.table, view.mark)));
-        let marks = Vec::from_iter(marks);
-        let mut missed = try_join_all(marks.iter().map(|it| next_after(it.0, it.1))).await?;
-        for (table, missed) in wanted.iter().zip(&mut missed[read.len()..]) {
-            // What is past its own table's cut came before nothing that the snapshot holds.
-            missed.take_if(|mark| mark.time > heads[table].1);
+        let latest = async || {
+            let views = try_join_all(wanted.iter().map(|it| view_at(*it, heads[it].1))).await?;
+            let marks = read.iter().copied().chain(views.iter().map(|it| (it.table, it.mark)));
+            let marks = Vec::from_iter(marks);
+            let mut missed = try_join_all(marks.iter().map(|it| next_after(it.0, it.1))).await?;
+            for (table, missed) in wanted.iter().zip(&mut missed[read.len()..]) {
+                // What is past its own table's cut came before nothing that the snapshot holds.
+                missed.take_if(|mark| mark.time > heads[table].1);
+            }
+            Result::<_>::Ok((views, missed))
+        };
+        // Whatever the clocks say, nothing is left out that the transaction knew to be saved.
+        let known = read.iter().map(|(_, mark)| mark.time).fold(self.known, Time::max);
+        // What was saved before this cut began has followed nothing that was decided after it.
+        let lags = |missed: &[Option<Mark>]| {
+            known > self.known && missed[read.len()..].iter().flatten().any(|it| it.time < known)
+        };
+
+        let (mut views, mut missed) = latest().await?;
+        if may_extend && lags(&missed) {
+            let lacked = missed[..read.len()].iter().flatten().map(|it| just_before(it.time));
+            let time = lacked.chain(heads.values().map(|(_, cut)| *cut)).fold(known, Time::min);
+            for (table, missed) in wanted.iter().zip(&missed[read.len()..]) {
+                if missed.is_some_and(|it| it.time <= time) {
+                    // All the heads are sure to show the verdicts up to that of a commit in their snapshot.
+                    let (log, head) = (logs.log(*table), heads[table].0.clone());
+                    let uncut = logs.view_in(&log, head, Target::AsOf(time), Position::MAX).await?;
+                    self.extend(time, uncut.mark.lake);
+                }
+            }
+            (views, missed) = latest().await?;
+        }
+        if lags(&missed) {
+            return Ok(Together { views, missed });
         }
         if let Some(first) = missed.iter().flatten().map(|mark| mark.time).min() {
-            // Whatever the clocks say, nothing is left out that the transaction knew to be saved.
-            let known = read.iter().map(|(_, mark)| mark.time).fold(self.known, Time::max);
-            let time = known.max(Time(first.0.saturating_sub(1)));
+            let time = known.max(just_before(first));
             let (mut earlier, mut unfitted) = (views.clone(), Vec::new());
             for view in earlier.iter_mut().filter(|view| view.mark.time > time) {
                 let (table, latest) = (view.table, view.mark.version);
@@ -165,6 +215,15 @@ impl Cut {
         }
         missed.truncate(read.len());
         Ok(Together { views, missed })
+    }
+
+    /// It never gives back what it has held.
+    fn extend(&self, time: Time, lake: Position) {
+        let mut extended = self.extended.lock();
+        let (old_time, old_lake) = extended.unwrap_or_default();
+        if time >= old_time {
+            *extended = Some((time, old_lake.max(lake)));
+        }
     }
 
     /// One snapshot of these tables, at a time no later than one of their commits.

@@ -108,7 +108,7 @@ impl Client {
         let cut = self.logs.cut().await?;
         let view = cut.view(first, Target::Latest).await?;
         sleep(self.world.dice.span(seconds(2))).await;
-        let joined = cut.views_together(&[(first, view.mark)], others).await?;
+        let joined = cut.views_after(&[(first, view.mark)], others).await?;
         for view in joined.views.into_iter().chain([view]) {
             read.tables.push((view.table, self.see(Ok(view), &read.keys).await));
         }
