@@ -34,8 +34,27 @@ A table that a transaction only reads could become serializable between the writ
 
 `test_one_place.py` races a job with random writes and transactions over four tables, and looks for one place that explains all of them. The previous release failed 34 of 150 such races, and 5 of 60 races of counts. Two cases failed on the first version of this rule:
 
-- No table is read past a transaction that was decided after the first read. So a third table could lack one that came before a lone write which the second table showed, for `SELECT` too. The second now stops before the first such transaction of any table that is open and unread. One that is opened later still has that gap, if the transaction only queries it.
+- No table is read past a transaction that was decided after the first read. So a third table could lack one that came before a lone write which the second table showed, for `SELECT` too. The first mend stopped the second table before any such transaction of a table that was open and unread, which left the gap for all others.
 - A table that was opened late was placed by the first commit missed in the tables that were read, though an earlier one was sure to be missed in another that was written.
+
+## What a second check found
+
+**That gap was wide.** Any transaction that did not open all its tables first could have it, even on a handle that had used them.
+
+| Option | Verdict |
+|---|---|
+| Leave room for every table that the handle has used | A job would read its second table stale for the sake of a stream that it never looks at, and then lose to that table's writers. Not built |
+| Refuse the commit | Beside a stream of transactions, a second try would fare no better. It is kept for when the cut cannot be extended |
+| **Extend the cut** | Chosen. It replaces the first mend |
+
+If a table lacks a commit from before the newest that has been read, the cut takes in everything up to that time, unless a table that was read lacks something as old. Later tables are then read to the same time and lake position, so each transaction stays whole.
+The position is that of a commit within the heads' snapshot. A later one would not do, since a head that was read sooner may lack a verdict below it.
+Beside such a stream, 115 readers that had opened or used their tables were all right, and none was refused. Of 33 on new handles, 22 were refused as before, for a table that nobody foresaw.
+
+**A fast clock misplaced a yield.** A table that the job had not read was placed at the newest date that the job knew of, in any table. So a date 1.9 s ahead put a stream's next writes before the job there, and after it in the table that it had read.
+Such a table now stops before the first commit that the job missed in what it read, but never before the version that the first look showed. If that leaves two such tables with no one place, the job is refused.
+
+**Open.** A job that writes to a table which it opened late is still placed by the newest date that it knew of. Limiting that date too refused a job whose tables' dates were tied, so it was taken back.
 
 ## Where it meets other features
 

@@ -61,4 +61,4 @@ It stays snapshot isolation. If no commit touches what a statement read, it is s
 
 `test_one_snapshot.py` draws the rivals of six statements from a seed, lets them in ahead of the statement's puts, and looks for one snapshot that explains the rows. It also demands a landing wherever the rule does. The previous release fails 10 of its 120 cases.
 The simulation has a stand-in source, and runs the shipped `Ahead` on its rows.
-Its checker catches a statement that keeps a replaced row. Two more mutants, one that doubles an appended key and one that is saved past a commit which no pass saw, were not caught in two minutes of an unoptimised build, and were not kept.
+Its checker catches a statement that keeps a replaced row. Two more mutants, one that doubles an appended key and one that is saved past a commit which no pass saw, were not caught in two minutes of an unoptimised build, and were not kept. [A scripted test](reviews/one-snapshot-and-one-place.md#the-tests-that-changed) fails for each.

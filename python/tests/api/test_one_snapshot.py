@@ -120,11 +120,13 @@ def test_a_statement_has_one_snapshot(uri, proxy, name, seed):
     with ll.open(uri, storage_options=proxy(overtake), hedge=False, via="direct") as slow:
         try:
             slow.sql(text)
-            allowed = list(outcomes(tables, done, statement))
+            refusal = None
         except ll.ConflictError as error:
-            assert not must_land(tables, done, deletes), (done, error)
-            allowed = [after(tables, done)]
+            refusal = error
+        # A put in the background may still let a wave in.
         with turn:
             waves = iter([])
+    assert not (refusal and must_land(tables, done, deletes)), (done, refusal)
+    allowed = [after(tables, done)] if refusal else list(outcomes(tables, done, statement))
     assert len(done) >= split
     assert read(lake, "st") in allowed, (tables, done)

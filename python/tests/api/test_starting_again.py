@@ -546,7 +546,7 @@ def test_a_serializable_table_lets_no_statement_come_first(shop, overtaken):
 
 @pytest.fixture
 def overtaken_twice(uri, proxy):
-    """Runs a statement, with one rival ahead of its first try at a commit and one ahead of its second."""
+    """Runs a statement, with a rival ahead of each of its first two tries at a commit."""
 
     def run(sql, first, second):
         # A try that has lost makes a second put, of its refusal.
@@ -569,7 +569,7 @@ def overtaken_twice(uri, proxy):
 def test_one_that_comes_first_is_refused_by_a_write_that_would_have_met_its_rows(
     shop, overtaken_twice, rival, is_late
 ):
-    shop.sql("CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (9, 7)")
+    shop.sql("CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (2, 2), (9, 7)")
     shop.sql("INSERT INTO orders VALUES (2)")
     table = shop.table("t")
     write, left = {

@@ -166,8 +166,7 @@ def test_it_never_sees_half_of_a_transaction_over_its_source_and_its_table(
         versions = [lake.sql(update).to_arrow()["version"][0].as_py() for _ in range(3)]
     for version in versions:
         old, new = (dict(pairs(table.scan(version=it).to_arrow())) for it in (version - 1, version))
-        assert all(new[id] - old[id] == (id < 20) for id in range(is_real, 100))
-        assert new[0] - old[0] in (0, 1)
+        assert all(new[id] - old[id] == (id < 20) for id in range(100))
     assert table.scan(where="id > 0 AND v = 3").count() == 19
 
 

@@ -1,10 +1,10 @@
 //! The tables that a transaction reads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_format::{Catalog, Position, Result, TableId, Time};
+use ledgerline_format::{Catalog, Mark, Position, Result, TableId, Time};
 use parking_lot::Mutex;
 
 use super::{Head, Lookup, TABLES_AT_ONCE, Target, View};
@@ -18,8 +18,9 @@ pub struct Cut {
     pub(super) logs: Logs,
     /// The time of the newest commit that this process knew of when it began.
     pub(super) known: Time,
-    /// The tables that were read just before it began. `known` covers all their earlier commits.
-    pub(super) covered: Vec<TableId>,
+    /// The tables that were read just before it began, and how far each had got.
+    /// `known` covers all their earlier commits.
+    pub(super) covered: BTreeMap<TableId, Mark>,
     /// The tables that could not be read early enough to fit the others.
     pub(super) unfitted: Arc<Mutex<BTreeSet<TableId>>>,
     /// It also holds the commits up to this time, as far as their verdicts are within this position.

@@ -44,7 +44,7 @@ impl Logs {
         let mut cut = self.cut_naming(names.to_vec()).await?;
         for (table, mark) in named.into_iter().chain(likely).flatten() {
             cut.known = cut.known.max(mark.time);
-            cut.covered.push(table);
+            cut.covered.insert(table, mark);
         }
         Ok(cut)
     }
@@ -58,20 +58,20 @@ impl Cut {
 
     /// Whether it knows which commits of this table were saved before it began.
     pub fn covers(&self, table: TableId) -> bool {
-        self.covered.contains(&table)
+        self.covered.contains_key(&table)
     }
 
     /// Some tables as they were when the last of some others was `read`, or else as this cut began.
     ///
     /// For one that it does not [cover](Self::covers) only dates can say. That is taken at the time of the
     /// first commit that any table is sure to lack, and no later than the version given with it.
+    /// None if the dates of the tables that it covers allow them no one place.
     pub async fn views_beside(
         &self,
         read: &[(TableId, Mark)],
         wanted: &[(TableId, Option<Version>)],
-    ) -> Result<Vec<View>> {
+    ) -> Result<Option<Vec<View>>> {
         let last_read = read.iter().map(|(_, mark)| mark.time).max().unwrap_or_default();
-        let known = last_read.max(self.known);
         let at = async |table: TableId, time: Time| match self.views_at(&[table], time).await {
             Err(Error::NotFound(_)) => self.view(table, Target::Version(0)).await,
             views => Ok(views?.remove(0)),
@@ -80,29 +80,36 @@ impl Cut {
             let missed = self.views_together(marks, &[]).await?.missed.into_iter().flatten();
             Result::<_>::Ok(missed.map(|mark| mark.time).min().unwrap_or(Time::MAX))
         };
+        // A fast clock may have dated what this cut knew of after writes that it has missed.
+        let lacked = first_missed(read).await?;
+        let covers_all = wanted.iter().all(|(table, _)| self.covers(*table));
+        let limit = if covers_all { just_before(lacked) } else { Time::MAX };
+        let known = last_read.max(self.known.min(limit));
         let latest = async |(table, version): (TableId, Option<Version>)| {
             let uncut = at(table, last_read).await?;
-            let target = match version {
-                _ if self.covers(table) => Target::AsOf(known),
-                version => version.map_or(Target::Latest, Target::Version),
+            let target = match self.covered.get(&table) {
+                Some(seen) if seen.time > known => Target::Version(seen.version),
+                Some(_) => Target::AsOf(known),
+                None => version.map_or(Target::Latest, Target::Version),
             };
             let view = self.view(table, target).await?;
             // A transaction from after the cut belongs in it if it came before all that those lack.
-            let is_later = uncut.mark.version > view.mark.version;
-            let fits = is_later && uncut.mark.time < first_missed(read).await?;
+            let fits = uncut.mark.version > view.mark.version && uncut.mark.time < lacked;
             Result::<_>::Ok(if fits { uncut } else { view })
         };
         let mut views = try_join_all(wanted.iter().map(|it| latest(*it))).await?;
-        if wanted.iter().any(|(table, _)| !self.covers(*table)) {
-            let marks =
-                views.iter().map(|view| (view.table, view.mark)).chain(read.iter().copied());
-            let missed = first_missed(&Vec::from_iter(marks)).await?;
-            let time = known.max(missed);
+        let marks = Vec::from_iter(views.iter().map(|view| (view.table, view.mark)));
+        if let Some(held) = marks.iter().map(|it| it.1.time).max().filter(|it| *it > known) {
+            let missed = first_missed(&marks).await?;
+            if covers_all {
+                return Ok((missed > held).then_some(views));
+            }
+            let time = known.max(lacked.min(missed));
             for view in views.iter_mut().filter(|view| view.mark.time > time) {
                 *view = at(view.table, time).await?;
             }
         }
-        Ok(views)
+        Ok(Some(views))
     }
 
     /// Views that hold no commit without those that came before it, in each other or in the tables

@@ -115,7 +115,7 @@ pub fn may_answer(drafts: &[Draft], error: &Error) -> bool {
 /// Commits drafts that are ready, and that have been refused once.
 pub async fn commit(drafts: Vec<Draft>, refusal: Error) -> Result<Vec<(Table, Commit)>> {
     let writer = drafts.first().ok_or(refusal.clone())?.table.lake.writer().clone();
-    let (places, mut work) = (places_of(&drafts).await?, Yielding::default());
+    let (places, mut work) = (places_of(&drafts, &refusal).await?, Yielding::default());
     let mut giving = Vec::new();
     for (draft, place) in drafts.into_iter().zip(places) {
         match place {
@@ -138,8 +138,8 @@ pub async fn commit(drafts: Vec<Draft>, refusal: Error) -> Result<Vec<(Table, Co
 }
 
 /// For each draft that has a write, the version that its table had at the transaction's first read.
-/// Fails if the versions that it has read are not one snapshot.
-async fn places_of(drafts: &[Draft]) -> Result<Vec<Option<View>>> {
+/// Fails if the versions that it has read are not one snapshot, or if the others fit no one place.
+async fn places_of(drafts: &[Draft], refusal: &Error) -> Result<Vec<Option<View>>> {
     let base_of = |draft: &Draft| draft.base.clone().filter(|_| draft.has_written());
     let Some(shared) = drafts.iter().find_map(|it| it.cut.as_ref()) else {
         return Ok(drafts.iter().map(base_of).collect());
@@ -153,7 +153,7 @@ async fn places_of(drafts: &[Draft]) -> Result<Vec<Option<View>>> {
     let read = Vec::from_iter(drafts.iter().flat_map(|it| &it.base).map(|it| (it.table, it.mark)));
     let blind = drafts.iter().filter(|it| it.has_written() && !it.has_read());
     let blind = Vec::from_iter(blind.map(|it| (it.table.id, shared.first_written(it.table.id))));
-    let found = cut.views_beside(&read, &blind).await?;
+    let found = cut.views_beside(&read, &blind).await?.ok_or_else(|| refusal.clone())?;
     let beside = |draft: &Draft| found.iter().find(|view| view.table == draft.table.id).cloned();
     let place = |draft| beside(draft).or_else(|| base_of(draft));
     Ok(drafts.iter().map(place).collect())
