@@ -3,6 +3,7 @@ package dev.ledgerline.flink;
 import dev.ledgerline.flink.Step.Submitted;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.flink.streaming.api.operators.collect.CollectSinkOperatorFactory;
@@ -15,7 +16,7 @@ final class DisplacedRows {
   private DisplacedRows() {}
 
   static void refuse(Submitted step) {
-    if (Ranks.isPlannedAsInserts(step) && !overwritesAll(step, outsidePartition(step))) {
+    if (Ranks.isPlannedAsInserts(step) && !overwritesPartitions(step)) {
       Hazard.DISPLACED_ROWS.refuse(
           step.job(),
           "Flink plans this ROW_NUMBER() = 1 as if it displaced no row, so the job would keep or"
@@ -30,23 +31,32 @@ final class DisplacedRows {
     }
   }
 
-  private static Fields outsidePartition(Step rank) {
-    List<String> names = Fields.listed(rank, "select");
+  private static boolean overwritesPartitions(Submitted rank) {
     List<String> partition = Fields.listed(rank, "partitionBy");
-    return Fields.of(names, at -> !partition.contains(names.get(at)));
+    Fields varying =
+        Fields.selected(rank)
+            .map(names -> Fields.of(names, at -> !partition.contains(names.get(at))))
+            .orElseGet(() -> Fields.allOf(rank));
+    // A Calc works out a partition such as st.id ahead of the rank, and another does so again.
+    List<Step> ahead = rank.inputs().get(0).inputs();
+    Set<String> fixed =
+        ahead.size() == 1 && ahead.get(0).is(Refusals.CALC)
+            ? varying.unmarkedIn(ahead.get(0))
+            : Set.of();
+    return rank.outputs().allMatch(next -> overwrites(next, varying, fixed));
   }
 
   /** Whether each row of a step reaches only sinks, and there replaces its partition's last. */
   private static boolean overwritesAll(Submitted step, Fields varying) {
-    return step.outputs().allMatch(next -> overwrites(next, varying));
+    return step.outputs().allMatch(next -> overwrites(next, varying, Set.of()));
   }
 
-  private static boolean overwrites(Submitted step, Fields varying) {
+  private static boolean overwrites(Submitted step, Fields varying, Set<String> fixed) {
     if (step.is(Refusals.CALC)) {
       // Behind a union, the fields have the names of its first branch.
       return step.step().getInEdges().size() == 1
           && !varying.decide(step)
-          && overwritesAll(step, varying.selectedBy(step));
+          && overwritesAll(step, varying.selectedBy(step, fixed));
     } else if (step.operator() instanceof StageOperator stage) {
       // A table with no key refuses the first update.
       return stage.layout().key().stream().noneMatch(varying.marked()::contains);

@@ -76,7 +76,10 @@ final class Refusals {
     } else if (!step.is(JOIN)) {
       return isInCondition(step, time);
     }
-    List<String> given = Fields.listed(step, "select");
+    List<String> given = Fields.selected(step).orElse(null);
+    if (given == null || time.names().isEmpty()) {
+      return true;
+    }
     int left = step.is(SEMI_JOIN) ? given.size() : given.size() - time.names().size();
     Fields joined = side == 0 ? time : time.after(given.subList(0, Math.max(0, left)));
     return joined.decide(step) || isInCondition(step, Fields.of(given, joined.marked()::contains));

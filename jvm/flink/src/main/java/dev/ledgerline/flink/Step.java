@@ -25,9 +25,9 @@ import org.apache.flink.table.types.logical.RowType;
 
 /** An operator of a job, as a sink sees it being planned or as it is in a whole job's graph. */
 interface Step {
-  /** Matches the descriptions of SQL's operators with these names. */
+  /** Matches the descriptions of SQL's operators with these names. A constant may span lines. */
   static Pattern operator(String names) {
-    return Pattern.compile("(\\[\\d+]:)?(" + names + ")(\\(|$)");
+    return Pattern.compile("(\\[\\d+]:)?(" + names + ")(\\(|$)", Pattern.DOTALL);
   }
 
   String description();

@@ -1,6 +1,7 @@
 package dev.ledgerline.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.Fixtures;
@@ -126,7 +127,8 @@ class RefusalsTest extends WithSql {
             "id, kg FROM a ORDER BY kg LIMIT 2",
             "id, kg FROM log" + OLD_ROWS,
             "id, kg FROM a" + OLD_ROWS + " WHERE kg > 0",
-            "id, SUM(kg) FROM log GROUP BY id HAVING SUM(kg) > 0")) {
+            "id, SUM(kg) FROM log GROUP BY id HAVING SUM(kg) > 0",
+            "id, CHAR_LENGTH(CAST(SUM(kg) AS STRING) || '\n') FROM log GROUP BY id HAVING SUM(kg) > 0")) {
       refusesToStart("INSERT INTO wide (id, kg) SELECT " + query, "unlisted-columns");
     }
   }
@@ -206,6 +208,7 @@ class RefusalsTest extends WithSql {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
+      quoteCharacter = '"',
       textBlock =
           """
           v.id, v.kg FROM v JOIN d ON v.id = d.id AND v.ts < d.ts | true
@@ -213,6 +216,7 @@ class RefusalsTest extends WithSql {
           v.id, v.kg FROM d JOIN v ON v.id = d.id AND HOUR(v.ts) < d.kg | true
           id, kg FROM d WHERE EXISTS (SELECT 1 FROM v WHERE v.id = d.id AND v.ts < d.ts) | true
           v.id, v.kg FROM v JOIN a ON v.id = a.id JOIN d ON v.id = d.id AND v.ts < d.ts | true
+          w.id, w.kg FROM (SELECT id, kg, ts AS `it's` FROM v) w JOIN a ON w.id = a.id AND HOUR(`it's`) < a.kg | true
           v.id, HOUR(v.ts) FROM v JOIN d ON v.id = d.id AND v.kg < HOUR(d.ts) | false
           v.id, HOUR(v.ts) FROM d JOIN v ON v.id = d.id AND v.kg < HOUR(d.ts) | false
           """)
@@ -231,6 +235,52 @@ class RefusalsTest extends WithSql {
     } else {
       assertThat(Step.Submitted.allOf(LakeJobs.check(env.getStreamGraph())))
           .anyMatch(it -> it.factory() instanceof VersionedView);
+    }
+  }
+
+  /** Writes a note, a key and a weight from the first row of each partition of these rows. */
+  private void checkFirstRows(String rows, String partition, String selected, String filter) {
+    var env = new StreamExecutionEnvironment();
+    var streams = streams(env);
+    streams.executeSql(
+        "CREATE TEMPORARY TABLE s (note STRING, id BIGINT, kg BIGINT, st ROW<x BIGINT, y BIGINT>) WITH ('connector' = 'datagen')");
+    String insert =
+        "INSERT INTO noted SELECT %s FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY %s ORDER BY kg) n FROM (SELECT %s FROM s)) WHERE n = 1 %s";
+    streams
+        .createStatementSet()
+        .addInsertSql(insert.formatted(selected, partition, rows, filter))
+        .attachAsDataStream();
+    LakeJobs.check(env.getStreamGraph());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          *; id; note || 'it''s', kg, id; ""; true
+          TRIM(note) `it's`, id, kg; id; `it's`, kg, id; ""; true
+          TRIM(note) `it's`, id, kg; id; `it's`, id, kg; AND kg > 3; true
+          TRIM(note) `1) note`, id, kg; id; `1) note`, kg, id; ""; true
+          TRIM(note) `note (`, id, kg; id; `note (`, kg, id; ""; true
+          TRIM(note) `note (long)`, id, kg; id; `note (long)`, id, kg; ""; false
+          *; id; note || ', [(', id, kg; ""; false
+          *; st.x; note, st.x, kg; ""; false
+          *; st.x; note, st.y, kg; ""; true
+          *; id / 10; note, id / 10, kg; ""; false
+          *; id / 10; note, id / 5, kg; ""; true
+          note, kg AS id, id AS kg, id / 10 AS part; part; note, id / 10, kg; ""; true
+          """)
+  void firstRowsPassOnlyWhereTheKeyIsKnownToBeThePartition(
+      String rows, String partition, String selected, String filter, boolean isRefused)
+      throws Exception {
+    elsewhere("CREATE TABLE noted (note VARCHAR, id BIGINT PRIMARY KEY, kg BIGINT)");
+    if (isRefused) {
+      assertThatThrownBy(() -> checkFirstRows(rows, partition, selected, filter))
+          .hasMessageContaining("displaced-rows");
+    } else {
+      assertThatNoException().isThrownBy(() -> checkFirstRows(rows, partition, selected, filter));
     }
   }
 
