@@ -32,6 +32,6 @@ A merge from JDBC, a random expression or `mapInArrow` now conflicts only on its
 
 A wrong guess in the test: a UDF in the source was still called twice for each row. That was Spark, which infers a filter `IS NOT NULL` from the join and calls the UDF there too. The key that the join uses is the one in the checkpoint.
 
-Not tried: speculative tasks can each store their own rows for one partition of a local checkpoint. From reading, that could give the list other keys than the join had, if the source varies.
+Speculative tasks can each store their own rows for one partition of a local checkpoint. If the source varies, the list then has other keys than the join had. So the driver takes a checksum of each partition, and a task that reads other rows fails. That costs one more job, and a second pass over the stored rows for each read. To refuse `spark.speculation` would have stopped statements whose sources do not vary. The test replaces a stored partition, and starts no speculative task.
 
 `ErasuresTest` and `CheckpointsTest` have the cases.

@@ -10,11 +10,15 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.catalyst.expressions.XXH64;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.physical.UnknownPartitioning;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.types.StructType;
 import scala.Option;
 import scala.collection.Iterator;
 import scala.collection.immutable.Seq;
@@ -29,7 +33,11 @@ final class Checkpoint extends RDD<InternalRow> {
 
   final transient LogicalPlan source;
   private final transient SparkSession session;
+  private final StructType columns;
   private RDD<InternalRow> rows;
+
+  /** Speculative tasks may each store a partition, and a source that varies makes those differ. */
+  private long[] checksums;
 
   Checkpoint(SparkSession session, LogicalPlan source) {
     super(
@@ -38,6 +46,7 @@ final class Checkpoint extends RDD<InternalRow> {
         ClassTag.apply(InternalRow.class));
     this.session = session;
     this.source = source;
+    columns = source.schema();
   }
 
   /** What stands in a plan for the source, or for another copy of that. */
@@ -56,6 +65,26 @@ final class Checkpoint extends RDD<InternalRow> {
 
   void take() {
     rows = ((LogicalRDD) Dataset.ofRows(session, source).localCheckpoint().logicalPlan()).rdd();
+    StructType types = columns;
+    checksums =
+        rows
+            .toJavaRDD()
+            .mapPartitions(it -> List.of(checksum(asScala(it), types)).iterator())
+            .collect()
+            .stream()
+            .mapToLong(Long::longValue)
+            .toArray();
+  }
+
+  private static long checksum(Iterator<InternalRow> rows, StructType columns) {
+    UnsafeProjection toBytes = UnsafeProjection.create(columns);
+    long sum = 0;
+    while (rows.hasNext()) {
+      UnsafeRow row = toBytes.apply(rows.next());
+      sum +=
+          XXH64.hashUnsafeBytes(row.getBaseObject(), row.getBaseOffset(), row.getSizeInBytes(), 0);
+    }
+    return sum;
   }
 
   void discard() {
@@ -74,6 +103,11 @@ final class Checkpoint extends RDD<InternalRow> {
 
   @Override
   public Iterator<InternalRow> compute(Partition split, TaskContext task) {
+    if (checksum(rows.iterator(split, task), columns) != checksums[split.index()]) {
+      throw new IllegalStateException(
+          "two tasks have stored different rows for one partition of this statement's source."
+              + " Nothing was saved: run it again, or turn off spark.speculation");
+    }
     return rows.iterator(split, task);
   }
 }

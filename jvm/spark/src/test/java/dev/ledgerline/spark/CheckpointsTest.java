@@ -11,6 +11,7 @@ import dev.ledgerline.Table;
 import dev.ledgerline.TableOptions;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
@@ -20,10 +21,15 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.storage.BlockManager;
+import org.apache.spark.storage.RDDBlockId;
+import org.apache.spark.storage.StorageLevel;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.reflect.ClassTag;
 
 /** A statement runs its source once, and claims the keys which that run gave. */
 class CheckpointsTest extends WithSpark {
@@ -100,6 +106,36 @@ class CheckpointsTest extends WithSpark {
         "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET kg = meanwhile(kg + 1)",
         "CHECKPOINT_RDD_BLOCK_ID_NOT_FOUND");
     assertThat(Fixtures.rows(table)).containsExactly("6 60");
+  }
+
+  @Test
+  void aStatementFailsIfItsCheckpointHasTwoVersions() {
+    var context = JavaSparkContext.fromSparkContext(spark.sparkContext());
+    var kept = List.copyOf(context.getPersistentRDDs().keySet());
+    spark.table("s").union(spark.sql("SELECT 6L")).createOrReplaceTempView("both");
+    // The join has looked for 7. The list then reads another task's version, which lacks that.
+    meanwhile(
+        () -> {
+          context.getPersistentRDDs().keySet().stream()
+              .filter(it -> !kept.contains(it))
+              .forEach(it -> empty(new RDDBlockId(it, 0)));
+          write(table::upsert, 7, 70);
+        });
+    refuses(
+        "MERGE INTO t USING both s ON t.id = s.id WHEN MATCHED THEN UPDATE SET kg = meanwhile(kg + 1)",
+        "two tasks have stored different rows");
+    assertThat(Fixtures.rows(table)).containsExactly("6 60", "7 70");
+  }
+
+  private static void empty(RDDBlockId block) {
+    BlockManager blocks = SparkEnv.get().blockManager();
+    blocks.removeBlock(block, true);
+    blocks.putIterator(
+        block,
+        CollectionConverters.asScala(List.of().iterator()),
+        StorageLevel.MEMORY_AND_DISK(),
+        true,
+        ClassTag.apply(Object.class));
   }
 
   @Test
