@@ -22,7 +22,7 @@ Behind an aggregate, an outer join, a rank, a computed key or a filter of old ro
 
 To refuse every such operator would stop sums of appends, which never lose a key. So the sink also goes by the kinds of rows that the planner says its query gives. A wrong guess was that every filter must be refused. Flink 2.1 moves a filter of upserts into its `ChangelogNormalize`, which gives a true delete, so those jobs are exact. Every join of updates is refused, although one on the two keys alone is right: the graph does not say which equalities are on keys.
 
-A column that is added while a job runs is not checked, and is kept as the setting would have it.
+A column that is added while a job runs is not checked, and is kept as the setting would have it. That stays a known issue. A check at each barrier must tell an added column from a renamed one, which a running sink survives, and the Java library shows no ids of columns. To count the columns would miss a drop and an addition.
 
 ## Shapes that Flink gets wrong
 
@@ -36,6 +36,8 @@ A column that is added while a job runs is not checked, and is kept as the setti
 | Endless queries that lead from a table with a key back to it | | |
 
 The graph lacks the key of another connector's sink. Its `NOT NULL` fields include the key, so the first shape passes if they all depend only on the partition. That keeps the usual deduplication into Kafka running. It also passes a sink with no key whose only such fields are the partition, which stays a known issue. Flink's lineage has each sink's table, but no link to its operator.
+
+The fields of a step are read from its description, in which Flink escapes nothing. So an apostrophe in a constant, or a lone bracket in a name, cut the list short, and the job passed. Now the list must have one item for each field of the step's rows, and otherwise every field counts as unsafe. A condition is searched as plain text. A partition such as `st.id` is worked out ahead of the rank and again behind it, so the same expression counts as the partition if its columns keep their names.
 
 Two faults cannot be refused. A row that leaves a `HAVING` reaches another connector's sink only as `UPDATE_BEFORE`, and a constant that is too large reaches ours as a null. `FlinksOwnFaultsTest` shows both with no lake. Two jobs that copy tables into each other are blind upserts to the lake, like any others.
 

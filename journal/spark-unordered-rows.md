@@ -19,4 +19,6 @@ The first rows of a source are unordered too if its table has a key in two rows,
 
 The check is of the whole batch. So a union of an aggregate with a plain stream is refused if the plain one gives a key twice. A refused batch stays in the checkpoint, and the query goes on once it is mended. A job's and a `foreachBatch`'s upserts already refuse any repeated key, and so does complete mode.
 
+**A union is still taken to have an order,** and its later branch wins. If one stream is split and put together again, that can be a key's older row, which is a known issue. To treat every union as unordered would refuse a split by key, which is right. An exact check needs each branch's last row for a key, and was not built.
+
 `UnorderedTest` has the cases.
