@@ -122,7 +122,7 @@ fn answer(result: Result<impl Serialize>) -> Response {
 }
 
 async fn tables(State(service): Shared, Query(search): Query<Search>) -> Response {
-    let status = service.status.last().unwrap_or_default();
+    let status = service.status.known().unwrap_or_default();
     answer(service.subject.page(search).await.map(|page| page.checked_at(&status.examined_at)))
 }
 

@@ -29,6 +29,11 @@ impl Watch {
         self.last.borrow().clone().filter(|(_, at)| at.elapsed() < age).map(|(status, _)| status)
     }
 
+    /// The last one, however old. This opens no table.
+    pub fn known(&self) -> Option<Arc<Status>> {
+        self.within(Duration::MAX)
+    }
+
     /// The last one, if it is of any use. Unless it is fresh, this also has the next one made.
     pub fn last(&self) -> Option<Arc<Status>> {
         if self.within(FRESH).is_none()
