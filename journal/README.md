@@ -40,6 +40,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [fleet.md](fleet.md): what gives way on up to 60 machines, how relays scale out, and the loss of a zone.
 - [repair.md](repair.md): how a lake goes on after a log has lost its last segments, with its transactions whole.
 - [backup.md](backup.md): moving all the logs of a copy on with one put, and what a copier costs the writers.
+- [pins-of-many-tables.md](pins-of-many-tables.md): a barrier is had or refused, and a pin does without one if it must.
 - [ordered.md](ordered.md): snapshots that never hold a write without an earlier one, and names that have a past.
 - [outcomes.md](outcomes.md): repeats that were called conflicts, tables made in two requests, and how long `resolve` can answer.
 - [name-lookups.md](name-lookups.md): labels against relays' lookups, and why the slower one stayed.
@@ -130,6 +131,8 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 
 ## Evidence
 
+- [steady-tests.md](steady-tests.md): tests that failed by chance, and the three phases that keep them apart.
+- [crates-and-references.md](crates-and-references.md): crates for backup, repair and the maintainer, and one list of what a log refers to.
 - [quick-tests.md](quick-tests.md): where the tests' half hour went, and running their stages side by side.
 - [model.md](model.md): the rules that an exhaustive search showed to be wrong, or needless.
 - [simulation.md](simulation.md): the shipped code under seeded faults, and what that found.

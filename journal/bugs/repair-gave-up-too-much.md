@@ -18,6 +18,6 @@
 
 If the table's log itself was damaged, its subscribers were still not named, nor was a part of its transactions that another table had lost. A repair now [counts what it cannot read as lost](../repair-plan.md).
 
-**Open.** An undrop that the lake's log has lost cannot be seen once a vacuum has trimmed it from the table's, or if both have lost it.
+**Outside [the assumptions](../../docs/guarantees.md#where-an-assumption-fails).** An undrop that the lake's log has lost cannot be seen once a vacuum has trimmed it from the table's, or if both have lost it.
 
 **Test.** `python/tests/storage/test_giving_up_too_much.py`, and `crates/cleanup/tests/cleanup/giving_up.rs`.
