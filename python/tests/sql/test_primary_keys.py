@@ -145,6 +145,13 @@ def test_of_an_insert_and_another_write_of_its_key_one_is_refused(lake, t, state
     assert t.scan(where="id = 5").count() == 1
 
 
+def test_an_insert_of_another_key_survives_a_racing_overwrite(lake, t):
+    with lake.transaction() as job:
+        job.sql("INSERT OVERWRITE t VALUES (3, 0), (4, 0)")
+        lake.sql("INSERT INTO t VALUES (5, 50)")
+    assert rows(t) == [(3, 0), (4, 0), (5, 50)]
+
+
 def test_each_key_that_threads_race_to_insert_has_one_winner(folder, t):
     def insert(number):
         try:
