@@ -387,3 +387,20 @@ def test_a_whole_row_overrules_its_partial_upsert_only_if_it_yields(lake, tables
             read.upsert(rows(1))
         unread.upsert(rows(1, depot="late"))
     assert unread.scan().to_arrow().to_pylist() == [{"id": 1, "depot": "late", "kg": kg}]
+
+
+@pytest.mark.parametrize("writes_source", [False, True])
+def test_it_follows_a_write_from_before_one_that_it_has_read(lake, tables, writes_source):
+    read, unread = tables
+    source = lake.create_table("source", SCHEMA, key=["id"])
+    with lake.transaction(on_conflict="yield") as job:
+        for table in (read, unread, source):
+            job.table(table)
+        assert depots(job.table(read)) == depots(read)
+        unread.upsert(rows(1, depot="older"))
+        source.upsert(rows(1, depot="newer"))
+        assert depots(job.table(source)) == [(1, "newer")]
+        read.upsert(rows(1, depot="rome"))
+        for table in (read, unread, *[source] * writes_source):
+            job.table(table).upsert(rows(1, depot="job"))
+    assert (depots(read), depots(unread)) == ([(1, "rome")], [(1, "job")])

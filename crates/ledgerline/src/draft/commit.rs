@@ -38,7 +38,13 @@ pub async fn commit_one(draft: Draft) -> Result<Commit> {
 pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, Commit)>>> {
     Box::pin(async move {
         check_only_read(&drafts).await?;
-        drafts.retain(|draft| draft.operation.is_some() || !draft.reads.lock().is_empty());
+        let has_part = |draft: &Draft| draft.operation.is_some() || !draft.reads.lock().is_empty();
+        for draft in drafts.iter().filter(|it| !has_part(it)) {
+            if let (Some(cut), Some(base)) = (&draft.cut, &draft.base) {
+                cut.note_only_read(base.table, base.mark);
+            }
+        }
+        drafts.retain(has_part);
         let Some(written) = drafts.iter().position(|draft| draft.operation.is_some()) else {
             // One table is read at one version, and so at one instant.
             if let [first, _, ..] = drafts.as_slice() {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ledgerline_format::LogId;
+use ledgerline_format::{LogId, Mark};
 use ledgerline_log::Cut;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -33,6 +33,8 @@ struct InTurn {
     may_yield: bool,
     /// For such a one, the version that each table which its cut does not cover had at its first write.
     first_written: BTreeMap<TableId, Version>,
+    /// The tables that it has read and not written, once it commits.
+    only_read: Vec<(TableId, Mark)>,
 }
 
 impl InTurn {
@@ -119,6 +121,15 @@ impl SharedCut {
 
     pub fn first_written(&self, table: TableId) -> Option<Version> {
         self.in_turn.as_ref()?.lock().first_written.get(&table).copied()
+    }
+
+    /// Notes a table that has no part in the commit. A yield must still follow all that was read there.
+    pub fn note_only_read(&self, table: TableId, mark: Mark) {
+        self.in_turn.iter().for_each(|it| it.lock().only_read.push((table, mark)));
+    }
+
+    pub fn only_read(&self) -> Vec<(TableId, Mark)> {
+        self.in_turn.as_ref().map(|it| it.lock().only_read.clone()).unwrap_or_default()
     }
 
     /// Whether the next table has to fit any that have been read.

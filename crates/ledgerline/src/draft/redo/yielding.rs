@@ -1,7 +1,7 @@
 //! The commit of a transaction that drops its changes to the keys of blind changes that it missed.
 //!
-//! Once it yields, it has one place in the order: it stays ahead of every commit since its first
-//! read, in every table that it writes.
+//! Once it yields, it has one place in the order: it stays ahead of every commit since the snapshot
+//! that it read, in every table that it writes.
 
 use std::collections::BTreeSet;
 use std::str::FromStr;
@@ -137,7 +137,7 @@ pub async fn commit(drafts: Vec<Draft>, refusal: Error) -> Result<Vec<(Table, Co
     Ok(commits)
 }
 
-/// For each draft that has a write, the version that its table had at the transaction's first read.
+/// For each draft that has a write, the version that its table had in the snapshot that was read.
 /// Fails if the versions that it has read are not one snapshot, or if the others fit no one place.
 async fn places_of(drafts: &[Draft], refusal: &Error) -> Result<Vec<Option<View>>> {
     let base_of = |draft: &Draft| draft.base.clone().filter(|_| draft.has_written());
@@ -150,7 +150,8 @@ async fn places_of(drafts: &[Draft], refusal: &Error) -> Result<Vec<Option<View>
         return Ok(drafts.iter().map(base_of).collect());
     }
     let cut = shared.get(&drafts[0].table.lake).await?;
-    let read = Vec::from_iter(drafts.iter().flat_map(|it| &it.base).map(|it| (it.table, it.mark)));
+    let mut read = shared.only_read();
+    read.extend(drafts.iter().flat_map(|it| &it.base).map(|it| (it.table, it.mark)));
     let blind = drafts.iter().filter(|it| it.has_written() && !it.has_read());
     let blind = Vec::from_iter(blind.map(|it| (it.table.id, shared.first_written(it.table.id))));
     let found = cut.views_beside(&read, &blind).await?.ok_or_else(|| refusal.clone())?;
