@@ -72,7 +72,14 @@ pub fn upgrade<'a>(
         let upgrade = Upgrade { writer, options };
         let report = upgrade.run(progress).await;
         upgrade.writer.close().await;
-        report
+        report.map_err(|error| match error {
+            // A busy relay holds each next position of its log, so to try again is seldom enough.
+            Error::Unavailable(why) => Error::Unavailable(format!(
+                "{why}. The upgrade has not ended. A busy process of an older release can hold it \
+                 up, so stop any before you run `ledgerline upgrade` again"
+            )),
+            error => error,
+        })
     })
 }
 

@@ -369,6 +369,10 @@ impl Copier {
         if cut.lake.awaits_upgrade(LogId::Lake) {
             // Older cleaners may trim past this copy with no samples, so no round may follow.
             round.sources.clear();
+            tracing::warn!(
+                "the lake is not upgraded, so this backup takes no more rounds. Only this release \
+                 reads it: for a way back to an older release, make a backup with that one"
+            );
         }
         let is_same = round.steps.is_empty() && round.sources == last.sources;
         if is_same && is_recent && self.base == Some(number) {

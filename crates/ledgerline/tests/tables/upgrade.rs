@@ -198,6 +198,48 @@ async fn a_new_lake_is_born_upgraded() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_upgrade_that_gets_no_record_into_a_table_says_what_to_stop() {
+    let world = old_lake(4).await;
+    let (bucket, busy) = (world.bucket(), new(&world).table("b").await.unwrap().id());
+    let log = format!("{busy}/log/");
+    bucket.script(move |verb, key| {
+        (!matches!(verb, Verb::Get | Verb::List) && key.contains(&log))
+            .then_some(Fault::Stall(DAY * 100_000))
+    });
+    let failed = upgrade(&open(&world, bucket)).await;
+    let advises = |why: &str| why.contains("older release") && why.contains("`ledgerline upgrade`");
+    assert!(matches!(&failed, Err(Error::Unavailable(why)) if advises(why)), "{failed:?}");
+    assert!(names_the_command(transfer(&new(&world), 30).await));
+    assert_eq!(upgrade(&new(&world)).await.unwrap().tables, 1);
+    transfer(&new(&world), 30).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_before_the_upgrade_is_whole_and_takes_one_round() {
+    let (copy, world) = (World::new(Profile::default(), 5), old_lake(4).await);
+    let (expected, before) = (contents(&new(&world)).await, objects(&world).await);
+    let back_up = async || {
+        new(&world)
+            .backup_to(&open(&world, copy.bucket()), Default::default())?
+            .run(&|_, _| ())
+            .await
+    };
+    back_up().await.unwrap();
+    assert_eq!(changed(&world, &before).await, [""; 0]);
+    upgrade(&new(&world)).await.unwrap();
+    let refused = back_up().await;
+    assert!(matches!(&refused, Err(Error::AlreadyExists(why)) if why.contains("new place")));
+
+    let backup = open(&world, copy.bucket());
+    assert_eq!(contents(&backup).await, expected);
+    assert!(names_the_command(transfer(&backup, 30).await));
+    let take_over = UpgradeOptions { take_over: true, ..UpgradeOptions::default() };
+    backup.upgrade(take_over, |_, _| ()).await.unwrap();
+    transfer(&backup, 30).await.unwrap();
+    backup.verify(|_, _| ()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_upgrade_can_be_killed_at_any_request() {
     for request in 0.. {
         let world = old_lake(4).await;
