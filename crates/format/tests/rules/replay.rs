@@ -1,7 +1,8 @@
 //! Replay gives the same commits from any checkpoint, and whenever verdicts are noted.
 
 use ledgerline_format::{
-    Change, Commit, DataFile, Mark, RequestId, RowIds, State, Tail, Time, Verdict, Version,
+    Change, Commit, DataFile, Digest, Mark, Operation, RequestId, RowIds, State, Tail, Time,
+    Verdict, Version, codec,
 };
 use proptest::prelude::*;
 
@@ -132,4 +133,18 @@ fn a_segment_follows_only_the_parent_that_it_names() {
     assert!(state.precedes(&next));
     next.parent += 1;
     assert!(!state.precedes(&next));
+}
+
+#[test]
+fn an_undrop_is_read_as_the_first_format_stored_it() {
+    let mut log = Log::table();
+    log.commit(append());
+    let last = Digest::from(log.tail.commits().back().unwrap());
+    let alter = Digest { operation: Operation::Alter, ..last };
+    let mut stored = codec::to_body(&alter);
+    assert_eq!(codec::from_body::<Digest>(&stored).unwrap().operation, Operation::Alter);
+    // The first byte counts the map's entries.
+    stored[0] += 1;
+    stored.extend(b"\xabundoes_drop\xc3");
+    assert_eq!(codec::from_body::<Digest>(&stored).unwrap().operation, Operation::Undrop);
 }

@@ -86,8 +86,15 @@ public final class Fixtures {
     }
   }
 
-  /** Copies what a release's connector stored to a folder, and gives the place of its lake. */
+  /** Does as {@link #released}, and upgrades the lake. */
   public static Path golden(String name, Path to) throws IOException {
+    Path lake = released(name, to);
+    Servers.command("--lake", lake.toString(), "upgrade");
+    return lake;
+  }
+
+  /** Copies what a release's connector stored to a folder, and gives the place of its lake. */
+  public static Path released(String name, Path to) throws IOException {
     Path from =
         Path.of(System.getProperty("ledgerline.repository"), "tests/golden/connectors", name);
     try (Stream<Path> all = Files.walk(from)) {
@@ -97,7 +104,6 @@ public final class Fixtures {
         Files.copy(file, copy);
       }
     }
-    Servers.command("--lake", to.resolve("lake").toString(), "upgrade");
     return to.resolve("lake");
   }
 
