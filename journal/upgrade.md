@@ -49,7 +49,7 @@ The first test of this found that a refused pin had left its snapshots behind, a
 - **No version is added,** so subscribers, pins, connectors' checkpoints and the catalog's snapshots see nothing.
 - **A drop** before the upgrade can be undone if it could before, and any drop after it can.
 - **A backup** is upgraded only by taking it over. **Repair** writes the second format, so it runs on an older lake only once an upgrade has found the lake log damaged.
-- **A read that must write,** to close a time, is refused as it is for a read-only caller with no relay. DuckDB's loads through the catalog are such reads.
+- **A read that must write,** to close a time, is refused as it is for a read-only caller with no relay. DuckDB's loads through the catalog are such reads. None can be let through: a load does not say whether it is the only table of a transaction, and an older writer could still date a transaction before it, so that DuckDB saw half of that.
 - **Relays and maintainers** do not start before it. The upgrade commits by itself, so it needs no relay.
 - **An empty place** has no format until its first table is created or it is upgraded.
 
@@ -61,7 +61,9 @@ The first test of this found that a refused pin had left its snapshots behind, a
 | With each real build | Result |
 |---|---|
 | A stream that commits directly, by the inbox or through its own release's relay, beside its maintainer, while the lake is upgraded | All nine runs passed. The stream stopped, and the table had exactly the rows that were saved or resolved as saved |
-| Reads, writes, `unpin`, `vacuum`, `maintain`, `repair` and `backup`, on an upgraded lake and on a new one | All were refused, and changed no table. The run was made before this release refused old backups, so its last check failed for the two releases that have any |
-| A vacuum that is paused at each of its writes | No result: the run was stopped after five minutes on a loaded machine |
+| Reads, writes, `unpin`, `vacuum`, `maintain`, `repair` and `backup`, on an upgraded lake and on a new one | All were refused, and changed no table. The old backups of the two releases that have any read whole, and refused another round |
+| A vacuum that is paused at each of its writes | All three passed, in 166 to 212 s each on a loaded machine |
+
+[A review](reviews/upgrade.md) paused more commands, raced a saturated relay, and damaged old lakes.
 
 No upgrade of 100,000 tables has been timed. It takes 128 tables at a time, and holds only their ids and names.
