@@ -65,3 +65,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [The catalog without its guesses, DuckDB 2.0, ClickHouse and readers' copies](catalog-without-guesses.md)
 - [A source's settings, addresses, listings and regions](adoption-and-clouds.md)
 - [The upgrade, beside the real builds of three releases](upgrade.md)
+- [The refusals of Spark and Flink](spark-and-flink-refusals.md)
