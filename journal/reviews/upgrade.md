@@ -24,6 +24,7 @@ A model that wrote none of [the upgrade](../upgrade.md) attacked it with the rea
 - **An empty place.** If an older release creates the first table while a handle of this one is open there, that handle's first `create_table` ends in an unknown outcome and creates nothing. The older vacuum then refuses the log that was begun, until the lake is upgraded. To prevent that would take a record in every new lake.
 - **`repair` writes a damaged last round again** before any upgrade, since an upgrade must read that round. That shuts 0.2.0 and 0.3.0 out.
 - **The store's code for peers of 0.1.0** stays. The handshake still admits such a peer to a store that an earlier release founded, and that code keeps commands from it which it would take for damage.
+- **The relay's `has_permits`, `has_watchwords` and `OBEYS`** are dead, since calls of version 1 are refused unread. Without them the relay's own tests passed, but three seeded scenarios failed that passed with them on a later commit. Calls get shorter, which may shift those runs. The cause was not found, so they stay.
 - **An undrop still removes the places that have left its table.** Older releases needed that, but such places also count against the limit on offsets.
 
 ## The changed tests

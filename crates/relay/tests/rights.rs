@@ -90,7 +90,7 @@ async fn the_calls_of_older_releases_are_refused_in_words_that_they_know() {
     enum Reply {
         Failed(String),
     }
-    codec::kinds!(b'c' => Call [2..=2], b'r' => Reply);
+    codec::kinds!(b'c' => Call, b'r' => Reply);
 
     let relay = start().await;
     let owner = writer(&relay.memory);
@@ -105,5 +105,5 @@ async fn the_calls_of_older_releases_are_refused_in_words_that_they_know() {
     };
     assert!(refusal(Call::Describe(table)).await.contains("unreadable"));
     let submit = Call::Submit { log: table.into(), request, forwarded: false };
-    assert!(refusal(submit).await.contains("upgrade"));
+    assert!(refusal(submit).await.contains("unreadable"));
 }
