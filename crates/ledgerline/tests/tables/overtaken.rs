@@ -91,6 +91,38 @@ async fn a_yield_comes_first_in_a_table_that_it_has_not_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fast_clock_does_not_put_a_yield_between_two_writes_of_one_process() {
+    for (dated_ahead, is_saved) in [("other", true), ("read", true), ("b", false)] {
+        let world = World::new(1);
+        let mut stream = Vec::new();
+        for name in ["read", "a", "b", "other"] {
+            world.table(name, &[&[(1, 10)]]).await;
+        }
+        sleep(CLAIM).await;
+        let lake = world.lake();
+        for name in ["read", "a"] {
+            stream.push(lake.table(name).await.unwrap());
+        }
+        let env = world.env.clone();
+        let env = Env::seeded(2, move || env.now() + Duration::from_millis(1900));
+        let fast = World { bucket: world.bucket.clone(), env }.lake();
+        fast.table(dated_ahead).await.unwrap().append(rows(&[(5, 0)])).await.unwrap();
+
+        let job = world.lake().transaction_with(Isolation::default(), OnConflict::Yield).unwrap();
+        job.open(&["read", "a", "b", "other"].map(String::from)).await;
+        job.table("read").await.unwrap().update(set("kg", "7"), None).await.unwrap();
+        for name in ["a", "b"] {
+            job.table(name).await.unwrap().upsert(rows(&[(1, 7)])).await.unwrap();
+        }
+        for table in &stream {
+            table.upsert(rows(&[(1, 0)])).await.unwrap();
+        }
+        assert_eq!(job.commit().await.is_ok(), is_saved, "{dated_ahead}");
+        assert_eq!(latest(&stream[1]).await, [(1, 0)], "{dated_ahead}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_yield_is_refused_by_a_condition_that_its_new_rows_meet() {
     for (condition, is_saved) in [("kg = 21", false), ("kg > 50", true)] {
         let table = World::new(1).table("t", &[&[(1, 10), (2, 20)]]).await;
