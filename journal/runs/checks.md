@@ -1,5 +1,56 @@
 # Runs of the checks
 
+## An outside black-box check, after the rules
+
+A model that wrote none of the rules carried an outside black-box check over to them, and ran it on fresh seeds. Other work kept the load between 70 and 420 on 32 cores, so the runs saved fewer commits than usual.
+**No run of the new builds lost, doubled or tore a commit, and no read was wrong or stale.** The new rules of its judge have had no second reader.
+
+| Build | Load | Seed | Commits | Faults | Result |
+|---|---|--:|--:|--:|---|
+| `e26faa0a` | Streams, for 100 s | 217730 | 8,893 | 50 | **Failed,** as the old release must: subscribers passed drops, and a job that had yielded came last in a table that it had not read. It also met the `INSERT` below |
+| `2ba89e40` | Streams | 278103 | 7,585 | 110 | **Failed** once, on the first mistake below. With that mended, the same record passes |
+| `2ba89e40` | Streams, with the check unchanged | 456761 | 6,249 | 106 | **Failed:** [see below](#what-the-unchanged-check-trips) |
+| `2ba89e40` | Streams, with more jobs that yield | 106570 | 8,486 | 115 | **Failed** twice, on the second mistake below. With that mended, the same record passes |
+| `ba1cefd0` | Writes and reads | 869226 | 6,045 | 80 | Passed. Three of its 57 lies found no place in the record |
+| `ba1cefd0` | Streams, with no relay | 11997 | 6,269 | 129 | Passed |
+| `ba1cefd0` | Writes and reads, with no relay | 376241 | 5,692 | 80 | **Undecided:** no promise was broken, but the judge missed its old lie about a named writer's claim, and another lie found no place |
+
+These were not run: streams with relays on a build that has `upgrade`, open parts, short retention, the run of 800 s, and anything after `ba1cefd0`.
+
+### How its rules were carried over
+
+After each run the check falsifies its record in many ways, and the judge must catch each lie. The first load's 54 lies became 57, and the 74 of streams became 104.
+
+- **[Statements](../one-snapshot.md).** Nothing changed, since its statements read only frames. One new lie has such a statement stay ahead of an upsert. It has none whose source changes.
+- **[Yielding](../one-place.md).** A job that missed a whole upsert or a delete of one of its keys has yielded. In a table that it did not read, one version must then explain its rows and `keys_dropped`, with the later writes replayed after it. That version must be one snapshot with its reads.
+  It may not stay ahead of an update of its keys, a condition that takes in its new row, or a partial upsert of a row that it deletes. It may be refused in that table only if it had lost a key, and such a write came. A job that did not yield is judged as before.
+  Half of these jobs now open their tables first, since only those are promised so few refusals.
+- **[Stops](../stopping-at-columns.md).** Subscribers accept each stop. They must stop once before each drop and each reused name, and nowhere else. That version must come alone, and name the right columns.
+- **Engines' appends to a table with no key** must be refused if they missed another engine's, and may be refused for nothing else. One old lie was just that refusal, so its rival is now a native append.
+
+**Two of the rules are seldom met.** In three runs of the carried check on the new builds, only two jobs were saved after yielding with a write to an unread table, both among the added jobs. Statements refused most of the others. No engine's append to a table with no key met a rival, so only the lies tested that rule.
+
+### What was wrong with the judge
+
+- The new rule allowed a refusal in an unread table only after a write to which the job could yield. But if a partial upsert has taken its key in a table that it read, it is refused anyway, and the error may name either table.
+- The new rule let no condition refuse a job that had only appended to the unread table. The specification does.
+- The old judge had an overwrite take away the row of a racing `INSERT`. That row survives, as an append's does, and did at `e26faa0a`. The specification now says so. The judge allows it only if the `INSERT` was not acknowledged before the overwrite began, and the overwrite does not bring its key.
+
+### What the unchanged check trips
+
+| Complaint | Times | Why |
+|---|--:|---|
+| A call got an unexpected error | 227 | All are `ColumnsChangedError`, each at a drop or a reused name |
+| A backup cannot be used as a lake | 3 | The same error, from a named subscriber in the backup. So it never finished taking one over |
+| A partial upsert was refused in a table that its transaction had not read | 3 | Each job had lost a key, and could not stay ahead there. The new rule allows all three |
+| A call never ended | 1 | **No promise changed here.** A round of a backup took 164 s, where the check allows 150, and then succeeded. Its requests were held for 50 s, the store met faults throughout, and the load was about 170. Slow rounds are a known issue, and this one was not traced further |
+
+### What it found
+
+Working out which places the judge should allow showed that **a yield ignored the tables that its job had only read.** A job saw a write in such a table, and then gave up its key to an earlier write of the same process. The check's jobs write every table that they read, so no run could meet this.
+Those tables had left the commit before its place was found. Their versions are now kept, and `test_it_follows_a_write_from_before_one_that_it_has_read` fails without that.
+The documents said that a job comes before every write since its first read. That was never quite so, and they now say since the snapshot that it read.
+
 ## The latest checks
 
 A model that wrote none of the fixes ran each of these once at `ea966c4c`, on fresh seeds. Only documents have changed since. **One was undecided, and three cases failed.**
