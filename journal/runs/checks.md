@@ -13,7 +13,7 @@ A model that wrote none of the rules carried an outside black-box check over to 
 | `2ba89e40` | Streams, with more jobs that yield | 106570 | 8,486 | 115 | **Failed** twice, on the second mistake below. With that mended, the same record passes |
 | `ba1cefd0` | Writes and reads | 869226 | 6,045 | 80 | Passed. Three of its 57 lies found no place in the record |
 | `ba1cefd0` | Streams, with no relay | 11997 | 6,269 | 129 | Passed |
-| `ba1cefd0` | Writes and reads, with no relay | 376241 | 5,692 | 80 | **Undecided:** no promise was broken, but the judge missed its old lie about a named writer's claim, and another lie found no place |
+| `ba1cefd0` | Writes and reads, with no relay | 376241 | 5,692 | 80 | **Undecided:** no promise was broken, but the judge missed an old lie, that a claim forgot a batch. It fell on a writer with no acknowledged batch, and so was no lie. Another found no place |
 
 These were not run: streams with relays on a build that has `upgrade`, open parts, short retention, the run of 800 s, and anything after `ba1cefd0`.
 
