@@ -67,3 +67,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [The upgrade, beside the real builds of three releases](upgrade.md)
 - [The refusals of Spark and Flink](spark-and-flink-refusals.md)
 - [Statements that come first, yields and counts](one-snapshot-and-one-place.md)
+- [Backups that guess nothing, and a repair's plan](backups-and-plans.md)
