@@ -171,7 +171,7 @@ test-python: develop engines packages
 ## Lints the Java, and tests it against the library as it is built, and then each packaged jar alone.
 ## Two runs of Maven must not download at once.
 test-jvm: compile packages | engines $(MORE_ENGINES)
-	time $(MAVEN) -Dnative=$(BUILT) -Dscratch=$(or $(TMPDIR),/tmp) --threads 2 --fail-at-end spotless:check checkstyle:check test
+	time $(MAVEN) -Dnative=$(BUILT) -Dscratch=$(or $(TMPDIR),/tmp) --threads 3 --fail-at-end spotless:check checkstyle:check test
 	time $(MAVEN) -Dnative=$(BUILT) -Dscratch=$(or $(TMPDIR),/tmp) --threads 3 --fail-at-end -Pdist -Ddist=$(TARGET)/jars \
 		-Dtest=none -Dsurefire.failIfNoSpecifiedTests=false verify
 
