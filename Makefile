@@ -26,8 +26,8 @@ PROFILE ?= dev
 BUILT := $(TARGET)/$(PROFILE:dev=debug)
 CARGO_TEST := cargo test --locked --profile $(PROFILE) --workspace
 STAGES := $(MAKE) --output-sync --keep-going --no-print-directory PROFILE=optimised
-# A second run of a commit draws the same cases. The targets `check-*` draw new ones.
-TEST_SEED ?= $(shell echo $$((0x0$$(git rev-parse HEAD 2>/dev/null | cut -c1-5))))
+# A second run of a commit draws the same cases, and so does a change of documents alone. The targets `check-*` draw new ones.
+TEST_SEED ?= $(shell echo $$((0x0$$(git log -1 --format=%H -- . ':!*.md' 2>/dev/null | cut -c1-5))))
 export TEST_SEED := $(TEST_SEED)
 export PROPTEST_RNG_SEED := $(TEST_SEED)
 

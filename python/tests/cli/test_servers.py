@@ -117,7 +117,7 @@ def test_the_catalog_refuses_a_giant_body(words):
 
 def frame(kind, body):
     """A plain frame, from spec/format.md alone."""
-    checked, crc = b"\x01" + kind + b"\x00" + body, 0xFFFFFFFF
+    checked, crc = b"\x02" + kind + b"\x00" + body, 0xFFFFFFFF
     for byte in checked:
         crc ^= byte
         for _ in range(8):

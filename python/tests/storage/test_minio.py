@@ -1,6 +1,5 @@
 """MinIO, played by a proxy in front of our own store."""
 
-import contextlib
 import os
 import pickle
 import subprocess
@@ -73,9 +72,15 @@ def test_a_warm_writer_stops_once_a_reply_comes_from_minio(store):
     table, saved = ll.open(store.uri).table("t"), [1, 2]
     table.append(rows(2))
     store.as_minio()
-    with contextlib.suppress(ll.UnsupportedError):
+    try:
         table.append(rows(3))
         saved.append(3)
+    except ll.UnsupportedError:
+        pass
+    except ll.CommitUnknownError as unknown:
+        # The first such reply came after its segment had been sent.
+        if ll.open(store.uri, {"trust_minio": True}).resolve(unknown.commit_id):
+            saved.append(3)
     with pytest.raises(ll.UnsupportedError):
         table.append(rows(4))
     assert ids(table.scan()) == saved
