@@ -8,9 +8,12 @@ Three bugs came from a backup that guessed: whose it was, whether a time was ove
 
 **Rule.** A round records the address and the endpoints that it was copied from. Any other is refused until the user says `--moved`. One shared endpoint is enough, so a store may gain a node. Adoptions compare sites by the same function.
 
-**Cost.** A copier that reaches the same store another way, as through a proxy, needs the flag too. `4bdf8645` tried to spare it that, by counting the store's date on the lake's first object as one more endpoint. That was a guess again, and was taken out: a replica that keeps its bucket's name and its objects' dates passed for its original, so a delete there reached the only backup. Nothing that a copier can read tells a proxy from such a replica.
+The endpoints alone were too strict: an independent test reached one store first through a proxy and then directly, and was refused. So the store's date on the lake's first object counts as an endpoint too. A store dates a copy anew, unless it is a replica that keeps dates, and such a replica under the same bucket's name still passes for its original.
 
-The rule replaced three identities in each round, a comparison of two stores' dates, and the rule that a lake which had moved could not go on from a floor. A backup of a live backup also records that one's sources, so it goes on from the original with no flag.
+`e8270bac` took the date out again, which ended that case, and was itself taken back. Without the date, two copiers that reach one store through different proxies or nodes refuse each other for good, though nothing has moved, and `--moved` on both would switch the guard off.
+Nothing that a copier can read tells a proxy from such a replica. So the replica stays a known issue.
+
+That replaced three identities in each round, a comparison of two stores' dates, and the rule that a lake which had moved could not go on from a floor. A backup of a live backup also records that one's sources, so it goes on from the original with no flag.
 The checks of descent stay, since a lake that is rolled back keeps its address.
 
 A round of an earlier release has no site, so its backup takes no more rounds. That removed the full check of such a backup, the search of its versions for imports, and two bugs that they had.

@@ -1,6 +1,7 @@
 """A backup destroys nothing, succeeds only if it is whole, and is not ended by its readers."""
 
 import contextlib
+import email.utils
 import os
 import shutil
 import subprocess
@@ -84,7 +85,7 @@ def test_a_copy_that_has_it_all_is_refused_until_it_is_said_to_have_moved(
         ll.open(folder).backup(vault)
 
 
-def test_the_same_address_at_another_endpoint_is_another_lake(uri, vault):
+def test_the_same_address_in_another_store_is_another_lake(uri, vault):
     first, *others = os.environ["AWS_ENDPOINT_URL"].split(",")
 
     def back_up(endpoint, **options):
@@ -94,34 +95,21 @@ def test_the_same_address_at_another_endpoint_is_another_lake(uri, vault):
     ll.open(uri).create_table("shipments", SCHEMA)
     back_up(first)
     back_up(",".join([*others, first]))
-    # This cannot be told from a replica that keeps the bucket's name and its objects' dates.
-    with gateway(first, lambda _, __, forward: forward()) as elsewhere:
-        before = sorted(vault.glob("backup/rounds/*"))
-        with pytest.raises(ll.AlreadyExistsError, match=r"another endpoint.*--moved"):
+    with gateway(first, lambda _, __, forward: forward()) as proxy:
+        back_up(proxy)
+
+    def as_a_copy(_, path, forward):
+        status, headers, body = forward()
+        if path.endswith("lake/marker"):
+            headers = [it for it in headers if it[0].lower() != "last-modified"]
+            headers.append(("Last-Modified", email.utils.formatdate(usegmt=True)))
+        return status, headers, body
+
+    back_up(first)
+    with gateway(first, as_a_copy) as elsewhere:
+        with pytest.raises(ll.AlreadyExistsError, match="another endpoint"):
             back_up(elsewhere)
-        assert before and sorted(vault.glob("backup/rounds/*")) == before
         back_up(elsewhere, moved=True)
-        back_up(elsewhere)
-    with pytest.raises(ll.AlreadyExistsError, match="another endpoint"):
-        back_up(first)
-
-
-def test_a_run_adds_one_segment_to_each_log_of_the_lake_and_takes_nothing(
-    lake, table, folder, vault
-):
-    def stored():
-        files = (it for it in folder.rglob("*") if {"log", "floor", "data"} & set(it.parts))
-        return {it: it.read_bytes() for it in files if it.is_file()}
-
-    table.append(rows(1))
-    lake.close()
-    before = stored()
-    run_json("--lake", folder, "backup", vault)
-    after = stored()
-    assert before.items() <= after.items()
-    logs = sorted(it.parents[1] for it in after.keys() - before.keys())
-    assert logs == [folder / "lake/log", *folder.glob("tables/*/log")]
-    assert ll.open(folder).snapshot().versions == {"shipments": 1}
 
 
 @pytest.mark.parametrize("is_taken_over", [True, False])

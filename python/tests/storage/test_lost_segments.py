@@ -45,7 +45,11 @@ def test_and_one_whose_bookmark_was_put_back(table, folder):
         ll.open(folder).table("t").scan().count()
 
 
-@pytest.mark.xfail(reason="nothing is left that a reader could find without a listing", strict=True)
+@pytest.mark.xfail(
+    reason="nothing is left that a reader could find without a listing",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
 def test_and_one_that_has_taken_the_bookmark_too(table, folder):
     append_and_lose(folder, 60)
     next(folder.glob("tables/*/end")).unlink()

@@ -53,7 +53,9 @@ print(json.dumps(said))
         pytest.param(
             "copy mount 1 umount newcomer 2",
             [[1], "refused"],
-            marks=pytest.mark.xfail(reason="this user has no note of the volume", strict=True),
+            marks=pytest.mark.xfail(
+                reason="this user has no note of the volume", raises=AssertionError, strict=True
+            ),
         ),
     ],
 )
