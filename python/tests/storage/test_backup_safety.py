@@ -112,6 +112,24 @@ def test_the_same_address_in_another_store_is_another_lake(uri, vault):
         back_up(elsewhere, moved=True)
 
 
+def test_a_run_adds_one_segment_to_each_log_of_the_lake_and_takes_nothing(
+    lake, table, folder, vault
+):
+    def stored():
+        files = (it for it in folder.rglob("*") if {"log", "floor", "data"} & set(it.parts))
+        return {it: it.read_bytes() for it in files if it.is_file()}
+
+    table.append(rows(1))
+    lake.close()
+    before = stored()
+    run_json("--lake", folder, "backup", vault)
+    after = stored()
+    assert before.items() <= after.items()
+    logs = sorted(it.parents[1] for it in after.keys() - before.keys())
+    assert logs == [folder / "lake/log", *folder.glob("tables/*/log")]
+    assert ll.open(folder).snapshot().versions == {"shipments": 1}
+
+
 @pytest.mark.parametrize("is_taken_over", [True, False])
 def test_a_backup_of_a_backup_goes_on_from_either(lake, table, folder, vault, is_taken_over):
     table.append(rows(1))
