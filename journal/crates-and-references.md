@@ -22,3 +22,13 @@ To share cleanup's steps with repair, I first made eight of its modules public. 
 
 It stops where reading begins: only a manifest's pieces tell which data files they list, so the walk over versions is still written once for each purpose. `Action` is not matched there, so a new action that names an object still needs care.
 `Change::set_files` is on the path of a commit, so it goes by the same pattern and allocates nothing.
+
+## Lines of source
+
+The rules that ended the known bugs were meant to remove more than they added. They did not: each deleted its guesses, but the upgrade, the record of omitted columns, Debezium's events and Flink's refusals are new. Unit tests within source files are counted.
+
+| | `e26faa0a` | `e0535c8c` |
+|---|--:|--:|
+| `crates/*/src` | 118,250 | 121,552 |
+| Of that, `crates/ledgerline/src` | 21,877 | 15,971 |
+| The Java library and connectors | 16,675 | 18,734 |
