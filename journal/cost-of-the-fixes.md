@@ -55,3 +55,20 @@ The fixes after `a8c2f0b` were not timed together. None adds a request to an app
 The format gained five optional things: [the times of a pin's versions](bugs/pin-of-a-lost-version.md), [checksums of an import's parts](bugs/damaged-long-import.md), [a data file's name and a set's checksum](bugs/object-in-the-place-of-another.md), and [the epoch of a writer's last batch](bugs/shut-out-and-expired.md).
 
 In simulation, [a store that is full](reviews/lost-places.md#why-the-overloaded-stores-worst-seed-is-so-low) took 14% fewer commits at `97faaba` than at `9bf93ca`, and a crowd that found it so started over 10 s more slowly.
+
+## The rules and the upgrade
+
+`e26faa0a` and `1f945135` ran in turn, three times, for 20 s on 32 cores, with `--set history.commits=50000 --set drain_s=5`. Every run passed its check of answers.
+The machine's host was short of processors in the first and third runs of the new build: they waited 690 and 113 s for them, where the other four waited 3 to 35 s.
+
+| | `e26faa0a` | `1f945135` |
+|---|---|---|
+| `storm`: appends' p99 | 348, 360, 337 | 345, 366, 350 |
+| $ a million commits | 4.55, 4.36, 4.36 | 4.33, 4.28, 4.29 |
+| `corvid`: appends' p99 | 405, 422, 411 | 566, 437, 483 |
+| transactions' p99 | 583, 610, 584 | 840, 587, 670 |
+| `tenfold-lake`: appends' p50 | 2,780, 753, 615 | 11,617, 1,903, 2,500 |
+| p99 | 11,665, 2,080, 1,389 | never, 9,063, 7,444 |
+| commits not saved, of 60,000 | 60, 0, 0 | 26,900, 0, 0 |
+
+`storm` is unchanged. **`corvid` and `tenfold-lake` may be slower.** In the one undisturbed run, `corvid`'s p99 was 6% above the old median, and `tenfold-lake`'s was within the old build's wide range. That has not been traced.

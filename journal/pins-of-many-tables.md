@@ -19,3 +19,4 @@ A barrier changes nothing whether it is saved or not, so the pin now goes on wit
 **Where it meets other features.** The snapshot by dates is the one that every reader gets, so transactions are whole, and pins, cleanup and backups see nothing new. A barrier in a backup would end the backup, and is refused.
 
 The test is `barriers::where_no_barrier_can_be_had_a_snapshot_is_refused_or_says_that_it_goes_by_dates`.
+How long a pin holds streams on 2,000 busy tables has not been measured.

@@ -32,3 +32,8 @@ The changes were not timed one by one. Giving each stage cores of its own was no
 
 It never fails twice for different reasons, but any change of the code shifts its random numbers. A limit that one seed in forty misses then fails about every second change, on 24 seeds.
 Running such a test on 200 seeds shows the rate, and here it [showed a bug](bugs/parts-waited-at-a-new-relay.md).
+
+## What the change itself broke
+
+PostgreSQL runs as a user of its own, and could not enter the private temporary folder. And a bare `wait` in the scripts of Ceph and Azurite also waited for the holder of their ports, so that stage never ended.
+A test of MinIO failed once by chance: its writer heard the first such reply while its segment was on its way, and rightly called the outcome unknown. The test now resolves it.
