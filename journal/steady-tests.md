@@ -37,3 +37,7 @@ Running such a test on 200 seeds shows the rate, and here it [showed a bug](bugs
 
 PostgreSQL runs as a user of its own, and could not enter the private temporary folder. And a bare `wait` in the scripts of Ceph and Azurite also waited for the holder of their ports, so that stage never ended.
 A test of MinIO failed once by chance: its writer heard the first such reply while its segment was on its way, and rightly called the outcome unknown. The test now resolves it.
+
+## Runs
+
+`026756d1` passed on 32 cores, with a black-box check running beside its last phase. That took 14 minutes 45 seconds, after four minutes of building that an interrupted run had left in the clone. It is the only whole run of these phases that has passed so far.

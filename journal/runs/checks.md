@@ -3,7 +3,7 @@
 ## An outside black-box check, after the rules
 
 A model that wrote none of the rules carried an outside black-box check over to them, and ran it on fresh seeds. Other work kept the load between 70 and 420 on 32 cores, so the runs saved fewer commits than usual.
-**No run of the new builds lost, doubled or tore a commit, and no read was wrong or stale.** The new rules of its judge have had no second reader.
+**No run of the new builds lost, doubled or tore a commit, and no read was wrong or stale.** A second reader found the judge's new rules too loose in three places: conditions, overwrites beside an `INSERT`, and tables that were opened late. They were tightened before the last two runs below, with 13 more lies, and not read again.
 
 | Build | Load | Seed | Commits | Faults | Result |
 |---|---|--:|--:|--:|---|
@@ -14,8 +14,10 @@ A model that wrote none of the rules carried an outside black-box check over to 
 | `ba1cefd0` | Writes and reads | 869226 | 6,045 | 80 | Passed. Three of its 57 lies found no place in the record |
 | `ba1cefd0` | Streams, with no relay | 11997 | 6,269 | 129 | Passed |
 | `ba1cefd0` | Writes and reads, with no relay | 376241 | 5,692 | 80 | **Undecided:** no promise was broken, but the judge missed an old lie, that a claim forgot a batch. It fell on a writer with no acknowledged batch, and so was no lie. Another found no place |
+| `ba1cefd0` | Streams | 310299 | 14,830 | 115 | **Incomplete:** no promise was broken, but it was stopped before its lies were judged |
+| `026756d1` | Streams | 323417 | 14,537 | 107 | **Failed** once, on a refusal: a yielding job got `ConflictError` for a partial upsert in a table that it had neither read nor opened first, and the tightened judge saw no write that excuses it. Nothing of it was saved. Whether the judge or the product is wrong has not been traced |
 
-These were not run: streams with relays on a build that has `upgrade`, open parts, short retention, the run of 800 s, and anything after `ba1cefd0`.
+These were not run: open parts, short retention, the run of 800 s, and the first load on `026756d1`.
 
 ### How its rules were carried over
 
