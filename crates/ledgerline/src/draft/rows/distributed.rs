@@ -277,22 +277,49 @@ impl Destination {
             self.require_own(view.table())?;
             let table = plan.token.iter().fold(self.table().clone(), |it, by| it.once(by.clone()));
             let commit = async {
-                // A row that is written again would lose its values in a column that came meanwhile.
-                let rewrites = matches!(plan.operation, Operation::Update | Operation::Merge);
-                if (rewrites || plan.range.is_some())
-                    && self.definition().fields != view.definition().fields
-                {
-                    return Err(Error::conflict(table.name(), view.version(), Reason::Definition));
-                }
-                let (files, tally) = self.gather(shares).await?;
-                let draft = Draft::alone(&table).on_conflict(plan.on_conflict);
-                let mut draft = Draft { start: Some(view.log_view().clone()), ..draft };
-                let others = draft.read_sources(sources).await?;
-                draft.add_edits(plan, files, tally).await?;
+                let (draft, others) = self.drafts(&table, sources, plan, view, shares).await?;
                 draft.commit_beside(others).await
             };
             table.or_repeat(commit.await).await
         })
+    }
+
+    /// What [`Self::commit_edits`] would send for a delete, an update or a merge that neither yields
+    /// nor has a token. It is for a caller that saves it beside edits of its own.
+    pub fn prepare_edits<'a>(
+        &'a self,
+        plan: EditPlan,
+        view: &'a TableView,
+        shares: Vec<StagedEdits>,
+    ) -> BoxFuture<'a, Result<ledgerline_commit::Edit>> {
+        Box::pin(async move {
+            self.require_own(view.table())?;
+            self.drafts(self.table(), Vec::new(), plan, view, shares).await?.0.edit()
+        })
+    }
+
+    /// The statement's draft, and one for each of its other sources.
+    async fn drafts(
+        &self,
+        table: &Table,
+        sources: Vec<Source>,
+        plan: EditPlan,
+        view: &TableView,
+        shares: Vec<StagedEdits>,
+    ) -> Result<(Draft, Vec<Draft>)> {
+        // A row that is written again would lose its values in a column that came meanwhile.
+        let rewrites = matches!(plan.operation, Operation::Update | Operation::Merge);
+        if (rewrites || plan.range.is_some())
+            && self.definition().fields != view.definition().fields
+        {
+            return Err(Error::conflict(table.name(), view.version(), Reason::Definition));
+        }
+        let (files, tally) = self.gather(shares).await?;
+        let draft = Draft::alone(table).on_conflict(plan.on_conflict);
+        let mut draft = Draft { start: Some(view.log_view().clone()), ..draft };
+        let others = draft.read_sources(sources).await?;
+        draft.add_edits(plan, files, tally).await?;
+        Ok((draft, others))
     }
 
     /// Creates a [reserved](crate::Lake::reserve_table) table, with these appends as its version 1.
