@@ -38,12 +38,30 @@ const SETTINGS: [(&str, &str); 8] = [
 const RETENTION: &str = "how long versions are kept is the table's option `retention`, as in \
                          ALTER TABLE t SET (retention = '400 days') in Ledgerline's SQL";
 /// How the names of other formats' settings begin, which promise what nothing here would do.
-const FOREIGN: [(&str, &str); 5] = [
+const FOREIGN: [(&str, &str); 9] = [
     ("history.expire.", RETENTION),
     ("delta.logRetentionDuration", RETENTION),
     ("delta.deletedFileRetentionDuration", RETENTION),
     ("delta.appendOnly", "no table refuses deletes and updates"),
-    ("encryption.key-id", "files are encrypted only by the bucket"),
+    ("delta.constraints.", "no table checks its rows by a condition"),
+    ("delta.isolationLevel", "set the option `isolation`, which is no property"),
+    ("delta.", "this is no Delta table"),
+    ("hoodie.", "this is no Hudi table"),
+    ("encryption.", "files are encrypted only by the bucket"),
+];
+/// Those of Delta's that only say how files are laid out, or ask for what every table does.
+const HINTS: [&str; 11] = [
+    "delta.autoOptimize.",
+    "delta.checkpointInterval",
+    "delta.checkpointPolicy",
+    "delta.checkpoint.",
+    "delta.columnMapping.",
+    "delta.dataSkipping",
+    "delta.enableChangeDataFeed",
+    "delta.enableDeletionVectors",
+    "delta.minReaderVersion",
+    "delta.minWriterVersion",
+    "delta.targetFileSize",
 ];
 /// What people add to a setting's name, as in `retention_days`.
 const ENDINGS: [&str; 8] = ["days", "hours", "minutes", "seconds", "ms", "period", "time", "level"];
@@ -91,7 +109,8 @@ pub fn is_foreign_setting(name: &str) -> bool {
 fn foreign_advice(name: &str) -> Option<&'static str> {
     let begins =
         |start: &str| name.get(..start.len()).is_some_and(|it| it.eq_ignore_ascii_case(start));
-    FOREIGN.iter().find(|(start, _)| begins(start)).map(|(_, advice)| *advice)
+    let found = FOREIGN.iter().find(|(start, _)| begins(start));
+    found.filter(|_| !HINTS.into_iter().any(begins)).map(|(_, advice)| *advice)
 }
 
 /// Refuses a setting's name, and a name that is close to a setting's or to a known property's.

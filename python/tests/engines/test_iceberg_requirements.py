@@ -142,6 +142,11 @@ def test_a_property_that_would_do_nothing_is_refused(catalog, tables):
         ("history.expire.max-ref-age-ms", "1", "retention"),
         ("retention", "400d", "retention"),
         ("encryption.key-id", "mine", "bucket"),
+        ("delta.constraints.positive", "kg > 0", "checks its rows"),
+        ("DELTA.CONSTRAINTS.positive", "kg > 0", "checks its rows"),
+        ("delta.isolationLevel", "Serializable", "`isolation`"),
+        ("delta.feature.invariants", "supported", "no Delta table"),
+        ("hoodie.datasource.write.recordkey.field", "id", "no Hudi table"),
         ("write.object-storage.path", "s3://elsewhere/", "catalog decides"),
         ("ledgerline.retention", "400d", "no effect"),
         ("ledgerline.blind-appends", "yes", "true or false"),
@@ -159,7 +164,15 @@ def test_a_property_that_would_do_nothing_is_refused(catalog, tables):
     assert (tables[0].version(), sorted(catalog.lake.tables())) == (1, ["bills", "rates"])
 
 
-@pytest.mark.parametrize("name", ["history.expire.max-snapshot-age-ms", "delta.appendOnly"])
+def test_a_hint_about_the_layout_of_files_is_stored(catalog):
+    hint = {"delta.autoOptimize.optimizeWrite": "true"}
+    catalog.pyiceberg().create_table("default.t", SCHEMA, properties=hint)
+    assert catalog.lake.table("t").settings().properties == hint
+
+
+@pytest.mark.parametrize(
+    "name", ["history.expire.max-snapshot-age-ms", "delta.appendOnly", "delta.constraints.small"]
+)
 def test_nor_can_a_native_writer_set_another_formats_setting(lake, name):
     with pytest.raises(ll.InvalidInputError, match="no effect"):
         lake.create_table("t", SCHEMA, properties={name: "1"})
