@@ -132,3 +132,40 @@ That is still two to three times the floor. The profile is flat: 35% is the kern
 An unsigned body with a CRC would save the SHA-256. It was not built, since a store that ignores the header would then check nothing. Proxies, HTTP/2 and options such as encryption still take the old way.
 
 `reqwest` cannot bound the connections that it opens, and a new handle opened 55 to 69. With our pool, 25 gets at once open 8. It also knows each upload's socket, so nothing searches the process's descriptors for it any more.
+
+## A store that others have filled
+
+A stress test had the store refuse a fixed share of requests, whatever the load. Above one in five, places were lost faster than they came back, and with half refused a process got about 5 answers a second.
+
+A handle cannot tell that from a store that it fills together with many others: in both, sending less does not lower the share. So no experiment can decide it, and I dropped the idea of learning the share, which would also ratchet up among many handles.
+What can be promised is a bound. A handle gives way down to two fifths of its former rate. Below that an answer brings back 1.5 places and not 0.25, so it sends at most what it sent before. A new or idle handle has no former rate, and gives way down to 128 answers a second.
+
+These are answers a second with half refused, in simulated time, on the first of six seeds.
+
+| Callers, and their pause | Before the trouble | With that rule, and a pause that halves while starved | **With that rule, and the two below** |
+|---|--:|--:|--:|
+| 1, none | 42 | 9 | 17 |
+| 1, 300 ms | 3.1 | 0.6 | 1.2 |
+| 32, none | 1,366 | 226 | 517 |
+| 300, 100 ms | 2,525 | 1,000 | 1,000 |
+
+- **No pause is longer than it takes to send no more than before.** The pause that halves went by the rate of answers, which is too noisy at one a second. 400 such handles then sent a full store 419 a second, where they had sent 413. Now they send 405.
+- **A request's pauses double only after its third 503.** With half refused, doubling from the first makes each further try as costly as all before it.
+- The test's case of one slow caller first ran for 55 s, in which chance refused 60% on one seed. It now runs for 175 s.
+
+Above three in five a process still nearly stops. To go on there, it would have to send more than before.
+
+## Forgotten connections and replaced keys
+
+A gateway that loses its state drops old connections in silence. Each copy of a request took another dead connection, and five copies left no room for a sixth, so a call took 30 s.
+
+| Option | |
+|---|---|
+| Every second copy opens a connection | Not built. A quiet handle would pay a handshake for each hedge |
+| TCP's own keep-alive, or its user timeout | Not built. A gateway that ends TCP itself acknowledges everything |
+| **A copy sent after 400 ms of silence doubts all connections that have carried no reply since** | A get takes 0.4 to 0.8 s, and the next requests meet no dead one. A busy handle has newer connections, and closes none |
+
+A relay's caller kept its dead session until keep-alives ended it after 10 to 15 s. It now closes a silent session when it gives the relay up, so the ping that recalls the relay opens a new one. With `via="relay"` the commit takes 0.9 s.
+To open a second connection beside every late ping would be quicker, but would add thousands of key agreements to a relay that is only behind. The connection for large calls has no pings, so it is not reused after a second's pause.
+
+Credentials were read again only by a timer. A refusal now wakes their thread. Readers are refused puts in ordinary use, so a token service is asked only if the store blames the keys themselves.

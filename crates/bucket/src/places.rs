@@ -2,7 +2,8 @@
 //!
 //! Each request holds a place. One that the store throttles takes its place with it, and places come
 //! back at a quarter of the rate at which the store answers. So a full store is asked for little more
-//! than it gives, whatever that is. The reasons are in journal/buckets.md.
+//! than it gives, whatever that is. But others may have filled it, and then sending less mends nothing.
+//! So a handle gives way only down to two fifths of its former rate. The reasons are in journal/buckets.md.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -27,6 +28,14 @@ const FAIR_SHARE: usize = 8;
 
 /// The places that come back for each answer.
 const REGAINED_BY_AN_ANSWER: f64 = 0.25;
+/// A handle is starved if it gets less than this share of the answers that it got before.
+const KEPT_SHARE: f64 = 0.4;
+/// So many places then come back for each, with which it sends no more than it did before.
+const REGAINED_IF_STARVED: f64 = 1.0 / KEPT_SHARE - 1.0;
+/// One that is new, or got fewer answers a second than this, has no former rate. It is starved under the second.
+const IDLE_RATE: f64 = 0.5;
+const KEPT_IF_NEW: f64 = 128.0;
+const NEW_FOR: f64 = 8.0;
 /// Those that come back each second in any case, to find out when an outage has ended.
 const REGAINED_BY_A_SECOND: f64 = 4.0;
 /// A throttled handle keeps so many free places, beyond those that it regains in a quarter of a second.
@@ -38,7 +47,10 @@ const CALM: Duration = Duration::from_millis(1200);
 const TICK: Duration = Duration::from_millis(20);
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
+const PAUSE_IF_STARVED: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// How much of its former rate, if unused, it may make up for at once.
+const BURST: Duration = Duration::from_millis(500);
 const PAUSE_FORGOTTEN: Duration = Duration::from_secs(10);
 /// If more keys than this are written too often at one time, the limit is the bucket's and not theirs.
 const HOT_KEYS: usize = 4;
@@ -70,6 +82,11 @@ struct State {
     grants: usize,
     /// Answers a second, as of the last of them.
     rate: (f64, Instant),
+    /// What they were when the store began to throttle, and the rate under which it is starved.
+    former_rate: f64,
+    kept_rate: f64,
+    /// When it would have sent all that it has since, at that former rate.
+    on_pace_at: Instant,
     last_throttled: Option<Instant>,
     /// When the store began to throttle, if it has answered nothing since.
     throttled_since: Option<Instant>,
@@ -110,6 +127,9 @@ impl Places {
             waiting: Default::default(),
             grants: 0,
             rate: (0.0, Instant::now()),
+            former_rate: 0.0,
+            kept_rate: 0.0,
+            on_pace_at: Instant::now(),
             last_throttled: None,
             throttled_since: None,
             pause: SHORTEST_PAUSE,
@@ -164,14 +184,18 @@ impl Places {
 
     /// How long a request that has been throttled first waits. It carries over from one request to the
     /// next, since a handle that sends one at a time has no other way to send less. A busy one has.
+    /// None waits for longer than it takes to send no more than before.
     pub fn pause(&self) -> Duration {
         let state = self.0.lock();
-        state.pause.div_f64(state.rate(Instant::now()).max(1.0)).max(SHORTEST_PAUSE)
+        let now = Instant::now();
+        let pause = state.pause.div_f64(state.rate(now).max(1.0)).max(SHORTEST_PAUSE);
+        pause.min(state.on_pace_at - now).max(PAUSE_IF_STARVED)
     }
 
     pub fn note_answer(&self) {
         let (now, state) = (Instant::now(), &mut *self.0.lock());
         state.rate = (state.rate(now) + 1.0 / MEMORY.as_secs_f64(), now);
+        state.note_sent(now);
         let pause = match state.throttled_since.take() {
             Some(since) => (now - since).max(state.pause) * 2,
             None => state.pause * 4 / 5,
@@ -185,9 +209,15 @@ impl Places {
         let (now, state) = (Instant::now(), &mut *self.0.lock());
         let kept = f64::from(state.in_use) + SPARE + state.regained_each_second(now) / 4.0;
         state.limit = (state.limit.min(kept) - 1.0).max(-RESERVE);
-        if state.last_throttled.replace(now).is_some_and(|last| now - last > PAUSE_FORGOTTEN) {
+        if state.last_throttled.replace(now).is_none_or(|last| now - last > PAUSE_FORGOTTEN) {
             (state.pause, state.throttled_since) = (SHORTEST_PAUSE, None);
+            (state.former_rate, state.on_pace_at) = (state.rate(now), now);
+            let is_new = state.opened < FIRST + NEW_FOR * OPENED_BY_AN_ANSWER;
+            let has_no_rate = is_new || state.former_rate < IDLE_RATE;
+            state.kept_rate =
+                if has_no_rate { KEPT_IF_NEW } else { state.former_rate * KEPT_SHARE };
         }
+        state.note_sent(now);
         state.throttled_since.get_or_insert(now);
         if state.regaining.as_ref().is_none_or(JoinHandle::is_finished) {
             state.regaining = Some(tokio::spawn(regain(Arc::downgrade(self))));
@@ -237,8 +267,16 @@ impl State {
         rate * (-(now - at).div_duration_f64(MEMORY)).exp()
     }
 
+    fn note_sent(&mut self, now: Instant) {
+        let interval = (1.0 / self.former_rate).min(LONGEST_PAUSE.as_secs_f64());
+        let from = self.on_pace_at.max(now.checked_sub(BURST).unwrap_or(now));
+        self.on_pace_at = (from + Duration::from_secs_f64(interval)).min(now + PAUSE_FORGOTTEN);
+    }
+
     fn regained_each_second(&self, now: Instant) -> f64 {
-        REGAINED_BY_A_SECOND + REGAINED_BY_AN_ANSWER * self.rate(now)
+        let rate = self.rate(now);
+        let each = if rate < self.kept_rate { REGAINED_IF_STARVED } else { REGAINED_BY_AN_ANSWER };
+        REGAINED_BY_A_SECOND + each * rate
     }
 
     fn has_room(&self, priority: Priority) -> bool {

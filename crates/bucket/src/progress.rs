@@ -37,6 +37,9 @@ pub struct Progress {
     wanted: Option<Weak<Shared>>,
     /// How long its sender waits for more bytes.
     pub patience: Duration,
+    /// Present if another copy has long had no answer, and says since when. A gateway may have
+    /// forgotten its connection, and with it any other that has carried no reply since.
+    pub doubts: Option<Instant>,
     state: Mutex<State>,
 }
 
@@ -58,15 +61,15 @@ enum Queue {
 }
 
 impl Progress {
-    fn new(wanted: Option<Weak<Shared>>, patience: Duration) -> Arc<Self> {
+    fn new(wanted: Option<Weak<Shared>>, patience: Duration, doubts: Option<Instant>) -> Arc<Self> {
         let (began, queue) = (Instant::now(), Queue::Never);
         let state = Mutex::new(State { began, queue, bytes: 0, moved: None, has_ended: false });
-        Arc::new(Self { wanted, patience, state })
+        Arc::new(Self { wanted, patience, doubts, state })
     }
 
     /// That of the copy which this task is sending.
     pub fn current() -> Arc<Self> {
-        CURRENT.try_with(Arc::clone).unwrap_or_else(|_| Self::new(None, Duration::ZERO))
+        CURRENT.try_with(Arc::clone).unwrap_or_else(|_| Self::new(None, Duration::ZERO, None))
     }
 
     /// Runs the copy.
@@ -143,12 +146,18 @@ impl Transfers {
     }
 
     /// For one more copy.
-    pub fn begin(&mut self) -> Arc<Progress> {
-        let progress = Progress::new(Some(Arc::downgrade(&self.wanted)), self.patience);
+    pub fn begin(&mut self, doubts: Option<Instant>) -> Arc<Progress> {
+        let progress = Progress::new(Some(Arc::downgrade(&self.wanted)), self.patience, doubts);
         let is_twin = self.copies.iter().any(|(copy, _)| !copy.state.lock().has_ended);
         self.wanted.has_twins.fetch_or(is_twin, Relaxed);
         self.copies.push((progress.clone(), 0));
         progress
+    }
+
+    /// When the oldest copy that is still under way was sent.
+    pub fn unanswered_since(&self) -> Option<Instant> {
+        let states = self.copies.iter().map(|(copy, _)| *copy.state.lock());
+        states.filter(|it| !it.has_ended && it.queue != Queue::Waiting).map(|it| it.began).min()
     }
 
     /// Until when a copy that is under way has waited for a place, if any has had to.

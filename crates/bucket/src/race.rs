@@ -18,10 +18,13 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
 /// A throttled request's pauses double up to this, unless its handle's are longer from the start.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// They begin to once it has been throttled more often than this.
+const BAD_LUCK: u32 = 3;
 /// A key that was written too often takes another write within a second.
 const KEY_PAUSE: Duration = Duration::from_millis(300);
 /// A request that has been throttled so often gives way: the store may be refusing its key alone.
 const GIVES_WAY_AFTER: u32 = 2;
+/// One more may go, if none of these has doubted its connection.
 const MOST_IN_FLIGHT: usize = 5;
 
 /// When to send the copies.
@@ -58,15 +61,16 @@ where
     F: Future<Output = Result<T, Failure>> + Send + 'static,
 {
     let (began, mut transfers) = (Instant::now(), Transfers::new(plan.deadline, plan.patience));
+    let mut has_doubted = false;
     let (mut schedule, mut failures) = (Schedule::new(&plan), Failures::default());
-    let send = |transfers: &mut Transfers, priority, is_retry| {
+    let send = |transfers: &mut Transfers, priority, is_retry, doubts| {
         let copy = Sending {
             places: plan.places.clone(),
             priority,
             key: plan.key,
             stuck: plan.stuck,
             gauge: plan.gauge.clone(),
-            progress: transfers.begin(),
+            progress: transfers.begin(doubts),
         };
         // Boxed because each future around it would hold it twice.
         let request = Box::pin(attempt());
@@ -75,12 +79,16 @@ where
     };
     let copies = if plan.copies > 1 && plan.places.can_spare_one() { plan.copies } else { 1 };
     let mut in_flight = FuturesUnordered::from_iter(
-        (0..copies).map(|_| send(&mut transfers, plan.priority, false)),
+        (0..copies).map(|_| send(&mut transfers, plan.priority, false, None)),
     );
     loop {
         let deadline = transfers.deadline();
-        let may_send = in_flight.len() < MOST_IN_FLIGHT;
-        let wake = if may_send { deadline.min(schedule.next) } else { deadline };
+        let doubt_from = transfers.unanswered_since().map(|since| since + plan.stuck / 2);
+        let next = match in_flight.len() < MOST_IN_FLIGHT {
+            true => Some(schedule.next),
+            false => doubt_from.filter(|_| !has_doubted).map(|time| time.max(schedule.next)),
+        };
+        let wake = next.map_or(deadline, |next| next.min(deadline));
         tokio::select! {
             biased;
             Some(finished) = in_flight.next() => match finished {
@@ -102,8 +110,13 @@ where
                 if transfers.deadline() <= Instant::now() {
                     return Err(failures.summary(in_flight.is_empty()));
                 }
-                if may_send && let Some(is_retry) = schedule.take_turn(env, &mut transfers) {
-                    in_flight.push(send(&mut transfers, schedule.priority(), is_retry));
+                if next.is_some_and(|next| next <= Instant::now())
+                    && let Some(is_retry) = schedule.take_turn(env, &mut transfers)
+                {
+                    let is_late = doubt_from.is_some_and(|time| time <= Instant::now());
+                    let doubts = transfers.unanswered_since().filter(|_| is_late);
+                    has_doubted |= is_late;
+                    in_flight.push(send(&mut transfers, schedule.priority(), is_retry, doubts));
                 }
             }
         }
@@ -161,7 +174,8 @@ impl<'a> Schedule<'a> {
 
     fn pause(&mut self, first: Duration) -> Duration {
         self.throttled += 1;
-        (first * (1 << (self.throttled - 1).min(8))).min(first.max(LONGEST_PAUSE))
+        let doublings = self.throttled.saturating_sub(BAD_LUCK).min(8);
+        (first * (1 << doublings)).min(first.max(LONGEST_PAUSE))
     }
 
     fn back_off(&mut self) -> Duration {

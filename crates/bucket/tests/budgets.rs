@@ -157,6 +157,36 @@ async fn a_store_that_throttles_a_few_requests_at_any_load_keeps_its_rate() {
     }
 }
 
+/// Callers that each wait for their last answer, and then for the pause.
+#[tokio::test(start_paused = true)]
+async fn one_that_throttles_half_at_any_load_leaves_a_third_of_the_rate_and_is_sent_no_more() {
+    let callers = [(1, 0), (1, 300), (4, 0), (4, 100), (32, 0), (32, 300), (300, 100)];
+    for (seed, (callers, pause_ms)) in SEEDS.flat_map(|seed| callers.map(|it| (seed, it))) {
+        let world = World::new(seed, Profile::S3);
+        let (objects, env) = (world.handle(), world.env.clone());
+        let is_throttled = move |now| now > 10.0 && env.random().is_multiple_of(2);
+        world.rule(move |now, _, _| is_throttled(now).then_some(Fault::Throttled));
+        // Chance moves the share that is refused, unless there are some hundreds of requests.
+        let end = if callers == 1 { 190 } else { 40 };
+        let call = async |caller: u32| {
+            while world.began.elapsed() < SECOND * end as u32 {
+                assert!(get(&objects, caller.to_string(), Hedging::Normal).await, "{seed}");
+                sleep(Duration::from_millis(pause_ms)).await;
+            }
+        };
+        join_all((0..callers).map(call)).await;
+        let [(before, _), (came, passed)] = [2..10, 15..end].map(|seconds| {
+            let (span, all) = (seconds.len() as f64, world.seconds.lock());
+            let sum = all[seconds].iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            (f64::from(sum.0) / span, f64::from(sum.1) / span)
+        });
+        let case =
+            format!("{seed}, {callers}, {pause_ms}: {before:.1}, then {passed:.1} of {came:.1}");
+        println!("{case}");
+        assert!(passed >= before / 3.0 && came <= before * 1.1, "{case}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_crowd_of_reads_is_not_sent_again_and_again_to_a_store_that_takes_few() {
     for seed in SEEDS {

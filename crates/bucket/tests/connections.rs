@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
-use ledgerline_bucket::{Bucket, open};
+use futures::future::{join_all, try_join_all};
+use ledgerline_bucket::{Bucket, Env, Hedging, Objects, Policy, open};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -21,6 +21,8 @@ const MISSING: &str =
 struct Server {
     opened: AtomicUsize,
     closed: AtomicUsize,
+    /// So many of the first connections get no more replies.
+    forgotten: AtomicUsize,
     heads: Mutex<Vec<String>>,
     /// Each reply waits here.
     barrier: Mutex<Option<Arc<Barrier>>>,
@@ -40,10 +42,10 @@ impl Server {
     }
 
     async fn serve(self: Arc<Self>, mut stream: BufReader<TcpStream>) {
-        self.opened.fetch_add(1, SeqCst);
+        let number = self.opened.fetch_add(1, SeqCst);
         let mut head = String::new();
         while stream.read_line(&mut head).await.is_ok_and(|length| length > 0) {
-            if head.ends_with("\r\n\r\n") {
+            if head.ends_with("\r\n\r\n") && number >= self.forgotten.load(SeqCst) {
                 let (is_last, barrier) = (head.contains("/last "), self.barrier.lock().clone());
                 self.heads.lock().push(std::mem::take(&mut head));
                 if let Some(barrier) = barrier {
@@ -108,6 +110,29 @@ async fn a_connection_that_the_store_has_closed_is_not_used() {
         server.await_open(0).await;
         sleep(Duration::from_millis(20)).await;
     }
+}
+
+#[tokio::test]
+async fn a_request_gets_past_all_the_connections_that_a_gateway_has_forgotten() {
+    let hedgings = [Hedging::Idle, Hedging::Normal, Hedging::Copies(5)];
+    let run = async |(hedging, is_proxied)| {
+        let (server, endpoint) = Server::start().await;
+        let bucket = s3(&endpoint, &[("proxy_url", &*endpoint)][..usize::from(is_proxied)]);
+        *server.barrier.lock() = Some(Barrier::new(50).into());
+        for _ in 0..21 {
+            get_together(&*bucket, 50, 1 << 20).await;
+        }
+        *server.barrier.lock() = None;
+        server.forgotten.store(server.opened.load(SeqCst), SeqCst);
+        let policy = Policy { patience: Duration::from_secs(10), ..Policy::default() };
+        let (objects, began) =
+            (Objects::new(bucket.clone(), Env::system(), policy), Instant::now());
+        assert!(objects.get("key", None, hedging).await.unwrap().is_none());
+        println!("{hedging:?}, proxied {is_proxied}: {:?}", began.elapsed());
+        // These have one copy each, so none of them may meet a forgotten connection.
+        get_together(&*bucket, 50, 1 << 20).await;
+    };
+    join_all(hedgings.into_iter().flat_map(|it| [(it, false), (it, true)]).map(run)).await;
 }
 
 #[tokio::test]

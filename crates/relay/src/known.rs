@@ -342,6 +342,7 @@ impl Relays {
         if is_suspect {
             known.suspects.insert(relay.clone(), Instant::now());
             known.contacts.get(relay).inspect(|contact| contact.is_suspect.notify_waiters());
+            self.network.doubt(relay);
             tracing::info!(relay = relay.address, "a relay stopped answering");
         } else {
             known.suspects.remove(relay);

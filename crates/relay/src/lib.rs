@@ -82,6 +82,9 @@ pub trait Network: Debug + Send + Sync + 'static {
         Some(Health { is_up, ..Health::default() })
     }
 
+    /// The relay has been given up. If it was silent, a gateway may only have forgotten the connections to it.
+    fn doubt(&self, _relay: &Member) {}
+
     /// What [`Relay::news`] says at `relay`, unless it cannot be asked. May hang for ever.
     async fn news(&self, relay: &Member, known: &News) -> Option<News> {
         let reply = self.call(relay, codec::encode(&Call::News(known.clone()))).await.ok()?;

@@ -4,6 +4,7 @@ import collections
 import hashlib
 import http.server
 import json
+import math
 import multiprocessing
 import os
 import re
@@ -31,14 +32,14 @@ class Aws:
         self.home, self.patch, self.url = home, patch, ""
         self.life, self.outage, self.ended = 3600, None, threading.Event()
         self.asked, self.expiries, self.signed = collections.Counter(), {}, []
-        self.calls = []
+        self.calls, self.refuses_all = [], False
 
     def reply(self, path, headers, body):
         self.calls.append(f"{path}\n{headers}\n{body}")
         if path.startswith("/b"):
             key, region = re.search(r"=([^/]*)/\d+/([^/]*)/", headers["authorization"]).groups()
             self.signed.append((key, region, headers["x-amz-security-token"]))
-            if time.time() > self.expiries.get(key, float("inf")):
+            if self.refuses_all or time.time() > self.expiries.get(key, float("inf")):
                 return 400, "<Error><Code>ExpiredToken</Code></Error>"
             if "list-type" in path:
                 return 200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
@@ -246,6 +247,28 @@ def test_credentials_are_renewed_with_no_request_to_ask_for_it(aws, source):
         aws.life = 3600
         wait_until(lambda: max(aws.expiries.values()) > time.time() + 60)
         wait_until(lambda: aws.key_of(lake) == max(aws.expiries, key=aws.expiries.get))
+
+
+@pytest.mark.parametrize("source", ["file", "container"])
+def test_credentials_that_the_store_refuses_are_read_again_within_the_same_call(aws, source):
+    aws.offer(source)
+    with aws.open() as lake:
+        assert aws.key_of(lake) == f"{source}-1"
+        if source == "file":
+            aws.write("credentials", f"[default]\n{keys_of('file-2')}")
+        aws.expiries[f"{source}-1"] = 0
+        assert aws.key_of(lake) != f"{source}-1"
+
+
+def test_a_token_service_is_asked_ever_less_often_if_its_keys_are_all_refused(aws):
+    aws.offer("container")
+    aws.refuses_all = True
+    began = time.monotonic()
+    with aws.open() as lake:
+        while time.monotonic() < began + 6:
+            with pytest.raises(ll.InvalidInputError):
+                lake.tables()
+    assert 2 <= aws.asked["container"] <= 4 + math.log2((time.monotonic() - began) * 4)
 
 
 @pytest.mark.parametrize("outage", [403, 500, "silence"])

@@ -68,6 +68,7 @@ pub fn build(
         _ if !url.has_host() => return Err(not_a_lake(url.as_str(), "it names no bucket")),
         "s3" | "s3a" => {
             let chosen = credentials::choose(options, then)?;
+            chosen.credentials.iter().for_each(|it| heard.tell(it.clone()));
             return s3(url, options, http(chosen.network.clone()), chosen);
         }
         "gs" => google(url, options, then, &http(Network::of(then, None)))?,
@@ -102,6 +103,7 @@ fn s3(
     chosen: Chosen,
 ) -> Result<Clients> {
     let Chosen { mut settings, credentials, hosts, .. } = chosen;
+    let credentials = credentials.map(|it| it as AwsCredentialProvider);
     let given = parse::<S3Key>(options)?.into_iter();
     let given = given.filter(|(key, value)| S3Key::ENDPOINTS.contains(key) && !value.is_empty());
     let listed = given.map(|(_, value)| value).next();

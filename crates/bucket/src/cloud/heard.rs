@@ -11,9 +11,11 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 
+use super::credentials::Renewed;
+
 /// What replies have told of the store. Clones share it.
 #[derive(Clone, Debug, Default)]
-pub struct Heard(Arc<Mutex<Told>>, Arc<OnceLock<String>>);
+pub struct Heard(Arc<Mutex<Told>>, Arc<OnceLock<String>>, Arc<OnceLock<Arc<Renewed>>>);
 
 #[derive(Debug, Default)]
 struct Told {
@@ -22,6 +24,11 @@ struct Told {
 }
 
 impl Heard {
+    /// From now on these credentials are told when the store refuses them.
+    pub fn tell(&self, credentials: Arc<Renewed>) {
+        self.2.get_or_init(|| credentials);
+    }
+
     /// The date on the last reply that had one.
     pub fn date(&self) -> Option<Time> {
         self.0.lock().date
@@ -54,6 +61,9 @@ impl HttpService for Listening<HttpClient> {
         let response = self.0.execute(request).await;
         if let Some(region) = response.as_ref().err().and_then(super::triage::region_of_refusal) {
             self.1.1.get_or_init(|| region.to_owned());
+        }
+        if let Some(blames_keys) = response.as_ref().err().and_then(super::triage::blames_keys) {
+            self.1.2.get().inspect(|credentials| credentials.note_refusal(blames_keys));
         }
         let headers = match &response {
             Ok(response) => Some(response.headers()),

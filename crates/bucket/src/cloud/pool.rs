@@ -111,6 +111,13 @@ impl Pool {
         }
     }
 
+    /// Closes those that have carried no reply since `time`, unless `origin` has a newer one to offer.
+    pub fn doubt(&self, origin: &Origin, time: Instant) {
+        if origin.idle.lock().last().is_some_and(|it| it.since < time) {
+            self.origins.lock().iter().for_each(|it| it.idle.lock().retain(|it| it.since >= time));
+        }
+    }
+
     /// Closes those that are old, closed at the other end, or too many. Says whether any is left.
     fn sweep(&self) -> bool {
         let (now, origins) = (Instant::now(), self.origins.lock().clone());

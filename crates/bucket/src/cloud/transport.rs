@@ -3,7 +3,7 @@
 //! No redirect is followed, since whatever it leads to is not the bucket that was asked.
 
 use std::error::Error;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use http::uri::Scheme;
 use http::{HeaderValue, Uri};
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest};
 use object_store::{ClientConfigKey as Key, ClientOptions};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::bodies::{UNWANTED, Upload};
@@ -60,7 +61,8 @@ pub struct Transport {
     /// For how long an idle connection is kept, and how many are.
     keeping: (Duration, usize),
     is_always_general: bool,
-    general: OnceLock<reqwest::Client>,
+    /// With when it was made, or last brought a reply.
+    general: Mutex<Option<(reqwest::Client, Instant)>>,
 }
 
 impl Transport {
@@ -85,10 +87,10 @@ impl Transport {
             allows_http: is_set(options, Key::AllowHttp)?,
             keeping: (span(Key::PoolIdleTimeout)?, most_idle),
             is_always_general,
-            general: OnceLock::new(),
+            general: Mutex::default(),
         };
         if is_always_general {
-            transport.general()?;
+            transport.general(None)?;
         }
         Ok(transport)
     }
@@ -131,11 +133,15 @@ impl Transport {
         request.headers_mut().entry(USER_AGENT).or_insert_with(|| self.agent.clone());
         let mut request = request.map(|body| Upload::new(body, progress.clone()));
         if self.is_always_general || origin.is_proxied {
-            return Box::pin(general::exchange(self.general()?, request, progress)).await;
+            let client = self.general(progress.doubts)?;
+            let reply = Box::pin(general::exchange(&client, request, progress)).await?;
+            self.general.lock().iter_mut().for_each(|(_, heard)| *heard = Instant::now());
+            return Ok(reply);
         }
         request.headers_mut().insert(HOST, origin.host.clone());
         let target = request.uri().path_and_query().filter(|target| *target != "/");
         *request.uri_mut() = target.cloned().map(Uri::from).unwrap_or_default();
+        progress.doubts.inspect(|since| self.pool.doubt(&origin, *since));
         let mut connection = match origin.take() {
             Some(connection) => connection,
             None => self.dialer.dial(&origin.uri).await?,
@@ -145,12 +151,14 @@ impl Transport {
         Ok(reply)
     }
 
-    fn general(&self) -> Fallible<&reqwest::Client> {
-        if let Some(client) = self.general.get() {
+    /// Its connections cannot be told apart, so one that is in doubt is replaced whole.
+    fn general(&self, doubts: Option<Instant>) -> Fallible<reqwest::Client> {
+        let known = self.general.lock().clone();
+        if let Some((client, _)) = known.filter(|(_, heard)| Some(*heard) >= doubts) {
             return Ok(client);
         }
         let client = general::client(&self.options, self.dialer.names.clone(), &self.network)?;
-        Ok(self.general.get_or_init(|| client))
+        Ok(self.general.lock().insert((client, Instant::now())).0.clone())
     }
 }
 

@@ -38,6 +38,14 @@ const ELSEWHERE: [&str; 4] = [
     "PermanentRedirect",
     "TemporaryRedirect",
 ];
+/// How S3 and its likes say that keys have ended, or been withdrawn.
+const BAD_KEYS: [&str; 5] = [
+    "ExpiredToken",
+    "InvalidAccessKeyId",
+    "InvalidToken",
+    "SignatureDoesNotMatch",
+    "TokenRefreshRequired",
+];
 /// Other errors that come with a 4xx status, although the same request may work next time.
 const PASSING: [&str; 5] =
     ["BadDigest", "IncompleteBody", "NoSuchUpload", "RequestTimeout", "XAmzContentSHA256Mismatch"];
@@ -174,6 +182,13 @@ pub fn headers_of_refusal(error: &HttpError) -> Option<&HeaderMap> {
 /// The region that a bucket is in, if the store refused a request because it was for another.
 pub fn region_of_refusal(error: &HttpError) -> Option<&str> {
     std::error::Error::source(error)?.downcast_ref::<BadReply>()?.region.as_deref()
+}
+
+/// If the store refused a request's sender, whether it blamed the keys and not their rights.
+pub fn blames_keys(error: &HttpError) -> Option<bool> {
+    let reply: &BadReply = std::error::Error::source(error)?.downcast_ref()?;
+    let blames = BAD_KEYS.contains(&reply.code.as_str());
+    (blames || matches!(reply.status.as_u16(), 401 | 403)).then_some(blames)
 }
 
 /// Whether the store said that there is no such key.

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::posts::Poster;
 use super::seal::{Identity, OVERHEAD, PublicKey};
 use super::session::Session;
-use super::{Endpoint, LARGEST_MESSAGE, ORDINARY_CALL, pass, unanswered, unsent};
+use super::{Endpoint, LARGE_IDLE, LARGEST_MESSAGE, ORDINARY_CALL, pass, unanswered, unsent};
 use crate::rights::OwnPermits;
 use crate::{Health, Member, Network, News, Unreachable};
 
@@ -124,7 +124,10 @@ impl Http {
         let key = (relay.public_key, bytes + OVERHEAD > ORDINARY_CALL);
         let mut sessions = self.sessions.lock();
         match sessions.get(&key) {
-            Some(it) if is_fit(it) && !it.is_closed() || it.was_rejected() => Some(it.clone()),
+            Some(it) if it.was_rejected() => Some(it.clone()),
+            Some(it) if is_fit(it) && !it.is_closed() && !(key.1 && it.is_idle_for(LARGE_IDLE)) => {
+                Some(it.clone())
+            }
             _ => {
                 sessions.retain(|_, it| !it.is_closed() || it.was_rejected());
                 Session::open(relay, caller).inspect(|it| drop(sessions.insert(key, it.clone())))
@@ -137,6 +140,21 @@ impl Http {
 impl Network for Http {
     async fn health(&self, relay: &Member) -> Option<Health> {
         codec::decode(&self.exchange(relay, Endpoint::Ping, &self.first, &[]).await.ok()??).ok()
+    }
+
+    fn doubt(&self, relay: &Member) {
+        let mut sessions = self.sessions.lock();
+        let [ordinary, large] = [false, true].map(|is_large| (relay.public_key, is_large));
+        match sessions.get(&ordinary).filter(|it| !it.was_rejected()) {
+            Some(session) if session.is_overdue() => {
+                [ordinary, large]
+                    .iter()
+                    .filter_map(|key| sessions.remove(key))
+                    .for_each(|it| it.close());
+            }
+            Some(_) => {}
+            None => self.poster.reconnect(),
+        }
     }
 
     async fn news(&self, relay: &Member, known: &News) -> Option<News> {

@@ -26,6 +26,8 @@ use crate::server::LARGEST_READERS_CALL;
 const LARGEST_MESSAGE: usize = 64 << 20;
 /// Larger calls have a connection and room of their own, so they never hold up ordinary commits.
 const ORDINARY_CALL: usize = 256 << 10;
+/// No ping shows whether that connection still works, so it is not used after a longer pause than this.
+const LARGE_IDLE: Duration = Duration::from_secs(1);
 /// How long a relay waits for the rest of a call that has begun to arrive.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 
 use ledgerline_format::Result;
 use object_store::ClientConfigKey;
-use object_store::aws::{AmazonS3ConfigKey as S3Key, AwsCredentialProvider};
+use object_store::aws::AmazonS3ConfigKey as S3Key;
 use parking_lot::Mutex;
 
 use super::amazon::Hosts;
@@ -20,7 +20,7 @@ use super::settings::{Key, check_followed, invalid, settings};
 use crate::Surroundings;
 use crate::open::switch;
 use profiles::Profiles;
-use renewal::Renewed;
+pub use renewal::Renewed;
 use services::Services;
 
 pub const REGION: &str = "us-east-1";
@@ -102,7 +102,7 @@ pub type Settings = Vec<(S3Key, String)>;
 pub struct Chosen {
     pub settings: Settings,
     /// None if `object_store` has all that it needs, as with keys.
-    pub credentials: Option<AwsCredentialProvider>,
+    pub credentials: Option<Arc<Renewed>>,
     pub hosts: Hosts,
     pub network: Network,
 }

@@ -12,6 +12,7 @@ use object_store::CredentialProvider;
 use object_store::aws::AwsCredential;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::{Env, Failure};
 
@@ -20,6 +21,8 @@ const SOONEST: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// For credentials that name no expiry, since another program may replace them in their file.
 const READ_AGAIN: Duration = Duration::from_secs(300);
+/// While the store refuses those, they are read this often. A token service is asked ever less often.
+const READ_IF_REFUSED: Duration = Duration::from_secs(1);
 /// For those that come expired. Our clock may be wrong, and EC2 extends its own during an outage.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(10);
 
@@ -31,6 +34,8 @@ pub struct Renewed {
     env: Env,
     known: watch::Sender<Known>,
     wake: Mutex<Option<SyncSender<()>>>,
+    /// When a refusal last had them read again, and how long until another may.
+    refused: Mutex<Option<(Instant, Duration)>>,
 }
 
 #[derive(Default)]
@@ -50,8 +55,27 @@ impl Known {
 
 impl Renewed {
     pub fn new(fetch: impl Fn() -> Result<Credentials, Failure> + Send + Sync + 'static) -> Self {
-        let (known, wake) = Default::default();
-        Self { fetch: Arc::new(fetch), env: Env::system(), known, wake }
+        let (known, wake, refused) = Default::default();
+        Self { fetch: Arc::new(fetch), env: Env::system(), known, wake, refused }
+    }
+
+    /// The store has refused a request, so the source may have other credentials by now.
+    ///
+    /// A reader is refused puts in ordinary use, which is no reason to ask a token service.
+    pub fn note_refusal(&self, blames_keys: bool) {
+        let longest = match self.known.borrow().credential {
+            Some((_, None)) => READ_IF_REFUSED,
+            Some(_) if blames_keys => LONGEST_PAUSE,
+            _ => return,
+        };
+        let mut refused = self.refused.lock();
+        let pause = match *refused {
+            Some((at, pause)) if at.elapsed() < pause => return,
+            Some((at, pause)) if at.elapsed() < longest * 2 => longest.min(pause * 2),
+            _ => SOONEST,
+        };
+        *refused = Some((Instant::now(), pause));
+        let _ = self.wake();
     }
 
     async fn await_fetch(&self) -> Result<Arc<AwsCredential>, Failure> {

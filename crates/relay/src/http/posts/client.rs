@@ -9,7 +9,7 @@ use reqwest::{Client, Response, redirect, retry};
 
 use super::OBEYS;
 use crate::http::seal::Identity;
-use crate::http::{Endpoint, LARGEST_MESSAGE, ORDINARY_CALL, unanswered, unsent};
+use crate::http::{Endpoint, LARGE_IDLE, LARGEST_MESSAGE, ORDINARY_CALL, unanswered, unsent};
 use crate::{Member, Unreachable};
 
 /// A connection with a call under way is checked this often, and dropped if it stays silent.
@@ -48,6 +48,11 @@ impl Poster {
         })
     }
 
+    /// Later posts go on new connections.
+    pub(in crate::http) fn reconnect(&self) {
+        self.0.lock().clear();
+    }
+
     fn client(&self, address: &str, bytes: usize) -> Result<Client, Unreachable> {
         let is_large = bytes > ORDINARY_CALL;
         let wire = Wire { is_secure: address.starts_with("https:"), is_large };
@@ -59,6 +64,7 @@ impl Poster {
         let builder = if wire.is_secure { builder } else { builder.tls_certs_only([]) };
         let builder =
             builder.http2_keep_alive_interval(KEEP_ALIVE).http2_keep_alive_timeout(KEEP_ALIVE);
+        let builder = if is_large { builder.pool_idle_timeout(LARGE_IDLE) } else { builder };
         // A failure to connect proves that a call was not sent only if there was no earlier try.
         let builder = builder.redirect(redirect::Policy::none()).retry(retry::never());
         let client = builder.no_proxy().build().map_err(failed)?;

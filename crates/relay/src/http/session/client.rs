@@ -28,6 +28,8 @@ const KEEP_ALIVE: Duration = Duration::from_secs(5);
 const IDLE_SPANS: u32 = 36;
 /// For this long after an address has hung up on a session, it gets posts.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
+/// A relay that lives has answered a ping by then.
+const OVERDUE: Duration = Duration::from_millis(50);
 /// A process with so many calls under way sends them in batches.
 const CROWD: usize = 128;
 
@@ -38,7 +40,7 @@ pub struct Session {
     /// Whose calls it carries.
     pub caller: PublicKey,
     shared: Arc<Shared>,
-    _task: AbortOnDropHandle<()>,
+    task: AbortOnDropHandle<()>,
 }
 
 struct Shared {
@@ -52,10 +54,9 @@ struct State {
     last_number: u64,
     waiting: BTreeMap<u64, oneshot::Sender<Answer>>,
     has_connected: bool,
-    /// Whether the relay has ever sent a frame.
-    has_spoken: bool,
-    /// Whether it has been called since its last.
-    is_owed: bool,
+    /// When it was first called after its last.
+    owed_since: Option<Instant>,
+    last_heard: Option<Instant>,
     /// How many spans of [`KEEP_ALIVE`] have ended since then, or since it was first called after that.
     silent_spans: u32,
     /// Whether it takes no new calls.
@@ -75,8 +76,8 @@ impl Session {
         let shared =
             Arc::new(Shared { exchange, outbox: Outbox::default(), state: Mutex::default() });
         let task = tokio::spawn(Connection(shared.clone()).run(address.to_owned()));
-        let (caller, _task) = (caller.public_key(), AbortOnDropHandle::new(task));
-        Some(Arc::new(Self { caller, shared, _task }))
+        let (caller, task) = (caller.public_key(), AbortOnDropHandle::new(task));
+        Some(Arc::new(Self { caller, shared, task }))
     }
 
     /// Whether its address has lately hung up on it without one sealed frame.
@@ -86,6 +87,21 @@ impl Session {
 
     pub fn is_closed(&self) -> bool {
         self.shared.state.lock().is_closed
+    }
+
+    /// Whether the relay has been called, and has sent nothing since for longer than it should.
+    pub fn is_overdue(&self) -> bool {
+        self.shared.state.lock().owed_since.is_some_and(|at| at.elapsed() > OVERDUE)
+    }
+
+    pub fn is_idle_for(&self, span: Duration) -> bool {
+        let state = self.shared.state.lock();
+        state.waiting.is_empty() && state.last_heard.is_some_and(|at| at.elapsed() > span)
+    }
+
+    /// Fails the calls under way.
+    pub fn close(&self) {
+        self.task.abort();
     }
 
     /// The answer of the relay itself.
@@ -114,9 +130,10 @@ impl Shared {
         if state.is_closed {
             return None;
         }
-        if !std::mem::replace(&mut state.is_owed, true) && state.waiting.is_empty() {
+        if state.owed_since.is_none() && state.waiting.is_empty() {
             state.silent_spans = 0;
         }
+        state.owed_since.get_or_insert_with(Instant::now);
         state.last_number += 1;
         state.waiting.insert(state.last_number, give);
         Some(Pending(self, state.last_number))
@@ -143,7 +160,7 @@ impl Connection {
         state.is_closed = true;
         // Silence is no reason to post: a relay that is behind would only get more work.
         state.rejected =
-            (has_hung_up && state.has_connected && !state.has_spoken).then(Instant::now);
+            (has_hung_up && state.has_connected && state.last_heard.is_none()).then(Instant::now);
         let error =
             Unreachable { reason: error.to_string(), may_have_arrived: state.has_connected };
         for waiting in std::mem::take(&mut state.waiting).into_values() {
@@ -173,7 +190,8 @@ impl Connection {
             }
             let message = header.open(&self.0.exchange, &mut from).await?;
             let mut state = self.0.state.lock();
-            (state.has_spoken, state.is_owed, state.silent_spans) = (true, false, 0);
+            (state.last_heard, state.owed_since) = (Some(Instant::now()), None);
+            state.silent_spans = 0;
             state.is_closed |= header.kind == Kind::Closing;
             let answer = match header.kind {
                 Kind::Answer => Ok(message),
@@ -195,7 +213,7 @@ impl Connection {
             let mut state = self.0.state.lock();
             state.silent_spans += 1;
             // The silence began at some time within the first span.
-            match (state.is_owed || !state.waiting.is_empty(), state.silent_spans) {
+            match (state.owed_since.is_some() || !state.waiting.is_empty(), state.silent_spans) {
                 (true, 2) => drop(self.0.send(Kind::KeepAlive, 0, &[])),
                 (true, 3..) | (false, IDLE_SPANS..) => return state.is_closed = true,
                 _ => {}
