@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Writer        gives a commit its request id, and settles its outcome whatever happens
-//!   │             commit.rs, send.rs, resolve.rs, transaction.rs, catch_up.rs
+//!   │             rebase.rs, commit.rs, send.rs, resolve.rs, transaction.rs, catch_up.rs
 //! Route         takes the request to a committer, here or in another process
 //!   │             route.rs, worker.rs
 //! Committer     does the I/O, and chooses when
@@ -31,6 +31,7 @@ mod load;
 pub mod machine;
 mod overdue;
 mod past;
+mod rebase;
 mod redo;
 mod resolve;
 mod route;
@@ -46,7 +47,8 @@ pub use commit::{Edit, MOST_LISTED_BYTES, Saved, explain};
 pub use committer::{Committer, Orders, Setback, Stance, Tactics, write_time};
 pub use inspect::Inspection;
 pub use machine::Notice;
-pub use redo::{Backlog, Redo};
+pub use rebase::{Rebase, Retry};
+pub use redo::Backlog;
 pub use route::{Delivery, Local, Route};
 pub use sent::Sent;
 pub use transaction::COORDINATION_TIMEOUT;

@@ -1,53 +1,21 @@
-//! Committing a write that can be brought up to date, so that streams cannot starve it (R18).
-//!
-//! Each *pass* makes up for the commits that came during the one before, so passes shrink. On a busy
-//! table they never reach nothing. For the last one the write takes the table's lock, which has
-//! other writers wait.
+//! What a *pass* needs (R18): the commits that a write has missed, and an edit that the next refuses.
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
-    Attached, Change, Commit, Error, Filter, Guard, LOCK_LEASE, Locking, NotRedone, Reach, Result,
-    RowId, TableId, Version,
+    Attached, Change, Commit, Filter, Guard, Reach, Result, RowId, TableId, Version,
 };
 use ledgerline_log::Target;
-use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Edit, Saved, Writer, explain};
+use crate::{Edit, Writer};
 
-/// A write gives up when it has been overtaken this many times.
-const MOST_ROUNDS: usize = 8;
-/// After a first pass that weighs no more than this, a commit has a good chance with no lock.
-const QUIET: u64 = 2;
-/// After a pass that weighs no more than this, the next takes little more than its round trips.
-const SHORT: u64 = 256;
 /// A commit weighs 1, and so do this many new rows.
 const ROWS_PER_WEIGHT: u64 = 4096;
 /// A pass holds its commits in memory, and leaves any more than this to the next.
 const MOST_COMMITS: u64 = 50_000;
 const SETS_AT_ONCE: usize = 32;
-/// However slow a pass is, its lock is renewed for no longer than this.
-const LONGEST_LOCK: Duration = Duration::from_secs(5);
-
-/// A write that can be brought up to date.
-pub trait Redo: Send {
-    /// The tables whose commits it can make up for, in the order of their ids.
-    fn tables(&self) -> Vec<TableId>;
-
-    /// Whether a pass could answer a conflict in the table with this name.
-    fn can_answer(&self, table: &str, reason: Reason) -> bool;
-
-    /// Makes up for the commits so far, and gives their [weight](Backlog::weight).
-    fn pass(&mut self) -> BoxFuture<'_, Result<u64>>;
-
-    /// Commits it as it is now. Its changes must name the lock, if it has one.
-    fn commit(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>>;
-}
 
 /// What a table has gained after some version.
 #[derive(Debug)]
@@ -98,96 +66,6 @@ impl Edit {
 }
 
 impl Writer {
-    /// Commits a write, with as many passes as that takes.
-    pub async fn commit_redoing(&self, write: &mut dyn Redo) -> Result<Saved> {
-        match write.commit(None).await {
-            Err(refusal) => self.redo_after(write, refusal).await,
-            saved => saved,
-        }
-    }
-
-    /// The same, for one that has just failed.
-    pub async fn redo_after(&self, write: &mut dyn Redo, mut error: Error) -> Result<Saved> {
-        let (mut first_lock, mut is_quiet) = (None::<Instant>, false);
-        for round in 0.. {
-            let Error::Conflict { table, reason, not_redone: None, .. } = &mut error else { break };
-            let can_answer = write.can_answer(table, *reason);
-            if *reason == Reason::NewRows {
-                *reason = Reason::SameKey;
-            }
-            if !can_answer {
-                break;
-            } else if round == MOST_ROUNDS {
-                return Err(error.not_redone(NotRedone::Overtaken));
-            } else if first_lock.is_some_and(|at| at.elapsed() >= self.options().timeout) {
-                return Err(Error::Unavailable(format!(
-                    "the write to {table:?} was not saved: it could not catch up with other \
-                     writers within the timeout; try again"
-                )));
-            }
-            // One that has only just made a short pass needs no other before the lock.
-            let (mut before, mut weight) =
-                (u64::MAX, if is_quiet { 0 } else { pass(write).await? });
-            is_quiet = round == 0 && weight <= QUIET;
-            while weight > SHORT && weight < before / 4 * 3 {
-                (before, weight) = (weight, pass(write).await?);
-            }
-            let result = match is_quiet {
-                true => write.commit(None).await,
-                false => {
-                    first_lock.get_or_insert_with(Instant::now);
-                    self.commit_locked(write).await
-                }
-            };
-            let Err(next) = result else { return result };
-            error = next;
-        }
-        Err(error)
-    }
-
-    /// Takes the locks of a write's tables, and then makes one pass and commits.
-    pub async fn commit_locked(&self, write: &mut dyn Redo) -> Result<Saved> {
-        let (id, tables) = (self.objects().env().random(), write.tables());
-        let finish = async {
-            for table in &tables {
-                let taken = self.record((*table).into(), Locking::Take.action(id)).await?;
-                taken.map_err(|refusal| explain(&table.to_string(), refusal))?;
-            }
-            let renew = async {
-                loop {
-                    sleep(LOCK_LEASE / 3).await;
-                    self.tell_all(&tables, Locking::Renew, id).await;
-                }
-            };
-            let renew = async {
-                let _: Result<(), _> = timeout(LONGEST_LOCK, renew).await;
-                std::future::pending().await
-            };
-            let last_pass = async {
-                let began = Instant::now();
-                pass(write).await?;
-                let result = write.commit(Some(id)).await;
-                tracing::debug!(held = ?began.elapsed(), is_saved = result.is_ok(), "had the lock");
-                result
-            };
-            tokio::select! {
-                biased;
-                result = last_pass => result,
-                never = renew => never,
-            }
-        };
-        let result = finish.await;
-        if !result.as_ref().is_ok_and(|saved| !saved.replayed) {
-            let _ = timeout(LOCK_LEASE, self.tell_all(&tables, Locking::Release, id)).await;
-        }
-        result
-    }
-
-    /// If this fails, the lock lapses.
-    async fn tell_all(&self, tables: &[TableId], how: Locking, id: u64) {
-        join_all(tables.iter().map(|table| self.record((*table).into(), how.action(id)))).await;
-    }
-
     /// Those commits of a table after `seen` whose changes are `wanted`.
     pub async fn backlog(
         &self,
@@ -219,10 +97,4 @@ impl Writer {
             .await?;
         Ok(backlog)
     }
-}
-
-async fn pass(write: &mut dyn Redo) -> Result<u64> {
-    let (began, weight) = (Instant::now(), write.pass().await?);
-    tracing::debug!(weight, took = ?began.elapsed(), "made a pass");
-    Ok(weight)
 }

@@ -1,36 +1,32 @@
-//! From drafts to a commit.
+//! The one way from drafts to a commit. [`Writer::commit_rebasing`] sends them until they are saved,
+//! and [`super::rebase`] answers their refusals.
 
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, join_all, try_join_all};
-use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
-use ledgerline_commit::{Edit, Saved};
-use ledgerline_data::Reader;
-use ledgerline_format::{
-    Attached, Basis, Bounds, ByKey, Change, DataFile, Filter, IdSet, KeySet, Location,
-};
+use ledgerline_commit::{Rebase, Retry, Saved, Writer};
+use ledgerline_format::Mark;
 
 use super::Draft;
-use super::partial::{Refilling, Tries};
+use super::grow::Growth;
+use super::partial::Tries;
 use super::premise::check_only_read;
-use super::redo::{alone, upserts, yielding};
-use super::rows::MOST_BOUNDS;
-use super::since::{catch_up_with_reads, commit_in_doubt};
-use crate::alter::is_out_of_date;
-use crate::stage::Stager;
-use crate::view::Overlay;
-use crate::{
-    Commit, CommitId, Error, LiveFile, Operation, Plan, Reason, Result, Table, TableView, invalid,
-    writers,
-};
-
-/// Each holds a file in memory.
-const REWRITES_AT_ONCE: usize = 4;
+use super::redo::Redone;
+use super::redo::alone::Redoing;
+use super::redo::yielding::Fixed;
+use super::since::commit_in_doubt;
+use crate::{Commit, CommitId, Error, NotRedone, Result, Table, TableId, invalid};
 
 /// Commits a write that stands alone.
 pub async fn commit_one(draft: Draft) -> Result<Commit> {
-    let saved = commit(vec![draft]).await?.pop();
+    commit_beside(draft, Vec::new()).await
+}
+
+/// The same, with the drafts of the tables that it has only read.
+pub async fn commit_beside(draft: Draft, mut sources: Vec<Draft>) -> Result<Commit> {
+    sources.insert(0, draft);
+    let saved = commit(sources).await?.pop();
     saved.map(|(_, commit)| commit).ok_or_else(|| invalid("there is nothing to commit"))
 }
 
@@ -45,287 +41,178 @@ pub fn commit(mut drafts: Vec<Draft>) -> BoxFuture<'static, Result<Vec<(Table, C
             }
         }
         drafts.retain(has_part);
-        let Some(written) = drafts.iter().position(|draft| draft.operation.is_some()) else {
+        if !drafts.iter().any(Draft::has_written) {
             // One table is read at one version, and so at one instant.
             if let [first, _, ..] = drafts.as_slice() {
                 let edits = drafts.iter().map(Draft::edit).try_collect()?;
                 first.table.lake.writer().validate_reads(edits).await?;
             }
             return Ok(Vec::new());
-        };
+        }
         drafts.iter().try_for_each(Draft::check_spared)?;
-        let writes = drafts.iter().filter(|draft| draft.operation.is_some()).count();
-        let alone = drafts[written].alone.take();
-        match alone.filter(|_| writes == 1 && drafts[written].offsets.is_none()) {
-            Some(it) => alone::commit(drafts.remove(written), it, drafts).await,
-            None if drafts.iter().any(Draft::grows) => Box::pin(super::grow::commit(drafts)).await,
-            None => commit_as_they_are(drafts).await,
-        }
+        let writer = drafts[0].table.lake.writer().clone();
+        let mut write = Write::new(writer.clone(), drafts).await?;
+        let saved = writer.commit_rebasing(&mut write).await?;
+        Ok(write.results(saved).await)
     })
 }
 
-/// How the next try at a commit is made.
-#[derive(PartialEq)]
-pub(super) enum Way {
-    Plain,
-    /// Its writer looks at the keys of new rows.
-    InDoubt,
-    /// It copies old values while other writers wait.
-    Locked,
-    /// After this refusal, it copies only the old values that have changed.
-    Redone(Error),
+/// The drafts of one commit, from its first try to its last.
+pub(super) struct Write {
+    pub writer: Writer,
+    /// Those that are sent as they were made.
+    pub drafts: Vec<Draft>,
+    /// Those that passes bring up to date.
+    pub redone: Vec<Redone>,
+    /// Present if it is a statement that stands alone: whether that is redone, or else why not.
+    pub statement: Option<Result<(), NotRedone>>,
+    /// Present if it adds or widens columns.
+    pub growth: Option<Growth>,
+    /// Once it yields, the new rows of the drafts that cannot.
+    pub fixed: Vec<Fixed>,
+    pub is_prepared: bool,
+    /// Whether its writer must look at the keys of new rows, since no committer could tell them.
+    pub is_in_doubt: bool,
+    /// What each draft took its table's properties to be, at the last try.
+    pub properties: Vec<Option<u64>>,
+    pub tries: Tries,
 }
 
-/// Commits drafts, of which the statements are not redone. At least one must have a write.
-pub(super) fn commit_as_they_are(
-    mut drafts: Vec<Draft>,
-) -> BoxFuture<'static, Result<Vec<(Table, Commit)>>> {
-    Box::pin(async move {
-        let (writer, mut tries) = (drafts[0].table.lake.writer().clone(), Tries::begin());
-        let prepared = try_join_all(drafts.iter_mut().map(Draft::prepare)).await;
-        if prepared.as_ref().is_err_and(is_out_of_date) {
-            join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
+impl Write {
+    async fn new(writer: Writer, mut drafts: Vec<Draft>) -> Result<Self> {
+        let only = drafts.iter().positions(Draft::has_written).exactly_one().ok();
+        let only = only.filter(|at| drafts[*at].offsets.is_none());
+        let alone = only.and_then(|at| Some((at, drafts[at].alone.take()?)));
+        let (mut redone, mut statement) = (Vec::new(), None);
+        if let Some((at, alone)) = alone {
+            statement = Some(drafts[at].ready_to_redo(&alone).map(|how| {
+                let work = Redoing::new(drafts.remove(at), how, alone.run);
+                redone.push(Redone::Statement(Box::new(work)));
+            }));
         }
-        prepared?;
-        for draft in &mut drafts {
-            draft.claim_appended().await?;
-        }
-        let mut way = Way::Plain;
-        loop {
-            let known = Vec::from_iter(drafts.iter().map(Draft::known_properties));
-            let result = match &way {
-                Way::Plain => {
-                    let edits =
-                        drafts.iter().zip(&known).map(|(it, known)| it.edit_knowing(*known));
-                    let edits = edits.try_collect()?;
-                    writer.commit(edits).await
-                }
-                Way::InDoubt => {
-                    let edits = drafts.iter().map(Draft::edit).try_collect()?;
-                    Box::pin(commit_in_doubt(&writer, &drafts, edits, &[])).await
-                }
-                Way::Locked => {
-                    Box::pin(writer.commit_locked(&mut Refilling(&writer, &mut drafts))).await
-                }
-                Way::Redone(refusal) => {
-                    match Box::pin(upserts::commit(&writer, &drafts, refusal.clone())).await {
-                        Ok(commits) => return Ok(commits),
-                        Err(error) => Err(error),
-                    }
-                }
-            };
-            let error = match result {
-                Ok(saved) => return Ok(results(drafts, saved).await),
-                Err(error) => error,
-            };
-            if is_out_of_date(&error) {
-                join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
-                // Properties say how rows are stored, and not what they mean.
-                if !drafts.iter().map(Draft::known_properties).eq(known) {
-                    continue;
-                }
-            }
-            let error = match Box::pin(catch_up_with_reads(&writer, &mut drafts, &error)).await {
-                Ok(true) => continue,
-                Ok(false) => error,
-                Err(other) => other,
-            };
-            match error {
-                Error::Conflict { reason: Reason::NewRows, .. } if way != Way::InDoubt => {
-                    way = Way::InDoubt;
-                }
-                _ if Tries::can_answer(&drafts, &error) => {
-                    way = Box::pin(tries.answer(&writer, &mut drafts, &way, &error)).await?;
-                }
-                _ if yielding::may_answer(&drafts, &error) => {
-                    return Box::pin(yielding::commit(drafts, error)).await;
-                }
-                _ if name_rows_exactly(&mut drafts, &error).await? => {}
-                _ => {
-                    return Err(drafts
-                        .iter()
-                        .find_map(|it| it.lacks_room(&error))
-                        .unwrap_or(error));
-                }
-            }
-        }
-    })
-}
-
-/// Has drafts say more exactly what they take away, if that may answer a refusal.
-pub(super) async fn name_rows_exactly(drafts: &mut [Draft], error: &Error) -> Result<bool> {
-    match error {
-        Error::Conflict { reason: Reason::SameFile, .. }
-            if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
-        {
-            drafts.iter_mut().for_each(Draft::keep_files);
-        }
-        // It may be only the bounds of the rows taken away that meet a change by key.
-        Error::Conflict { reason: Reason::SameKey, .. }
-            if drafts.iter().any(Draft::lacks_claims) =>
-        {
-            try_join_all(drafts.iter_mut().map(Draft::claim_taken)).await?;
-        }
-        _ => return Ok(false),
-    }
-    Ok(true)
-}
-
-/// What the caller is told of each saved draft that has a write.
-pub(super) async fn results(drafts: Vec<Draft>, saved: Saved) -> Vec<(Table, Commit)> {
-    let written = drafts.into_iter().zip(saved.marks).filter(|(d, _)| d.operation.is_some());
-    let commits = written.map(async |(draft, mark)| {
-        let id = CommitId::new(draft.table.id, saved.id.request);
-        let mut commit = Commit { replayed: saved.replayed, ..Commit::at(id, mark) };
-        if !saved.replayed {
-            commit.rows_added = draft.overlay.added.iter().map(|live| live.file.rows).sum();
-            commit.rows_removed = Some(draft.overlay.killed.len() + draft.removed_live.len());
-        }
-        if !draft.unread.is_empty() {
-            commit.rows_removed = None;
-            let keys = draft.unread.iter().map(|(keys, _)| keys.hashes().len() as u64).sum();
-            Box::pin(draft.table.share_resolving(mark.version, keys)).await;
-        }
-        if !saved.replayed {
-            draft.table.share_merging(mark.version, draft.overlay.added.len() as u64).await;
-        }
-        (draft.table, commit)
-    });
-    join_all(Vec::from_iter(commits)).await
-}
-
-impl Draft {
-    /// The draft's own rows have no ids yet to be killed by, so their files are written again.
-    pub(super) async fn drop_own_dead_rows(&mut self) -> Result<()> {
-        if self.overlay.killed.range_cardinality(Overlay::FIRST_ID..) == 0 {
-            return Ok(());
-        }
-        let (view, dead) = (self.peek().await?, Arc::new(self.overlay.killed.clone()));
-        let given = self.overlay.added.clone();
-        let files = Vec::from_iter(given.iter().map(|live| survivors(&view, live, &dead)));
-        let files = stream::iter(files).buffered(REWRITES_AT_ONCE).try_concat().await?;
-        let spent = given.iter().filter(|live| dead.range_cardinality(live.row_range()) > 0);
-        spent.for_each(|live| self.spend(live));
-        let overlay = Arc::make_mut(&mut self.overlay);
-        overlay.added.clear();
-        overlay.killed.remove_range(Overlay::FIRST_ID..);
-        self.add_files(files.into_iter());
-        Ok(())
-    }
-
-    /// Notes that one of its files is used up, and will not be committed.
-    pub(super) fn spend(&mut self, live: &LiveFile) {
-        if let Location::Own(name) = live.file.location {
-            self.spent.push(name);
-        }
-    }
-
-    /// A compaction has moved rows that an overwrite takes away. Their ids still find them.
-    fn keep_files(&mut self) {
-        let overlay = Arc::make_mut(&mut self.overlay);
-        overlay.removed.clear();
-        overlay.killed |= std::mem::take(&mut self.removed_live);
-        self.removed_dead.clear();
-    }
-
-    pub(super) fn edit(&self) -> Result<Edit> {
-        let read =
-            Some(self.reads.lock().clone()).filter(|reads| !reads.is_empty()).map(Filter::Or);
-        let seen = self.base.iter().map(|base| base.mark.version).chain(self.since);
-        let change =
-            self.change()?.map(|it| self.condition().into_iter().fold(it, Change::leaving_out));
-        Ok(Edit {
-            table: self.table.id,
-            name: self.table.name().to_owned(),
-            change: change.map(Arc::new),
-            basis: seen.chain(self.filled_at).min().map(|version| Basis {
-                version,
-                read,
-                seen: self.seen.clone(),
-            }),
+        Ok(Self {
+            growth: Growth::of(&drafts).await?,
+            writer,
+            drafts,
+            redone,
+            statement,
+            fixed: Vec::new(),
+            is_prepared: false,
+            is_in_doubt: false,
+            properties: Vec::new(),
+            tries: Tries::begin(),
         })
     }
 
-    fn change(&self) -> Result<Option<Change>> {
-        let Some(operation) = self.operation else { return Ok(None) };
-        self.token.iter().try_for_each(|token| writers::check_name(&token.name))?;
-        let spent = Vec::from_iter(self.spent.iter().copied().map(Location::Own));
-        if !self.overlay.added.iter().map(|live| &live.file.location).chain(&spent).all_unique() {
-            return Err(invalid("the same staged rows are given twice"));
+    /// Makes the files ready for a first try. It fails with a refusal that this try would be sure to get.
+    async fn prepare(&mut self) -> Result<()> {
+        (self.tries, self.is_in_doubt) = (Tries::begin(), false);
+        try_join_all(self.drafts.iter_mut().map(Draft::prepare)).await?;
+        for draft in &mut self.drafts {
+            draft.claim_appended().await?;
         }
-        let keys = KeySet::from_iter(self.keys.iter().copied());
-        let (by_key, taken) = self.by_key().unzip();
-        let claims_taken = self.claims_taken && !self.taken.is_empty();
-        // Of a write that does anything but append, the rows must all be claimed or listed.
-        let is_listed = operation == Operation::Append
-            || self.replaces.is_empty() && (by_key.is_some() || claims_taken);
-        // An insert claims all its keys, and an empty list says so.
-        let is_insert = operation == Operation::Append && !keys.is_empty();
-        let appended = self.appended.clone().filter(|it| is_insert || is_listed && !it.is_empty());
-        let guard = self.guard();
-        let keeping = self.keeping.clone().filter(|_| by_key.is_some());
-        let (copied, kept) = keeping.map(|it| (it.any, it.all)).unzip();
-        Ok(Some(Change {
-            operation,
-            add: self.overlay.added.iter().map(|live| live.file.clone()).collect(),
-            remove: IdSet::clone(&self.overlay.removed),
-            kill: packed(&self.overlay.killed),
-            retire: packed(&self.removed_dead),
-            keys: (!keys.is_empty()).then_some(Attached::Inline(keys)),
-            claims_taken,
-            omitted: by_key.as_ref().and_then(|_| self.omitted()),
-            searched: self.searched(),
-            by_key,
-            inserts: guard.clone().filter(|_| operation == Operation::Append).map(|it| it.keys),
-            guard,
-            copied: copied.filter(|_| self.may_fill_again()),
-            kept: kept.flatten(),
-            appended: appended.map(KeySet::from_iter),
-            spent: self.all_spent(),
-            taken: taken.unwrap_or_else(|| self.taken.clone()),
-            replaces: (!self.replaces.is_empty()).then(|| Filter::Or(self.replaces.clone())),
-            token: self.token.clone(),
-            by: self.table.lake.writer().options().author.clone(),
-            note: self.note.clone(),
-            offsets: self.offsets.clone().map(Arc::new),
-            definition: self.new_definition(),
-            premise: self.whole_premise(),
-            ..Change::default()
-        }))
+        self.is_prepared = true;
+        match self.redone.first() {
+            Some(Redone::Statement(work)) => {
+                Box::pin(work.sure_refusal()).await.map_or(Ok(()), Err)
+            }
+            _ => Ok(()),
+        }
     }
 
-    /// The keys whose old rows it has not looked for, and their bounds.
-    fn by_key(&self) -> Option<(ByKey, Vec<Bounds>)> {
-        let writes = self.unread.iter().filter(|(keys, _)| !keys.hashes().is_empty());
-        let revision = writes.clone().map(|(_, revision)| *revision).min()?;
-        let hashes = writes.clone().flat_map(|(keys, _)| keys.hashes()).copied().collect();
-        let bounds = Vec::from_iter(writes.map(|(keys, _)| keys.bounds().clone()));
-        Some((ByKey::new(hashes, revision), Bounds::at_most(MOST_BOUNDS, &bounds)))
+    async fn try_once(&mut self, lock: Option<u64>) -> Result<Saved> {
+        if !self.is_prepared {
+            self.prepare().await?;
+        }
+        self.properties = self.drafts.iter().map(Draft::known_properties).collect();
+        let mut edits = Vec::new();
+        for (draft, properties) in self.drafts.iter().zip(&self.properties) {
+            let edit = edits.push_mut(draft.edit_knowing(*properties)?);
+            if let Some(change) = edit.change.as_mut().filter(|_| draft.may_fill_again()) {
+                Arc::make_mut(change).lock = lock;
+            }
+        }
+        edits.extend(
+            try_join_all(Vec::from_iter(self.redone.iter().map(|it| it.edit(lock)))).await?,
+        );
+        match self.is_in_doubt || !self.fixed.is_empty() {
+            true => Box::pin(commit_in_doubt(&self.writer, &self.drafts, edits, &self.fixed)).await,
+            false => self.writer.commit(edits).await,
+        }
+    }
+
+    /// What the caller is told of each table that was written to.
+    async fn results(self, saved: Saved) -> Vec<(Table, Commit)> {
+        let made = self.drafts.iter().map(|draft| (draft, draft.counts()));
+        let all = made.chain(self.redone.iter().map(|it| (it.draft(), it.counts())));
+        let written = all.zip(&saved.marks).filter(|((draft, _), _)| draft.has_written());
+        let results = written.map(|((draft, counts), mark)| draft.result(&saved, *mark, counts));
+        join_all(Vec::from_iter(results)).await
     }
 }
 
-/// The files that hold what is left of one of a draft's own.
-async fn survivors(view: &TableView, live: &LiveFile, dead: &Arc<IdSet>) -> Result<Vec<DataFile>> {
-    match dead.range_cardinality(live.row_range()) {
-        0 => return Ok(vec![live.file.clone()]),
-        count if count == live.file.rows => return Ok(Vec::new()),
-        _ => {}
+impl Rebase for Write {
+    fn send(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>> {
+        Box::pin(self.try_once(lock))
     }
-    let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
-    let plan = Plan { files: vec![live.clone()], dead: dead.clone(), superseded: None };
-    let stager = Stager::new(view.table(), Some(view.shape().clone())).await?;
-    let (file, mut batches) = (&live.file, view.read(reader, plan));
-    let mut writer =
-        if file.enclosed().is_some() { stager } else { stager.uploading() }.writer()?;
-    while let Some(batch) = batches.try_next().await? {
-        writer.write_shaped(&batch).await?;
+
+    fn makes_passes_in(&self, table: &str) -> bool {
+        self.redone.iter().any(|it| it.draft().table.name() == table)
     }
-    let amends = file.amends;
-    Ok(writer.finish().await?.into_iter().map(|file| DataFile { amends, ..file }).collect())
+
+    fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
+        Box::pin(async move {
+            let copying = self.drafts.iter_mut().filter(|it| it.may_fill_again());
+            let copies = try_join_all(Vec::from_iter(copying.map(Draft::fill_from_latest)));
+            let passes = try_join_all(Vec::from_iter(self.redone.iter_mut().map(Redone::pass)));
+            Ok(futures::try_join!(copies, passes)?.1.into_iter().sum())
+        })
+    }
+
+    fn tables_to_lock(&self) -> Vec<TableId> {
+        let copying = self.drafts.iter().filter(|it| it.may_fill_again());
+        copying.chain(self.redone.iter().map(Redone::draft)).map(Draft::table_id).sorted().collect()
+    }
+
+    fn rebase(&mut self, error: Error) -> BoxFuture<'_, Result<Retry>> {
+        Box::pin(self.answer(error))
+    }
 }
 
-fn packed(ids: &IdSet) -> Option<Attached<IdSet>> {
-    let mut ids = ids.clone();
-    ids.optimize();
-    (!ids.is_empty()).then_some(Attached::Inline(ids))
+/// How many rows a commit wrote and took away, and how many keys it gave up.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Counts {
+    pub added: u64,
+    pub removed: u64,
+    pub keys_dropped: u64,
+}
+
+impl Draft {
+    pub(super) fn counts(&self) -> Counts {
+        Counts {
+            added: self.overlay.added.iter().map(|live| live.file.rows).sum(),
+            removed: self.overlay.killed.len() + self.removed_live.len(),
+            keys_dropped: 0,
+        }
+    }
+
+    /// Its saved commit, once its writer has done its share of any upkeep that is overdue.
+    async fn result(&self, saved: &Saved, mark: Mark, counts: Counts) -> (Table, Commit) {
+        let counts = if saved.replayed { Counts::default() } else { counts };
+        if !self.unread.is_empty() {
+            let keys = self.unread.iter().map(|(keys, _)| keys.hashes().len() as u64).sum();
+            Box::pin(self.table.share_resolving(mark.version, keys)).await;
+        }
+        if !saved.replayed {
+            self.table.share_merging(mark.version, self.overlay.added.len() as u64).await;
+        }
+        let commit = Commit {
+            replayed: saved.replayed,
+            rows_added: counts.added,
+            rows_removed: self.unread.is_empty().then_some(counts.removed),
+            keys_dropped: counts.keys_dropped,
+            ..Commit::at(CommitId::new(self.table.id, saved.id.request), mark)
+        };
+        (self.table.clone(), commit)
+    }
 }

@@ -16,34 +16,47 @@ use ledgerline_log::View;
 use tokio::time::Instant;
 
 use super::Draft;
-use super::commit::commit_as_they_are;
 use super::keyed::KeyedWrite;
 use super::omissions::loosened;
 use super::partial::Given;
-use crate::alter::is_out_of_date;
 use crate::grown::Grown;
 use crate::stage::Stager;
 use crate::view::Overlay;
-use crate::{Commit, Definition, Error, LiveFile, Plan, Reason, Result, Staged, Table, TableView};
+use crate::{Definition, Error, LiveFile, Plan, Reason, Result, Staged, TableView};
 
-/// Commits drafts, and again for as long as one loses the race to change its table's columns.
-pub(super) async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
-    let deadline = Instant::now() + drafts[0].table.lake.writer().options().timeout;
-    loop {
-        if let Some(draft) = drafts.iter().find(|it| it.may_split_a_name()) {
-            return Err(draft.redefined().await?);
-        }
-        let error = match commit_as_they_are(drafts.clone()).await {
-            Err(error) if is_out_of_date(&error) => error,
-            result => return result,
-        };
-        let growing = drafts.iter_mut().filter(|it| it.grows());
+/// The drafts of a commit as they were made, for as long as it may race others to change columns.
+pub(super) struct Growth {
+    drafts: Vec<Draft>,
+    deadline: Instant,
+}
+
+impl Growth {
+    /// None if no draft changes any.
+    pub async fn of(drafts: &[Draft]) -> Result<Option<Self>> {
+        let Some(first) = drafts.iter().find(|it| it.grows()) else { return Ok(None) };
+        let deadline = Instant::now() + first.table.lake.writer().options().timeout;
+        Box::pin(require_whole_names(drafts)).await?;
+        Ok(Some(Self { drafts: drafts.to_vec(), deadline }))
+    }
+
+    /// The drafts on top of their tables' latest definitions. None if none has been outrun.
+    pub async fn catch_up(&mut self) -> Result<Option<Vec<Draft>>> {
+        let growing = self.drafts.iter_mut().filter(|it| it.grows());
         if !try_join_all(Vec::from_iter(growing.map(Draft::catch_up))).await?.contains(&true) {
-            return Err(error);
+            return Ok(None);
         }
-        if Instant::now() > deadline {
+        if Instant::now() > self.deadline {
             return Err(Error::Unavailable("others keep changing these columns; try again".into()));
         }
+        require_whole_names(&self.drafts).await?;
+        Ok(Some(self.drafts.clone()))
+    }
+}
+
+async fn require_whole_names(drafts: &[Draft]) -> Result<()> {
+    match drafts.iter().find(|it| it.may_split_a_name()) {
+        Some(draft) => Err(draft.redefined().await?),
+        None => Ok(()),
     }
 }
 

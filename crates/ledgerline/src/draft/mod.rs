@@ -6,6 +6,7 @@
 mod commit;
 pub mod counts;
 mod cut;
+mod edit;
 mod fill;
 mod grow;
 mod hints;
@@ -14,6 +15,7 @@ mod offsets;
 pub mod omissions;
 mod partial;
 pub mod premise;
+mod rebase;
 pub mod redo;
 mod restage;
 mod rows;
@@ -29,7 +31,7 @@ use ledgerline_data::Keys;
 use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet, Premise, Seen};
 use ledgerline_log::View;
 
-pub use commit::{commit, commit_one};
+pub use commit::{commit, commit_beside, commit_one};
 pub use cut::SharedCut;
 pub use keyed::Keyed;
 pub(crate) use keyed::KeyedWrite;

@@ -9,21 +9,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, try_join_all};
-use futures::{FutureExt, TryFutureExt};
-use ledgerline_commit::{Redo, Saved, Writer};
+use futures::future::try_join_all;
+use ledgerline_commit::Writer;
 use ledgerline_data::Keys;
 use ledgerline_format::{DataFile, Field, LeftOut};
 use ledgerline_log::View;
 use tokio::time::Instant;
 
 use super::Draft;
-use super::commit::Way;
 use super::fill::{Filler, holds_any};
 use super::keyed::KeyedWrite;
 use super::omissions::Omissions;
 use super::redo::upserts;
-use crate::{Definition, Error, Operation, Reason, Result, TableId, Target};
+use crate::{Definition, Error, Operation, Reason, Result, Target};
 
 /// A lock holds up every other writer, so it is taken only by a write that has lost this often.
 const LOSSES_BEFORE_A_LOCK: u32 = 3;
@@ -176,8 +174,8 @@ impl Draft {
         self.drop_own_dead_rows().await
     }
 
-    /// Whether an error says that its condition was not met.
-    pub(super) fn has_unmet_condition(&self, error: &Error) -> bool {
+    /// Whether an error says that the fields which it leaves out may hold values.
+    pub(super) fn must_copy_values(&self, error: &Error) -> bool {
         let Error::Conflict { table, reason: Reason::ReadChanged, .. } = error else {
             return false;
         };
@@ -198,32 +196,14 @@ impl Draft {
     }
 }
 
-/// Drafts that copy their values again while other writers wait.
-pub(super) struct Refilling<'a>(pub &'a Writer, pub &'a mut [Draft]);
-
-impl Redo for Refilling<'_> {
-    fn tables(&self) -> Vec<TableId> {
-        self.1.iter().filter(|it| it.may_fill_again()).map(|draft| draft.table.id).collect()
-    }
-
-    fn can_answer(&self, _: &str, _: Reason) -> bool {
-        false
-    }
-
-    fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
-        let due = self.1.iter_mut().filter(|it| it.may_fill_again());
-        try_join_all(Vec::from_iter(due.map(Draft::fill_from_latest))).map_ok(|_| 0).boxed()
-    }
-
-    fn commit(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>> {
-        Box::pin(async move {
-            let mut edits = self.1.iter().map(Draft::edit).collect::<Result<Vec<_>>>()?;
-            for change in edits.iter_mut().filter_map(|edit| edit.change.as_mut()) {
-                Arc::make_mut(change).lock = lock;
-            }
-            self.0.commit(edits).await
-        })
-    }
+/// When the values are copied for the next try.
+pub(super) enum Refill {
+    /// They have been.
+    Done,
+    /// While other writers wait.
+    Locked,
+    /// In passes, each of which copies only those that have changed.
+    InPasses,
 }
 
 /// Paces the tries of one commit.
@@ -232,39 +212,33 @@ pub(super) struct Tries {
     last: Instant,
     losses: u32,
     was_redone: bool,
+    /// Whether its last answer was to make passes.
+    has_just_redone: bool,
 }
 
 impl Tries {
     pub fn begin() -> Self {
-        Self { first: Instant::now(), last: Instant::now(), losses: 0, was_redone: false }
+        let now = Instant::now();
+        Self { first: now, last: now, losses: 0, was_redone: false, has_just_redone: false }
     }
 
-    /// Whether reading the latest values would answer this refusal.
-    pub fn can_answer(drafts: &[Draft], error: &Error) -> bool {
-        // A conflict names its table, and after a rename two may have been opened by one name.
-        let is_meant = |it: &&Draft| matches!(error, Error::Conflict { table, .. } if table == it.table.name());
-        let can_answer = |it: &Draft| it.has_unmet_condition(error) || it.has_stale_values(error);
-        drafts.iter().any(can_answer) && drafts.iter().filter(is_meant).all(can_answer)
-    }
-
-    /// Reads them, unless the next try is to do so itself. Says how that is made.
+    /// Reads the latest values, unless the next try is to do so itself.
     pub async fn answer(
         &mut self,
         by: &Writer,
         drafts: &mut [Draft],
-        last: &Way,
         error: &Error,
-    ) -> Result<Way> {
+    ) -> Result<Refill> {
+        // What has stopped passes, as a restore does, would stop them again from the same version.
+        let is_fresh = !std::mem::take(&mut self.has_just_redone);
         if let Some(loser) = drafts.iter().find(|draft| draft.has_stale_values(error)) {
             let is_slow = self.last.elapsed() >= LONGEST_LOCKED_TRY;
             let is_over_rows =
                 matches!(error, Error::Conflict { reason, .. } if reason.is_over_rows());
-            // What has stopped passes, as a restore does, would stop them again from the same version.
-            let is_fresh = !matches!(last, Way::Redone(_));
             let has_time = !self.was_redone || self.first.elapsed() < by.options().timeout;
-            if is_slow && is_over_rows && is_fresh && has_time && upserts::can_commit(drafts) {
-                self.was_redone = true;
-                return Ok(Way::Redone(error.clone()));
+            if is_slow && is_over_rows && is_fresh && has_time && upserts::can_begin(drafts) {
+                (self.was_redone, self.has_just_redone) = (true, true);
+                return Ok(Refill::InPasses);
             }
             let left = by.options().timeout.saturating_sub(self.first.elapsed());
             if left.is_zero() {
@@ -277,14 +251,13 @@ impl Tries {
             self.losses += 1;
             if self.losses >= LOSSES_BEFORE_A_LOCK && !is_slow {
                 self.last = Instant::now();
-                return Ok(Way::Locked);
+                return Ok(Refill::Locked);
             }
             // A pause that grew would favour whoever has just won.
             by.objects().pause(left.min(self.last.elapsed() / 2)).await;
         }
         self.last = Instant::now();
-        let due =
-            drafts.iter_mut().filter(|it| it.has_unmet_condition(error) || it.may_fill_again());
-        try_join_all(Vec::from_iter(due.map(Draft::fill_from_latest))).await.map(|_| Way::Plain)
+        let due = drafts.iter_mut().filter(|it| it.must_copy_values(error) || it.may_fill_again());
+        try_join_all(Vec::from_iter(due.map(Draft::fill_from_latest))).await.map(|_| Refill::Done)
     }
 }

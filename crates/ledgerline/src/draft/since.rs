@@ -30,7 +30,7 @@ pub async fn commit_in_doubt(
 ) -> Result<Saved> {
     let versions = edits.iter().map(|edit| edit.basis.as_ref().map_or(0, |basis| basis.version));
     let looked = Vec::from_iter(versions.map(AtomicU64::new));
-    edits.iter_mut().for_each(pass_over_new_rows);
+    edits[..drafts.len()].iter_mut().for_each(pass_over_new_rows);
     let look = || {
         let looks = drafts.iter().zip(&looked).map(|(draft, from)| draft.look_at_new_rows(from));
         try_join(try_join_all(looks), try_join_all(ahead.iter().map(Fixed::look)))
@@ -46,30 +46,21 @@ pub async fn commit_in_doubt(
 
 /// A committer judges reads and keys from one version, so `since` can have a read refused for a
 /// commit that it saw. This checks the keys itself, and moves `since` up to the version read.
-///
-/// Says whether the error may have been such a refusal.
 pub async fn catch_up_with_reads(
     writer: &Writer,
-    drafts: &mut [Draft],
-    error: &Error,
-) -> Result<bool> {
-    let Error::Conflict { table, version, reason: Reason::ReadChanged, .. } = error else {
-        return Ok(false);
-    };
-    let mut has_moved = false;
-    for draft in drafts.iter_mut().filter(|it| it.table.name() == table) {
-        let read = draft.base.as_ref().map(|base| base.mark.version);
-        let Some((since, read)) = draft.since.zip(read) else { continue };
-        if since < *version && *version <= read {
-            let mut edit = draft.edit()?;
-            edit.basis.iter_mut().for_each(|basis| basis.read = None);
-            pass_over_new_rows(&mut edit);
-            writer.validate_reads(vec![edit]).await?;
-            draft.look_at_new_rows(&AtomicU64::new(since)).await?;
-            (draft.since, has_moved) = (Some(read), true);
-        }
+    drafts: Vec<&mut Draft>,
+    refusal: &Error,
+) -> Result<()> {
+    let Error::Conflict { version, .. } = refusal else { return Ok(()) };
+    for draft in drafts.into_iter().filter(|it| it.has_read_since(*version)) {
+        let mut edit = draft.edit()?;
+        edit.basis.iter_mut().for_each(|basis| basis.read = None);
+        pass_over_new_rows(&mut edit);
+        writer.validate_reads(vec![edit]).await?;
+        draft.look_at_new_rows(&AtomicU64::new(draft.since.unwrap_or_default())).await?;
+        draft.since = draft.base.as_ref().map(|base| base.mark.version);
     }
-    Ok(has_moved)
+    Ok(())
 }
 
 /// Leaves the keys of new rows for the draft to look at.
@@ -79,6 +70,12 @@ fn pass_over_new_rows(edit: &mut Edit) {
 }
 
 impl Draft {
+    /// Whether it has read this version, and its `since` is older.
+    pub(super) fn has_read_since(&self, version: Version) -> bool {
+        let read = self.base.as_ref().map(|base| base.mark.version);
+        self.since.zip(read).is_some_and(|(since, read)| since < version && version <= read)
+    }
+
     pub(super) fn guard(&self) -> Option<Guard> {
         self.since.or(self.filled_at)?;
         let writes = Vec::from_iter(self.by_key.iter().filter(|keys| !keys.hashes().is_empty()));

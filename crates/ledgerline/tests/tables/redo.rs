@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, join_all};
 use ledgerline::{Error, NotRedone, OnConflict, Reason, Version, Via};
-use ledgerline_commit::{Redo, Saved};
+use ledgerline_commit::{Rebase, Saved};
 use ledgerline_format::{LOCK_LEASE, Locking};
 use ledgerline_kit::{on_each_seed, simulate};
 use rand::rngs::SmallRng;
@@ -483,12 +483,12 @@ struct Slow {
     passes: u32,
 }
 
-impl Redo for Slow {
-    fn tables(&self) -> Vec<ledgerline_format::TableId> {
+impl Rebase for Slow {
+    fn tables_to_lock(&self) -> Vec<ledgerline_format::TableId> {
         Vec::new()
     }
 
-    fn can_answer(&self, _: &str, _: Reason) -> bool {
+    fn makes_passes_in(&self, _: &str) -> bool {
         true
     }
 
@@ -497,7 +497,7 @@ impl Redo for Slow {
         Box::pin(sleep(Duration::from_secs(20)).map(|()| Ok(10)))
     }
 
-    fn commit(&mut self, _: Option<u64>) -> BoxFuture<'_, ledgerline::Result<Saved>> {
+    fn send(&mut self, _: Option<u64>) -> BoxFuture<'_, ledgerline::Result<Saved>> {
         Box::pin(async { Err(Error::conflict("t", 1, Reason::SameKey)) })
     }
 }
@@ -506,7 +506,7 @@ impl Redo for Slow {
 async fn a_write_that_keeps_losing_its_lock_gives_up_after_the_timeout() {
     let table = Scene::new(1, Via::Direct, keyed()).await.table().await;
     let mut write = Slow { passes: 0 };
-    let error = table.lake().writer().commit_redoing(&mut write).await.unwrap_err();
+    let error = table.lake().writer().commit_rebasing(&mut write).await.unwrap_err();
     assert!(matches!(error, Error::Unavailable(_)), "{error}");
     assert_eq!(write.passes, 4, "the second locked pass ends 60 s after the first began");
 }

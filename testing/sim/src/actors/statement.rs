@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::BoxFuture;
-use ledgerline_commit::{Edit, Redo, Saved};
+use ledgerline_commit::{Edit, Rebase, Saved};
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::conflict::ahead::{Ahead, NewRows, Outline};
 use ledgerline_format::{
@@ -53,7 +53,7 @@ impl Client {
         if self.world.strikes(self.world.plan.dawdling) {
             sleep(self.world.fault_span()).await;
         }
-        self.writer.commit_redoing(&mut run).await.map(drop)
+        self.writer.commit_rebasing(&mut run).await.map(drop)
     }
 }
 
@@ -170,7 +170,7 @@ impl Run<'_> {
         Ok(backlog.weight)
     }
 
-    async fn send(&self, lock: Option<u64>) -> Result<Saved> {
+    async fn try_once(&self, lock: Option<u64>) -> Result<Saved> {
         let (client, Effects { killed, dropped, .. }) = (self.client, &self.effects);
         let mut draft = Planned::after(&self.base, Operation::Merge, None);
         let named =
@@ -206,13 +206,13 @@ impl Run<'_> {
     }
 }
 
-impl Redo for Run<'_> {
-    fn tables(&self) -> Vec<TableId> {
+impl Rebase for Run<'_> {
+    fn tables_to_lock(&self) -> Vec<TableId> {
         vec![self.base.table]
     }
 
-    fn can_answer(&self, _: &str, reason: Reason) -> bool {
-        reason.is_over_rows()
+    fn makes_passes_in(&self, _: &str) -> bool {
+        true
     }
 
     fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
@@ -224,7 +224,7 @@ impl Redo for Run<'_> {
         })
     }
 
-    fn commit(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>> {
-        Box::pin(self.send(lock))
+    fn send(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>> {
+        Box::pin(self.try_once(lock))
     }
 }

@@ -1,4 +1,4 @@
-//! The commit of a statement that stands alone, whose result must be that of running it on one snapshot.
+//! A statement that stands alone, whose result must be that of running it on one snapshot.
 //!
 //! While its sources stay as it read them, each pass moves that snapshot up to the table's latest
 //! version. Once one has changed, the statement keeps its last snapshot and stays ahead of the rest.
@@ -10,172 +10,135 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
-use futures::future::BoxFuture;
-use ledgerline_commit::{Backlog, Edit, Redo, Saved};
+use ledgerline_commit::{Backlog, Edit};
 use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Shape, key_hashes, row_ids};
 use ledgerline_format::conflict::ahead::Ahead;
 use ledgerline_format::{Attached, Bounds, Cause, Filter, KeySet, Missed, Reach};
 
 use super::{Revised, Trail};
-use crate::alter::is_out_of_date;
-use crate::draft::commit::{commit_as_they_are, results};
 use crate::draft::rows::{Editor, duplicate_key};
 use crate::draft::{CHUNK_BYTES, Draft};
 use crate::{
-    Alone, Commit, Error, Extent, Isolation, NotRedone, Operation, Reason, Result, Searched,
-    Statement, Table, TableId, TableView, Target, Version, invalid,
+    Alone, Error, Extent, Isolation, NotRedone, Operation, Reason, Result, Run, Searched,
+    Statement, TableView, Target, Version, invalid,
 };
 
 /// The claims of so many rows are too long for a segment.
 const LARGE_WRITE_ROWS: usize = 2048;
 const NEWEST_KEYS: usize = 64 << 10;
 
-/// Commits a statement's draft, and those of the tables that it has only read.
-pub async fn commit(
-    mut draft: Draft,
-    Alone { statement, run }: Alone,
-    sources: Vec<Draft>,
-) -> Result<Vec<(Table, Commit)>> {
-    let as_it_is = async |mut draft: Draft, sources: Vec<Draft>, why| {
-        draft.guard_inserted();
-        let drafts = [draft].into_iter().chain(sources).collect();
-        commit_as_they_are(drafts).await.map_err(|error| match error {
-            Error::Conflict { reason, .. } if reason.is_over_rows() => error.not_redone(why),
-            _ if is_out_of_date(&error) => error.not_redone(NotRedone::Rewritten),
-            error => error,
-        })
-    };
-    // A last run may miss a new column, unless it is a merge, which may take all that its source has.
-    if !run.is_last || draft.operation == Some(Operation::Merge) {
-        draft.depend_on_all_fields();
-    }
-    let has_room =
-        |trail: &Trail| trail.causes.is_some() && draft.overlay.killed.len() <= Trail::most_rows();
-    let trail = draft.trail.take().filter(has_room).ok_or(NotRedone::TooLarge);
-    let (statement, trail) = match statement.and_then(|statement| Ok((statement, trail?))) {
-        Ok(both) => both,
-        Err(why) => return as_it_is(draft, sources, why).await,
-    };
-    let inserts = statement.extent().inserts.clone();
-    // A value may have been rounded as it was stored.
-    let is_unforeseen = |cause: &Cause| matches!(cause, Cause::Key(key) if inserts.iter().all(|it| it.hashes().binary_search(key).is_err()));
-    if trail.causes.iter().flatten().any(is_unforeseen) {
-        return as_it_is(draft, sources, NotRedone::InsertsWithoutKey).await;
-    }
-    draft.inserted = Vec::from_iter(inserts);
-    let (table, writer) = (draft.table.clone(), draft.table.lake.writer().clone());
-    let first = Some((draft, trail));
-    let mut work = Redoing { statement, table, sources, first, revised: None, ahead: None };
-    work.claim_its_keys();
-    let result = match work.sure_refusal().await {
-        Some(refusal) => writer.redo_after(&mut work, refusal).await,
-        None => writer.commit_redoing(&mut work).await,
-    };
-    if let Some(Revised { effects, .. }) = &work.revised {
-        run.rows.store(effects.killed.len() + effects.inserted().len() as u64, Relaxed);
-    }
-    match result {
-        Ok(saved) => Ok(work.results(saved).await),
-        Err(Error::Conflict { not_redone: Some(why @ NotRedone::SetsKey), .. }) => {
-            let draft = work.revised.ok_or_else(never_begun)?.into_draft().await?;
-            as_it_is(draft, work.sources, why).await
+impl Draft {
+    /// Gives what the passes of its statement need. If there can be none it says why, and is ready to
+    /// be judged as any other draft is.
+    pub(in crate::draft) fn ready_to_redo(
+        &mut self,
+        Alone { statement, run }: &Alone,
+    ) -> Result<(Arc<dyn Statement>, Trail), NotRedone> {
+        // A last run may miss a new column, unless it is a merge, which may take all that its source has.
+        if !run.is_last || self.operation == Some(Operation::Merge) {
+            self.depend_on_all_fields();
         }
-        Err(error) if is_out_of_date(&error) => Err(error.not_redone(NotRedone::Rewritten)),
-        Err(error) => Err(error),
-    }
-}
-
-fn never_begun() -> Error {
-    invalid("the statement has not been run")
-}
-
-struct Redoing {
-    statement: Arc<dyn Statement>,
-    table: Table,
-    sources: Vec<Draft>,
-    /// The draft as it was made, until the first pass. Most statements never need one.
-    first: Option<(Draft, Trail)>,
-    revised: Option<Revised>,
-    /// Present once a source has changed.
-    ahead: Option<Ahead>,
-}
-
-impl Redo for Redoing {
-    fn tables(&self) -> Vec<TableId> {
-        vec![self.table.id]
-    }
-
-    fn can_answer(&self, table: &str, reason: Reason) -> bool {
-        table == self.table.name() && reason.is_over_rows()
-    }
-
-    fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
-        Box::pin(async move {
-            let statement = &*self.statement;
-            if let Some((draft, trail)) = self.first.take() {
-                self.revised = Some(Revised::begin(draft, trail).await?);
+        let has_room = |trail: &Trail| {
+            trail.causes.is_some() && self.overlay.killed.len() <= Trail::most_rows()
+        };
+        let trail = self.trail.take().filter(has_room).ok_or(NotRedone::TooLarge);
+        let both = statement.clone().and_then(|statement| Ok((statement, trail?)));
+        let both = both.and_then(|(statement, trail)| {
+            let inserts = &statement.extent().inserts;
+            let may_insert = |key| inserts.iter().any(|it| it.hashes().binary_search(key).is_ok());
+            // A value may have been rounded as it was stored.
+            let mut causes = trail.causes.iter().flatten();
+            match causes.any(|cause| matches!(cause, Cause::Key(key) if !may_insert(key))) {
+                true => Err(NotRedone::InsertsWithoutKey),
+                false => Ok((statement, trail)),
             }
-            let revised = self.revised.as_mut().ok_or_else(never_begun)?;
-            let ahead = match &mut self.ahead {
-                Some(ahead) => ahead,
-                None => match revised.redo(statement).await? {
-                    Some(weight) => return Ok(weight),
-                    None => self.ahead.insert(revised.ahead_of_the_rest()?),
-                },
-            };
-            let passed = async {
-                let backlog = revised.all_missed().await?;
-                revised.stay_ahead(ahead, &backlog).await.map(|()| backlog.weight)
-            };
-            passed.await.map_err(|error| error.not_redone(NotRedone::SourceChanged))
-        })
+        });
+        both.inspect_err(|_| self.guard_inserted())
     }
+}
 
-    fn commit(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>> {
-        Box::pin(async move {
-            let extent = self.statement.extent();
-            let own = match (&self.first, &self.revised) {
-                (_, Some(revised)) => {
-                    let depend = |edit: &mut Edit| {
-                        edit.depend_on(reach_of(extent, &revised.base));
-                        if self.ahead.is_some() {
-                            edit.depend_on_all();
-                        }
-                    };
-                    revised.edit(lock, depend).await?
-                }
-                (first, None) => {
-                    let (draft, _) = first.as_ref().ok_or_else(never_begun)?;
-                    let mut edit: Edit = draft.edit()?;
-                    edit.depend_on(reach_of(extent, &draft.peek().await?));
-                    edit
-                }
-            };
-            let edits = [Ok(own)].into_iter().chain(self.sources.iter().map(Draft::edit));
-            self.table.lake.writer().commit(edits.collect::<Result<_>>()?).await
-        })
-    }
+pub struct Redoing {
+    statement: Arc<dyn Statement>,
+    run: Run,
+    /// The draft as it was made.
+    made: Draft,
+    /// Present until the first pass. Most statements never need one.
+    trail: Option<Trail>,
+    pub(super) revised: Option<Revised>,
+    /// Present once a source has changed.
+    pub(super) ahead: Option<Ahead>,
 }
 
 impl Redoing {
-    /// A write of a key that it looked for must conflict with it, whether or not it found a row.
-    fn claim_its_keys(&mut self) {
-        let Extent { only, inserts, .. } = self.statement.extent();
-        let Some((draft, trail)) = &mut self.first else { return };
+    pub(in crate::draft) fn new(
+        mut made: Draft,
+        (statement, mut trail): (Arc<dyn Statement>, Trail),
+        run: Run,
+    ) -> Self {
+        let Extent { only, inserts, .. } = statement.extent();
+        made.inserted = Vec::from_iter(inserts.clone());
+        // A write of a key that it looked for must conflict with it, whether or not it found a row.
         if let Some(keys) = only.as_ref().or(inserts.as_ref()) {
             let claims = || keys.hashes().iter().copied().map(KeySet::claim);
             trail.named.extend(claims());
-            draft.keys.extend(claims());
-            draft.claims_taken |= only.is_some();
+            made.keys.extend(claims());
+            made.claims_taken |= only.is_some();
         }
+        Self { statement, run, made, trail: Some(trail), revised: None, ahead: None }
+    }
+
+    pub(super) fn draft(&self) -> &Draft {
+        self.revised.as_ref().map_or(&self.made, |it| &it.draft)
+    }
+
+    /// What it has come to, for a commit that is judged as any other draft's is.
+    pub async fn into_draft(self) -> Result<Draft> {
+        let mut draft = match self.revised {
+            Some(revised) => revised.into_draft().await?,
+            None => self.made,
+        };
+        draft.guard_inserted();
+        Ok(draft)
+    }
+
+    pub(super) async fn pass(&mut self) -> Result<u64> {
+        let revised = match &mut self.revised {
+            Some(revised) => revised,
+            None => {
+                let (emptied, trail) = (self.made.emptied(), self.trail.take());
+                let made = std::mem::replace(&mut self.made, emptied);
+                let trail = trail.ok_or_else(never_begun)?;
+                self.revised.insert(Revised::begin(made, trail).await?)
+            }
+        };
+        let weight = revised.pass(&*self.statement, &mut self.ahead).await;
+        let effects = &revised.effects;
+        self.run.rows.store(effects.killed.len() + effects.inserted().len() as u64, Relaxed);
+        weight
+    }
+
+    pub(super) async fn edit(&self, lock: Option<u64>) -> Result<Edit> {
+        let extent = self.statement.extent();
+        let Some(revised) = &self.revised else {
+            let mut edit = self.made.edit()?;
+            edit.depend_on(reach_of(extent, &self.made.peek().await?));
+            return Ok(edit);
+        };
+        let depend = |edit: &mut Edit| {
+            edit.depend_on(reach_of(extent, &revised.base));
+            if self.ahead.is_some() {
+                edit.depend_on_all();
+            }
+        };
+        revised.edit(lock, depend).await
     }
 
     /// A large write uploads its sets with each try at a commit, and its committer fetches them to
     /// refuse it. So it first looks whether one of the newest changes by key has taken a row of its.
-    async fn sure_refusal(&self) -> Option<Error> {
-        let (draft, trail) =
-            self.first.as_ref().filter(|it| it.1.taken.len() >= LARGE_WRITE_ROWS)?;
-        let (seen, latest) = (draft.base.as_ref()?.mark.version, self.table.view(Target::Latest));
+    pub async fn sure_refusal(&self) -> Option<Error> {
+        let (trail, table) = (self.trail.as_ref()?, &self.made.table);
+        let base = self.made.base.as_ref().filter(|_| trail.taken.len() >= LARGE_WRITE_ROWS)?;
+        let (seen, latest) = (base.mark.version, table.view(Target::Latest));
         let latest = latest.await.ok()?;
         let missed = latest.log_view().tail.iter().rev().take_while(|it| it.mark.version > seen);
         let keys = missed.filter_map(|commit| {
@@ -184,19 +147,12 @@ impl Redoing {
         });
         let keys = BTreeMap::from_iter(keys.flatten().take(NEWEST_KEYS));
         let version = trail.taken.iter().find_map(|(key, _)| keys.get(key))?;
-        Some(Error::conflict(self.table.name(), *version, Reason::SameKey))
+        Some(Error::conflict(table.name(), *version, Reason::SameKey))
     }
+}
 
-    async fn results(self, saved: Saved) -> Vec<(Table, Commit)> {
-        let draft = self.first.map(|(draft, _)| draft);
-        let draft = draft.or_else(|| Some(self.revised.as_ref()?.draft.clone()));
-        let mut commits = results(Vec::from_iter(draft), saved).await;
-        self.revised.iter().zip(&mut commits).for_each(|(it, (_, commit))| it.count(commit));
-        for (ahead, (_, commit)) in self.ahead.iter().zip(&mut commits) {
-            commit.keys_dropped = if commit.replayed { 0 } else { ahead.dropped };
-        }
-        commits
-    }
+fn never_begun() -> Error {
+    invalid("the statement has not been run")
 }
 
 fn reach_of<'a>(extent: &'a Extent, base: &'a TableView) -> Reach<'a> {
@@ -256,6 +212,22 @@ pub(super) fn rows_where(
 }
 
 impl Revised {
+    /// Redoes a statement while its sources stand, and from then on keeps it `ahead`.
+    async fn pass(&mut self, statement: &dyn Statement, ahead: &mut Option<Ahead>) -> Result<u64> {
+        let ahead = match ahead {
+            Some(ahead) => ahead,
+            None => match self.redo(statement).await? {
+                Some(weight) => return Ok(weight),
+                None => ahead.insert(self.ahead_of_the_rest()?),
+            },
+        };
+        let passed = async {
+            let backlog = self.all_missed().await?;
+            self.stay_ahead(ahead, &backlog).await.map(|()| backlog.weight)
+        };
+        passed.await.map_err(|error| error.not_redone(NotRedone::SourceChanged))
+    }
+
     /// What a statement needs to stay ahead. A serializable table lets none, since another write may
     /// have read it in between.
     fn ahead_of_the_rest(&self) -> Result<Ahead> {

@@ -12,6 +12,7 @@ pub mod yielding;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use ledgerline_commit::{Backlog, Edit};
 use ledgerline_data::memory::Allowance;
 use ledgerline_data::{ROW_ID_COLUMN, Reader, key_hashes, row_ids};
@@ -19,13 +20,67 @@ use ledgerline_format::{Attached, Cause, Change, Effects, Filter, IdSet, KeySet,
 use ledgerline_manifest::{attach_file, attach_more, detach_large_sets};
 
 use super::Draft;
+use super::commit::Counts;
 use crate::view::Overlay;
-use crate::{Commit, Error, NotRedone, Plan, Reason, Result, TableView, Target, Version, invalid};
+use crate::{Error, NotRedone, Plan, Reason, Result, TableView, Target, Version, invalid};
 
 /// More claims than this are uploaded once, ahead of the passes, and not with each try at a commit.
 const MANY_CLAIMS: usize = 256 << 10;
 /// A draft follows one row for every so many bytes that its process may have.
 const MEMORY_PER_ROW: u64 = 1024;
+
+/// The writes to one table, as passes bring them up to date.
+pub(super) enum Redone {
+    Statement(Box<alone::Redoing>),
+    Upsert(Box<upserts::Upsert>),
+    Yielding(Box<yielding::Giving>),
+}
+
+impl Redone {
+    /// It has every file that was written.
+    pub fn draft(&self) -> &Draft {
+        match self {
+            Self::Statement(it) => it.draft(),
+            Self::Upsert(it) => &it.revised.draft,
+            Self::Yielding(it) => &it.revised.draft,
+        }
+    }
+
+    /// Upserts as they were before their passes.
+    pub fn into_upserts(self) -> Option<Draft> {
+        if let Self::Upsert(it) = self { Some(it.given) } else { None }
+    }
+
+    pub fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
+        match self {
+            Self::Statement(it) => Box::pin(it.pass()),
+            Self::Upsert(it) => Box::pin(it.pass()),
+            Self::Yielding(it) => Box::pin(it.pass()),
+        }
+    }
+
+    pub fn edit(&self, lock: Option<u64>) -> BoxFuture<'_, Result<Edit>> {
+        match self {
+            Self::Statement(it) => Box::pin(it.edit(lock)),
+            Self::Upsert(it) => Box::pin(it.edit(lock)),
+            Self::Yielding(it) => Box::pin(it.edit(lock)),
+        }
+    }
+
+    pub fn counts(&self) -> Counts {
+        let (revised, ahead) = match self {
+            Self::Statement(it) => (it.revised.as_ref(), it.ahead.as_ref()),
+            Self::Upsert(it) => (Some(&it.revised), None),
+            Self::Yielding(it) => (Some(&it.revised), Some(&it.ahead)),
+        };
+        let made = self.draft().counts();
+        revised.map_or(made, |Revised { effects, .. }| Counts {
+            added: made.added - effects.dropped.len(),
+            removed: effects.killed.len(),
+            keys_dropped: ahead.map_or(0, |it| it.dropped),
+        })
+    }
+}
 
 /// What a draft notes as it is made, in case some of it must be taken back.
 #[derive(Clone, Debug)]
@@ -185,15 +240,6 @@ impl Revised {
             attach_more(objects, table, stored, more)
         )?;
         Ok(Change { keys: Some(keys), ..change })
-    }
-
-    /// What its caller is told of the rows.
-    fn count(&self, commit: &mut Commit) {
-        if !commit.replayed {
-            let written: u64 = self.draft.overlay.added.iter().map(|live| live.file.rows).sum();
-            commit.rows_added = written - self.effects.dropped.len();
-            commit.rows_removed = Some(self.effects.killed.len());
-        }
     }
 }
 

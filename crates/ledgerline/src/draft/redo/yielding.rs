@@ -1,4 +1,4 @@
-//! The commit of a transaction that drops its changes to the keys of blind changes that it missed.
+//! A transaction that drops its changes to the keys of blind changes that it missed.
 //!
 //! Once it yields, it has one place in the order: it stays ahead of every commit since the snapshot
 //! that it read, in every table that it writes.
@@ -8,19 +8,16 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use futures::future::{BoxFuture, try_join_all};
-use itertools::Itertools;
-use ledgerline_commit::{Edit, Redo, Saved};
+use futures::future::try_join_all;
+use ledgerline_commit::Edit;
 use ledgerline_format::conflict::ahead::{Ahead, Outline};
 use ledgerline_format::{Cause, Change, DataFile, Filter, IdSet, KeySet};
 use ledgerline_log::View;
 
-use super::{Revised, Trail};
-use crate::draft::commit::{name_rows_exactly, results};
-use crate::draft::since::commit_in_doubt;
+use super::{Redone, Revised, Trail};
 use crate::draft::{Draft, together};
 use crate::view::{Overlay, Reads};
-use crate::{Commit, Error, Reason, Result, Table, TableId, Version, invalid};
+use crate::{Error, Reason, Result, Table, Version, invalid};
 
 /// What a transaction does if it has missed a change to a key that it changes too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,7 +51,7 @@ impl Draft {
         Self { trail, on_conflict, ..self }
     }
 
-    fn may_yield(&self) -> bool {
+    pub(in crate::draft) fn may_yield(&self) -> bool {
         self.base.as_ref().is_some_and(|base| self.may_yield_from(base))
     }
 
@@ -106,35 +103,25 @@ impl Draft {
     }
 }
 
-/// Whether yielding may answer a refusal of these drafts.
-pub fn may_answer(drafts: &[Draft], error: &Error) -> bool {
-    let Error::Conflict { table, reason: Reason::SameKey, .. } = error else { return false };
-    drafts.iter().any(|draft| draft.table.name() == table && draft.may_yield())
-}
-
-/// Commits drafts that are ready, and that have been refused once.
-pub async fn commit(drafts: Vec<Draft>, refusal: Error) -> Result<Vec<(Table, Commit)>> {
-    let writer = drafts.first().ok_or(refusal.clone())?.table.lake.writer().clone();
-    let (places, mut work) = (places_of(&drafts, &refusal).await?, Yielding::default());
-    let mut giving = Vec::new();
+/// Has drafts yield, which are ready and have been refused once. Gives those that cannot, their new
+/// rows, and the rest.
+pub(in crate::draft) async fn begin(
+    drafts: Vec<Draft>,
+    refusal: &Error,
+) -> Result<(Vec<Draft>, Vec<Fixed>, Vec<Redone>)> {
+    let places = places_of(&drafts, refusal).await?;
+    let (mut others, mut fixed, mut giving) = (Vec::new(), Vec::new(), Vec::new());
     for (draft, place) in drafts.into_iter().zip(places) {
         match place {
             Some(place) if draft.may_yield_from(&place) => giving.push(Giving::begin(draft, place)),
             place => {
-                work.fixed.extend(place.and_then(|place| Fixed::of(&draft, &place)));
-                work.others.push(draft);
+                fixed.extend(place.and_then(|place| Fixed::of(&draft, &place)));
+                others.push(draft);
             }
         }
     }
-    work.tables = try_join_all(giving).await?;
-    let saved = writer.redo_after(&mut work, refusal).await?;
-    let drafts = work.tables.iter().map(|it| it.revised.draft.clone()).chain(work.others);
-    let mut commits = results(drafts.collect(), saved).await;
-    for (table, (_, commit)) in work.tables.iter().zip(&mut commits) {
-        table.revised.count(commit);
-        commit.keys_dropped = if commit.replayed { 0 } else { table.ahead.dropped };
-    }
-    Ok(commits)
+    let giving = try_join_all(giving).await?.into_iter();
+    Ok((others, fixed, giving.map(|it| Redone::Yielding(Box::new(it))).collect()))
 }
 
 /// For each draft that has a write, the version that its table had in the snapshot that was read.
@@ -161,9 +148,9 @@ async fn places_of(drafts: &[Draft], refusal: &Error) -> Result<Vec<Option<View>
 }
 
 /// A table in which the transaction can give up keys.
-struct Giving {
-    revised: Revised,
-    ahead: Ahead,
+pub struct Giving {
+    pub(super) revised: Revised,
+    pub(super) ahead: Ahead,
     /// Whether the transaction had not read it.
     was_blind: bool,
     /// Only their dates say that the commits up to this version followed the transaction's first read.
@@ -198,7 +185,7 @@ impl Giving {
         Ok(Self { revised, ahead, was_blind: true, doubtful })
     }
 
-    async fn pass(&mut self) -> Result<u64> {
+    pub(super) async fn pass(&mut self) -> Result<u64> {
         let backlog = self.revised.all_missed().await?;
         for commit in backlog.commits.iter().take_while(|it| it.mark.version <= self.doubtful) {
             let keys = commit.change.by_key.as_ref().and_then(|it| it.keys.get());
@@ -210,7 +197,7 @@ impl Giving {
         self.revised.stay_ahead(&mut self.ahead, &backlog).await.map(|()| backlog.weight)
     }
 
-    async fn edit(&self, lock: Option<u64>) -> Result<Edit> {
+    pub(super) async fn edit(&self, lock: Option<u64>) -> Result<Edit> {
         let mut edit = self.revised.edit(lock, Edit::depend_on_all).await?;
         if let Some(change) = &mut edit.change {
             Arc::make_mut(change).was_by_key =
@@ -264,68 +251,5 @@ impl Fixed {
                 return Ok(());
             }
         }
-    }
-}
-
-#[derive(Default)]
-struct Yielding {
-    tables: Vec<Giving>,
-    others: Vec<Draft>,
-    /// For those of the others that add rows.
-    fixed: Vec<Fixed>,
-}
-
-impl Yielding {
-    async fn send(&self, lock: Option<u64>, is_in_doubt: bool) -> Result<Saved> {
-        let own = try_join_all(Vec::from_iter(self.tables.iter().map(|it| it.edit(lock)))).await?;
-        let mut edits: Vec<_> = self.others.iter().map(Draft::edit).try_collect()?;
-        edits.extend(own);
-        let writer = self.tables[0].revised.draft.table.lake.writer();
-        let mut saved = match is_in_doubt || !self.fixed.is_empty() {
-            true => Box::pin(commit_in_doubt(writer, &self.others, edits, &self.fixed)).await?,
-            false => writer.commit(edits).await?,
-        };
-        saved.marks.rotate_left(self.others.len());
-        Ok(saved)
-    }
-
-    /// Answers a refusal that needs no pass, as any commit would. Says whether it did.
-    async fn answer(&mut self, error: &Error) -> Result<bool> {
-        if let Some(draft) = self.others.iter_mut().find(|it| it.has_unmet_condition(error)) {
-            return draft.fill_from_latest().await.map(|()| true);
-        }
-        name_rows_exactly(&mut self.others, error).await
-    }
-}
-
-impl Redo for Yielding {
-    fn tables(&self) -> Vec<TableId> {
-        self.tables.iter().map(|it| it.revised.draft.table.id).sorted().collect()
-    }
-
-    fn can_answer(&self, table: &str, reason: Reason) -> bool {
-        reason.is_over_rows() && self.tables.iter().any(|it| it.revised.draft.table.name() == table)
-    }
-
-    fn pass(&mut self) -> BoxFuture<'_, Result<u64>> {
-        Box::pin(async move {
-            let passes = Vec::from_iter(self.tables.iter_mut().map(Giving::pass));
-            Ok(try_join_all(passes).await?.into_iter().sum())
-        })
-    }
-
-    fn commit(&mut self, lock: Option<u64>) -> BoxFuture<'_, Result<Saved>> {
-        Box::pin(async move {
-            let mut is_in_doubt = false;
-            loop {
-                match self.send(lock, is_in_doubt).await {
-                    Err(Error::Conflict { reason: Reason::NewRows, .. }) if !is_in_doubt => {
-                        is_in_doubt = true
-                    }
-                    Err(error) if self.answer(&error).await? => {}
-                    result => return result,
-                }
-            }
-        })
     }
 }

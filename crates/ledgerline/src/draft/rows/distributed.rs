@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::unique::{gained, require_absent};
 use super::{MOST_BOUNDS, Removals};
-use crate::draft::{Draft, commit};
+use crate::draft::{Draft, commit_beside};
 use crate::view::filter_of;
 use crate::{
     Commit, Destination, Error, Expression, Isolation, OnConflict, Operation, Reason, Result, Rows,
@@ -278,7 +278,7 @@ impl Destination {
             let table = plan.token.iter().fold(self.table().clone(), |it, by| it.once(by.clone()));
             let commit = async {
                 let (draft, others) = self.drafts(&table, sources, plan, view, shares).await?;
-                draft.commit_beside(others).await
+                commit_beside(draft, others).await
             };
             table.or_repeat(commit.await).await
         })
@@ -375,7 +375,7 @@ impl Table {
                 if upserted.is_some_and(|rows| keys.sorted().dedup().count() < rows) {
                     return Err(invalid("duplicate key: an upsert takes one row for each key"));
                 }
-                draft.commit_beside(others).await
+                commit_beside(draft, others).await
             };
             self.or_repeat(commit.await).await
         })
@@ -436,12 +436,6 @@ impl Draft {
             }
         }
         Ok(others)
-    }
-
-    async fn commit_beside(self, mut drafts: Vec<Self>) -> Result<Commit> {
-        drafts.insert(0, self);
-        let saved = commit(drafts).await?.pop();
-        saved.map(|(_, commit)| commit).ok_or_else(|| invalid("there is nothing to commit"))
     }
 
     async fn add_edits(
